@@ -1,0 +1,34 @@
+package io.sluice.runtime.io;
+
+import io.sluice.runtime.scheduler.TaskGroup;
+import io.sluice.runtime.scheduler.Waker;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+
+/** Runs blocking operations outside the compute threads, in the priority order of their queries. */
+@FunctionalInterface
+public interface IoExecutor {
+  /** Runs each operation on the calling thread. For tests and tools without a scheduler. */
+  IoExecutor DIRECT = (group, operation) -> operation.run();
+
+  /**
+   * Runs {@code operation}, which reports its own completion and failure.
+   *
+   * @param group the query that waits for the operation, or null for background work, which has the
+   *     lowest priority
+   */
+  void execute(@Nullable TaskGroup group, Runnable operation);
+
+  /** Runs {@code operation}, completes the returned future, and then calls {@code onCompletion}. */
+  default <T> IoFuture<T> submit(
+      @Nullable TaskGroup group, Callable<T> operation, Waker onCompletion) {
+    IoFuture<T> future = new IoFuture<>();
+    execute(
+        group,
+        () -> {
+          future.completeFrom(operation);
+          onCompletion.wake();
+        });
+    return future;
+  }
+}

@@ -1,0 +1,130 @@
+package io.sluice.runtime.memory;
+
+import io.sluice.runtime.scheduler.Waker;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reservation of one operator or buffer. One thread uses an account at a time; only {@link
+ * #isSpillRequested} reads state that other threads write.
+ */
+public final class MemoryAccount {
+  /**
+   * An account takes 1/8 more than it needs from its query, so that steady growth takes no lock.
+   */
+  private static final int SLACK_SHIFT = 3;
+
+  private final QueryMemory query;
+  private long reservedBytes;
+
+  /** The bytes held from the query; at least {@code reservedBytes}. Written under its lock. */
+  private long grantedBytes;
+
+  private @Nullable Waker spillWaker;
+  private volatile boolean spillRequested;
+
+  MemoryAccount(QueryMemory query) {
+    this.query = query;
+  }
+
+  /** Reserves {@code bytes} for state that can be spilled. False means: spill now. */
+  public boolean tryReserve(long bytes) {
+    return tryGrow(bytes, ReservationKind.SPILLABLE);
+  }
+
+  /**
+   * Reserves {@code bytes} that the query cannot run without, using the pool's headroom.
+   *
+   * @throws QueryException with SQLSTATE 53200 at the node's cap or the query's limit
+   */
+  public void reserve(long bytes) {
+    if (!tryGrow(bytes, ReservationKind.REQUIRED)) {
+      throw query.createOutOfMemoryError(bytes);
+    }
+  }
+
+  /**
+   * Reserves {@code bytes}, or returns false and calls {@code waker} when a retry may succeed. Only
+   * for work that the query can progress without, such as read-ahead beyond the first buffer:
+   * queries that wait for memory while they hold some can deadlock.
+   */
+  public boolean reserveOrWait(long bytes, Waker waker) {
+    if (tryGrow(bytes, ReservationKind.DEFERRABLE)) {
+      return true;
+    }
+    query.addWaiter(waker);
+    return tryGrow(bytes, ReservationKind.DEFERRABLE);
+  }
+
+  /** Releases {@code bytes}. Releasing half of the reservation satisfies a spill request. */
+  public void release(long bytes) {
+    if (bytes < 0 || bytes > reservedBytes) {
+      throw new IllegalArgumentException(
+          "Cannot release bytes=" + bytes + " of reserved_bytes=" + reservedBytes);
+    }
+    reservedBytes -= bytes;
+    if (reservedBytes <= grantedBytes / 2 && grantedBytes > 0) {
+      query.shrinkAccount(this, grantedBytes - reservedBytes);
+      spillRequested = false;
+    }
+  }
+
+  /** Releases every byte and ends revocation. Idempotent; the account remains usable. */
+  public void releaseAll() {
+    markUnspillable();
+    release(reservedBytes);
+  }
+
+  public long getReservedBytes() {
+    return reservedBytes;
+  }
+
+  /** Lets the pool request a spill of this account, which it announces through {@code waker}. */
+  public void markSpillable(Waker waker) {
+    if (spillWaker == null) {
+      query.addSpillable(this);
+    }
+    spillWaker = waker;
+  }
+
+  /** Ends revocation, for an operator whose state can no longer be spilled. */
+  public void markUnspillable() {
+    if (spillWaker != null) {
+      query.removeSpillable(this);
+      spillWaker = null;
+      spillRequested = false;
+    }
+  }
+
+  /** Returns whether the pool has asked the owner to spill and release its state. */
+  public boolean isSpillRequested() {
+    return spillRequested;
+  }
+
+  long getGrantedBytes() {
+    return grantedBytes;
+  }
+
+  void addGrantedBytes(long bytes) {
+    grantedBytes += bytes;
+  }
+
+  /** Sets the spill request and returns the waker to call, or null if a request is pending. */
+  @Nullable Waker requestSpill() {
+    if (spillRequested) {
+      return null;
+    }
+    spillRequested = true;
+    return spillWaker;
+  }
+
+  private boolean tryGrow(long bytes, ReservationKind kind) {
+    long targetBytes = reservedBytes + bytes;
+    if (targetBytes > grantedBytes
+        && !query.tryGrowAccount(
+            this, targetBytes - grantedBytes, reservedBytes >> SLACK_SHIFT, kind)) {
+      return false;
+    }
+    reservedBytes = targetBytes;
+    return true;
+  }
+}

@@ -1,0 +1,233 @@
+package io.sluice.runtime.memory;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.runtime.scheduler.Waker;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The memory cap of one node, shared by queries and caches. Thread-safe.
+ *
+ * <p>Invariant: {@code queryBytes + cacheBytes <= capacityBytes}. Caches fill what queries leave
+ * free. Under pressure the pool evicts unprotected cache entries, then asks the largest queries to
+ * spill, and only then evicts protected entries. Callbacks run outside the lock.
+ */
+public final class MemoryPool {
+  /** Above this share of the capacity in queries, those with more than a fair share spill. */
+  private static final double SPILL_THRESHOLD = 0.55;
+
+  /** The share up to which queries with less than a fair share grow while larger ones spill. */
+  private static final double SPILLABLE_LIMIT = 0.7;
+
+  /** The share up to which queries are admitted and buffers grow. The rest is headroom. */
+  private static final double DEFERRABLE_LIMIT = 0.8;
+
+  /** Below this share in queries, spillable state displaces protected cache entries too. */
+  private static final double GUARANTEED_QUERY_SHARE = 0.4;
+
+  /** Caches stop growing at this share of the capacity, so that light queries need not evict. */
+  private static final double CACHE_LIMIT = 0.95;
+
+  /** A query that holds at least this share counts when the fair share is computed. */
+  private static final double LARGE_QUERY_SHARE = 1.0 / 128;
+
+  private final long capacityBytes;
+  private final long largeQueryBytes;
+  private final List<EvictableCache> caches = new CopyOnWriteArrayList<>();
+  private final PagePool pagePool;
+
+  @GuardedBy("this")
+  private final Set<QueryMemory> largeQueries = new LinkedHashSet<>();
+
+  @GuardedBy("this")
+  private final Set<Waker> waiters = new LinkedHashSet<>();
+
+  @GuardedBy("this")
+  private long queryBytes;
+
+  @GuardedBy("this")
+  private long cacheBytes;
+
+  @GuardedBy("this")
+  private long peakBytes;
+
+  public MemoryPool(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+    this.largeQueryBytes = computeShare(LARGE_QUERY_SHARE);
+    this.pagePool = new PagePool(new CacheMemory(this), capacityBytes / 16);
+    caches.add(pagePool::evictPages);
+  }
+
+  /**
+   * Admits a query with {@code minimumBytes} that only it can use, or returns null.
+   *
+   * @param limitBytes the most that the query may reserve on this node
+   */
+  public @Nullable QueryMemory tryAdmitQuery(long minimumBytes, long limitBytes) {
+    QueryMemory query = new QueryMemory(this, minimumBytes, limitBytes);
+    return tryReserveQuery(query, minimumBytes, ReservationKind.DEFERRABLE) ? query : null;
+  }
+
+  /** Creates a reservation with no minimum and no limit, for node services and tests. */
+  public QueryMemory createQueryMemory() {
+    return new QueryMemory(this, 0, Long.MAX_VALUE);
+  }
+
+  /** Registers a cache. Caches are asked to evict in the order of their registration. */
+  public CacheMemory registerCache(EvictableCache cache) {
+    caches.add(cache);
+    return new CacheMemory(this);
+  }
+
+  /** Calls {@code waker} once, when a query next returns memory to the pool. */
+  public synchronized void addWaiter(Waker waker) {
+    waiters.add(waker);
+  }
+
+  public PagePool getPagePool() {
+    return pagePool;
+  }
+
+  public long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  /** Returns the bytes that queries and caches hold. */
+  public synchronized long getUsedBytes() {
+    return queryBytes + cacheBytes;
+  }
+
+  /** Returns the bytes that queries hold. */
+  public synchronized long getQueryBytes() {
+    return queryBytes;
+  }
+
+  public synchronized long getPeakBytes() {
+    return peakBytes;
+  }
+
+  boolean tryReserveQuery(QueryMemory query, long bytes, ReservationKind kind) {
+    while (true) {
+      long missingBytes = 0;
+      long excessBytes;
+      boolean withinLimit;
+      boolean mayEvictProtected;
+      synchronized (this) {
+        long targetBytes = queryBytes + bytes;
+        withinLimit = targetBytes <= computeLimit(query, bytes, kind);
+        excessBytes = targetBytes - computeShare(SPILL_THRESHOLD);
+        mayEvictProtected =
+            kind != ReservationKind.SPILLABLE
+                || targetBytes <= computeShare(GUARANTEED_QUERY_SHARE)
+                || query.getGrantedBytes() + bytes < largeQueryBytes;
+        if (withinLimit) {
+          missingBytes = targetBytes + cacheBytes - capacityBytes;
+          if (missingBytes <= 0) {
+            recordReservation(query, bytes);
+          }
+        }
+      }
+      if (withinLimit && missingBytes > 0 && evictCaches(missingBytes, mayEvictProtected)) {
+        continue;
+      }
+      if (excessBytes > 0) {
+        requestSpill(excessBytes);
+      }
+      return withinLimit && missingBytes <= 0;
+    }
+  }
+
+  void releaseQuery(QueryMemory query, long bytes) {
+    if (bytes == 0) {
+      return;
+    }
+    List<Waker> wakers;
+    synchronized (this) {
+      queryBytes -= bytes;
+      if (!largeQueries.isEmpty() && query.getGrantedBytes() < largeQueryBytes) {
+        largeQueries.remove(query);
+      }
+      if (waiters.isEmpty()) {
+        return;
+      }
+      wakers = List.copyOf(waiters);
+      waiters.clear();
+    }
+    wakers.forEach(Waker::wake);
+  }
+
+  synchronized boolean tryReserveCache(long bytes) {
+    if (queryBytes + cacheBytes + bytes > computeShare(CACHE_LIMIT)) {
+      return false;
+    }
+    cacheBytes += bytes;
+    peakBytes = Math.max(peakBytes, queryBytes + cacheBytes);
+    return true;
+  }
+
+  synchronized void releaseCache(long bytes) {
+    cacheBytes -= bytes;
+  }
+
+  @GuardedBy("this")
+  private void recordReservation(QueryMemory query, long bytes) {
+    queryBytes += bytes;
+    peakBytes = Math.max(peakBytes, queryBytes + cacheBytes);
+    if (query.getGrantedBytes() + bytes >= largeQueryBytes) {
+      largeQueries.add(query);
+    }
+  }
+
+  /** Returns the most that all queries may hold after this reservation. */
+  @GuardedBy("this")
+  private long computeLimit(QueryMemory query, long bytes, ReservationKind kind) {
+    return switch (kind) {
+      case REQUIRED -> capacityBytes;
+      case DEFERRABLE -> computeShare(DEFERRABLE_LIMIT);
+      case SPILLABLE -> {
+        long targetBytes = query.getGrantedBytes() + bytes;
+        if (targetBytes < largeQueryBytes) {
+          yield computeShare(DEFERRABLE_LIMIT);
+        }
+        long fairBytes = computeShare(SPILL_THRESHOLD) / Math.max(1, largeQueries.size());
+        yield computeShare(targetBytes <= fairBytes ? SPILLABLE_LIMIT : SPILL_THRESHOLD);
+      }
+    };
+  }
+
+  private boolean evictCaches(long bytes, boolean mayEvictProtected) {
+    return evictEntries(bytes, false) || (mayEvictProtected && evictEntries(bytes, true));
+  }
+
+  private boolean evictEntries(long bytes, boolean includeProtected) {
+    for (EvictableCache cache : caches) {
+      if (cache.evictBytes(bytes, includeProtected) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Asks the largest queries to spill until their requested accounts hold {@code bytes}. */
+  private void requestSpill(long bytes) {
+    record Candidate(QueryMemory query, long grantedBytes) {}
+    List<Candidate> candidates = new ArrayList<>();
+    synchronized (this) {
+      largeQueries.forEach(query -> candidates.add(new Candidate(query, query.getGrantedBytes())));
+    }
+    candidates.sort(Comparator.comparingLong(Candidate::grantedBytes).reversed());
+    long remainingBytes = bytes;
+    for (int index = 0; index < candidates.size() && remainingBytes > 0; index++) {
+      remainingBytes -= candidates.get(index).query().requestSpill(remainingBytes);
+    }
+  }
+
+  private long computeShare(double fraction) {
+    return (long) (capacityBytes * fraction);
+  }
+}

@@ -1,0 +1,198 @@
+package io.sluice.runtime.memory;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.scheduler.Waker;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The reservation of one query on one node. Thread-safe.
+ *
+ * <p>Invariant: {@code usedBytes <= grantedBytes}, and {@code minimumBytes <= grantedBytes} until
+ * the query is closed. The pool is never called under this object's lock, because it evicts caches
+ * and inspects other queries.
+ */
+public final class QueryMemory {
+  /** The least amount that a query takes from the pool or returns to it at a time. */
+  private static final long GRANULE_BYTES = 64 << 10;
+
+  private final MemoryPool pool;
+  private final long limitBytes;
+
+  @GuardedBy("this")
+  private long minimumBytes;
+
+  @GuardedBy("this")
+  private long usedBytes;
+
+  @GuardedBy("this")
+  private long peakBytes;
+
+  @GuardedBy("this")
+  private @Nullable Set<MemoryAccount> spillableAccounts;
+
+  private volatile long grantedBytes;
+
+  QueryMemory(MemoryPool pool, long minimumBytes, long limitBytes) {
+    this.pool = pool;
+    this.minimumBytes = minimumBytes;
+    this.grantedBytes = minimumBytes;
+    this.limitBytes = limitBytes;
+  }
+
+  public MemoryAccount createAccount() {
+    return new MemoryAccount(this);
+  }
+
+  public MemoryPool getPool() {
+    return pool;
+  }
+
+  /** Returns the bytes that the query's accounts hold. */
+  public synchronized long getReservedBytes() {
+    return usedBytes;
+  }
+
+  public synchronized long getPeakBytes() {
+    return peakBytes;
+  }
+
+  /**
+   * Returns the admission minimum to the pool. Bytes that accounts still hold, such as the buffer
+   * of a read in progress, return when those accounts release them. Idempotent.
+   */
+  public void close() {
+    long surplusBytes;
+    synchronized (this) {
+      minimumBytes = 0;
+      surplusBytes = removeSurplus();
+    }
+    pool.releaseQuery(this, surplusBytes);
+  }
+
+  long getGrantedBytes() {
+    return grantedBytes;
+  }
+
+  /** Adds {@code bytes} to the account's grant, and up to {@code slackBytes} more. */
+  boolean tryGrowAccount(MemoryAccount account, long bytes, long slackBytes, ReservationKind kind) {
+    long missingBytes = tryTransfer(account, bytes, slackBytes, 0);
+    while (missingBytes > 0) {
+      long requestBytes = missingBytes + Math.max(GRANULE_BYTES, slackBytes);
+      if (!pool.tryReserveQuery(this, requestBytes, kind)) {
+        requestBytes = missingBytes;
+        if (kind != ReservationKind.REQUIRED || !pool.tryReserveQuery(this, requestBytes, kind)) {
+          return false;
+        }
+      }
+      missingBytes = tryTransfer(account, bytes, slackBytes, requestBytes);
+    }
+    return missingBytes == 0;
+  }
+
+  void shrinkAccount(MemoryAccount account, long bytes) {
+    long surplusBytes;
+    synchronized (this) {
+      account.addGrantedBytes(-bytes);
+      usedBytes -= bytes;
+      surplusBytes = removeSurplus();
+    }
+    pool.releaseQuery(this, surplusBytes);
+  }
+
+  synchronized void addSpillable(MemoryAccount account) {
+    if (spillableAccounts == null) {
+      spillableAccounts = new LinkedHashSet<>();
+    }
+    spillableAccounts.add(account);
+  }
+
+  synchronized void removeSpillable(MemoryAccount account) {
+    if (spillableAccounts != null) {
+      spillableAccounts.remove(account);
+    }
+  }
+
+  /**
+   * Asks the largest spillable accounts to spill {@code bytes}; returns the bytes that they hold.
+   */
+  long requestSpill(long bytes) {
+    List<Waker> wakers = new ArrayList<>();
+    long requestedBytes = 0;
+    synchronized (this) {
+      if (spillableAccounts == null) {
+        return 0;
+      }
+      List<MemoryAccount> accounts = new ArrayList<>(spillableAccounts);
+      accounts.sort(Comparator.comparingLong(MemoryAccount::getGrantedBytes).reversed());
+      for (MemoryAccount account : accounts) {
+        if (requestedBytes >= bytes || account.getGrantedBytes() < GRANULE_BYTES) {
+          break;
+        }
+        requestedBytes += account.getGrantedBytes();
+        Waker waker = account.requestSpill();
+        if (waker != null) {
+          wakers.add(waker);
+        }
+      }
+    }
+    wakers.forEach(Waker::wake);
+    return requestedBytes;
+  }
+
+  void addWaiter(Waker waker) {
+    pool.addWaiter(waker);
+  }
+
+  QueryException createOutOfMemoryError(long requestedBytes) {
+    long reservedBytes = getReservedBytes();
+    String limit =
+        requestedBytes > limitBytes - reservedBytes
+            ? "max_query_memory_bytes=" + limitBytes
+            : "the node's memory_limit_bytes=" + pool.getCapacityBytes();
+    return new QueryException(
+        SqlState.OUT_OF_MEMORY,
+        "out of memory: query exceeds %s: reserved_bytes=%d, requested_bytes=%d"
+            .formatted(limit, reservedBytes, requestedBytes));
+  }
+
+  /**
+   * Records {@code addedBytes} from the pool and moves {@code bytes} to the account. Returns 0 on
+   * success, the shortfall if the query holds too little, or -1 if it would exceed its limit.
+   */
+  private synchronized long tryTransfer(
+      MemoryAccount account, long bytes, long slackBytes, long addedBytes) {
+    long heldBytes = grantedBytes + addedBytes;
+    grantedBytes = heldBytes;
+    if (bytes > limitBytes - usedBytes) {
+      return -1;
+    }
+    long freeBytes = Math.min(heldBytes, limitBytes) - usedBytes;
+    if (bytes > freeBytes) {
+      return bytes - freeBytes;
+    }
+    long transferredBytes = Math.min(bytes + slackBytes, freeBytes);
+    account.addGrantedBytes(transferredBytes);
+    usedBytes += transferredBytes;
+    peakBytes = Math.max(peakBytes, usedBytes);
+    return 0;
+  }
+
+  @GuardedBy("this")
+  private long removeSurplus() {
+    long heldBytes = grantedBytes;
+    long neededBytes = Math.max(usedBytes, minimumBytes);
+    long surplusBytes = heldBytes - neededBytes;
+    if (surplusBytes < 2 * GRANULE_BYTES && usedBytes > 0) {
+      return 0;
+    }
+    grantedBytes = neededBytes;
+    return surplusBytes;
+  }
+}

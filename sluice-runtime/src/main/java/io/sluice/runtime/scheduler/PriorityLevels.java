@@ -1,0 +1,18 @@
+package io.sluice.runtime.scheduler;
+
+/** Maps a query's CPU time to its priority level. Each level spans 4 times the CPU time. */
+public final class PriorityLevels {
+  public static final int COUNT = 8;
+  public static final int LOWEST = COUNT - 1;
+
+  /** Level 0 ends at 2^19 ns (0.5 ms); the lowest level starts at 2^31 ns (2.1 s). */
+  private static final int FIRST_LEVEL_BITS = 19;
+
+  private PriorityLevels() {}
+
+  /** Returns the level of a query that has used {@code cpuNanos}. */
+  public static int computeLevel(long cpuNanos) {
+    int bitCount = Long.SIZE - Long.numberOfLeadingZeros(cpuNanos >>> FIRST_LEVEL_BITS);
+    return Math.min(LOWEST, (bitCount + 1) / 2);
+  }
+}

@@ -1,0 +1,26 @@
+package io.sluice.runtime.scheduler;
+
+/** The tasks of one query on one node, which share CPU accounting and priority. Thread-safe. */
+public interface TaskGroup {
+  /** Creates an idle task. */
+  TaskHandle createTask(Task task);
+
+  String getTenant();
+
+  /** Returns the time that completed runs of the group's tasks have taken on this node. */
+  long getCpuNanos();
+
+  /** Sets the CPU time that the query has used on other nodes, which counts toward its decay. */
+  void setRemoteCpuNanos(long remoteCpuNanos);
+
+  /**
+   * Returns the priority level, from 0 (most urgent) to {@link PriorityLevels#LOWEST}. It never
+   * becomes more urgent. Socket writes and storage reads use it too.
+   */
+  int getPriority();
+
+  /**
+   * Schedules the group at the most urgent level, so that a cancelled query releases its memory.
+   */
+  void expediteTasks();
+}
