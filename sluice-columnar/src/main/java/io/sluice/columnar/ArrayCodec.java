@@ -1,0 +1,109 @@
+package io.sluice.columnar;
+
+import static io.sluice.columnar.LittleEndian.readInt;
+import static io.sluice.columnar.LittleEndian.readLong;
+import static io.sluice.columnar.LittleEndian.writeInt;
+import static io.sluice.columnar.LittleEndian.writeLong;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The representation of an ARRAY value as a byte string: the element count, then for each element
+ * its length (-1 for NULL) and its bytes. All numbers are little-endian; counts and lengths have
+ * four bytes. Equal elements give equal bytes, and elements may be arrays.
+ */
+public final class ArrayCodec {
+  private static final int NULL_LENGTH = -1;
+
+  private ArrayCodec() {}
+
+  /** Appends to {@code target} one array made of {@code count} rows of {@code elements}. */
+  public static void appendArray(FlatVector elements, int startRow, int count, BytesVector target) {
+    long maxByteCount = Integer.BYTES + (long) count * (Integer.BYTES + 2 * Long.BYTES);
+    if (elements instanceof BytesVector strings) {
+      maxByteCount += strings.getOffset(startRow + count) - strings.getOffset(startRow);
+    }
+    byte[] data = target.reserveData(maxByteCount);
+    int start = target.getDataLength();
+    writeInt(data, start, count);
+    int position = start + Integer.BYTES;
+    for (int row = startRow; row < startRow + count; row++) {
+      int length =
+          elements.isNull(row)
+              ? NULL_LENGTH
+              : writeElement(elements, row, data, position + Integer.BYTES);
+      writeInt(data, position, length);
+      position += Integer.BYTES + Math.max(length, 0);
+    }
+    target.appendReserved(position - start);
+  }
+
+  /** Returns the element count of the non-NULL array in {@code row}. */
+  public static int getElementCount(BytesVector arrays, int row) {
+    return readInt(arrays.getData(), arrays.getOffset(row));
+  }
+
+  /** Appends the elements of the non-NULL array in {@code row} to {@code target}. */
+  public static void appendElements(BytesVector arrays, int row, FlatVector target) {
+    appendElements(arrays.getData(), arrays.getOffset(row), target);
+  }
+
+  /** Appends the elements of the array encoded at {@code offset} to {@code target}. */
+  public static void appendElements(byte[] data, int offset, FlatVector target) {
+    int count = readInt(data, offset);
+    int position = offset + Integer.BYTES;
+    for (int index = 0; index < count; index++) {
+      int length = readInt(data, position);
+      position += Integer.BYTES;
+      if (length == NULL_LENGTH) {
+        target.appendNull();
+        continue;
+      }
+      switch (target) {
+        case Int64Vector longs -> longs.appendLong(readLong(data, position));
+        case Int128Vector words ->
+            words.appendWords(readLong(data, position), readLong(data, position + Long.BYTES));
+        case BytesVector strings -> strings.appendBytes(data, position, length);
+      }
+      position += length;
+    }
+  }
+
+  public static Value encodeArray(DataType elementType, List<Value> elements) {
+    FlatVector vector = elementType.createVector();
+    elements.forEach(vector::appendValue);
+    BytesVector array = new BytesVector();
+    appendArray(vector, 0, elements.size(), array);
+    return array.getValue(0);
+  }
+
+  public static List<Value> decodeArray(DataType elementType, Value array) {
+    FlatVector vector = elementType.createVector();
+    appendElements(array.toBytes(), 0, vector);
+    List<Value> elements = new ArrayList<>(vector.getRowCount());
+    for (int row = 0; row < vector.getRowCount(); row++) {
+      elements.add(vector.getValue(row));
+    }
+    return elements;
+  }
+
+  private static int writeElement(FlatVector elements, int row, byte[] data, int position) {
+    return switch (elements) {
+      case Int64Vector longs -> {
+        writeLong(data, position, longs.getLong(row));
+        yield Long.BYTES;
+      }
+      case Int128Vector words -> {
+        writeLong(data, position, words.getHighWords()[row]);
+        writeLong(data, position + Long.BYTES, words.getLowWords()[row]);
+        yield 2 * Long.BYTES;
+      }
+      case BytesVector strings -> {
+        int length = strings.getLength(row);
+        System.arraycopy(strings.getData(), strings.getOffset(row), data, position, length);
+        yield length;
+      }
+    };
+  }
+}

@@ -1,0 +1,57 @@
+package io.sluice.columnar;
+
+/**
+ * A run of rows as one vector per column. Every row is part of the batch: there is no selection. A
+ * batch may have rows but no columns, and each vector has exactly its row count. Producers reuse
+ * batches and their vectors, so a consumer copies what it keeps; only {@link Dictionary
+ * dictionaries} may be kept by reference.
+ */
+public final class Batch {
+  /** The most rows that an operator emits at once. A column of them fits in the L1 cache. */
+  public static final int MAX_ROW_COUNT = 2048;
+
+  /** The size at which a producer of long values ends a batch before {@link #MAX_ROW_COUNT}. */
+  public static final int TARGET_BYTE_COUNT = 256 * 1024;
+
+  private final ColumnVector[] columns;
+  private int rowCount;
+
+  /** Creates an empty batch whose columns the producer sets before it emits the batch. */
+  public Batch(int columnCount) {
+    this.columns = new ColumnVector[columnCount];
+  }
+
+  public Batch(int rowCount, ColumnVector[] columns) {
+    this.columns = columns;
+    this.rowCount = rowCount;
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  public void setRowCount(int rowCount) {
+    this.rowCount = rowCount;
+  }
+
+  public int getColumnCount() {
+    return columns.length;
+  }
+
+  public ColumnVector getColumn(int index) {
+    return columns[index];
+  }
+
+  public void setColumn(int index, ColumnVector vector) {
+    columns[index] = vector;
+  }
+
+  /** Returns the bytes that the vectors' own arrays occupy. */
+  public long getRetainedBytes() {
+    long byteCount = 0;
+    for (ColumnVector column : columns) {
+      byteCount += column.getRetainedBytes();
+    }
+    return byteCount;
+  }
+}

@@ -1,0 +1,170 @@
+package io.sluice.columnar;
+
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * A vector of byte strings. Row {@code r} is {@code data[offsets[r], offsets[r + 1])}, and {@code
+ * offsets[0]} is 0. The range of a NULL row is valid, and its content is unspecified.
+ */
+public final class BytesVector extends FlatVector {
+  private static final int MAX_DATA_BYTES = 1 << 30;
+  private static final byte[] NO_DATA = {};
+  private static final int[] NO_OFFSETS = {0};
+
+  private byte[] data = NO_DATA;
+  private int[] offsets = NO_OFFSETS;
+
+  public BytesVector() {}
+
+  /** Creates a vector of {@code offsets.length - 1} rows that owns both arrays. */
+  public BytesVector(byte[] data, int[] offsets) {
+    this.data = data;
+    this.offsets = offsets;
+    this.rowCount = offsets.length - 1;
+  }
+
+  public byte[] getData() {
+    return data;
+  }
+
+  public int[] getOffsets() {
+    return offsets;
+  }
+
+  public int getOffset(int row) {
+    return offsets[row];
+  }
+
+  public int getLength(int row) {
+    return offsets[row + 1] - offsets[row];
+  }
+
+  /** Returns the total length of all rows, which is the offset of the next appended row. */
+  public int getDataLength() {
+    return offsets[rowCount];
+  }
+
+  /** Decodes one row as UTF-8. */
+  public String getText(int row) {
+    return new String(data, offsets[row], getLength(row), StandardCharsets.UTF_8);
+  }
+
+  public void appendBytes(byte[] source, int offset, int length) {
+    System.arraycopy(source, offset, reserveData(length), getDataLength(), length);
+    appendReserved(length);
+  }
+
+  public void appendText(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    appendBytes(bytes, 0, bytes.length);
+  }
+
+  /**
+   * Returns the data array with room for {@code byteCount} bytes at {@link #getDataLength}. The
+   * caller writes a value there and then calls {@link #appendReserved}. Growth keeps bytes that
+   * were written but not yet appended.
+   */
+  public byte[] reserveData(long byteCount) {
+    return ensureDataCapacity(getDataLength() + byteCount);
+  }
+
+  /** Appends the row whose {@code length} bytes were written after {@link #reserveData}. */
+  public void appendReserved(int length) {
+    int row = extendRows(1);
+    offsets[row + 1] = offsets[row] + length;
+  }
+
+  @Override
+  public Layout getLayout() {
+    return Layout.BYTES;
+  }
+
+  @Override
+  public Value getValue(int row) {
+    return isNull(row)
+        ? Value.NULL
+        : new Value.Bytes(Arrays.copyOfRange(data, offsets[row], offsets[row + 1]));
+  }
+
+  @Override
+  public long getUsedBytes() {
+    return (long) Integer.BYTES * rowCount + getDataLength();
+  }
+
+  @Override
+  int getCapacity() {
+    return offsets.length - 1;
+  }
+
+  @Override
+  long getValueArrayBytes() {
+    return (long) Integer.BYTES * offsets.length + data.length;
+  }
+
+  @Override
+  void resizeValues(int capacity) {
+    offsets = Arrays.copyOf(offsets, capacity + 1);
+  }
+
+  @Override
+  void writeEmptyValue(int row) {
+    offsets[row + 1] = offsets[row];
+  }
+
+  @Override
+  void appendNonNullValue(Value value) {
+    byte[] bytes = value.toBytes();
+    appendBytes(bytes, 0, bytes.length);
+  }
+
+  @Override
+  void copyValues(FlatVector source, int startRow, int count, int targetRow) {
+    BytesVector vector = (BytesVector) source;
+    int[] sourceOffsets = vector.offsets;
+    int sourceStart = sourceOffsets[startRow];
+    int byteCount = sourceOffsets[startRow + count] - sourceStart;
+    int targetStart = offsets[targetRow];
+    ensureDataCapacity((long) targetStart + byteCount);
+    System.arraycopy(vector.data, sourceStart, data, targetStart, byteCount);
+    int shift = targetStart - sourceStart;
+    for (int index = 1; index <= count; index++) {
+      offsets[targetRow + index] = sourceOffsets[startRow + index] + shift;
+    }
+  }
+
+  @Override
+  void gatherValues(FlatVector source, int[] rows, int offset, int count, int targetRow) {
+    BytesVector vector = (BytesVector) source;
+    int[] sourceOffsets = vector.offsets;
+    int[] targetOffsets = offsets;
+    long end = targetOffsets[targetRow];
+    for (int index = 0; index < count; index++) {
+      int row = rows[offset + index];
+      end += sourceOffsets[row + 1] - sourceOffsets[row];
+      targetOffsets[targetRow + index + 1] = (int) end;
+    }
+    byte[] target = ensureDataCapacity(end);
+    byte[] sourceData = vector.data;
+    for (int index = 0; index < count; index++) {
+      int start = targetOffsets[targetRow + index];
+      int length = targetOffsets[targetRow + index + 1] - start;
+      System.arraycopy(sourceData, sourceOffsets[rows[offset + index]], target, start, length);
+    }
+  }
+
+  private byte[] ensureDataCapacity(long byteCount) {
+    if (byteCount > data.length) {
+      if (byteCount > MAX_DATA_BYTES) {
+        throw new QueryException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "variable-length values of one column need byte_count=%d, above the limit of %d"
+                .formatted(byteCount, MAX_DATA_BYTES));
+      }
+      data = Arrays.copyOf(data, growCapacity(data.length, (int) byteCount));
+    }
+    return data;
+  }
+}

@@ -1,0 +1,89 @@
+package io.sluice.columnar;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A SQL type.
+ *
+ * @param precision total digits of a DECIMAL, otherwise 0
+ * @param scale fractional digits of a DECIMAL, otherwise 0
+ * @param element the element type of an ARRAY, otherwise null
+ */
+public record DataType(TypeKind kind, int precision, int scale, @Nullable DataType element) {
+  public static final int MAX_DECIMAL_PRECISION = 38;
+  public static final int MAX_INT64_DECIMAL_PRECISION = 18;
+
+  public static final DataType BOOLEAN = new DataType(TypeKind.BOOLEAN, 0, 0, null);
+  public static final DataType SMALLINT = new DataType(TypeKind.SMALLINT, 0, 0, null);
+  public static final DataType INTEGER = new DataType(TypeKind.INTEGER, 0, 0, null);
+  public static final DataType BIGINT = new DataType(TypeKind.BIGINT, 0, 0, null);
+  public static final DataType REAL = new DataType(TypeKind.REAL, 0, 0, null);
+  public static final DataType DOUBLE = new DataType(TypeKind.DOUBLE, 0, 0, null);
+  public static final DataType DATE = new DataType(TypeKind.DATE, 0, 0, null);
+  public static final DataType TIME = new DataType(TypeKind.TIME, 0, 0, null);
+  public static final DataType TIMESTAMP = new DataType(TypeKind.TIMESTAMP, 0, 0, null);
+  public static final DataType TIMESTAMPTZ = new DataType(TypeKind.TIMESTAMPTZ, 0, 0, null);
+  public static final DataType INTERVAL = new DataType(TypeKind.INTERVAL, 0, 0, null);
+  public static final DataType UUID = new DataType(TypeKind.UUID, 0, 0, null);
+  public static final DataType TEXT = new DataType(TypeKind.TEXT, 0, 0, null);
+  public static final DataType BYTEA = new DataType(TypeKind.BYTEA, 0, 0, null);
+  public static final DataType JSON = new DataType(TypeKind.JSON, 0, 0, null);
+  public static final DataType JSONB = new DataType(TypeKind.JSONB, 0, 0, null);
+  public static final DataType UNKNOWN = new DataType(TypeKind.UNKNOWN, 0, 0, null);
+
+  public static DataType createDecimal(int precision, int scale) {
+    if (precision < 1 || precision > MAX_DECIMAL_PRECISION || scale < 0 || scale > precision) {
+      throw new IllegalArgumentException(
+          "invalid decimal type: precision=%d, scale=%d".formatted(precision, scale));
+    }
+    return new DataType(TypeKind.DECIMAL, precision, scale, null);
+  }
+
+  public static DataType createArray(DataType element) {
+    return new DataType(TypeKind.ARRAY, 0, 0, element);
+  }
+
+  public Layout getLayout() {
+    return precision > MAX_INT64_DECIMAL_PRECISION ? Layout.INT128 : kind.getLayout();
+  }
+
+  /** Returns the element type of this array type. */
+  public DataType getElementType() {
+    return Objects.requireNonNull(element, "type is not an array");
+  }
+
+  public FlatVector createVector() {
+    return getLayout().createVector();
+  }
+
+  public boolean isInteger() {
+    return kind == TypeKind.SMALLINT || kind == TypeKind.INTEGER || kind == TypeKind.BIGINT;
+  }
+
+  public boolean isFloatingPoint() {
+    return kind == TypeKind.REAL || kind == TypeKind.DOUBLE;
+  }
+
+  public boolean isNumeric() {
+    return isInteger() || isFloatingPoint() || kind == TypeKind.DECIMAL;
+  }
+
+  /**
+   * Returns whether two values are equal exactly when their representations are. This is false for
+   * floating point (-0.0, NaN) and intervals (1 day, 24 hours).
+   */
+  public boolean hasBitwiseEquality() {
+    return !isFloatingPoint() && kind != TypeKind.INTERVAL;
+  }
+
+  /** Returns PostgreSQL's name of the type. */
+  @Override
+  public String toString() {
+    return switch (kind) {
+      case DECIMAL -> "numeric(" + precision + "," + scale + ")";
+      case ARRAY -> element + "[]";
+      default -> kind.getSqlName();
+    };
+  }
+}

@@ -1,0 +1,89 @@
+package io.sluice.columnar;
+
+/**
+ * A vector of codes into a {@link Dictionary}. All codes lie in {@code [getMinCode(),
+ * getMaxCode()]}, which lets a consumer size per-code state by the rows that it sees rather than by
+ * the dictionary.
+ */
+public final class DictionaryVector extends ColumnVector {
+  private static final int[] NO_CODES = {};
+  private static final Dictionary EMPTY = new Dictionary(new Int64Vector(), true);
+
+  private Dictionary dictionary = EMPTY;
+  private int[] codes = NO_CODES;
+  private int minCode;
+  private int maxCode;
+
+  /**
+   * Replaces the content with {@code rowCount} rows and returns the code array to fill. The code
+   * bounds cover the whole dictionary until {@link #setCodeBounds} narrows them.
+   */
+  public int[] resetRows(Dictionary dictionary, int rowCount) {
+    if (rowCount > codes.length) {
+      codes = new int[growCapacity(codes.length, rowCount)];
+    }
+    this.dictionary = dictionary;
+    this.rowCount = rowCount;
+    setCodeBounds(0, dictionary.getEntryCount() - 1);
+    return codes;
+  }
+
+  /**
+   * Replaces the content with the rows of {@code source} at {@code rows[offset, offset + count)}.
+   */
+  public void selectRows(DictionaryVector source, int[] rows, int offset, int count) {
+    int[] target = resetRows(source.dictionary, count);
+    int[] sourceCodes = source.codes;
+    for (int index = 0; index < count; index++) {
+      target[index] = sourceCodes[rows[offset + index]];
+    }
+    setCodeBounds(source.minCode, source.maxCode);
+  }
+
+  /** Declares inclusive bounds of the codes. They need not be tight. */
+  public void setCodeBounds(int minCode, int maxCode) {
+    this.minCode = minCode;
+    this.maxCode = maxCode;
+  }
+
+  public Dictionary getDictionary() {
+    return dictionary;
+  }
+
+  public int[] getCodes() {
+    return codes;
+  }
+
+  public int getMinCode() {
+    return minCode;
+  }
+
+  public int getMaxCode() {
+    return maxCode;
+  }
+
+  @Override
+  public Layout getLayout() {
+    return dictionary.getValues().getLayout();
+  }
+
+  @Override
+  public boolean mayHaveNulls() {
+    return dictionary.getValues().mayHaveNulls();
+  }
+
+  @Override
+  public boolean isNull(int row) {
+    return dictionary.getValues().isNull(codes[row]);
+  }
+
+  @Override
+  public Value getValue(int row) {
+    return dictionary.getValues().getValue(codes[row]);
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return (long) Integer.BYTES * codes.length;
+  }
+}

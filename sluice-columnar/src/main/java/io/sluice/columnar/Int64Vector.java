@@ -1,0 +1,142 @@
+package io.sluice.columnar;
+
+import java.util.Arrays;
+
+/**
+ * A vector of 64-bit values.
+ *
+ * <p>A producer that knows bounds of the values without reading them, such as a scan, may declare
+ * them. Consumers use bounds to index directly and to omit overflow checks. Adding rows drops them.
+ */
+public final class Int64Vector extends FlatVector {
+  private static final long[] EMPTY = {};
+
+  private long[] values = EMPTY;
+  private long lowerBound;
+  private long upperBound;
+
+  /** The row count for which the bounds were declared, or -1. */
+  private int boundedRowCount = -1;
+
+  public Int64Vector() {}
+
+  /** Creates a vector that owns {@code values} and has one row for each of them. */
+  public Int64Vector(long[] values) {
+    this.values = values;
+    this.rowCount = values.length;
+  }
+
+  public long[] getValues() {
+    return values;
+  }
+
+  public long getLong(int row) {
+    return values[row];
+  }
+
+  public double getDouble(int row) {
+    return Double.longBitsToDouble(values[row]);
+  }
+
+  /** Replaces the content with {@code rowCount} non-NULL rows and returns the array to fill. */
+  public long[] resetRows(int rowCount) {
+    clear();
+    extendRows(rowCount);
+    return values;
+  }
+
+  public void appendLong(long value) {
+    int row = extendRows(1);
+    values[row] = value;
+  }
+
+  public void appendDouble(double value) {
+    appendLong(Double.doubleToRawLongBits(value));
+  }
+
+  /** Declares inclusive signed bounds of the current non-NULL values. They need not be tight. */
+  public void setBounds(long lowerBound, long upperBound) {
+    this.lowerBound = lowerBound;
+    this.upperBound = upperBound;
+    this.boundedRowCount = rowCount;
+  }
+
+  public boolean hasBounds() {
+    return boundedRowCount == rowCount;
+  }
+
+  public long getLowerBound() {
+    return hasBounds() ? lowerBound : Long.MIN_VALUE;
+  }
+
+  public long getUpperBound() {
+    return hasBounds() ? upperBound : Long.MAX_VALUE;
+  }
+
+  @Override
+  public void clear() {
+    super.clear();
+    boundedRowCount = -1;
+  }
+
+  @Override
+  public Layout getLayout() {
+    return Layout.INT64;
+  }
+
+  @Override
+  public Value getValue(int row) {
+    return isNull(row) ? Value.NULL : new Value.Int64(values[row]);
+  }
+
+  @Override
+  public long getUsedBytes() {
+    return (long) Long.BYTES * rowCount;
+  }
+
+  @Override
+  int getCapacity() {
+    return values.length;
+  }
+
+  @Override
+  long getValueArrayBytes() {
+    return (long) Long.BYTES * values.length;
+  }
+
+  @Override
+  void resizeValues(int capacity) {
+    values = Arrays.copyOf(values, capacity);
+  }
+
+  @Override
+  void writeEmptyValue(int row) {
+    values[row] = 0;
+  }
+
+  @Override
+  void appendNonNullValue(Value value) {
+    appendLong(value.toLong());
+  }
+
+  @Override
+  void copyValues(FlatVector source, int startRow, int count, int targetRow) {
+    System.arraycopy(((Int64Vector) source).values, startRow, values, targetRow, count);
+  }
+
+  @Override
+  void gatherValues(FlatVector source, int[] rows, int offset, int count, int targetRow) {
+    Int64Vector vector = (Int64Vector) source;
+    gatherWords(vector.values, rows, offset, count, values, targetRow);
+    if (targetRow == 0 && vector.hasBounds()) {
+      setBounds(vector.lowerBound, vector.upperBound);
+    }
+  }
+
+  static void gatherWords(
+      long[] source, int[] rows, int offset, int count, long[] target, int targetRow) {
+    for (int index = 0; index < count; index++) {
+      target[targetRow + index] = source[rows[offset + index]];
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package io.sluice.columnar;
+
+import org.jspecify.annotations.Nullable;
+
+/** A reusable buffer that selects rows of one column and keeps its dictionary encoding. */
+public final class RowSelector {
+  private @Nullable FlatVector flat;
+  private @Nullable DictionaryVector encoded;
+
+  /**
+   * Returns the rows of {@code source} that {@code rows[offset, offset + count)} lists. The result
+   * is valid until the next call. Every {@code source} has the same layout.
+   */
+  public ColumnVector selectRows(ColumnVector source, int[] rows, int offset, int count) {
+    if (source instanceof DictionaryVector codes) {
+      if (encoded == null) {
+        encoded = new DictionaryVector();
+      }
+      encoded.selectRows(codes, rows, offset, count);
+      return encoded;
+    }
+    if (flat == null) {
+      flat = source.getLayout().createVector();
+    }
+    flat.clear();
+    flat.appendRows(source, rows, offset, count);
+    return flat;
+  }
+
+  /** Creates one selector for each of {@code columnCount} columns. */
+  public static RowSelector[] createSelectors(int columnCount) {
+    RowSelector[] selectors = new RowSelector[columnCount];
+    for (int index = 0; index < columnCount; index++) {
+      selectors[index] = new RowSelector();
+    }
+    return selectors;
+  }
+}

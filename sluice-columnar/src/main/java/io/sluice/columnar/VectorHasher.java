@@ -1,0 +1,90 @@
+package io.sluice.columnar;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.Arrays;
+
+/**
+ * 64-bit hashes of values that are the same on every node and in every encoding. Hashes are
+ * bitwise: the planner normalizes keys whose type lacks {@link DataType#hasBitwiseEquality}.
+ */
+public final class VectorHasher {
+  public static final long NULL_HASH = 0x6A09E667F3BCC908L;
+
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+  private static final Hasher64 BYTES_HASHER = Hashing.komihash5_0();
+
+  private VectorHasher() {}
+
+  /** Returns a bijective mix of {@code value} in which every bit depends on every input bit. */
+  public static long hashLong(long value) {
+    long mixed = (value ^ (value >>> 32)) * GOLDEN_RATIO;
+    mixed = (mixed ^ (mixed >>> 29)) * 0xBF58476D1CE4E5B9L;
+    return mixed ^ (mixed >>> 32);
+  }
+
+  public static long hashWords(long high, long low) {
+    return combineHashes(hashLong(high), hashLong(low));
+  }
+
+  public static long hashBytes(byte[] data, int offset, int length) {
+    return BYTES_HASHER.hashBytesToLong(data, offset, length);
+  }
+
+  /** Combines the hash of the preceding columns with that of the next one. */
+  public static long combineHashes(long previous, long next) {
+    return Long.rotateLeft(previous * GOLDEN_RATIO, 31) + next;
+  }
+
+  public static long hashValue(Value value) {
+    return switch (value) {
+      case Value.Null _ -> NULL_HASH;
+      case Value.Int64(long word) -> hashLong(word);
+      case Value.Int128(long high, long low) -> hashWords(high, low);
+      case Value.Bytes(byte[] bytes) -> hashBytes(bytes, 0, bytes.length);
+    };
+  }
+
+  public static long hashRow(FlatVector vector, int row) {
+    if (vector.isNull(row)) {
+      return NULL_HASH;
+    }
+    if (vector instanceof Int64Vector longs) {
+      return hashLong(longs.getLong(row));
+    }
+    if (vector instanceof BytesVector strings) {
+      return hashBytes(strings.getData(), strings.getOffset(row), strings.getLength(row));
+    }
+    Int128Vector words = (Int128Vector) vector;
+    return hashWords(words.getHighWords()[row], words.getLowWords()[row]);
+  }
+
+  /** Writes to {@code hashes} the hash of each row's values in the columns {@code keyIndexes}. */
+  public static void hashRows(Batch batch, int[] keyIndexes, long[] hashes) {
+    int rowCount = batch.getRowCount();
+    Arrays.fill(hashes, 0, rowCount, 0);
+    for (int keyIndex : keyIndexes) {
+      combineColumn(batch.getColumn(keyIndex), rowCount, hashes);
+    }
+  }
+
+  private static void combineColumn(ColumnVector column, int rowCount, long[] hashes) {
+    if (column instanceof DictionaryVector encoded) {
+      FlatVector entries = encoded.getDictionary().getValues();
+      int[] codes = encoded.getCodes();
+      for (int row = 0; row < rowCount; row++) {
+        hashes[row] = combineHashes(hashes[row], hashRow(entries, codes[row]));
+      }
+    } else if (column instanceof Int64Vector longs && !longs.mayHaveNulls()) {
+      long[] values = longs.getValues();
+      for (int row = 0; row < rowCount; row++) {
+        hashes[row] = combineHashes(hashes[row], hashLong(values[row]));
+      }
+    } else {
+      FlatVector flat = (FlatVector) column;
+      for (int row = 0; row < rowCount; row++) {
+        hashes[row] = combineHashes(hashes[row], hashRow(flat, row));
+      }
+    }
+  }
+}
