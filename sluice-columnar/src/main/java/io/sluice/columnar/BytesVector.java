@@ -85,7 +85,7 @@ public final class BytesVector extends FlatVector {
   @Override
   public Value getValue(int row) {
     return isNull(row)
-        ? Value.NULL
+        ? Values.NULL
         : new Value.Bytes(Arrays.copyOfRange(data, offsets[row], offsets[row + 1]));
   }
 

@@ -37,7 +37,7 @@ public final class Int128Vector extends FlatVector {
 
   @Override
   public Value getValue(int row) {
-    return isNull(row) ? Value.NULL : new Value.Int128(highWords[row], lowWords[row]);
+    return isNull(row) ? Values.NULL : new Value.Int128(highWords[row], lowWords[row]);
   }
 
   @Override

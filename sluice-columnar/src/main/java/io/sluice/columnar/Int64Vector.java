@@ -86,7 +86,7 @@ public final class Int64Vector extends FlatVector {
 
   @Override
   public Value getValue(int row) {
-    return isNull(row) ? Value.NULL : new Value.Int64(values[row]);
+    return isNull(row) ? Values.NULL : new Value.Int64(values[row]);
   }
 
   @Override

@@ -9,9 +9,6 @@ import java.util.Arrays;
  * a vector, it carries no type. Equality is bitwise.
  */
 public sealed interface Value {
-  Value NULL = new Null();
-  Value FALSE = new Int64(0);
-  Value TRUE = new Int64(1);
 
   /** SQL NULL of any type. */
   record Null() implements Value {}
@@ -45,7 +42,7 @@ public sealed interface Value {
   }
 
   static Value fromBoolean(boolean value) {
-    return value ? TRUE : FALSE;
+    return value ? Values.TRUE : Values.FALSE;
   }
 
   static Value fromDouble(double value) {

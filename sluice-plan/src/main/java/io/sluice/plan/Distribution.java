@@ -1,0 +1,24 @@
+package io.sluice.plan;
+
+import java.util.List;
+
+/** Where the rows of a stage go. */
+public sealed interface Distribution {
+  /**
+   * Each row goes to the consumer partition that the hash of its key columns selects. Without keys,
+   * whole batches go to any partition.
+   */
+  record Hash(List<Integer> keyIndexes) implements Distribution {}
+
+  /** Each row goes once to every node of the consumer stage, where any instance may take it. */
+  record Broadcast() implements Distribution {}
+
+  /** All rows go to the consumer's only partition, in any order. */
+  record Gather() implements Distribution {}
+
+  /** Each partition emits one sorted run, and the consumer's only partition merges the runs. */
+  record Merge(List<SortKey> keys) implements Distribution {}
+
+  /** The rows of the final stage's only partition go to the client, in order. */
+  record Result() implements Distribution {}
+}

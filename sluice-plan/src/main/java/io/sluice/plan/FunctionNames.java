@@ -1,0 +1,46 @@
+package io.sluice.plan;
+
+/** The names of the {@link Expression.Call calls} that the planner creates or reasons about. */
+public final class FunctionNames {
+  /** Two or more boolean arguments. */
+  public static final String AND = "and";
+
+  /** Two or more boolean arguments. */
+  public static final String OR = "or";
+
+  public static final String NOT = "not";
+  public static final String IS_NULL = "is_null";
+  public static final String IS_NOT_NULL = "is_not_null";
+
+  /** Pairs of condition and result, then the ELSE result. Only the chosen result is evaluated. */
+  public static final String CASE = "case";
+
+  public static final String COALESCE = "coalesce";
+
+  /** The value, then one or more candidates of the same type. */
+  public static final String IN = "in";
+
+  /** Converts its argument to the type of the call. */
+  public static final String CAST = "cast";
+
+  /** Comparisons take two arguments of one type, or of two integer types. */
+  public static final String EQUAL = "=";
+
+  public static final String NOT_EQUAL = "<>";
+  public static final String LESS = "<";
+  public static final String LESS_OR_EQUAL = "<=";
+  public static final String GREATER = ">";
+  public static final String GREATER_OR_EQUAL = ">=";
+  public static final String IS_NOT_DISTINCT_FROM = "is_not_distinct_from";
+
+  /** The text, the pattern and optionally the escape character. */
+  public static final String LIKE = "like";
+
+  /**
+   * Maps equal floating-point or interval values to one representation of the same type, so that
+   * hash tables can compare keys bitwise.
+   */
+  public static final String NORMALIZE_KEY = "normalize_key";
+
+  private FunctionNames() {}
+}

@@ -1,0 +1,259 @@
+package io.sluice.plan;
+
+import io.sluice.columnar.Column;
+import io.sluice.columnar.DataType;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One operator of a stage. Columns are identified by position. {@link #getOutputTypes} computes its
+ * result, so it belongs in per-plan code, not per-execution code.
+ */
+public sealed interface PlanNode {
+  List<PlanNode> getInputs();
+
+  List<DataType> getOutputTypes();
+
+  /** A node without inputs. */
+  sealed interface Leaf extends PlanNode {
+    @Override
+    default List<PlanNode> getInputs() {
+      return List.of();
+    }
+  }
+
+  /** A node with one input. */
+  sealed interface Unary extends PlanNode {
+    PlanNode input();
+
+    @Override
+    default List<PlanNode> getInputs() {
+      return List.of(input());
+    }
+  }
+
+  /**
+   * Reads the splits of a table that the execution assigns to this node.
+   *
+   * @param scanId the position in {@link QueryPlan#listScans}
+   * @param columns the first {@code outputColumnCount} are the output; the rest serve only filters
+   * @param filter a condition over {@code columns} in addition to {@code predicates}
+   */
+  record Scan(
+      int scanId,
+      String tableName,
+      List<Column> columns,
+      int outputColumnCount,
+      List<ScanPredicate> predicates,
+      @Nullable Expression filter,
+      List<RuntimeFilter> runtimeFilters)
+      implements Leaf {
+    @Override
+    public List<DataType> getOutputTypes() {
+      return columns.stream().limit(outputColumnCount).map(Column::type).toList();
+    }
+  }
+
+  /**
+   * Returns rows that the coordinator supplies for each execution, such as those of {@code
+   * system.nodes}. It appears only in stages with one partition.
+   *
+   * @param tableName the qualified name
+   * @param columns all columns of the table
+   */
+  record VirtualScan(String tableName, List<Column> columns) implements Leaf {
+    @Override
+    public List<DataType> getOutputTypes() {
+      return columns.stream().map(Column::type).toList();
+    }
+  }
+
+  /** Rows of expressions without columns. It appears only in stages with one partition. */
+  record ValuesList(List<DataType> types, List<List<Expression>> rows) implements Leaf {
+    @Override
+    public List<DataType> getOutputTypes() {
+      return types;
+    }
+  }
+
+  /** Reads this partition's share of the output of stage {@code producerStageId}. */
+  record ExchangeSource(int producerStageId, List<DataType> types) implements Leaf {
+    @Override
+    public List<DataType> getOutputTypes() {
+      return types;
+    }
+  }
+
+  /** Keeps the rows for which {@code predicate} is true, and the columns {@code outputIndexes}. */
+  record Filter(PlanNode input, Expression predicate, List<Integer> outputIndexes)
+      implements Unary {
+    @Override
+    public List<DataType> getOutputTypes() {
+      return selectTypes(input.getOutputTypes(), outputIndexes);
+    }
+  }
+
+  record Project(PlanNode input, List<Expression> expressions) implements Unary {
+    @Override
+    public List<DataType> getOutputTypes() {
+      return Expressions.getTypes(expressions);
+    }
+  }
+
+  /** Returns each input row once for each of {@code projections}, as grouping sets need. */
+  record Expand(PlanNode input, List<List<Expression>> projections) implements Unary {
+    @Override
+    public List<DataType> getOutputTypes() {
+      return Expressions.getTypes(projections.getFirst());
+    }
+  }
+
+  /**
+   * Calls set-returning functions for each input row. The output is the input columns, one column
+   * for each call, and with {@code ordinality} a bigint that counts from 1. The calls advance
+   * together, and one that ends before the others gives NULLs.
+   *
+   * @param calls each has the type of the values that it returns
+   */
+  record TableFunction(PlanNode input, List<Expression.Call> calls, boolean ordinality)
+      implements Unary {
+    @Override
+    public List<DataType> getOutputTypes() {
+      List<DataType> types = concatenateTypes(input.getOutputTypes(), Expressions.getTypes(calls));
+      return ordinality ? concatenateTypes(types, List.of(DataType.BIGINT)) : types;
+    }
+  }
+
+  /**
+   * Groups rows by keys that compare bitwise. The output is the keys, followed by the results or,
+   * from a PARTIAL step, the state columns of each call. Without keys, SINGLE and FINAL return one
+   * row even for an empty input.
+   *
+   * <p>A FINAL step reads the output layout of a PARTIAL step with the same {@code calls}, whose
+   * column positions therefore refer to the input of that PARTIAL step.
+   *
+   * <p>A PARTIAL step may emit a group several times. If it has DISTINCT calls, they share one
+   * argument by which the input is partitioned: the step counts each value once per group, and its
+   * states merge like those of plain calls.
+   */
+  record Aggregate(
+      PlanNode input,
+      AggregateStep step,
+      List<Integer> keyIndexes,
+      List<AggregateCall> calls,
+      List<DataType> types)
+      implements Unary {
+    @Override
+    public List<DataType> getOutputTypes() {
+      return types;
+    }
+  }
+
+  /** The part of an aggregation that a node computes. */
+  enum AggregateStep {
+    SINGLE,
+    PARTIAL,
+    FINAL
+  }
+
+  /**
+   * A hash join, or a nested-loop join if {@code keys} is empty. It reads all of {@code right}
+   * before any of {@code left}, and may skip {@code left} if no row can result.
+   *
+   * @param condition a further requirement for a match, over the left and then the right columns
+   * @param outputIndexes positions among the left columns followed by the right columns or, for
+   *     MARK, followed by the mark
+   * @param broadcast whether {@code right} is an {@link ExchangeSource} of a BROADCAST stage. Then
+   *     the instances of a node together receive each row once, and share one table. The type does
+   *     not {@linkplain JoinType#tracksRightMatches track right matches}
+   */
+  record Join(
+      JoinType type,
+      PlanNode left,
+      PlanNode right,
+      List<JoinKey> keys,
+      @Nullable Expression condition,
+      List<Integer> outputIndexes,
+      boolean broadcast,
+      List<RuntimeFilter> runtimeFilters)
+      implements PlanNode {
+    @Override
+    public List<PlanNode> getInputs() {
+      return List.of(left, right);
+    }
+
+    @Override
+    public List<DataType> getOutputTypes() {
+      List<DataType> rightTypes =
+          type == JoinType.MARK ? List.of(DataType.BOOLEAN) : right.getOutputTypes();
+      return selectTypes(concatenateTypes(left.getOutputTypes(), rightTypes), outputIndexes);
+    }
+  }
+
+  /**
+   * Sorts its input. The planner lists every column in {@code keys}, so rows tie only if their
+   * values are equal; such rows (-0.0 and 0.0) are then ordered by their bits.
+   *
+   * @param offset with {@code limit}, a row-independent bigint that is added to it
+   * @param limit a row-independent bigint; unless it is NULL, only the first {@code offset + limit}
+   *     rows are returned. The {@link Limit} above applies the offset and validates both
+   */
+  record Sort(
+      PlanNode input, List<SortKey> keys, @Nullable Expression offset, @Nullable Expression limit)
+      implements Unary {
+    @Override
+    public List<DataType> getOutputTypes() {
+      return input.getOutputTypes();
+    }
+  }
+
+  /** OFFSET and LIMIT, as row-independent bigints. Absent or NULL means none. */
+  record Limit(PlanNode input, @Nullable Expression offset, @Nullable Expression limit)
+      implements Unary {
+    @Override
+    public List<DataType> getOutputTypes() {
+      return input.getOutputTypes();
+    }
+  }
+
+  /**
+   * Appends one column for each call. The input is sorted by {@code partitionIndexes} and then by
+   * {@code orderKeys}, and the output keeps its order.
+   */
+  record Window(
+      PlanNode input,
+      List<Integer> partitionIndexes,
+      List<SortKey> orderKeys,
+      List<WindowCall> calls)
+      implements Unary {
+    @Override
+    public List<DataType> getOutputTypes() {
+      return concatenateTypes(
+          input.getOutputTypes(), calls.stream().map(WindowCall::type).toList());
+    }
+  }
+
+  /** Returns the rows of inputs with equal types, reading one input after the other. */
+  record Union(List<PlanNode> inputs) implements PlanNode {
+    @Override
+    public List<PlanNode> getInputs() {
+      return inputs;
+    }
+
+    @Override
+    public List<DataType> getOutputTypes() {
+      return inputs.getFirst().getOutputTypes();
+    }
+  }
+
+  private static List<DataType> selectTypes(List<DataType> types, List<Integer> indexes) {
+    return indexes.stream().map(types::get).toList();
+  }
+
+  private static List<DataType> concatenateTypes(List<DataType> first, List<DataType> second) {
+    List<DataType> types = new ArrayList<>(first);
+    types.addAll(second);
+    return List.copyOf(types);
+  }
+}

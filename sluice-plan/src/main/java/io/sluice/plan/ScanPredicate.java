@@ -1,0 +1,26 @@
+package io.sluice.plan;
+
+import java.util.List;
+
+/**
+ * A condition on one column that storage uses to prune and that the scan enforces exactly.
+ *
+ * @param columnIndex the position in {@link PlanNode.Scan#columns}
+ * @param operands row-independent expressions in the column's representation, although an integer
+ *     may lie outside the column type's range. A NULL operand matches no row
+ */
+public record ScanPredicate(int columnIndex, Comparison comparison, List<Expression> operands) {
+
+  /** IN takes one or more operands, the NULL tests none, and the others one. */
+  public enum Comparison {
+    EQUAL,
+    NOT_EQUAL,
+    LESS,
+    LESS_OR_EQUAL,
+    GREATER,
+    GREATER_OR_EQUAL,
+    IN,
+    IS_NULL,
+    IS_NOT_NULL
+  }
+}

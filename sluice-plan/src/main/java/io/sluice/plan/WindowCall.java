@@ -1,0 +1,52 @@
+package io.sluice.plan;
+
+import io.sluice.columnar.DataType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One ranking, value or aggregate function over a window.
+ *
+ * @param arguments columns or row-independent expressions
+ * @param filter the boolean column of an aggregate's FILTER clause
+ */
+public record WindowCall(
+    String name,
+    List<Expression> arguments,
+    Expression.@Nullable ColumnReference filter,
+    Frame frame,
+    DataType type) {
+
+  /** The rows of the partition that the function sees for each row. */
+  public record Frame(FrameUnit unit, FrameBound start, FrameBound end) {
+    /** RANGE BETWEEN UNBOUNDED PRECEDING AND CURRENT ROW. */
+    public static final Frame DEFAULT =
+        new Frame(
+            FrameUnit.RANGE,
+            new FrameBound(BoundKind.UNBOUNDED_PRECEDING, null),
+            new FrameBound(BoundKind.CURRENT_ROW, null));
+  }
+
+  /**
+   * One end of a frame.
+   *
+   * @param offset for PRECEDING and FOLLOWING only. Under ROWS and GROUPS, a row-independent
+   *     bigint. Under RANGE, a column with the order key's value at the bound, in the order key's
+   *     type or in a type that differs only in integer width or decimal precision
+   */
+  public record FrameBound(BoundKind kind, @Nullable Expression offset) {}
+
+  public enum FrameUnit {
+    ROWS,
+    RANGE,
+    GROUPS
+  }
+
+  public enum BoundKind {
+    UNBOUNDED_PRECEDING,
+    PRECEDING,
+    CURRENT_ROW,
+    FOLLOWING,
+    UNBOUNDED_FOLLOWING
+  }
+}
