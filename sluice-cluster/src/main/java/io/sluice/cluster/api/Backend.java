@@ -1,0 +1,20 @@
+package io.sluice.cluster.api;
+
+import org.jspecify.annotations.Nullable;
+
+/** A PostgreSQL client connection. Its methods may be called from any thread. */
+public interface Backend {
+  SessionState getSessionState();
+
+  /** Returns the text of the running statement, or null if the connection is idle. */
+  @Nullable String getRunningSql();
+
+  /** Compares a CancelRequest's key with this backend's, in constant time. */
+  boolean matchesSecretKey(byte[] secretKey);
+
+  /** Fails the running statement, if there is one, with SQLSTATE 57014. */
+  void cancelStatement();
+
+  /** Closes the connection with SQLSTATE 57P01. */
+  void terminateSession();
+}

@@ -1,0 +1,21 @@
+package io.sluice.cluster.api;
+
+import java.util.List;
+
+/** The health and metrics of the local node, whatever its role. */
+public interface NodeMonitor {
+  /**
+   * @param isReady on a coordinator, whether it has a catalog and a worker; on a worker, whether a
+   *     coordinator acknowledges its heartbeats
+   * @param isCatalogLoaded whether this coordinator has listed the tables at least once
+   * @param activeWorkerCount the workers to which this coordinator sends queries
+   */
+  record Health(boolean isReady, boolean isCatalogLoaded, int activeWorkerCount) {}
+
+  /** One Prometheus sample. It is a counter if its name ends in {@code _total}, else a gauge. */
+  record Metric(String name, String help, double value) {}
+
+  Health getHealth();
+
+  List<Metric> collectMetrics();
+}

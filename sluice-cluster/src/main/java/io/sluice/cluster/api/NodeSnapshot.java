@@ -1,0 +1,19 @@
+package io.sluice.cluster.api;
+
+/**
+ * A row of {@code system.nodes}.
+ *
+ * @param role {@code coordinator}, {@code worker} or {@code both}
+ * @param state {@code active}, or the reason why the node gets no work
+ * @param queryMemoryBytes the part of {@code memoryUsedBytes} that is not cache
+ */
+public record NodeSnapshot(
+    String nodeId,
+    String role,
+    String state,
+    int threadCount,
+    long memoryLimitBytes,
+    long memoryUsedBytes,
+    long memoryPeakBytes,
+    long queryMemoryBytes,
+    long liveInstanceCount) {}

@@ -1,0 +1,21 @@
+package io.sluice.cluster.api;
+
+import io.sluice.runtime.error.QueryException;
+
+/** Controls one started query. Every method may be called at any time, after its end too. */
+public interface QueryHandle {
+  /** The {@link QueryListener#onChunk} calls that a query may make before any request. */
+  int INITIAL_DEMAND = 2;
+
+  /** Returns an id that is unique in the cluster, made of letters, digits, '-' and '_'. */
+  String getQueryId();
+
+  /** Permits one more {@link QueryListener#onChunk} call. No demand stops the query's stages. */
+  void requestChunk();
+
+  /** Fails the query with {@code reason} and frees its resources, unless it has ended. */
+  void cancelQuery(QueryException reason);
+
+  /** Returns the query's current state and usage, without its stages. */
+  QuerySnapshot takeSnapshot();
+}

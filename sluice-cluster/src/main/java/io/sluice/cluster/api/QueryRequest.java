@@ -1,0 +1,19 @@
+package io.sluice.cluster.api;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.execution.result.ResultFormat;
+import java.util.List;
+
+/**
+ * One execution of a statement.
+ *
+ * @param parameterTypes the type of each parameter; never {@link DataType#UNKNOWN}
+ * @param parameters the value of each parameter, in its type's layout
+ */
+public record QueryRequest(
+    SessionState session,
+    String sql,
+    List<DataType> parameterTypes,
+    List<Value> parameters,
+    ResultFormat format) {}

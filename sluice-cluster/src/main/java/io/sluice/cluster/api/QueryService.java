@@ -1,0 +1,56 @@
+package io.sluice.cluster.api;
+
+import io.sluice.columnar.DataType;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A coordinator's entry points. Network threads call them, so a slow step, such as planning on a
+ * cache miss, runs elsewhere. Failures are reported as a {@link
+ * io.sluice.runtime.error.QueryException} through the listener or future, never thrown.
+ *
+ * <p>A statement here is one query or EXPLAIN. The protocols handle session statements themselves.
+ */
+public interface QueryService {
+  /**
+   * Resolves the types of a statement's parameters and result without running it.
+   *
+   * @param declaredTypes the types of the first parameters; {@link DataType#UNKNOWN} and the
+   *     parameters beyond the list are inferred
+   */
+  CompletableFuture<StatementDescription> describeStatement(
+      SessionState session, String sql, List<DataType> declaredTypes);
+
+  /** Starts a query. The listener may be called before this method returns. */
+  QueryHandle startQuery(QueryRequest request, QueryListener listener);
+
+  /**
+   * Cancels a query of any coordinator, if {@code requester} may access it.
+   *
+   * @return whether such a query was running
+   */
+  CompletableFuture<Boolean> cancelQuery(SessionState requester, String queryId);
+
+  /**
+   * Lists a client connection in {@code pg_stat_activity} and makes it reachable by {@link
+   * #cancelBackend}, {@code pg_cancel_backend} and {@code pg_terminate_backend}.
+   *
+   * @return a positive process id that is unique in the cluster
+   */
+  int registerBackend(Backend backend);
+
+  void unregisterBackend(int processId);
+
+  /** Cancels the statement of a backend of any coordinator, if its secret key matches. */
+  void cancelBackend(int processId, byte[] secretKey);
+
+  /** Returns the nodes that this coordinator knows, itself included. */
+  List<NodeSnapshot> listNodes();
+
+  /** Returns this coordinator's running and recent queries that {@code requester} may access. */
+  List<QuerySnapshot> listQueries(SessionState requester);
+
+  /** Returns a query that {@link #listQueries} would list, with its stages, or null. */
+  @Nullable QuerySnapshot findQuery(SessionState requester, String queryId);
+}

@@ -1,0 +1,31 @@
+package io.sluice.cluster.api;
+
+import java.time.ZoneId;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a client's session that affects a query. A session reuses one instance until a
+ * setting changes.
+ *
+ * @param tenant the only tenant whose rows and queries the session may see, or null for all
+ * @param partitionCount the partitions of every stage but the final one, or 0 for the planner's
+ *     choice
+ * @param statementTimeoutMillis the time after which the service cancels a query, or 0 for never
+ * @param processId the value of {@code pg_backend_pid()}; 0 over HTTP
+ * @param settings what {@code current_setting} returns, by lowercase name
+ */
+public record SessionState(
+    String user,
+    @Nullable String tenant,
+    ZoneId timeZone,
+    int partitionCount,
+    long statementTimeoutMillis,
+    int processId,
+    Map<String, String> settings) {
+
+  /** Returns whether this session may see and cancel work of a session with {@code ownerTenant}. */
+  public boolean mayAccessTenant(@Nullable String ownerTenant) {
+    return tenant == null || tenant.equals(ownerTenant);
+  }
+}

@@ -1,0 +1,28 @@
+package io.sluice.execution.result;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * Consecutive whole rows of a result in a {@link ResultFormat}. Immutable.
+ *
+ * @param data holds the rows in its first {@code length} bytes
+ * @param checksum the sum, modulo 2^64, of the rows' hashes; a result's checksum is the sum of its
+ *     chunks' checksums
+ */
+public record ResultChunk(byte[] data, int length, int rowCount, long checksum) {
+  public static final ResultChunk EMPTY = new ResultChunk(new byte[0], 0, 0, 0);
+
+  /** Reads a chunk that {@link #encode} wrote. */
+  public static ResultChunk decode(ByteBuf input) {
+    int rowCount = input.readInt();
+    long checksum = input.readLong();
+    ByteBuf rows = input.readSlice(input.readInt());
+    byte[] data = new byte[rows.readableBytes()];
+    rows.readBytes(data);
+    return new ResultChunk(data, data.length, rowCount, checksum);
+  }
+
+  public void encode(ByteBuf output) {
+    output.writeInt(rowCount).writeLong(checksum).writeInt(length).writeBytes(data, 0, length);
+  }
+}
