@@ -1,0 +1,30 @@
+package io.sluice.bench;
+
+import io.sluice.bench.command.BenchCommand;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** Entry point of the commands that need DuckDB on the class path. */
+@Command(
+    name = "sluice",
+    mixinStandardHelpOptions = true,
+    scope = CommandLine.ScopeType.INHERIT,
+    showDefaultValues = true,
+    subcommands = BenchCommand.class)
+public final class BenchMain {
+  private BenchMain() {}
+
+  public static void main(String[] arguments) {
+    System.exit(executeCommand(arguments));
+  }
+
+  /** Runs one command line and returns its exit status. */
+  public static int executeCommand(String... arguments) {
+    return new CommandLine(new BenchMain())
+        .setExecutionExceptionHandler((exception, commandLine, _) -> {
+          commandLine.getErr().println("error: " + exception);
+          return 1;
+        })
+        .execute(arguments);
+  }
+}

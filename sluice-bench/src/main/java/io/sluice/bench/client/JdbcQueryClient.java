@@ -1,0 +1,85 @@
+package io.sluice.bench.client;
+
+import io.sluice.bench.duckdb.DuckDb;
+import io.sluice.bench.result.EndMarker;
+import io.sluice.bench.result.JdbcRows;
+import io.sluice.bench.result.QueryResult;
+import io.sluice.bench.result.ResultBuilder;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Sends queries through a JDBC driver. */
+final class JdbcQueryClient implements QueryClient {
+  /** Opens a connection to the target. */
+  interface Connector {
+    Connection openConnection() throws SQLException;
+  }
+
+  private final Connector connector;
+  private final boolean isPostgres;
+  private final ClientSettings settings;
+  private @Nullable Connection connection;
+
+  JdbcQueryClient(Connector connector, boolean isPostgres, ClientSettings settings) {
+    this.connector = connector;
+    this.isPostgres = isPostgres;
+    this.settings = settings;
+  }
+
+  @Override
+  public QueryResult executeQuery(String sql, int maxRetainedBytes) throws SQLException {
+    try (Statement statement = getConnection().createStatement()) {
+      statement.setEscapeProcessing(false);
+      statement.setFetchSize(settings.fetchSize());
+      try (ResultSet rows = statement.executeQuery(sql)) {
+        var builder = new ResultBuilder(maxRetainedBytes);
+        int columnCount = rows.getMetaData().getColumnCount();
+        if (!isPostgres) {
+          JdbcRows.convertValues(rows, builder);
+          return builder.buildResult(columnCount, null, false);
+        }
+        JdbcRows.copyWireText(rows, builder);
+        // The driver attaches the notices of later fetches to the result set.
+        EndMarker marker = EndMarker.findInNotices(statement.getWarnings());
+        return builder.buildResult(
+            columnCount,
+            marker != null ? marker : EndMarker.findInNotices(rows.getWarnings()),
+            settings.endMarkerRequired());
+      }
+    } catch (SQLException exception) {
+      // The session may be in an aborted transaction or lack its settings.
+      close();
+      throw exception;
+    }
+  }
+
+  private Connection getConnection() throws SQLException {
+    if (connection == null) {
+      connection = connector.openConnection();
+      try (Statement statement = connection.createStatement()) {
+        for (Map.Entry<String, String> setting : settings.sessionSettings().entrySet()) {
+          statement.execute(
+              "SET " + setting.getKey() + " = " + DuckDb.quoteLiteral(setting.getValue()));
+        }
+      }
+      if (isPostgres && settings.fetchSize() > 0) {
+        // The driver ignores the fetch size in autocommit mode.
+        connection.setAutoCommit(false);
+      }
+    }
+    return connection;
+  }
+
+  @Override
+  public void close() throws SQLException {
+    Connection openConnection = connection;
+    connection = null;
+    if (openConnection != null) {
+      openConnection.close();
+    }
+  }
+}

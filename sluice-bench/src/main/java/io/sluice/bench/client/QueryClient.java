@@ -1,0 +1,18 @@
+package io.sluice.bench.client;
+
+import io.sluice.bench.result.QueryResult;
+import java.sql.SQLException;
+
+/** One session, used by one thread. It connects on first use and again after a lost connection. */
+public interface QueryClient extends AutoCloseable {
+  /**
+   * Runs {@code sql}, reads all rows and verifies the end marker. Of a result larger than {@code
+   * maxRetainedBytes}, only the hashes are kept.
+   *
+   * @throws SQLException if the query or connection fails, or the end marker is wrong or missing
+   */
+  QueryResult executeQuery(String sql, int maxRetainedBytes) throws SQLException;
+
+  @Override
+  void close() throws SQLException;
+}

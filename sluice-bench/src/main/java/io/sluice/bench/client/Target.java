@@ -1,0 +1,55 @@
+package io.sluice.bench.client;
+
+import io.sluice.bench.duckdb.DuckDb;
+import java.net.URI;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+
+/** The engine under test: one or more URLs, assigned to clients round robin. */
+public final class Target implements AutoCloseable {
+  /** The URL that selects the embedded database. */
+  public static final String EMBEDDED_DUCKDB_URL = "duckdb";
+
+  private final List<String> urls;
+  private final @Nullable DuckDb embedded;
+  private final ClientSettings settings;
+
+  /** Takes ownership of {@code embedded}, which serves {@link #EMBEDDED_DUCKDB_URL}. */
+  public Target(List<String> urls, @Nullable DuckDb embedded, ClientSettings settings) {
+    this.urls = List.copyOf(urls);
+    this.embedded = embedded;
+    this.settings = settings;
+  }
+
+  /** Creates a client for {@code user}, or for the configured user if it is null. */
+  public QueryClient createClient(int clientIndex, @Nullable String user) {
+    String url = urls.get(clientIndex % urls.size());
+    ClientSettings clientSettings = user == null ? settings : settings.replaceUser(user);
+    if (embedded != null && url.equals(EMBEDDED_DUCKDB_URL)) {
+      return new JdbcQueryClient(embedded::openPostgresCompatibleConnection, false, clientSettings);
+    }
+    if (url.matches("https?://.*")) {
+      return new HttpQueryClient(URI.create(url), clientSettings);
+    }
+    boolean isPostgres = url.startsWith("jdbc:postgresql:");
+    var properties = new Properties();
+    properties.setProperty("user", clientSettings.user());
+    if (isPostgres) {
+      properties.setProperty("socketTimeout", Long.toString(settings.timeout().toSeconds()));
+      // The checksum covers the text format.
+      properties.setProperty("binaryTransfer", "false");
+    }
+    return new JdbcQueryClient(
+        () -> DriverManager.getConnection(url, properties), isPostgres, clientSettings);
+  }
+
+  @Override
+  public void close() throws SQLException {
+    if (embedded != null) {
+      embedded.close();
+    }
+  }
+}

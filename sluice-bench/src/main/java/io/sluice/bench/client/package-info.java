@@ -1,0 +1,2 @@
+/** JDBC and HTTP clients behind one interface. */
+package io.sluice.bench.client;

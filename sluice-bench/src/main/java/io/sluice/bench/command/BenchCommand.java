@@ -1,0 +1,15 @@
+package io.sluice.bench.command;
+
+import picocli.CommandLine.Command;
+
+/** Parent of the benchmark subcommands. */
+@Command(
+    name = "bench",
+    description = "Generates a workload's data and runs the workload against Sluice or a peer.",
+    subcommands = {
+      GenerateCommand.class,
+      VerifyCommand.class,
+      RunCommand.class,
+      SlowdownCommand.class
+    })
+public final class BenchCommand {}

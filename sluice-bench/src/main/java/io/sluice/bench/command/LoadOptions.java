@@ -1,0 +1,76 @@
+package io.sluice.bench.command;
+
+import io.sluice.bench.duckdb.DuckDb;
+import io.sluice.bench.load.AnswerLog;
+import io.sluice.bench.load.MeasurementWindow;
+import io.sluice.bench.oracle.Oracle;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.sql.SQLException;
+import java.util.concurrent.ExecutionException;
+import picocli.CommandLine.Option;
+
+/** Options that {@code run} and {@code slowdown} share, and their check of the answers. */
+final class LoadOptions {
+  /** From this many answers on, building DuckDB's sorted tables is cheaper than reading Parquet. */
+  private static final int SORTED_TABLES_ANSWER_COUNT = 5_000;
+
+  @Option(names = "--warmup", description = "Untimed seconds before the measurement.")
+  double warmupSeconds = 10;
+
+  @Option(names = "--duration", description = "Timed seconds.")
+  double durationSeconds = 30;
+
+  @Option(
+      names = "--heavy-users",
+      description = "Connect each heavy client as its own user: heavy_0, heavy_1 and so on.")
+  boolean separateHeavyUsers;
+
+  @Option(names = "--check-limit", description = "Check a random sample of this many answers.")
+  int checkLimit = Integer.MAX_VALUE;
+
+  @Option(names = "--no-check", description = "Do not check answers against DuckDB.")
+  boolean checkDisabled;
+
+  AnswerLog createAnswerLog() throws IOException {
+    return new AnswerLog(!checkDisabled);
+  }
+
+  MeasurementWindow startWindow() {
+    long startNanos = System.nanoTime() + (long) (warmupSeconds * 1e9);
+    return new MeasurementWindow(startNanos, startNanos + (long) (durationSeconds * 1e9));
+  }
+
+  /** Prints the errors and the outcome of the check, and returns the exit status. */
+  int checkAnswers(AnswerLog answers, TargetOptions target)
+      throws IOException, SQLException, InterruptedException, ExecutionException {
+    long errorCount = answers.printErrors();
+    if (checkDisabled) {
+      IO.println("check: disabled; no answer was compared with DuckDB");
+      return errorCount == 0 ? 0 : 1;
+    }
+    int answerCount = answers.getDistinctCount();
+    int checkedCount = Math.min(checkLimit, answerCount);
+    boolean useSortedTables =
+        checkedCount >= SORTED_TABLES_ANSWER_COUNT || Files.exists(target.getDuckDbFile());
+    int threadCount = Runtime.getRuntime().availableProcessors();
+    var limits =
+        new DuckDb.Limits(threadCount, target.duckDb.memoryLimit, target.duckDb.temporarySizeLimit);
+    try (DuckDb database =
+        useSortedTables
+            ? target.openSortedTables(limits)
+            : DuckDb.openParquetViews(target.dataDirectory, limits)) {
+      int wrongCount =
+          answers.countWrongAnswers(
+              new Oracle(database), checkedCount, threadCount, target.workload.seed);
+      IO.println(
+          "check: %d wrong among %s%d of %d distinct answers"
+              .formatted(
+                  wrongCount,
+                  checkedCount < answerCount ? "a sample of " : "",
+                  checkedCount,
+                  answerCount));
+      return errorCount == 0 && wrongCount == 0 ? 0 : 1;
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.sluice.bench.command;
+
+import io.sluice.bench.client.QueryClient;
+import io.sluice.bench.client.Target;
+import io.sluice.bench.load.AnswerLog;
+import io.sluice.bench.load.LatencyStatistics;
+import io.sluice.bench.load.LoadGenerator;
+import io.sluice.bench.load.MeasurementWindow;
+import io.sluice.bench.load.SlowdownProbe;
+import io.sluice.bench.workload.Request;
+import io.sluice.bench.workload.Workload;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Measures each light request's latency beside heavy clients, relative to its idle latency. */
+@Command(name = "slowdown", description = "Measures how much heavy clients slow light requests.")
+final class SlowdownCommand implements Callable<Integer> {
+  @Mixin final TargetOptions options = new TargetOptions();
+  @Mixin final LoadOptions load = new LoadOptions();
+
+  @Option(names = "--requests", description = "Length of the fixed list of light requests.")
+  int requestCount = 500;
+
+  @Option(names = "--heavy-clients", description = "Clients that cycle through the heavy queries.")
+  int heavyClientCount = 4;
+
+  @Override
+  public Integer call() throws Exception {
+    if (requestCount < 1) {
+      throw new IllegalArgumentException(
+          "--requests=%d must be at least 1".formatted(requestCount));
+    }
+    Workload workload = options.loadWorkload();
+    var random = new SplittableRandom(options.workload.seed);
+    List<Request> requests =
+        Stream.generate(() -> workload.drawLightRequest(random)).limit(requestCount).toList();
+    try (AnswerLog answers = load.createAnswerLog()) {
+      try (Target target = options.openTarget();
+          QueryClient client = target.createClient(0, null);
+          var generator = new LoadGenerator(workload, target, answers, options.workload.seed)) {
+        var probe = new SlowdownProbe(requests, client, answers);
+        probe.measureIdleLatencies(load.startWindow().startNanos());
+        long nowNanos = System.nanoTime();
+        probe.printSlowdown(
+            "no heavy clients",
+            new MeasurementWindow(nowNanos, nowNanos + (long) (load.durationSeconds * 1e9)));
+        MeasurementWindow window = load.startWindow();
+        LatencyStatistics heavy =
+            generator.startHeavyClients(heavyClientCount, load.separateHeavyUsers, window);
+        probe.printSlowdown(heavyClientCount + " heavy clients", window);
+        generator.awaitClients();
+        heavy.printSummary("heavy", "min", 60);
+      }
+      return load.checkAnswers(answers, options);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The subcommands of {@code sluice bench} and their shared options. */
+package io.sluice.bench.command;

@@ -1,0 +1,156 @@
+package io.sluice.bench.duckdb;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.sql.Types;
+import java.util.List;
+import java.util.Properties;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.duckdb.DuckDBConnection;
+
+/** An embedded DuckDB database with bounded memory and spill space. Thread-safe. */
+public final class DuckDb implements AutoCloseable {
+  /** Resource limits. The sizes are in DuckDB's syntax, such as {@code 8GB}. */
+  public record Limits(int threadCount, String memoryLimit, String temporarySizeLimit) {}
+
+  private static final AtomicInteger INSTANCE_COUNT = new AtomicInteger();
+
+  private final DuckDBConnection rootConnection;
+
+  private DuckDb(String location, boolean readOnly, Limits limits) throws SQLException {
+    var properties = new Properties();
+    properties.setProperty("duckdb.read_only", Boolean.toString(readOnly));
+    properties.setProperty("jdbc_stream_results", "true");
+    rootConnection =
+        DriverManager.getConnection("jdbc:duckdb:" + location, properties)
+            .unwrap(DuckDBConnection.class);
+    // DuckDB creates this directory when it first spills, and deletes it on close.
+    Path spillDirectory =
+        Path.of(
+            System.getProperty("java.io.tmpdir"),
+            "sluice-duckdb-%d-%d"
+                .formatted(ProcessHandle.current().pid(), INSTANCE_COUNT.incrementAndGet()));
+    executeScript(
+        "SET threads = %d; SET memory_limit = %s; SET max_temp_directory_size = %s; SET GLOBAL parquet_metadata_cache = true"
+            .formatted(
+                limits.threadCount(),
+                quoteLiteral(limits.memoryLimit()),
+                quoteLiteral(limits.temporarySizeLimit())));
+    executeScript("SET temp_directory = " + quoteLiteral(spillDirectory.toString()));
+  }
+
+  public static DuckDb openInMemory(Limits limits) throws SQLException {
+    return new DuckDb("", false, limits);
+  }
+
+  /** Opens a database with one view per subdirectory of {@code dataDirectory}. */
+  public static DuckDb openParquetViews(Path dataDirectory, Limits limits)
+      throws IOException, SQLException {
+    List<Path> tables = listTableDirectories(dataDirectory);
+    DuckDb database = openInMemory(limits);
+    for (Path table : tables) {
+      database.executeScript("CREATE VIEW " + formatTableDefinition(table));
+    }
+    return database;
+  }
+
+  /**
+   * Opens DuckDB's own copy of the tables, read-only, and creates {@code file} if it is missing. A
+   * table with {@code tenant_id} and a timestamp column is sorted by both; others keep their order.
+   */
+  public static DuckDb openSortedTables(Path dataDirectory, Path file, Limits limits)
+      throws IOException, SQLException {
+    if (!Files.exists(file)) {
+      Path partialFile = Path.of(file + "." + ProcessHandle.current().pid());
+      var loadLimits =
+          new Limits(
+              Runtime.getRuntime().availableProcessors(),
+              limits.memoryLimit(),
+              limits.temporarySizeLimit());
+      try (var database = new DuckDb(partialFile.toString(), false, loadLimits)) {
+        for (Path table : listTableDirectories(dataDirectory)) {
+          database.executeScript(
+              "CREATE TABLE " + formatTableDefinition(table) + database.chooseSortOrder(table));
+        }
+      }
+      Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+    return new DuckDb(file.toString(), true, limits);
+  }
+
+  private String chooseSortOrder(Path table) throws SQLException {
+    try (Connection connection = openConnection();
+        PreparedStatement statement = connection.prepareStatement(formatScan(table))) {
+      ResultSetMetaData metadata = statement.getMetaData();
+      boolean hasTenantColumn = false;
+      String timeKey = "";
+      for (int column = metadata.getColumnCount(); column >= 1; column--) {
+        hasTenantColumn |= metadata.getColumnLabel(column).equals("tenant_id");
+        if (metadata.getColumnType(column) == Types.TIMESTAMP) {
+          timeKey = ", " + column;
+        }
+      }
+      return hasTenantColumn && !timeKey.isEmpty() ? " ORDER BY tenant_id" + timeKey : "";
+    }
+  }
+
+  private static List<Path> listTableDirectories(Path dataDirectory) throws IOException {
+    try (Stream<Path> entries = Files.list(dataDirectory)) {
+      return entries
+          .filter(
+              path -> Files.isDirectory(path) && !path.getFileName().toString().matches("[_.].*"))
+          .toList();
+    }
+  }
+
+  private static String formatTableDefinition(Path table) {
+    return "\"%s\" AS %s"
+        .formatted(table.getFileName().toString().replace("\"", "\"\""), formatScan(table));
+  }
+
+  private static String formatScan(Path table) {
+    return "SELECT * FROM read_parquet(%s)"
+        .formatted(quoteLiteral(table.toAbsolutePath() + "/**/*.parquet"));
+  }
+
+  public static String quoteLiteral(String text) {
+    return "'" + text.replace("'", "''") + "'";
+  }
+
+  /** Runs statements in order on one connection, with DuckDB's own semantics. */
+  public void executeScript(String script) throws SQLException {
+    try (Connection connection = openConnection();
+        Statement statement = connection.createStatement()) {
+      statement.execute(script);
+    }
+  }
+
+  /** Opens a connection with DuckDB's own semantics. */
+  public DuckDBConnection openConnection() throws SQLException {
+    return rootConnection.duplicate();
+  }
+
+  /** Opens a connection with PostgreSQL's integer division and NULL order, in time zone UTC. */
+  public Connection openPostgresCompatibleConnection() throws SQLException {
+    Connection connection = openConnection();
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(
+          "SET integer_division = true; SET TimeZone = 'UTC'; SET default_null_order = 'nulls_last_on_asc_first_on_desc'");
+    }
+    return connection;
+  }
+
+  @Override
+  public void close() throws SQLException {
+    rootConnection.close();
+  }
+}

@@ -1,0 +1,2 @@
+/** Load generation, latency statistics, and recording of answers for a later check. */
+package io.sluice.bench.load;

@@ -1,0 +1,2 @@
+/** Comparison of results with DuckDB's. */
+package io.sluice.bench.oracle;

@@ -1,0 +1,2 @@
+/** Entry point of the benchmark tools. */
+package io.sluice.bench;

@@ -1,0 +1,2 @@
+/** Workloads: query templates, their bindings, and data generation. */
+package io.sluice.bench.workload;
