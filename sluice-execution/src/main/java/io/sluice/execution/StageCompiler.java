@@ -1,0 +1,45 @@
+package io.sluice.execution;
+
+import io.sluice.execution.operator.BatchListSource;
+import io.sluice.execution.operator.OperatorFactory;
+import io.sluice.execution.operator.OperatorTree;
+import io.sluice.execution.operator.UnionOperator;
+import io.sluice.execution.operator.VirtualTableRows;
+import io.sluice.plan.PlanNode;
+import io.sluice.plan.Stage;
+import io.sluice.runtime.error.QueryException;
+
+/** Compiles the plan nodes of a stage into operator factories. */
+public final class StageCompiler {
+  private StageCompiler() {}
+
+  /** Compiles {@code stage}, whose output goes to the operators that {@code sink} creates. */
+  public static OperatorTree compileStage(Stage stage, OperatorFactory sink) {
+    return new OperatorTree(sink, stage.root(), StageCompiler::compileNode);
+  }
+
+  public static OperatorFactory compileNode(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Scan _ -> throw QueryException.createUnsupported("scan");
+
+      case PlanNode.VirtualScan scan ->
+          context ->
+              new BatchListSource(
+                  context
+                      .getQuery()
+                      .getService(VirtualTableRows.class)
+                      .getBatches(scan.tableName()));
+
+      case PlanNode.ExchangeSource _ -> throw QueryException.createUnsupported("exchange");
+
+      case PlanNode.Union union -> _ -> new UnionOperator(union.inputs().size());
+
+      case PlanNode.Aggregate _ -> throw QueryException.createUnsupported("aggregate");
+
+      case PlanNode.Join _, PlanNode.Sort _, PlanNode.Limit _, PlanNode.Window _ ->
+          throw QueryException.createUnsupported("join");
+
+      default -> throw QueryException.createUnsupported("expression");
+    };
+  }
+}

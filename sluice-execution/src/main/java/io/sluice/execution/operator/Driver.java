@@ -1,0 +1,197 @@
+package io.sluice.execution.operator;
+
+import io.sluice.columnar.Batch;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.scheduler.Task;
+import io.sluice.runtime.scheduler.TaskHandle;
+import io.sluice.runtime.scheduler.TaskStatus;
+import io.sluice.runtime.scheduler.TimeSlice;
+import io.sluice.runtime.scheduler.WaitReason;
+import io.sluice.runtime.scheduler.Waker;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one stage instance, and is the only code that yields.
+ *
+ * <p>A cursor moves down the operator tree when an operator needs input, and up with each batch or
+ * end of input. Every operator above the cursor is therefore waiting for input, so a run can always
+ * start at the sink: the descent finds where the previous run stopped, and lets each operator on
+ * the way act on a spill request. A parked instance keeps no cursor and no stack.
+ */
+public final class Driver implements Task, OperatorContext {
+  private final OperatorTree tree;
+  private final QueryContext query;
+  private final InstanceId instanceId;
+  private final InstanceListener listener;
+  private final @Nullable InstanceProfile profile;
+  private final TaskHandle handle;
+
+  /** By position in the tree; null before the first run and after the operator is closed. */
+  private final @Nullable Operator[] operators;
+
+  private boolean opened;
+  private volatile boolean cancelled;
+  private volatile @Nullable WaitReason waitReason;
+
+  /** Creates an idle instance, which {@link #start} or {@link #cancel} schedules. */
+  public Driver(
+      OperatorTree tree,
+      QueryContext query,
+      InstanceId instanceId,
+      InstanceListener listener,
+      @Nullable InstanceProfile profile) {
+    this.tree = tree;
+    this.query = query;
+    this.instanceId = instanceId;
+    this.listener = listener;
+    this.profile = profile;
+    this.operators = new Operator[tree.getOperatorCount()];
+    this.handle = query.getTaskGroup().createTask(this);
+  }
+
+  public void start() {
+    handle.wake();
+  }
+
+  /** Makes the instance close its operators and end. Any thread may call this at any time. */
+  public void cancel() {
+    cancelled = true;
+    handle.wake();
+  }
+
+  /** Returns what the instance waits for, or null if it is not parked. */
+  public @Nullable WaitReason getWaitReason() {
+    return waitReason;
+  }
+
+  public @Nullable InstanceProfile getProfile() {
+    return profile;
+  }
+
+  @Override
+  public QueryContext getQuery() {
+    return query;
+  }
+
+  @Override
+  public InstanceId getInstanceId() {
+    return instanceId;
+  }
+
+  @Override
+  public Waker getWaker() {
+    return handle;
+  }
+
+  @Override
+  public OperatorStatus blockOn(WaitReason reason) {
+    waitReason = reason;
+    return OperatorStatus.BLOCKED;
+  }
+
+  @Override
+  public TaskStatus run(TimeSlice slice) {
+    if (profile != null) {
+      profile.startRun(waitReason);
+    }
+    waitReason = null;
+    QueryException failure = null;
+    try {
+      openOperators();
+      TaskStatus status = advanceOperators(slice);
+      if (status != TaskStatus.FINISHED) {
+        return status;
+      }
+    } catch (RuntimeException | Error exception) {
+      // Other tenants share this thread, so even an Error fails only this query.
+      failure = QueryException.wrapFailure(exception);
+    }
+    QueryException closeFailure = closeOperators(0);
+    listener.handleInstanceEnd(this, failure != null ? failure : closeFailure);
+    return TaskStatus.FINISHED;
+  }
+
+  /** Runs for a cancelled instance too, because shared state counts the operators that close. */
+  private void openOperators() {
+    if (!opened) {
+      opened = true;
+      for (int position = 0; position < operators.length; position++) {
+        operators[position] = tree.getFactory(position).createOperator(this);
+      }
+    }
+  }
+
+  private TaskStatus advanceOperators(TimeSlice slice) {
+    int position = 0;
+    while (!cancelled) {
+      Operator operator = getOperator(position);
+      OperatorStatus status = operator.advance();
+      if (profile != null) {
+        profile.recordTime(position);
+      }
+      switch (status) {
+        case NEEDS_INPUT -> {
+          // Yielding during a descent could end every run before it reaches any work.
+          position = tree.getInput(position, operator.getRequestedInput());
+          continue;
+        }
+        case HAS_OUTPUT -> position = passOutput(position, operator.getOutput());
+        case IN_PROGRESS -> {}
+        case BLOCKED -> {
+          return TaskStatus.BLOCKED;
+        }
+        case FINISHED -> {
+          if (position == 0) {
+            return TaskStatus.FINISHED;
+          }
+          position = passEndOfInput(position);
+        }
+      }
+      if (slice.shouldYield()) {
+        return TaskStatus.YIELDED;
+      }
+    }
+    return TaskStatus.FINISHED;
+  }
+
+  private int passOutput(int position, Batch batch) {
+    int parent = tree.getParent(position);
+    if (profile != null) {
+      profile.recordOutput(position, batch.getRowCount());
+    }
+    getOperator(parent).addInput(batch);
+    return parent;
+  }
+
+  private int passEndOfInput(int position) {
+    QueryException failure = closeOperators(position);
+    if (failure != null) {
+      throw failure;
+    }
+    int parent = tree.getParent(position);
+    getOperator(parent).finishInput();
+    return parent;
+  }
+
+  /** Closes the open operators in the subtree at {@code root}, and returns the first failure. */
+  private @Nullable QueryException closeOperators(int root) {
+    QueryException failure = null;
+    for (int position = root; position < tree.getSubtreeEnd(root); position++) {
+      Operator operator = operators[position];
+      operators[position] = null;
+      try {
+        if (operator != null) {
+          operator.close();
+        }
+      } catch (RuntimeException exception) {
+        failure = failure != null ? failure : QueryException.wrapFailure(exception);
+      }
+    }
+    return failure;
+  }
+
+  private Operator getOperator(int position) {
+    return Objects.requireNonNull(operators[position], "operator requested an input that ended");
+  }
+}

@@ -1,0 +1,48 @@
+package io.sluice.execution.operator;
+
+import io.sluice.columnar.Batch;
+
+/**
+ * One node in the operator tree of a stage instance. At most one thread calls an operator at a
+ * time, and no method blocks that thread. An operator that has seen no rows holds no buffers.
+ *
+ * <p>A source implements neither {@link #addInput} nor {@link #finishInput}, and a sink does not
+ * implement {@link #getOutput}.
+ */
+public interface Operator {
+  /** Does a bounded amount of work, about 100 microseconds at most. */
+  OperatorStatus advance();
+
+  /** After NEEDS_INPUT, returns the position of the input that the operator needs. */
+  default int getRequestedInput() {
+    return 0;
+  }
+
+  /**
+   * After NEEDS_INPUT, supplies a batch with at least one row. The operator may process it now or
+   * in {@link #advance}. It must not modify the batch, which stays valid until the next
+   * NEEDS_INPUT.
+   */
+  default void addInput(Batch input) {
+    throw new IllegalStateException(getClass().getSimpleName() + " has no input");
+  }
+
+  /** After NEEDS_INPUT, reports that the requested input has ended. */
+  default void finishInput() {
+    throw new IllegalStateException(getClass().getSimpleName() + " has no input");
+  }
+
+  /**
+   * After HAS_OUTPUT, returns a batch of at most {@link Batch#MAX_ROW_COUNT} rows. It stays valid
+   * until the next {@link #advance}, and may share vectors with the input.
+   */
+  default Batch getOutput() {
+    throw new IllegalStateException(getClass().getSimpleName() + " has no output");
+  }
+
+  /**
+   * Releases memory, files and streams. Called exactly once, in any state: after FINISHED, when the
+   * consumer needs no more rows, or after a failure or cancellation.
+   */
+  default void close() {}
+}

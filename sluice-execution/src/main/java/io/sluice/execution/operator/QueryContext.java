@@ -1,0 +1,79 @@
+package io.sluice.execution.operator;
+
+import io.sluice.columnar.Value;
+import io.sluice.runtime.io.IoExecutor;
+import io.sluice.runtime.memory.QueryMemory;
+import io.sluice.runtime.scheduler.TaskGroup;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+
+/** What the instances of one query attempt on one node share. Thread-safe. */
+public final class QueryContext {
+  private final List<Value> parameters;
+  private final ZoneId timeZone;
+  private final QueryMemory memory;
+  private final TaskGroup taskGroup;
+  private final IoExecutor ioExecutor;
+  private final Map<Object, Object> sharedStates = new ConcurrentHashMap<>();
+
+  public QueryContext(
+      List<Value> parameters,
+      ZoneId timeZone,
+      QueryMemory memory,
+      TaskGroup taskGroup,
+      IoExecutor ioExecutor) {
+    this.parameters = parameters;
+    this.timeZone = timeZone;
+    this.memory = memory;
+    this.taskGroup = taskGroup;
+    this.ioExecutor = ioExecutor;
+  }
+
+  /** Returns the values of the plan's parameters, by index. */
+  public List<Value> getParameters() {
+    return parameters;
+  }
+
+  public ZoneId getTimeZone() {
+    return timeZone;
+  }
+
+  public QueryMemory getMemory() {
+    return memory;
+  }
+
+  public TaskGroup getTaskGroup() {
+    return taskGroup;
+  }
+
+  public IoExecutor getIoExecutor() {
+    return ioExecutor;
+  }
+
+  /**
+   * Makes {@code service} available to operators. Before it creates instances, the worker registers
+   * the attempt's splits, exchanges, spill space and result stream in this way.
+   */
+  public <T> void registerService(Class<T> serviceClass, T service) {
+    sharedStates.put(serviceClass, service);
+  }
+
+  public <T> T getService(Class<T> serviceClass) {
+    Object service = sharedStates.get(serviceClass);
+    if (service == null) {
+      throw new IllegalStateException("no service is registered for " + serviceClass.getName());
+    }
+    return serviceClass.cast(service);
+  }
+
+  /**
+   * Returns the state that the operators of {@code factory} share on this node, such as a broadcast
+   * join table. The first caller creates it; {@code creator} must not call this method.
+   */
+  public <T> T getSharedState(OperatorFactory factory, Class<T> stateClass, Supplier<T> creator) {
+    return stateClass.cast(sharedStates.computeIfAbsent(factory, _ -> creator.get()));
+  }
+}

@@ -1,0 +1,17 @@
+package io.sluice.sql.logical;
+
+import io.sluice.plan.Expression.ColumnReference;
+import java.util.List;
+
+/**
+ * The binder's result.
+ *
+ * @param outputs the result columns, among those of {@code root}; a column may repeat
+ * @param outputNames the name of each result column
+ * @param allocator the allocator of the plan's columns, with which the optimizer continues
+ */
+public record BoundQuery(
+    LogicalPlan root,
+    List<ColumnReference> outputs,
+    List<String> outputNames,
+    ColumnAllocator allocator) {}

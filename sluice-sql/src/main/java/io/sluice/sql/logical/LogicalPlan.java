@@ -1,0 +1,236 @@
+package io.sluice.sql.logical;
+
+import io.sluice.columnar.Column;
+import io.sluice.plan.AggregateCall;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.JoinType;
+import io.sluice.plan.SortKey;
+import io.sluice.plan.WindowCall;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A relational operator. Under the right input of a {@link DependentJoin}, expressions may refer to
+ * columns of its left input, but keys and aggregate or window arguments may not: the binder first
+ * copies those into a {@link Project}.
+ */
+public sealed interface LogicalPlan {
+  List<LogicalPlan> getInputs();
+
+  List<ColumnReference> getOutputs();
+
+  /** A node without inputs. */
+  sealed interface Leaf extends LogicalPlan {
+    List<ColumnReference> outputs();
+
+    @Override
+    default List<LogicalPlan> getInputs() {
+      return List.of();
+    }
+
+    @Override
+    default List<ColumnReference> getOutputs() {
+      return outputs();
+    }
+  }
+
+  /** A node with one input. */
+  sealed interface Unary extends LogicalPlan {
+    LogicalPlan input();
+
+    @Override
+    default List<LogicalPlan> getInputs() {
+      return List.of(input());
+    }
+
+    @Override
+    default List<ColumnReference> getOutputs() {
+      return input().getOutputs();
+    }
+  }
+
+  /** A table of the catalog. {@code outputs} has one entry for each of {@code columns}. */
+  record Scan(String tableName, List<Column> columns, List<ColumnReference> outputs)
+      implements Leaf {}
+
+  /** A table whose rows the coordinator supplies, with all its columns. */
+  record VirtualScan(String tableName, List<Column> columns, List<ColumnReference> outputs)
+      implements Leaf {}
+
+  /** VALUES. A SELECT without FROM reads one row without columns. */
+  record ValuesList(List<List<Expression>> rows, List<ColumnReference> outputs) implements Leaf {}
+
+  record Filter(LogicalPlan input, Expression predicate) implements Unary {}
+
+  /** Adds columns to those of its input. No assignment refers to another of the same node. */
+  record Project(LogicalPlan input, List<Assignment<Expression>> assignments) implements Unary {
+    @Override
+    public List<ColumnReference> getOutputs() {
+      return appendColumns(input.getOutputs(), assignments);
+    }
+  }
+
+  /**
+   * Returns each input row once for each of {@code rows}, which define the {@code added} columns.
+   * For grouping sets these are the keys, NULL where a set omits them, and the index of the set.
+   */
+  record Expand(LogicalPlan input, List<List<Expression>> rows, List<ColumnReference> added)
+      implements Unary {
+    @Override
+    public List<ColumnReference> getOutputs() {
+      return concatenateColumns(input.getOutputs(), added);
+    }
+  }
+
+  /** Adds the values of set-returning functions; see {@code PlanNode.TableFunction}. */
+  record TableFunction(
+      LogicalPlan input,
+      List<Assignment<Expression.Call>> calls,
+      @Nullable ColumnReference ordinality)
+      implements Unary {
+    @Override
+    public List<ColumnReference> getOutputs() {
+      List<ColumnReference> outputs = appendColumns(input.getOutputs(), calls);
+      return ordinality == null ? outputs : concatenateColumns(outputs, List.of(ordinality));
+    }
+  }
+
+  /** Returns {@code keys} and the results of {@code calls}. Without keys, it returns one row. */
+  record Aggregate(
+      LogicalPlan input, List<ColumnReference> keys, List<Assignment<AggregateCall>> calls)
+      implements Unary {
+    @Override
+    public List<ColumnReference> getOutputs() {
+      return appendColumns(keys, calls);
+    }
+  }
+
+  /** Adds window functions that share a partitioning and an order. The optimizer breaks ties. */
+  record Window(
+      LogicalPlan input,
+      List<ColumnReference> partitionKeys,
+      List<SortKey> orderKeys,
+      List<Assignment<WindowCall>> calls)
+      implements Unary {
+    @Override
+    public List<ColumnReference> getOutputs() {
+      return appendColumns(input.getOutputs(), calls);
+    }
+  }
+
+  /**
+   * ORDER BY. The order matters only for the result, and for a {@link Limit}, with nothing but
+   * projections and limits above the sort.
+   *
+   * @param tieBreakers the select list, in order; those that the query uses break ties
+   */
+  record Sort(LogicalPlan input, List<SortKey> keys, List<ColumnReference> tieBreakers)
+      implements Unary {}
+
+  /** OFFSET and LIMIT, as row-independent bigints. */
+  record Limit(LogicalPlan input, @Nullable Expression offset, @Nullable Expression limit)
+      implements Unary {}
+
+  /** UNION ALL. {@code inputColumns} lists, for each input, the source of each output. */
+  record Union(
+      List<LogicalPlan> inputs,
+      List<List<ColumnReference>> inputColumns,
+      List<ColumnReference> outputs)
+      implements LogicalPlan {
+    @Override
+    public List<LogicalPlan> getInputs() {
+      return inputs;
+    }
+
+    @Override
+    public List<ColumnReference> getOutputs() {
+      return outputs;
+    }
+  }
+
+  /**
+   * A join. The binder uses INNER, LEFT, RIGHT and FULL; a cross join has the condition TRUE.
+   *
+   * @param mark the column that a MARK join adds
+   */
+  record Join(
+      JoinType type,
+      LogicalPlan left,
+      LogicalPlan right,
+      Expression condition,
+      @Nullable ColumnReference mark)
+      implements LogicalPlan {
+    public Join(JoinType type, LogicalPlan left, LogicalPlan right, Expression condition) {
+      this(type, left, right, condition, null);
+    }
+
+    @Override
+    public List<LogicalPlan> getInputs() {
+      return List.of(left, right);
+    }
+
+    @Override
+    public List<ColumnReference> getOutputs() {
+      if (mark != null) {
+        return concatenateColumns(left.getOutputs(), List.of(mark));
+      }
+      return concatenateColumns(
+          type.outputsLeftColumns() ? left.getOutputs() : List.of(),
+          type.outputsRightColumns() ? right.getOutputs() : List.of());
+    }
+  }
+
+  /**
+   * Evaluates the subquery {@code right}, which need not be correlated, for each row of {@code
+   * left}.
+   *
+   * @param condition over both inputs: the ON clause, or the comparison of ANY; otherwise TRUE
+   * @param mark the result of EXISTS and ANY, which do not return the columns of {@code right}
+   */
+  record DependentJoin(
+      SubqueryKind kind,
+      LogicalPlan left,
+      LogicalPlan right,
+      Expression condition,
+      @Nullable ColumnReference mark)
+      implements LogicalPlan {
+    @Override
+    public List<LogicalPlan> getInputs() {
+      return List.of(left, right);
+    }
+
+    @Override
+    public List<ColumnReference> getOutputs() {
+      return concatenateColumns(
+          left.getOutputs(), mark != null ? List.of(mark) : right.getOutputs());
+    }
+  }
+
+  /** How a {@link DependentJoin} uses the rows of its subquery. */
+  enum SubqueryKind {
+    /** The only row, or NULLs if there is none. */
+    SCALAR,
+    /** Whether there is a row. */
+    EXISTS,
+    /** The three-valued OR of the condition over all rows. IN is ANY; ALL is NOT ANY NOT. */
+    ANY,
+    INNER_LATERAL,
+    LEFT_LATERAL
+  }
+
+  private static List<ColumnReference> appendColumns(
+      List<ColumnReference> columns, List<? extends Assignment<?>> assignments) {
+    List<ColumnReference> outputs = new ArrayList<>(columns);
+    assignments.forEach(assignment -> outputs.add(assignment.column()));
+    return outputs;
+  }
+
+  private static List<ColumnReference> concatenateColumns(
+      List<ColumnReference> first, List<ColumnReference> second) {
+    List<ColumnReference> outputs = new ArrayList<>(first);
+    outputs.addAll(second);
+    return outputs;
+  }
+}
