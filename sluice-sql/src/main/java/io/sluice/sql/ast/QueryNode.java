@@ -1,0 +1,20 @@
+package io.sluice.sql.ast;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A query: a body with the clauses that apply to its whole result. */
+public record QueryNode(
+    List<NamedQuery> namedQueries,
+    QueryBody body,
+    List<SortItem> orderBy,
+    @Nullable ExpressionNode limit,
+    @Nullable ExpressionNode offset,
+    boolean withTies,
+    int position)
+    implements QueryBody {
+
+  /** One item of a WITH clause; {@code recursive} tells whether the clause says RECURSIVE. */
+  public record NamedQuery(
+      String name, List<String> columnNames, QueryNode query, boolean recursive, int position) {}
+}

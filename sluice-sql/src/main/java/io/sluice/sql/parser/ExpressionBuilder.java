@@ -1,0 +1,523 @@
+package io.sluice.sql.parser;
+
+import static io.sluice.sql.parser.QueryBuilder.createUnsupported;
+import static io.sluice.sql.parser.QueryBuilder.findPosition;
+
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.ExpressionNode;
+import io.sluice.sql.ast.ExpressionNode.*;
+import io.sluice.sql.ast.SortItem;
+import io.sluice.sql.ast.TypeName;
+import io.sluice.sql.ast.WindowNode;
+import io.sluice.sql.ast.WindowNode.BoundKind;
+import io.sluice.sql.parser.grammar.SqlBaseVisitor;
+import io.sluice.sql.parser.grammar.SqlParser;
+import io.sluice.sql.parser.grammar.SqlParser.*;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.tree.ParseTree;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the parse tree of an expression. */
+final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
+  private static final Set<String> BYTE_ORDER_COLLATIONS =
+      Set.of("default", "C", "POSIX", "ucs_basic");
+
+  private final QueryBuilder queries;
+
+  ExpressionBuilder(QueryBuilder queries) {
+    this.queries = queries;
+  }
+
+  /** Returns the name of a function, type or collation without its system schema. */
+  static String buildSystemName(QualifiedNameContext context) {
+    List<String> parts = Identifiers.listParts(context);
+    boolean qualified =
+        parts.size() == 2 && Set.of("pg_catalog", "information_schema").contains(parts.getFirst());
+    return qualified ? parts.getLast() : String.join(".", parts);
+  }
+
+  @Override
+  public ExpressionNode visit(ParseTree tree) {
+    return tree.getChildCount() == 1
+        ? tree.accept(this)
+        : queries.buildNested((ParserRuleContext) tree, () -> tree.accept(this));
+  }
+
+  @Nullable ExpressionNode buildOptional(@Nullable ExpressionContext context) {
+    return context == null ? null : visit(context);
+  }
+
+  List<ExpressionNode> buildList(@Nullable ExpressionListContext context) {
+    return context == null ? List.of() : visitAll(context.expression());
+  }
+
+  List<SortItem> buildSortItems(@Nullable OrderByContext context) {
+    List<SortItem> items = new ArrayList<>();
+    for (SortItemContext item : context == null ? List.<SortItemContext>of() : context.sortItem()) {
+      boolean descending = item.DESC() != null;
+      boolean nullsFirst = item.NULLS() == null ? descending : item.FIRST() != null;
+      items.add(new SortItem(visit(item.expression()), descending, nullsFirst));
+    }
+    return items;
+  }
+
+  WindowNode buildWindow(WindowContext context) {
+    return new WindowNode(
+        context.identifier() == null ? null : context.identifier().getText(),
+        buildList(context.expressionList()),
+        buildSortItems(context.orderBy()),
+        context.frame() == null ? null : buildFrame(context.frame()),
+        findPosition(context));
+  }
+
+  @Override
+  public ExpressionNode visitPredicated(PredicatedContext context) {
+    ExpressionNode left = visit(context.operand());
+    PredicateContext predicate = context.predicate();
+    if (predicate == null) {
+      return left;
+    }
+    int position = findPosition(predicate);
+    boolean negated = predicate.getStart().getType() == SqlParser.NOT;
+    if (predicate instanceof QuantifiedOperatorContext quantified) {
+      String symbol =
+          quantified.operatorName() != null
+              ? buildSymbol(quantified.operatorName())
+              : (negated ? "!" : "") + (quantified.LIKE() != null ? "~~" : "~~*");
+      return buildQuantified(left, symbol, quantified.quantifier(), position);
+    }
+    ExpressionNode test =
+        switch (predicate) {
+          case BetweenContext between ->
+              new Between(
+                  left,
+                  visit(between.operand(0)),
+                  visit(between.operand(1)),
+                  between.SYMMETRIC() != null,
+                  position);
+          case InContext in when in.query() != null ->
+              new QuantifiedSubquery(left, "=", false, queries.buildQuery(in.query()), position);
+          case InContext in -> new InList(left, buildList(in.expressionList()), position);
+          case PatternMatchContext match -> buildPatternMatch(left, match);
+          default ->
+              new OperatorCall(
+                  "overlaps",
+                  List.of(left, visit(((OverlapsContext) predicate).operand())),
+                  position);
+        };
+    return negateIf(negated, test);
+  }
+
+  @Override
+  public ExpressionNode visitQuantifiedComparison(QuantifiedComparisonContext context) {
+    return buildQuantified(
+        visit(context.expression()),
+        normalizeSymbol(context.comparison().getText()),
+        context.quantifier(),
+        findPosition(context.comparison()));
+  }
+
+  @Override
+  public ExpressionNode visitBinaryComparison(BinaryComparisonContext context) {
+    return new OperatorCall(
+        normalizeSymbol(context.comparison().getText()),
+        visitAll(context.expression()),
+        findPosition(context.comparison()));
+  }
+
+  @Override
+  public ExpressionNode visitDistinctTest(DistinctTestContext context) {
+    return negateIf(
+        context.NOT() != null,
+        new DistinctTest(
+            visit(context.expression(0)),
+            visit(context.expression(1)),
+            findPosition(context.IS().getSymbol())));
+  }
+
+  @Override
+  public ExpressionNode visitNullTest(NullTestContext context) {
+    return new NullTest(
+        visit(context.expression()),
+        context.NOT() != null || context.NOTNULL() != null,
+        findPosition(context));
+  }
+
+  @Override
+  public ExpressionNode visitBooleanTest(BooleanTestContext context) {
+    Boolean value = context.UNKNOWN() != null ? null : Boolean.valueOf(context.TRUE() != null);
+    return negateIf(
+        context.NOT() != null,
+        new BooleanTest(visit(context.expression()), value, findPosition(context)));
+  }
+
+  @Override
+  public ExpressionNode visitNegation(NegationContext context) {
+    return new Not(visit(context.expression()), findPosition(context));
+  }
+
+  @Override
+  public ExpressionNode visitLogical(LogicalContext context) {
+    List<ExpressionContext> operands = new ArrayList<>();
+    ExpressionContext current = context;
+    while (current instanceof LogicalContext logical
+        && logical.operator.getType() == context.operator.getType()) {
+      operands.add(logical.expression(1));
+      current = logical.expression(0);
+    }
+    operands.add(current);
+    return new Logical(context.AND() != null, visitAll(operands.reversed()), findPosition(context));
+  }
+
+  @Override
+  public ExpressionNode visitPrimaryOperand(PrimaryOperandContext context) {
+    return visit(context.primary());
+  }
+
+  @Override
+  public ExpressionNode visitUnaryOperator(UnaryOperatorContext context) {
+    return new OperatorCall(
+        context.getStart().getText(), List.of(visit(context.operand())), findPosition(context));
+  }
+
+  @Override
+  public ExpressionNode visitBinaryOperator(BinaryOperatorContext context) {
+    OperatorNameContext name = context.operatorName();
+    return new OperatorCall(
+        name == null ? context.operator.getText() : buildSymbol(name),
+        visitAll(context.operand()),
+        findPosition(name == null ? context.operator : name.getStart()));
+  }
+
+  @Override
+  public ExpressionNode visitCollate(CollateContext context) {
+    String collation = buildSystemName(context.qualifiedName());
+    if (!BYTE_ORDER_COLLATIONS.contains(collation)) {
+      throw createUnsupported("collation \"" + collation + "\"", context.COLLATE().getSymbol());
+    }
+    return visit(context.operand());
+  }
+
+  @Override
+  public ExpressionNode visitAtTimeZone(AtTimeZoneContext context) {
+    return new FunctionCall(
+        "timezone", visitAll(context.operand().reversed()), findPosition(context.AT().getSymbol()));
+  }
+
+  @Override
+  public ExpressionNode visitCast(CastContext context) {
+    return new Cast(visit(context.primary()), buildType(context.dataType()), findPosition(context));
+  }
+
+  @Override
+  public ExpressionNode visitCastCall(CastCallContext context) {
+    return new Cast(
+        visit(context.expression()), buildType(context.dataType()), findPosition(context));
+  }
+
+  @Override
+  public ExpressionNode visitTypedLiteral(TypedLiteralContext context) {
+    return new Cast(
+        ScannedToken.createLiteral(context.STRING().getSymbol()),
+        buildBaseType(context.baseType(), false),
+        findPosition(context));
+  }
+
+  /** Folds the fields into the text: {@code INTERVAL '3' DAY} is {@code INTERVAL '3 day'}. */
+  @Override
+  public ExpressionNode visitIntervalLiteral(IntervalLiteralContext context) {
+    Literal literal = ScannedToken.createLiteral(context.STRING().getSymbol());
+    IntervalFieldsContext fields = context.intervalFields();
+    if (fields != null) {
+      if (fields.TO() != null || !literal.text().matches("\\s*[+-]?\\d+\\s*")) {
+        throw createUnsupported(
+            "an interval field list other than one field after an integer", fields.getStart());
+      }
+      String text = literal.text().strip() + " " + fields.getText();
+      literal = new Literal(text, false, Literal.SYNTHETIC, literal.position());
+    }
+    int position = findPosition(context);
+    return new Cast(literal, new TypeName("interval", List.of(), false, position), position);
+  }
+
+  @Override
+  public ExpressionNode visitSubscript(SubscriptContext context) {
+    ExpressionNode operand = visit(context.primary());
+    return context.index != null
+        ? new Subscript(operand, visit(context.index), findPosition(context))
+        : new Slice(
+            operand,
+            buildOptional(context.lower),
+            buildOptional(context.upper),
+            findPosition(context));
+  }
+
+  @Override
+  public ExpressionNode visitLiteral(LiteralContext context) {
+    return ScannedToken.createLiteral(context.getStart());
+  }
+
+  @Override
+  public ExpressionNode visitKeywordLiteral(KeywordLiteralContext context) {
+    return context.NULL() != null
+        ? new NullLiteral(findPosition(context))
+        : new BooleanLiteral(context.TRUE() != null, findPosition(context));
+  }
+
+  @Override
+  public ExpressionNode visitPlaceholder(PlaceholderContext context) {
+    return new Placeholder(QueryBuilder.parseInteger(context.getStart()), findPosition(context));
+  }
+
+  @Override
+  public ExpressionNode visitCaseExpression(CaseExpressionContext context) {
+    return new Case(
+        buildOptional(context.subject),
+        context.whenClause().stream()
+            .map(clause -> new WhenClause(visit(clause.expression(0)), visit(clause.expression(1))))
+            .toList(),
+        buildOptional(context.otherwise),
+        findPosition(context));
+  }
+
+  @Override
+  public ExpressionNode visitSubquery(SubqueryContext context) {
+    SubqueryKind kind =
+        switch (context.getStart().getType()) {
+          case SqlParser.EXISTS -> SubqueryKind.EXISTS;
+          case SqlParser.ARRAY -> SubqueryKind.ARRAY;
+          default -> SubqueryKind.SCALAR;
+        };
+    return new Subquery(kind, queries.buildQuery(context.query()), findPosition(context));
+  }
+
+  @Override
+  public ExpressionNode visitArrayConstructor(ArrayConstructorContext context) {
+    return visit(context.arrayElements());
+  }
+
+  @Override
+  public ExpressionNode visitArrayElements(ArrayElementsContext context) {
+    return new ArrayConstructor(
+        context.expressionList() != null
+            ? buildList(context.expressionList())
+            : visitAll(context.arrayElements()),
+        findPosition(context));
+  }
+
+  @Override
+  public ExpressionNode visitRowConstructor(RowConstructorContext context) {
+    return new Row(buildList(context.expressionList()), findPosition(context));
+  }
+
+  @Override
+  public ExpressionNode visitParenthesized(ParenthesizedContext context) {
+    List<ExpressionNode> fields = buildList(context.expressionList());
+    ExpressionNode result =
+        fields.size() == 1 ? fields.getFirst() : new Row(fields, findPosition(context));
+    SqlParsing.checkDepth(context.label().size(), findPosition(context));
+    for (LabelContext label : context.label()) {
+      result = new FieldAccess(result, label.getText(), findPosition(label));
+    }
+    return result;
+  }
+
+  @Override
+  public ExpressionNode visitExtract(ExtractContext context) {
+    int position = findPosition(context);
+    Literal field = new Literal(context.getChild(2).getText(), false, Literal.SYNTHETIC, position);
+    return new FunctionCall("extract", List.of(field, visit(context.expression())), position);
+  }
+
+  @Override
+  public ExpressionNode visitPosition(PositionContext context) {
+    return new FunctionCall(
+        "position", visitAll(context.operand().reversed()), findPosition(context));
+  }
+
+  @Override
+  public ExpressionNode visitSubstring(SubstringContext context) {
+    List<ExpressionNode> arguments = new ArrayList<>(visitAll(context.expression()));
+    if (context.FROM() == null) {
+      arguments.add(1, new Literal("1", true, Literal.SYNTHETIC, findPosition(context)));
+    }
+    return new FunctionCall("substring", arguments, findPosition(context));
+  }
+
+  @Override
+  public ExpressionNode visitOverlay(OverlayContext context) {
+    return new FunctionCall("overlay", visitAll(context.expression()), findPosition(context));
+  }
+
+  @Override
+  public ExpressionNode visitTrim(TrimContext context) {
+    List<ExpressionNode> arguments = new ArrayList<>(buildList(context.expressionList()));
+    if (context.characters != null) {
+      arguments.add(visit(context.characters));
+    }
+    String name =
+        context.LEADING() != null ? "ltrim" : context.TRAILING() != null ? "rtrim" : "btrim";
+    return new FunctionCall(name, arguments, findPosition(context));
+  }
+
+  @Override
+  public ExpressionNode visitSessionValue(SessionValueContext context) {
+    Token precision = context.NUMBER() == null ? null : context.NUMBER().getSymbol();
+    return new FunctionCall(
+        context.name.getText(),
+        precision == null ? List.of() : List.of(ScannedToken.createLiteral(precision)),
+        findPosition(context));
+  }
+
+  @Override
+  public ExpressionNode visitFunctionCall(FunctionCallContext context) {
+    int position = findPosition(context);
+    WindowNode window = null;
+    if (context.OVER() != null) {
+      window =
+          context.window() != null
+              ? buildWindow(context.window())
+              : new WindowNode(
+                  context.identifier().getText(), List.of(), List.of(), null, position);
+    }
+    if (context.orderBy().size() > 1) {
+      throw new QueryException(
+              SqlState.SYNTAX_ERROR, "cannot use multiple ORDER BY clauses with WITHIN GROUP")
+          .withPosition(position);
+    }
+    return new FunctionCall(
+        context.qualifiedName() == null
+            ? context.getStart().getText()
+            : buildSystemName(context.qualifiedName()),
+        context.star != null
+            ? List.of(new Star(List.of(), position))
+            : visitAll(context.argument()),
+        new CallModifiers(
+            context.DISTINCT() != null,
+            buildSortItems(context.orderBy(0)),
+            context.withinGroup != null,
+            buildOptional(context.filter),
+            window),
+        position);
+  }
+
+  @Override
+  public ExpressionNode visitArgument(ArgumentContext context) {
+    ExpressionNode value = visit(context.expression());
+    return context.identifier() == null
+        ? value
+        : new NamedArgument(context.identifier().getText(), value, findPosition(context));
+  }
+
+  @Override
+  public ExpressionNode visitColumnName(ColumnNameContext context) {
+    List<String> parts = Identifiers.listParts(context.qualifiedName());
+    return context.star == null
+        ? new ColumnName(parts, findPosition(context))
+        : new Star(parts, findPosition(context));
+  }
+
+  private List<ExpressionNode> visitAll(List<? extends ParserRuleContext> contexts) {
+    List<ExpressionNode> nodes = new ArrayList<>(contexts.size());
+    for (ParserRuleContext context : contexts) {
+      nodes.add(visit(context));
+    }
+    return nodes;
+  }
+
+  private ExpressionNode buildQuantified(
+      ExpressionNode left, String symbol, QuantifierContext quantifier, int position) {
+    boolean all = quantifier.ALL() != null;
+    return quantifier.query() != null
+        ? new QuantifiedSubquery(
+            left, symbol, all, queries.buildQuery(quantifier.query()), position)
+        : new QuantifiedArray(left, symbol, all, visit(quantifier.expression()), position);
+  }
+
+  private ExpressionNode buildPatternMatch(ExpressionNode left, PatternMatchContext context) {
+    int position = findPosition(context);
+    List<ExpressionNode> operands = visitAll(context.operand());
+    if (context.SIMILAR() != null) {
+      ExpressionNode pattern = new FunctionCall("similar_to_escape", operands, position);
+      return new OperatorCall("~", List.of(left, pattern), position);
+    }
+    ExpressionNode pattern =
+        operands.size() == 1
+            ? operands.getFirst()
+            : new FunctionCall("like_escape", operands, position);
+    return new OperatorCall(
+        context.LIKE() != null ? "~~" : "~~*", List.of(left, pattern), position);
+  }
+
+  private WindowNode.Frame buildFrame(FrameContext context) {
+    WindowNode.Exclusion exclusion =
+        switch (context.EXCLUDE() == null ? SqlParser.OTHERS : context.getStop().getType()) {
+          case SqlParser.ROW -> WindowNode.Exclusion.CURRENT_ROW;
+          case SqlParser.GROUP -> WindowNode.Exclusion.GROUP;
+          case SqlParser.TIES -> WindowNode.Exclusion.TIES;
+          default -> WindowNode.Exclusion.NO_OTHERS;
+        };
+    return new WindowNode.Frame(
+        WindowNode.FrameMode.valueOf(context.unit.getText().toUpperCase(Locale.ROOT)),
+        buildBound(context.frameBound(0)),
+        buildBound(context.frameBound(1)),
+        exclusion);
+  }
+
+  private WindowNode.Bound buildBound(@Nullable FrameBoundContext context) {
+    if (context == null || context.CURRENT() != null) {
+      return new WindowNode.Bound(BoundKind.CURRENT_ROW, null);
+    }
+    boolean preceding = context.PRECEDING() != null;
+    return context.UNBOUNDED() != null
+        ? new WindowNode.Bound(
+            preceding ? BoundKind.UNBOUNDED_PRECEDING : BoundKind.UNBOUNDED_FOLLOWING, null)
+        : new WindowNode.Bound(
+            preceding ? BoundKind.PRECEDING : BoundKind.FOLLOWING, visit(context.expression()));
+  }
+
+  private static TypeName buildType(DataTypeContext context) {
+    return buildBaseType(context.baseType(), !context.brackets.isEmpty());
+  }
+
+  private static TypeName buildBaseType(BaseTypeContext context, boolean array) {
+    String name;
+    if (context.qualifiedName() != null) {
+      name = buildSystemName(context.qualifiedName());
+      if (context.VARYING() != null) {
+        name = Set.of("char", "character").contains(name) ? "varchar" : name + " varying";
+      }
+    } else {
+      name =
+          context.DOUBLE() != null
+              ? "float8"
+              : context.getStart().getText() + (context.WITH() != null ? "tz" : "");
+    }
+    List<Integer> modifiers =
+        context.typeModifiers() == null
+            ? List.of()
+            : context.typeModifiers().NUMBER().stream()
+                .map(number -> QueryBuilder.parseInteger(number.getSymbol()))
+                .toList();
+    return new TypeName(name, modifiers, array, findPosition(context));
+  }
+
+  private static String buildSymbol(OperatorNameContext context) {
+    int symbolIndex = Math.max(0, context.getChildCount() - 2);
+    return normalizeSymbol(context.getChild(symbolIndex).getText());
+  }
+
+  private static String normalizeSymbol(String symbol) {
+    return symbol.equals("!=") ? "<>" : symbol;
+  }
+
+  private static ExpressionNode negateIf(boolean negated, ExpressionNode test) {
+    return negated ? new Not(test, test.position()) : test;
+  }
+}

@@ -1,0 +1,81 @@
+package io.sluice.sql.parser;
+
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.ExpressionNode;
+import io.sluice.sql.parser.grammar.SqlParser.GroupingElementContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Expands a GROUP BY clause to its list of grouping sets. */
+final class GroupingSetBuilder {
+  private static final int MAX_SET_COUNT = 4096;
+
+  private final ExpressionBuilder expressions;
+
+  GroupingSetBuilder(ExpressionBuilder expressions) {
+    this.expressions = expressions;
+  }
+
+  List<List<ExpressionNode>> buildSets(List<GroupingElementContext> elements) {
+    if (elements.isEmpty()) {
+      return List.of();
+    }
+    List<List<ExpressionNode>> sets = List.of(List.of());
+    for (GroupingElementContext element : elements) {
+      sets = multiplySets(sets, expandElement(element));
+    }
+    return sets;
+  }
+
+  private List<List<ExpressionNode>> expandElement(GroupingElementContext element) {
+    if (element.expression() != null) {
+      return List.of(listFields(expressions.visit(element.expression())));
+    }
+    List<List<ExpressionNode>> sets = new ArrayList<>();
+    if (element.SETS() != null) {
+      for (GroupingElementContext nested : element.groupingElement()) {
+        sets.addAll(expandElement(nested));
+        checkSetCount(sets.size());
+      }
+      return sets;
+    }
+    sets.add(List.of());
+    for (ExpressionNode unit : expressions.buildList(element.expressionList())) {
+      if (element.CUBE() != null) {
+        sets = multiplySets(sets, List.of(listFields(unit), List.of()));
+      } else {
+        sets.addFirst(concatenateSets(sets.getFirst(), listFields(unit)));
+        checkSetCount(sets.size());
+      }
+    }
+    return sets;
+  }
+
+  private static List<List<ExpressionNode>> multiplySets(
+      List<List<ExpressionNode>> leftSets, List<List<ExpressionNode>> rightSets) {
+    checkSetCount(leftSets.size() * rightSets.size());
+    List<List<ExpressionNode>> product = new ArrayList<>();
+    leftSets.forEach(left -> rightSets.forEach(right -> product.add(concatenateSets(left, right))));
+    return product;
+  }
+
+  private static List<ExpressionNode> concatenateSets(
+      List<ExpressionNode> left, List<ExpressionNode> right) {
+    return Stream.concat(left.stream(), right.stream()).toList();
+  }
+
+  private static List<ExpressionNode> listFields(ExpressionNode unit) {
+    return unit instanceof ExpressionNode.Row row ? row.fields() : List.of(unit);
+  }
+
+  private static void checkSetCount(int setCount) {
+    if (setCount > MAX_SET_COUNT) {
+      throw new QueryException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "GROUP BY has %d grouping sets, more than the limit of %d"
+              .formatted(setCount, MAX_SET_COUNT));
+    }
+  }
+}

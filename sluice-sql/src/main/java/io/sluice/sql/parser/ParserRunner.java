@@ -1,0 +1,96 @@
+package io.sluice.sql.parser;
+
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.parser.grammar.SqlParser;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.antlr.v4.runtime.BailErrorStrategy;
+import org.antlr.v4.runtime.CommonTokenStream;
+import org.antlr.v4.runtime.ListTokenSource;
+import org.antlr.v4.runtime.RecognitionException;
+import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.atn.ParserATNSimulator;
+import org.antlr.v4.runtime.atn.PredictionContextCache;
+import org.antlr.v4.runtime.atn.PredictionMode;
+import org.antlr.v4.runtime.dfa.DFA;
+import org.antlr.v4.runtime.misc.ParseCancellationException;
+
+/**
+ * Runs the generated parser: first with the fast SLL prediction, and with full LL prediction only
+ * if that fails. ANTLR memoizes predictions without bound, so the memo is replaced when it is full.
+ */
+final class ParserRunner {
+  private static final int MAX_PREDICTION_STATE_COUNT = 8_000;
+  private static final int MAX_QUOTED_TOKEN_LENGTH = 64;
+
+  private static volatile PredictionMemo memo = new PredictionMemo();
+
+  private ParserRunner() {}
+
+  static <T> T parseRule(String sql, Function<SqlParser, T> rule) {
+    List<ScannedToken> tokens = ScannedToken.scanTokens(sql);
+    try {
+      try {
+        return rule.apply(createParser(tokens, PredictionMode.SLL));
+      } catch (ParseCancellationException _) {
+        return rule.apply(createParser(tokens, PredictionMode.LL));
+      }
+    } catch (ParseCancellationException e) {
+      if (e.getCause() instanceof RecognitionException cause) {
+        throw createSyntaxError(sql, cause.getOffendingToken());
+      }
+      throw e;
+    } catch (StackOverflowError e) {
+      throw new QueryException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "statement is nested deeper than the limit of %d levels"
+              .formatted(SqlParsing.MAX_NESTING_DEPTH),
+          e);
+    } finally {
+      if (memo.countStates() > MAX_PREDICTION_STATE_COUNT) {
+        memo = new PredictionMemo();
+      }
+    }
+  }
+
+  private static SqlParser createParser(List<ScannedToken> tokens, PredictionMode mode) {
+    SqlParser parser = new SqlParser(new CommonTokenStream(new ListTokenSource(tokens)));
+    PredictionMemo current = memo;
+    parser.setInterpreter(
+        new ParserATNSimulator(parser, SqlParser._ATN, current.decisions, current.contexts));
+    parser.getInterpreter().setPredictionMode(mode);
+    parser.removeErrorListeners();
+    parser.setErrorHandler(new BailErrorStrategy());
+    return parser;
+  }
+
+  private static QueryException createSyntaxError(String sql, Token token) {
+    int start = token.getStartIndex();
+    int end = Math.min(token.getStopIndex() + 1, start + MAX_QUOTED_TOKEN_LENGTH);
+    String location =
+        token.getType() == Token.EOF
+            ? "end of input"
+            : "or near \"" + sql.substring(start, end) + "\"";
+    return new QueryException(SqlState.SYNTAX_ERROR, "syntax error at " + location)
+        .withPosition(start + 1);
+  }
+
+  private static final class PredictionMemo {
+    final DFA[] decisions = new DFA[SqlParser._ATN.getNumberOfDecisions()];
+    final PredictionContextCache contexts = new PredictionContextCache();
+
+    PredictionMemo() {
+      Arrays.setAll(decisions, index -> new DFA(SqlParser._ATN.getDecisionState(index), index));
+    }
+
+    int countStates() {
+      int stateCount = 0;
+      for (DFA decision : decisions) {
+        stateCount += decision.states.size();
+      }
+      return stateCount;
+    }
+  }
+}

@@ -1,0 +1,260 @@
+package io.sluice.sql.parser;
+
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.ExpressionNode;
+import io.sluice.sql.ast.ExpressionNode.Literal;
+import io.sluice.sql.ast.QueryBody;
+import io.sluice.sql.ast.QueryBody.SelectItem;
+import io.sluice.sql.ast.QueryBody.SetOperator;
+import io.sluice.sql.ast.QueryNode;
+import io.sluice.sql.ast.QueryNode.NamedQuery;
+import io.sluice.sql.ast.TableNode;
+import io.sluice.sql.ast.TableNode.JoinKind;
+import io.sluice.sql.ast.WindowNode;
+import io.sluice.sql.parser.grammar.SqlParser;
+import io.sluice.sql.parser.grammar.SqlParser.*;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the parse tree of a query, and limits the depth of the resulting syntax tree. */
+final class QueryBuilder {
+  private final ExpressionBuilder expressions = new ExpressionBuilder(this);
+  private int depth;
+
+  QueryNode buildQuery(QueryContext context) {
+    int position = findPosition(context);
+    if (context.FOR() != null) {
+      throw createUnsupported("row locking", context.FOR().getSymbol());
+    }
+    List<NamedQuery> namedQueries = new ArrayList<>();
+    for (NamedQueryContext named : context.namedQuery()) {
+      namedQueries.add(
+          new NamedQuery(
+              named.identifier().getText(),
+              Identifiers.listNames(named.identifierList()),
+              buildNested(named, () -> buildQuery(named.query())),
+              context.RECURSIVE() != null,
+              findPosition(named)));
+    }
+    LimitContext limit = context.limit();
+    return mergeClauses(
+        new QueryNode(
+            namedQueries,
+            buildBody(context.queryBody()),
+            expressions.buildSortItems(context.orderBy()),
+            limit == null ? null : buildLimit(limit),
+            context.offset() == null ? null : expressions.visit(context.offset().expression()),
+            limit != null && limit.TIES() != null,
+            position));
+  }
+
+  /** Runs {@code builder} one nesting level deeper. */
+  <T> T buildNested(ParserRuleContext context, Supplier<T> builder) {
+    SqlParsing.checkDepth(++depth, findPosition(context));
+    T result = builder.get();
+    depth--;
+    return result;
+  }
+
+  static int findPosition(ParserRuleContext context) {
+    return findPosition(context.getStart());
+  }
+
+  static int findPosition(Token token) {
+    return token.getStartIndex() + 1;
+  }
+
+  static int parseInteger(Token token) {
+    try {
+      return Integer.parseInt(token.getText().replace("$", ""));
+    } catch (NumberFormatException e) {
+      throw new QueryException(
+              SqlState.SYNTAX_ERROR, "expected an integer instead of " + token.getText(), e)
+          .withPosition(findPosition(token));
+    }
+  }
+
+  static QueryException createUnsupported(String featureName, Token token) {
+    return QueryException.createUnsupported(featureName).withPosition(findPosition(token));
+  }
+
+  /** Clauses after a parenthesized query belong to that query, as long as it has no row limit. */
+  private static QueryNode mergeClauses(QueryNode outer) {
+    if (outer.body() instanceof QueryNode inner
+        && outer.namedQueries().isEmpty()
+        && inner.limit() == null
+        && inner.offset() == null) {
+      return new QueryNode(
+          inner.namedQueries(),
+          inner.body(),
+          outer.orderBy().isEmpty() ? inner.orderBy() : outer.orderBy(),
+          outer.limit(),
+          outer.offset(),
+          outer.withTies(),
+          outer.position());
+    }
+    return outer;
+  }
+
+  private @Nullable ExpressionNode buildLimit(LimitContext context) {
+    if (context.FETCH() == null) {
+      return expressions.buildOptional(context.expression());
+    }
+    return context.primary() == null
+        ? new Literal("1", true, Literal.SYNTHETIC, findPosition(context))
+        : expressions.visit(context.primary());
+  }
+
+  private QueryBody buildBody(QueryBodyContext body) {
+    return buildNested(
+        body,
+        () ->
+            switch (body) {
+              case SelectContext select -> buildSelect(select);
+              case ValuesContext values ->
+                  new QueryBody.Values(
+                      values.expressionList().stream().map(expressions::buildList).toList(),
+                      findPosition(values));
+              case TableQueryContext table -> buildTableQuery(table);
+              case NestedQueryContext nested -> buildQuery(nested.query());
+              default -> buildSetOperation((SetOperationContext) body);
+            });
+  }
+
+  private QueryBody buildSetOperation(SetOperationContext context) {
+    SetOperator operator =
+        SetOperator.valueOf(SqlParser.VOCABULARY.getSymbolicName(context.operator.getType()));
+    boolean all = context.ALL() != null;
+    List<QueryBody> operands = new ArrayList<>();
+    SetOperationContext current = context;
+    operands.add(buildBody(current.queryBody(1)));
+    while (operator == SetOperator.UNION
+        && current.queryBody(0) instanceof SetOperationContext left
+        && left.UNION() != null
+        && (left.ALL() != null) == all) {
+      current = left;
+      operands.add(buildBody(current.queryBody(1)));
+    }
+    operands.add(buildBody(current.queryBody(0)));
+    return new QueryBody.SetOperation(
+        operator, all, List.copyOf(operands.reversed()), findPosition(context.operator));
+  }
+
+  private static QueryBody buildTableQuery(TableQueryContext context) {
+    int position = findPosition(context.qualifiedName());
+    return new QueryBody.Select(
+        false,
+        List.of(),
+        List.of(new SelectItem(new ExpressionNode.Star(List.of(), position), null)),
+        List.of(
+            new TableNode.NamedTable(
+                Identifiers.listParts(context.qualifiedName()), null, position)),
+        null,
+        List.of(),
+        false,
+        null,
+        Map.of(),
+        position);
+  }
+
+  private QueryBody buildSelect(SelectContext context) {
+    if (context.INTO() != null) {
+      throw createUnsupported("SELECT INTO", context.INTO().getSymbol());
+    }
+    Map<String, WindowNode> windows = new LinkedHashMap<>();
+    for (NamedWindowContext named : context.namedWindow()) {
+      String name = named.identifier().getText();
+      if (windows.put(name, expressions.buildWindow(named.window())) != null) {
+        throw new QueryException(
+                SqlState.WINDOWING_ERROR, "window \"" + name + "\" is already defined")
+            .withPosition(findPosition(named));
+      }
+    }
+    return new QueryBody.Select(
+        context.distinct != null && context.distinctOn == null,
+        expressions.buildList(context.distinctOn),
+        context.selectItem().stream().map(this::buildSelectItem).toList(),
+        context.table().stream().map(this::buildTable).toList(),
+        expressions.buildOptional(context.where),
+        new GroupingSetBuilder(expressions).buildSets(context.groupingElement()),
+        context.groupQuantifier != null && context.groupQuantifier.getType() == SqlParser.DISTINCT,
+        expressions.buildOptional(context.having),
+        windows,
+        findPosition(context));
+  }
+
+  private SelectItem buildSelectItem(SelectItemContext context) {
+    if (context.expression() == null) {
+      return new SelectItem(new ExpressionNode.Star(List.of(), findPosition(context)), null);
+    }
+    return new SelectItem(
+        expressions.visit(context.expression()),
+        context.getChildCount() > 1 ? context.getStop().getText() : null);
+  }
+
+  private TableNode buildTable(TableContext table) {
+    return table instanceof JoinContext join
+        ? buildNested(join, () -> buildJoin(join))
+        : buildTablePrimary(((SingleTableContext) table).tablePrimary());
+  }
+
+  private TableNode buildJoin(JoinContext context) {
+    JoinKind kind =
+        switch (context.joinType() == null ? "" : context.joinType().getText()) {
+          case "left", "leftouter" -> JoinKind.LEFT;
+          case "right", "rightouter" -> JoinKind.RIGHT;
+          case "full", "fullouter" -> JoinKind.FULL;
+          default -> JoinKind.INNER;
+        };
+    return new TableNode.Join(
+        kind,
+        buildTable(context.table(0)),
+        context.right == null
+            ? buildTablePrimary(context.tablePrimary())
+            : buildTable(context.right),
+        expressions.buildOptional(context.expression()),
+        Identifiers.listNames(context.identifierList()),
+        context.NATURAL() != null,
+        findPosition(context.JOIN().getSymbol()));
+  }
+
+  private TableNode buildTablePrimary(TablePrimaryContext primary) {
+    int position = findPosition(primary);
+    TableAliasContext aliasContext = primary.getRuleContext(TableAliasContext.class, 0);
+    TableNode.Alias alias =
+        aliasContext == null
+            ? null
+            : new TableNode.Alias(
+                aliasContext.identifier().getText(),
+                Identifiers.listNames(aliasContext.identifierList()));
+    return switch (primary) {
+      case NamedTableContext named when named.TABLESAMPLE() != null ->
+          throw createUnsupported("TABLESAMPLE", named.TABLESAMPLE().getSymbol());
+      case NamedTableContext named ->
+          new TableNode.NamedTable(Identifiers.listParts(named.qualifiedName()), alias, position);
+      case DerivedTableContext derived ->
+          new TableNode.DerivedTable(
+              buildQuery(derived.query()), derived.LATERAL() != null, alias, position);
+      case TableFunctionContext function ->
+          new TableNode.TableFunction(
+              new ExpressionNode.FunctionCall(
+                  ExpressionBuilder.buildSystemName(function.qualifiedName()),
+                  expressions.buildList(function.expressionList()),
+                  position),
+              function.ORDINALITY() != null,
+              alias,
+              position);
+      default -> {
+        TableNode table = buildTable(((NestedTableContext) primary).table());
+        yield alias == null ? table : new TableNode.AliasedJoin(table, alias, position);
+      }
+    };
+  }
+}

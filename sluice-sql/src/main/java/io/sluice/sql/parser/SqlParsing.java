@@ -1,0 +1,158 @@
+package io.sluice.sql.parser;
+
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.QueryNode;
+import io.sluice.sql.ast.Statement;
+import io.sluice.sql.ast.Statement.QueryText;
+import io.sluice.sql.parser.SqlScanner.TokenKind;
+import io.sluice.sql.parser.grammar.SqlParser;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/** The entry points of the parser. Thread-safe. */
+public final class SqlParsing {
+  /** The deepest nesting of parentheses, expressions, joins and queries. */
+  public static final int MAX_NESTING_DEPTH = 200;
+
+  /** The most tokens in one statement. */
+  public static final int MAX_TOKEN_COUNT = 200_000;
+
+  private static final Set<String> WRITE_COMMANDS =
+      Set.of(
+          "ALTER",
+          "CLUSTER",
+          "COMMENT",
+          "CREATE",
+          "DELETE",
+          "DROP",
+          "GRANT",
+          "IMPORT",
+          "INSERT",
+          "MERGE",
+          "REASSIGN",
+          "REFRESH",
+          "REINDEX",
+          "REVOKE",
+          "TRUNCATE",
+          "UPDATE",
+          "VACUUM");
+  private static final Set<String> UNSUPPORTED_COMMANDS =
+      Set.of(
+          "ANALYZE",
+          "CALL",
+          "CHECKPOINT",
+          "COPY",
+          "DO",
+          "EXECUTE",
+          "LISTEN",
+          "LOAD",
+          "LOCK",
+          "NOTIFY",
+          "PREPARE",
+          "UNLISTEN");
+
+  private SqlParsing() {}
+
+  /**
+   * Splits {@code text} at semicolons and parses the session statements. Queries are only
+   * recognized by their first token. Empty statements are omitted, and the position of an error
+   * counts the characters of {@code text}.
+   */
+  public static List<Statement> splitStatements(String text) {
+    try {
+      SqlScanner scanner = new SqlScanner(text);
+      List<Statement> statements = new ArrayList<>(1);
+      int start = 0;
+      int offset = 0;
+      while (start < text.length() && scanner.scanSignificantToken() != TokenKind.END) {
+        boolean empty = scanner.matchesToken(";");
+        boolean query = startsQuery(scanner);
+        int end = findStatementEnd(scanner, text);
+        if (!empty) {
+          String sql = text.substring(start, end);
+          statements.add(query ? new QueryText(sql, offset) : parseStatement(sql, start, offset));
+        }
+        offset += end < text.length() ? text.codePointCount(start, end) + 1 : 0;
+        start = end + 1;
+      }
+      return statements;
+    } catch (QueryException e) {
+      throw convertErrorPosition(e, text);
+    }
+  }
+
+  /** Parses one query. The position of an error counts the UTF-16 code units of {@code sql}. */
+  public static QueryNode parseQuery(String sql) {
+    return new QueryBuilder()
+        .buildQuery(ParserRunner.parseRule(sql, SqlParser::singleQuery).query());
+  }
+
+  /**
+   * Converts the position of {@code error} from UTF-16 code units of {@code text} to characters.
+   */
+  public static QueryException convertErrorPosition(QueryException error, String text) {
+    int position = error.getPosition();
+    return position == 0
+        ? error
+        : moveError(error, text.codePointCount(0, Math.min(position - 1, text.length())) + 1);
+  }
+
+  static void checkDepth(int depth, int position) {
+    if (depth > MAX_NESTING_DEPTH) {
+      throw new QueryException(
+              SqlState.STATEMENT_TOO_COMPLEX,
+              "statement is nested deeper than the limit of %d levels".formatted(MAX_NESTING_DEPTH))
+          .withPosition(position);
+    }
+  }
+
+  private static boolean startsQuery(SqlScanner scanner) {
+    return scanner.matchesToken("select")
+        || scanner.matchesToken("with")
+        || scanner.matchesToken("(")
+        || scanner.matchesToken("values")
+        || scanner.matchesToken("table");
+  }
+
+  /** Advances {@code scanner} to the semicolon that ends its statement, if there is one. */
+  private static int findStatementEnd(SqlScanner scanner, String text) {
+    if (text.indexOf(';', scanner.getStart()) < 0) {
+      return text.length();
+    }
+    while (scanner.getStart() < text.length() && text.charAt(scanner.getStart()) != ';') {
+      scanner.scanToken();
+    }
+    return scanner.getStart();
+  }
+
+  private static Statement parseStatement(String sql, int startIndex, int offset) {
+    try {
+      rejectUnsupportedCommand(sql);
+      return new StatementBuilder(new QueryText(sql, offset))
+          .visit(ParserRunner.parseRule(sql, SqlParser::singleStatement).statement());
+    } catch (QueryException e) {
+      throw e.getPosition() == 0 ? e : moveError(e, e.getPosition() + startIndex);
+    }
+  }
+
+  private static void rejectUnsupportedCommand(String sql) {
+    SqlScanner scanner = new SqlScanner(sql);
+    scanner.scanSignificantToken();
+    String command = scanner.getTokenText().toUpperCase(Locale.ROOT);
+    if (WRITE_COMMANDS.contains(command)) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED, command + " is not supported: Sluice is read-only");
+    }
+    if (UNSUPPORTED_COMMANDS.contains(command)) {
+      throw QueryException.createUnsupported(command);
+    }
+  }
+
+  private static QueryException moveError(QueryException error, int position) {
+    return new QueryException(error.getSqlState(), error.getMessage(), error.getCause())
+        .withPosition(position);
+  }
+}
