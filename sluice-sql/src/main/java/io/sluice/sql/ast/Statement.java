@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /** One statement of a client's text: a query, or a command that acts on the session. */
 public sealed interface Statement {
   /**
-   * A query that has not been parsed yet, because the plan cache may make parsing unnecessary.
+   * A query or EXPLAIN that has not been parsed yet, because the plan cache may make parsing
+   * unnecessary.
    *
    * @param offset the number of characters that precede {@code sql} in the client's text
    */
@@ -19,8 +20,6 @@ public sealed interface Statement {
               .withPosition(error.getPosition() + offset);
     }
   }
-
-  record Explain(QueryText query, boolean analyze) implements Statement {}
 
   /**
    * SET, with {@code name} in lower case. {@code SET TIME ZONE} has the name {@code timezone}.

@@ -16,7 +16,7 @@ public final class Identifiers {
     char[] characters = name.toCharArray();
     for (int index = 0; index < characters.length; index++) {
       if (characters[index] >= 'A' && characters[index] <= 'Z') {
-        characters[index] |= 0x20;
+        characters[index] = Character.toLowerCase(characters[index]);
       }
     }
     return new String(characters);

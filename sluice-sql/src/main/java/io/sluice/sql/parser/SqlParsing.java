@@ -2,7 +2,7 @@ package io.sluice.sql.parser;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import io.sluice.sql.ast.QueryNode;
+import io.sluice.sql.ast.ParsedQuery;
 import io.sluice.sql.ast.Statement;
 import io.sluice.sql.ast.Statement.QueryText;
 import io.sluice.sql.parser.SqlScanner.TokenKind;
@@ -85,9 +85,11 @@ public final class SqlParsing {
   }
 
   /** Parses one query. The position of an error counts the UTF-16 code units of {@code sql}. */
-  public static QueryNode parseQuery(String sql) {
-    return new QueryBuilder()
-        .buildQuery(ParserRunner.parseRule(sql, SqlParser::singleQuery).query());
+  public static ParsedQuery parseQuery(String sql) {
+    SqlParser.SingleQueryContext context = ParserRunner.parseRule(sql, SqlParser::singleQuery);
+    return new ParsedQuery(
+        new QueryBuilder().buildQuery(context.query()),
+        StatementBuilder.buildExplainMode(context.explain()));
   }
 
   /**
@@ -114,7 +116,8 @@ public final class SqlParsing {
         || scanner.matchesToken("with")
         || scanner.matchesToken("(")
         || scanner.matchesToken("values")
-        || scanner.matchesToken("table");
+        || scanner.matchesToken("table")
+        || scanner.matchesToken("explain");
   }
 
   /** Advances {@code scanner} to the semicolon that ends its statement, if there is one. */

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.ExplainMode;
 import io.sluice.sql.ast.Statement;
 import io.sluice.sql.ast.Statement.QueryText;
 import io.sluice.sql.ast.Statement.TransactionModes;
@@ -17,7 +18,7 @@ import java.util.regex.Pattern;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
-/** Converts the parse tree of a session statement. */
+/** Converts the parse tree of a session statement, and the options of EXPLAIN. */
 final class StatementBuilder extends SqlBaseVisitor<Statement> {
   private static final Pattern TRANSACTION_MODE =
       Pattern.compile(
@@ -32,8 +33,10 @@ final class StatementBuilder extends SqlBaseVisitor<Statement> {
     this.source = source;
   }
 
-  @Override
-  public Statement visitExplain(ExplainContext context) {
+  static ExplainMode buildExplainMode(@Nullable ExplainContext context) {
+    if (context == null) {
+      return ExplainMode.NONE;
+    }
     boolean analyze = context.ANALYZE() != null;
     if (context.IDENTIFIER() != null && !context.IDENTIFIER().getText().equals("verbose")) {
       throw createSyntaxError("EXPLAIN option", context.IDENTIFIER().getText(), context);
@@ -48,7 +51,7 @@ final class StatementBuilder extends SqlBaseVisitor<Statement> {
         throw QueryException.createUnsupported("EXPLAIN option " + name + " " + value);
       }
     }
-    return new Statement.Explain(extractQuery(context.query()), analyze);
+    return analyze ? ExplainMode.ANALYZE : ExplainMode.PLAN;
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.ExplainMode;
 import io.sluice.sql.ast.ExpressionNode;
 import io.sluice.sql.ast.QueryBody;
 import io.sluice.sql.ast.Statement;
@@ -77,8 +78,8 @@ class SqlParsingTest {
             new Statement.Deallocate(null),
             new Statement.Discard("ALL"),
             new Statement.RollbackToSavepoint("s"));
-    assertThat(SqlParsing.splitStatements("EXPLAIN (ANALYZE, COSTS off) SELECT 1"))
-        .containsExactly(new Statement.Explain(new QueryText("SELECT 1", 29), true));
+    assertThat(SqlParsing.parseQuery("EXPLAIN (ANALYZE, COSTS off) SELECT 1").explainMode())
+        .isEqualTo(ExplainMode.ANALYZE);
   }
 
   @Test
@@ -138,7 +139,7 @@ class SqlParsingTest {
 
   private static String describeExpression(String sql) {
     ExpressionNode expression =
-        ((QueryBody.Select) SqlParsing.parseQuery("SELECT " + sql).body())
+        ((QueryBody.Select) SqlParsing.parseQuery("SELECT " + sql).query().body())
             .items()
             .getFirst()
             .expression();

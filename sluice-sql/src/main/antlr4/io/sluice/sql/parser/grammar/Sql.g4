@@ -23,15 +23,18 @@ tokens {
   WITHIN, WITHOUT, WORK, YEAR, ZONE
 }
 
-singleQuery: query ';'* EOF;
+singleQuery: explain? query ';'* EOF;
+
+explain: EXPLAIN ('(' explainOption (',' explainOption)* ')' | ANALYZE? IDENTIFIER?);
+
+explainOption: label settingValue?;
 
 singleStatement: statement EOF;
 
 // Session statements
 
 statement
-  : EXPLAIN ('(' explainOption (',' explainOption)* ')' | ANALYZE? IDENTIFIER?) query  #explain
-  | SET (SESSION CHARACTERISTICS AS)? TRANSACTION transactionWord+                     #setTransaction
+  : SET (SESSION CHARACTERISTICS AS)? TRANSACTION transactionWord+                     #setTransaction
   | SET (SESSION | LOCAL)? TIME ZONE (LOCAL | DEFAULT | settingValue)                  #setTimeZone
   | SET (SESSION | LOCAL)? qualifiedName (TO | '=')?
       (DEFAULT | settingValue (',' settingValue)*)                                     #setSetting
@@ -49,8 +52,6 @@ statement
       cursor=identifier                                                                #fetch
   | CLOSE (ALL | identifier)                                                           #close
   ;
-
-explainOption: label settingValue?;
 
 transactionWord: IDENTIFIER | ONLY | NOT | ',';
 

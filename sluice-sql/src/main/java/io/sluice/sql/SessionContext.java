@@ -1,0 +1,24 @@
+package io.sluice.sql;
+
+import java.time.ZoneId;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a client's session that planning reads. Implementations are immutable records. */
+public interface SessionContext {
+  String user();
+
+  /** Returns the only tenant whose rows the session may see, or null for all. */
+  @Nullable String tenant();
+
+  /** Returns whether the user is bound to its tenant, which hides tables that are not shared. */
+  boolean tenantBound();
+
+  ZoneId timeZone();
+
+  /** Returns the value of {@code pg_backend_pid()}. */
+  int processId();
+
+  /** Returns the values of {@code current_setting}, by lowercase name. */
+  Map<String, String> settings();
+}

@@ -1,0 +1,4 @@
+package io.sluice.sql.ast;
+
+/** A query with its EXPLAIN prefix. */
+public record ParsedQuery(QueryNode query, ExplainMode explainMode) {}
