@@ -68,6 +68,15 @@ public final class MemoryAccount {
     }
   }
 
+  /** Sets the reservation to {@code bytes}, growing it as {@link #reserve} does. */
+  public void resizeReservation(long bytes) {
+    if (bytes > reservedBytes) {
+      reserve(bytes - reservedBytes);
+    } else {
+      release(reservedBytes - bytes);
+    }
+  }
+
   /** Releases every byte and ends revocation. Idempotent; the account remains usable. */
   public void releaseAll() {
     markUnspillable();

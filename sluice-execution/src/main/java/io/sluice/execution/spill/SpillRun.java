@@ -1,0 +1,53 @@
+package io.sluice.execution.spill;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.DataType;
+import io.sluice.runtime.scheduler.Waker;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A sequence of batches in a {@link SpillFile}. One thread appends at a time. After the last
+ * append, any number of readers may read it, on any threads, until the file is closed.
+ */
+public final class SpillRun {
+  private final SpillFile file;
+  private final List<DataType> types;
+  private final List<SpillBlock> blocks = new ArrayList<>();
+  private long rowCount;
+  private long byteCount;
+
+  SpillRun(SpillFile file, List<DataType> types) {
+    this.file = file;
+    this.types = types;
+  }
+
+  /**
+   * Copies {@code batch} and queues it for writing; a reader gets it back with the same rows. Never
+   * waits: the caller checks {@link SpillFile#isWritable} between calls.
+   *
+   * @throws QueryException with SQLSTATE 53100 if the spill space is full
+   */
+  public void appendBatch(Batch batch) {
+    if (batch.getRowCount() > 0) {
+      SpillBlock block = file.appendBatch(batch);
+      blocks.add(block);
+      rowCount += batch.getRowCount();
+      byteCount += block.byteCount();
+    }
+  }
+
+  public long getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the encoded size, which is close to the size of the rows in flat vectors. */
+  public long getByteCount() {
+    return byteCount;
+  }
+
+  /** Opens a reader at the first batch. {@code waker} is called when a read completes. */
+  public SpillReader openReader(Waker waker) {
+    return new SpillReader(file, blocks, types, waker);
+  }
+}

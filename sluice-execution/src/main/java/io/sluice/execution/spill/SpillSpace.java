@@ -1,0 +1,61 @@
+package io.sluice.execution.spill;
+
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.io.IoExecutor;
+import io.sluice.runtime.io.TemporaryStorage;
+import io.sluice.runtime.memory.QueryMemory;
+import io.sluice.runtime.scheduler.TaskGroup;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** The bounded spill space of one node. Thread-safe. */
+public final class SpillSpace {
+  private final TemporaryStorage storage;
+  private final IoExecutor ioExecutor;
+  private final long capacityBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
+
+  public SpillSpace(TemporaryStorage storage, IoExecutor ioExecutor, long capacityBytes) {
+    this.storage = storage;
+    this.ioExecutor = ioExecutor;
+    this.capacityBytes = capacityBytes;
+  }
+
+  /**
+   * Creates the spill context of one query.
+   *
+   * @param group determines the priority of the query's reads and writes
+   * @param limitBytes the most that the query may hold in spill files on this node
+   */
+  public SpillContext createContext(
+      QueryMemory memory, @Nullable TaskGroup group, long limitBytes) {
+    return new SpillContext(this, memory, group, limitBytes);
+  }
+
+  /** Returns the bytes in open spill files. */
+  public long getUsedBytes() {
+    return usedBytes.get();
+  }
+
+  TemporaryStorage getStorage() {
+    return storage;
+  }
+
+  IoExecutor getIoExecutor() {
+    return ioExecutor;
+  }
+
+  void reserveBytes(long bytes) {
+    if (usedBytes.addAndGet(bytes) > capacityBytes) {
+      throw new QueryException(
+          SqlState.DISK_FULL,
+          "spill space is full: spill_limit_bytes=%d, used_bytes=%d, requested_bytes=%d"
+              .formatted(capacityBytes, usedBytes.addAndGet(-bytes), bytes));
+    }
+  }
+
+  void releaseBytes(long bytes) {
+    usedBytes.addAndGet(-bytes);
+  }
+}

@@ -1,0 +1,65 @@
+package io.sluice.runtime.io;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * Temporary files in a directory. On POSIX systems they are unlinked at once: a crash leaves none.
+ */
+public final class DiskTemporaryStorage implements TemporaryStorage {
+  /** Bounds the native buffer that the JDK keeps for each thread to copy heap arrays. */
+  private static final int MAX_TRANSFER_BYTES = 256 << 10;
+
+  private final Path directory;
+
+  public DiskTemporaryStorage(Path directory) {
+    this.directory = directory;
+  }
+
+  @Override
+  public TemporaryFile createFile() throws IOException {
+    Path path = Files.createTempFile(Files.createDirectories(directory), "spill-", ".tmp");
+    return new DiskFile(
+        FileChannel.open(
+            path,
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE));
+  }
+
+  private record DiskFile(FileChannel channel) implements TemporaryFile {
+    @Override
+    public void writeBytes(long position, byte[] source) throws IOException {
+      int offset = 0;
+      while (offset < source.length) {
+        offset += channel.write(wrapSlice(source, offset), position + offset);
+      }
+    }
+
+    @Override
+    public void readBytes(long position, byte[] target) throws IOException {
+      int offset = 0;
+      while (offset < target.length) {
+        int byteCount = channel.read(wrapSlice(target, offset), position + offset);
+        if (byteCount < 0) {
+          throw new EOFException("Temporary file ends at position=" + (position + offset));
+        }
+        offset += byteCount;
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+
+    private static ByteBuffer wrapSlice(byte[] bytes, int offset) {
+      return ByteBuffer.wrap(bytes, offset, Math.min(bytes.length - offset, MAX_TRANSFER_BYTES));
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.sluice.runtime.scheduler;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A task group and its queued tasks. The run queue's lock guards the non-volatile fields. */
+final class ScheduledGroup implements TaskGroup {
+  final ThreadPoolScheduler scheduler;
+
+  /** The queue that holds this group; null exactly when the group has no queued task. */
+  @Nullable TenantQueue queue;
+
+  /** The position in {@link #queue}: the group's own level, then its order of arrival. */
+  long sortKey;
+
+  private final String tenant;
+  private @Nullable ScheduledTask firstTask;
+  private @Nullable ScheduledTask lastTask;
+  private volatile long cpuNanos;
+  private volatile long remoteCpuNanos;
+  private volatile boolean expedited;
+
+  ScheduledGroup(ThreadPoolScheduler scheduler, String tenant) {
+    this.scheduler = scheduler;
+    this.tenant = tenant;
+  }
+
+  @Override
+  public TaskHandle createTask(Task task) {
+    return new ScheduledTask(this, task);
+  }
+
+  @Override
+  public String getTenant() {
+    return tenant;
+  }
+
+  @Override
+  public long getCpuNanos() {
+    return cpuNanos;
+  }
+
+  @Override
+  public void setRemoteCpuNanos(long remoteCpuNanos) {
+    this.remoteCpuNanos = Math.max(this.remoteCpuNanos, remoteCpuNanos);
+  }
+
+  @Override
+  public int getPriority() {
+    return PriorityLevels.computeLevel(cpuNanos + remoteCpuNanos);
+  }
+
+  @Override
+  public void expediteTasks() {
+    expedited = true;
+    scheduler.requeueGroup(this);
+  }
+
+  boolean isExpedited() {
+    return expedited;
+  }
+
+  void addCpuNanos(long elapsedNanos) {
+    long totalNanos = cpuNanos + elapsedNanos;
+    cpuNanos = totalNanos;
+  }
+
+  void addTask(ScheduledTask task) {
+    if (lastTask == null) {
+      firstTask = task;
+    } else {
+      lastTask.next = task;
+    }
+    lastTask = task;
+  }
+
+  ScheduledTask removeTask() {
+    ScheduledTask task = Objects.requireNonNull(firstTask);
+    firstTask = task.next;
+    task.next = null;
+    if (firstTask == null) {
+      lastTask = null;
+    }
+    return task;
+  }
+
+  boolean hasTasks() {
+    return firstTask != null;
+  }
+}

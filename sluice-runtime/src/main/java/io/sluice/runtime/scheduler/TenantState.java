@@ -1,0 +1,31 @@
+package io.sluice.runtime.scheduler;
+
+import org.jspecify.annotations.Nullable;
+
+/** The scheduling state of a tenant, which exists while it has queued or running tasks. */
+final class TenantState {
+  final String name;
+  final double weight;
+
+  /** The tenant's queued and running tasks. */
+  int taskCount;
+
+  /** The tenant's queued groups above the lowest level. */
+  int backlogCount;
+
+  private final @Nullable TenantQueue[] queues = new TenantQueue[PriorityLevels.COUNT];
+
+  TenantState(String name, double weight) {
+    this.name = name;
+    this.weight = weight;
+  }
+
+  TenantQueue getQueue(int level) {
+    TenantQueue queue = queues[level];
+    if (queue == null) {
+      queue = new TenantQueue(this, level);
+      queues[level] = queue;
+    }
+    return queue;
+  }
+}
