@@ -28,7 +28,7 @@ final class StarvationFloor {
 
   StarvationFloor(int threadCount, long quantumNanos) {
     this.quantumNanos = quantumNanos;
-    this.allowanceNanos = 2 * threadCount * quantumNanos;
+    this.allowanceNanos = 2L * threadCount * quantumNanos;
     Arrays.fill(debtNanos, -allowanceNanos);
   }
 
