@@ -57,6 +57,16 @@ final class JdbcQueryClient implements QueryClient {
     }
   }
 
+  @Override
+  public void openSession() throws SQLException {
+    try {
+      getConnection();
+    } catch (SQLException exception) {
+      close();
+      throw exception;
+    }
+  }
+
   private Connection getConnection() throws SQLException {
     if (connection == null) {
       connection = connector.openConnection();

@@ -5,6 +5,9 @@ import java.sql.SQLException;
 
 /** One session, used by one thread. It connects on first use and again after a lost connection. */
 public interface QueryClient extends AutoCloseable {
+  /** Opens the session, if the protocol has one, so that the next query is timed without it. */
+  default void openSession() throws SQLException {}
+
   /**
    * Runs {@code sql}, reads all rows and verifies the end marker. Of a result larger than {@code
    * maxRetainedBytes}, only the hashes are kept.

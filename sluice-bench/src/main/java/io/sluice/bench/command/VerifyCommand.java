@@ -69,6 +69,7 @@ final class VerifyCommand implements Callable<Integer> {
       for (int repetition = 0; repetition < repeatCount; repetition++) {
         try {
           String sql = request.renderSql();
+          client.openSession();
           long startNanos = System.nanoTime();
           QueryResult result = client.executeQuery(sql, Integer.MAX_VALUE);
           bestTargetNanos = Math.min(bestTargetNanos, System.nanoTime() - startNanos);
