@@ -38,10 +38,10 @@ final class GenerateCommand implements Callable<Integer> {
         throw new IllegalArgumentException("--output=%s is not empty".formatted(outputDirectory));
       }
     }
-    try (DuckDb database = DuckDb.openInMemory(duckDb.createLimits())) {
-      if (workload.isTpch()) {
-        TpchGenerator.generateTables(database, scaleFactor, outputDirectory, duckDb.threadCount);
-      } else {
+    if (workload.isTpch()) {
+      TpchGenerator.generateTables(duckDb.createLimits(), scaleFactor, outputDirectory);
+    } else {
+      try (DuckDb database = DuckDb.openInMemory(duckDb.createLimits())) {
         ScriptGenerator.generateTables(
             database, workload.findDirectory(), rowCount, workload.seed, outputDirectory);
       }

@@ -21,11 +21,14 @@ import org.duckdb.DuckDBConnection;
 
 /** Generates the TPC-H tables in parallel, one Parquet file per task. */
 public final class TpchGenerator {
+  private static final String STAGING_MEMORY_LIMIT = "1GB";
+
   private TpchGenerator() {}
 
-  public static void generateTables(
-      DuckDb database, double scaleFactor, Path outputDirectory, int threadCount)
+  public static void generateTables(DuckDb.Limits limits, double scaleFactor, Path outputDirectory)
       throws InterruptedException, ExecutionException {
+    // Each task has its own database, because appenders of one database block each other.
+    var fileLimits = new DuckDb.Limits(1, STAGING_MEMORY_LIMIT, limits.temporarySizeLimit());
     List<Callable<Path>> tasks = new ArrayList<>();
     for (TpchTable<?> table : TpchTable.getTables()) {
       int fileCount =
@@ -37,10 +40,10 @@ public final class TpchGenerator {
       for (int index = 0; index < fileCount; index++) {
         int fileIndex = index;
         tasks.add(
-            () -> writeFile(database, table, scaleFactor, fileIndex, fileCount, outputDirectory));
+            () -> writeFile(fileLimits, table, scaleFactor, fileIndex, fileCount, outputDirectory));
       }
     }
-    try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+    try (ExecutorService executor = Executors.newFixedThreadPool(limits.threadCount())) {
       for (Future<Path> task : executor.invokeAll(tasks)) {
         task.get();
       }
@@ -48,7 +51,7 @@ public final class TpchGenerator {
   }
 
   private static <E extends TpchEntity> Path writeFile(
-      DuckDb database,
+      DuckDb.Limits limits,
       TpchTable<E> table,
       double scaleFactor,
       int fileIndex,
@@ -58,18 +61,29 @@ public final class TpchGenerator {
     Path file =
         Files.createDirectories(outputDirectory.resolve(table.getTableName()))
             .resolve("part_%04d.parquet".formatted(fileIndex));
-    String stagingTable = table.getTableName() + "_" + fileIndex;
-    List<TpchColumn<E>> columns = table.getColumns();
-    database.executeScript(
-        "CREATE TABLE %s (%s)"
-            .formatted(
-                stagingTable,
-                columns.stream()
-                    .map(TpchGenerator::formatColumn)
-                    .collect(Collectors.joining(", "))));
+    try (DuckDb database = DuckDb.openInMemory(limits)) {
+      database.executeScript(
+          "CREATE TABLE staging (%s)"
+              .formatted(
+                  table.getColumns().stream()
+                      .map(TpchGenerator::formatColumn)
+                      .collect(Collectors.joining(", "))));
+      appendRows(
+          database,
+          table.getColumns(),
+          table.createGenerator(scaleFactor, fileIndex + 1, fileCount));
+      database.executeScript(
+          "COPY staging TO %s (FORMAT parquet, COMPRESSION zstd)"
+              .formatted(DuckDb.quoteLiteral(file.toString())));
+    }
+    return file;
+  }
+
+  private static <E extends TpchEntity> void appendRows(
+      DuckDb database, List<TpchColumn<E>> columns, Iterable<E> rows) throws SQLException {
     try (DuckDBConnection connection = database.openConnection();
-        DuckDBAppender appender = connection.createAppender(stagingTable)) {
-      for (E row : table.createGenerator(scaleFactor, fileIndex + 1, fileCount)) {
+        DuckDBAppender appender = connection.createAppender("staging")) {
+      for (E row : rows) {
         appender.beginRow();
         for (TpchColumn<E> column : columns) {
           switch (column.getType().getBase()) {
@@ -83,10 +97,6 @@ public final class TpchGenerator {
         appender.endRow();
       }
     }
-    database.executeScript(
-        "COPY %s TO %s (FORMAT parquet, COMPRESSION zstd); DROP TABLE %s"
-            .formatted(stagingTable, DuckDb.quoteLiteral(file.toString()), stagingTable));
-    return file;
   }
 
   private static String formatColumn(TpchColumn<?> column) {
