@@ -1,0 +1,217 @@
+package io.sluice.execution.aggregate;
+
+import static io.sluice.columnar.DataType.BIGINT;
+import static io.sluice.columnar.DataType.DOUBLE;
+import static io.sluice.columnar.DataType.MAX_DECIMAL_PRECISION;
+import static io.sluice.columnar.DataType.TEXT;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Layout;
+import io.sluice.columnar.TypeKind;
+import io.sluice.execution.aggregate.AggregateFunction.Family;
+import io.sluice.plan.AggregateCall;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The names, types and planning properties of the aggregate functions. */
+public final class AggregateCatalog {
+  private static final int AVERAGE_SCALE = 16;
+
+  private AggregateCatalog() {}
+
+  public static boolean isAggregate(String name) {
+    return AggregateFunction.findFunction(name) != null;
+  }
+
+  /** Returns whether the aggregate {@code name} requires WITHIN GROUP. */
+  public static boolean isOrderedSet(String name) {
+    return AggregateFunction.getFunction(name).getFamily() == Family.ORDERED_SET;
+  }
+
+  /** Returns whether ORDER BY can change the result of the aggregate {@code name}. */
+  public static boolean isOrderSensitive(String name) {
+    return isOrderedSet(name)
+        || AggregateFunction.getFunction(name).getFamily() == Family.COLLECTION;
+  }
+
+  /**
+   * Returns whether {@code call}, ignoring DISTINCT, has states that are smaller than its input.
+   * Other calls run as a SINGLE step, on input that is partitioned by the grouping keys.
+   */
+  public static boolean isDecomposable(AggregateCall call) {
+    return !isOrderSensitive(call.name());
+  }
+
+  /** Returns the columns that a PARTIAL step emits for {@code call}. */
+  public static List<DataType> getStateTypes(AggregateCall call) {
+    AggregateFunction function = AggregateFunction.getFunction(call.name());
+    return switch (function.getFamily()) {
+      case COUNT -> List.of(BIGINT);
+      case EXTREMUM, BOOLEAN, BITWISE -> List.of(call.type());
+      case SUM -> getSumStateTypes(call.arguments().getFirst().type());
+      case UNIVARIATE, BIVARIATE -> List.of(BIGINT, DataType.BYTEA);
+      case CARDINALITY, ORDERED_SET, COLLECTION -> List.of(DataType.BYTEA);
+    };
+  }
+
+  /**
+   * Resolves a call of the aggregate {@code name}.
+   *
+   * @param argumentTypes empty for {@code count(*)}; may contain UNKNOWN
+   * @param withinGroupTypes the types of the WITHIN GROUP keys, or empty
+   * @throws QueryException with SQLSTATE 42883 if the function does not accept these types, or
+   *     42809 if WITHIN GROUP is missing or not allowed
+   */
+  public static AggregateSignature resolveSignature(
+      String name, List<DataType> argumentTypes, List<DataType> withinGroupTypes) {
+    AggregateFunction function = AggregateFunction.getFunction(name);
+    boolean orderedSet = function.getFamily() == Family.ORDERED_SET;
+    if (orderedSet == withinGroupTypes.isEmpty()) {
+      throw new QueryException(
+          SqlState.WRONG_OBJECT_TYPE,
+          orderedSet
+              ? "WITHIN GROUP is required for ordered-set aggregate " + name
+              : name + " is not an ordered-set aggregate, so it cannot have WITHIN GROUP");
+    }
+    AggregateSignature signature =
+        orderedSet
+            ? resolveOrderedSet(function, argumentTypes, withinGroupTypes)
+            : switch (argumentTypes.size()) {
+              case 0 -> function == AggregateFunction.COUNT ? createSignature(BIGINT) : null;
+              case 1 -> resolveUnary(function, argumentTypes.getFirst());
+              case 2 -> resolveBinary(function, argumentTypes.get(0), argumentTypes.get(1));
+              default -> null;
+            };
+    if (signature == null) {
+      String typeNames =
+          Stream.concat(argumentTypes.stream(), withinGroupTypes.stream())
+              .map(DataType::toString)
+              .collect(Collectors.joining(", "));
+      throw new QueryException(
+          SqlState.UNDEFINED_FUNCTION, "function %s(%s) does not exist".formatted(name, typeNames));
+    }
+    return signature;
+  }
+
+  private static List<DataType> getSumStateTypes(DataType argument) {
+    if (argument.isFloatingPoint()) {
+      return List.of(BIGINT, DataType.BYTEA);
+    }
+    if (argument.kind() == TypeKind.INTERVAL) {
+      return Collections.nCopies(9, BIGINT);
+    }
+    return Collections.nCopies(argument.getLayout() == Layout.INT64 ? 3 : 4, BIGINT);
+  }
+
+  private static @Nullable AggregateSignature resolveUnary(
+      AggregateFunction function, DataType argument) {
+    DataType type = replaceUnknown(argument, TEXT);
+    return switch (function.getFamily()) {
+      case COUNT, CARDINALITY -> createSignature(BIGINT, type);
+      case SUM -> resolveSum(function == AggregateFunction.AVG, replaceUnknown(argument, DOUBLE));
+      case EXTREMUM ->
+          function == AggregateFunction.ANY_VALUE || isOrderable(type)
+              ? createSignature(type, type)
+              : null;
+      case BOOLEAN ->
+          replaceUnknown(argument, DataType.BOOLEAN).equals(DataType.BOOLEAN)
+              ? createSignature(DataType.BOOLEAN, DataType.BOOLEAN)
+              : null;
+      case BITWISE -> type.isInteger() ? createSignature(type, type) : null;
+      case UNIVARIATE -> convertsToDouble(argument) ? createSignature(DOUBLE, DOUBLE) : null;
+      case COLLECTION ->
+          switch (function) {
+            case ARRAY_AGG -> createSignature(DataType.createArray(type), type);
+            case JSON_AGG -> createSignature(DataType.JSON, type);
+            case JSONB_AGG -> createSignature(DataType.JSONB, type);
+            default -> null;
+          };
+      case BIVARIATE, ORDERED_SET -> null;
+    };
+  }
+
+  private static @Nullable AggregateSignature resolveSum(boolean average, DataType type) {
+    return switch (type.kind()) {
+      case SMALLINT, INTEGER -> createSignature(average ? DOUBLE : BIGINT, type);
+      case BIGINT -> createSignature(average ? DOUBLE : createWideDecimal(0), type);
+      case REAL -> createSignature(average ? DOUBLE : type, type);
+      case DOUBLE, INTERVAL -> createSignature(type, type);
+      case DECIMAL ->
+          createSignature(
+              createWideDecimal(average ? Math.max(AVERAGE_SCALE, type.scale()) : type.scale()),
+              type);
+      default -> null;
+    };
+  }
+
+  private static @Nullable AggregateSignature resolveBinary(
+      AggregateFunction function, DataType first, DataType second) {
+    if (function.getFamily() == Family.BIVARIATE) {
+      DataType result = function == AggregateFunction.REGR_COUNT ? BIGINT : DOUBLE;
+      return convertsToDouble(first) && convertsToDouble(second)
+          ? createSignature(result, DOUBLE, DOUBLE)
+          : null;
+    }
+    return switch (function) {
+      case STRING_AGG -> {
+        DataType type = replaceUnknown(first, TEXT);
+        boolean isString = type.equals(TEXT) || type.equals(DataType.BYTEA);
+        yield isString && replaceUnknown(second, type).equals(type)
+            ? createSignature(type, type, type)
+            : null;
+      }
+      case JSON_OBJECT_AGG -> createSignature(DataType.JSON, TEXT, replaceUnknown(second, TEXT));
+      case JSONB_OBJECT_AGG -> createSignature(DataType.JSONB, TEXT, replaceUnknown(second, TEXT));
+      default -> null;
+    };
+  }
+
+  private static @Nullable AggregateSignature resolveOrderedSet(
+      AggregateFunction function, List<DataType> arguments, List<DataType> keys) {
+    boolean continuous = function == AggregateFunction.PERCENTILE_CONT;
+    DataType key = keys.getFirst();
+    key = continuous && convertsToDouble(key) ? DOUBLE : replaceUnknown(key, TEXT);
+    boolean validKey =
+        continuous ? key.equals(DOUBLE) || key.equals(DataType.INTERVAL) : isOrderable(key);
+    int expectedArgumentCount = function == AggregateFunction.MODE ? 0 : 1;
+    if (!validKey || keys.size() != 1 || arguments.size() != expectedArgumentCount) {
+      return null;
+    }
+    if (arguments.isEmpty()) {
+      return new AggregateSignature(List.of(), List.of(key), key);
+    }
+    DataType fraction = arguments.getFirst();
+    if (fraction.kind() == TypeKind.ARRAY && convertsToDouble(fraction.getElementType())) {
+      return new AggregateSignature(
+          List.of(DataType.createArray(DOUBLE)), List.of(key), DataType.createArray(key));
+    }
+    return convertsToDouble(fraction)
+        ? new AggregateSignature(List.of(DOUBLE), List.of(key), key)
+        : null;
+  }
+
+  private static boolean isOrderable(DataType type) {
+    return type.kind() != TypeKind.JSON && type.kind() != TypeKind.JSONB;
+  }
+
+  private static boolean convertsToDouble(DataType type) {
+    return type.isNumeric() || type.kind() == TypeKind.UNKNOWN;
+  }
+
+  private static DataType replaceUnknown(DataType type, DataType replacement) {
+    return type.kind() == TypeKind.UNKNOWN ? replacement : type;
+  }
+
+  private static DataType createWideDecimal(int scale) {
+    return DataType.createDecimal(MAX_DECIMAL_PRECISION, scale);
+  }
+
+  private static AggregateSignature createSignature(DataType result, DataType... arguments) {
+    return new AggregateSignature(List.of(arguments), List.of(), result);
+  }
+}
