@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * cache miss, runs elsewhere. Failures are reported as a {@link
  * io.sluice.runtime.error.QueryException} through the listener or future, never thrown.
  *
- * <p>A statement here is one query or EXPLAIN. The protocols handle session statements themselves.
+ * <p>A statement here is one query. The protocols handle session statements themselves.
  */
 public interface QueryService {
   /**
