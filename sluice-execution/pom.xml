@@ -24,9 +24,5 @@
       <artifactId>re2j</artifactId>
       <version>1.8</version>
     </dependency>
-    <dependency>
-      <groupId>tools.jackson.core</groupId>
-      <artifactId>jackson-core</artifactId>
-    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,146 @@
+package io.sluice.columnar.text;
+
+import io.sluice.columnar.Intervals;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.time.Dates;
+import io.sluice.columnar.time.TimeField;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads intervals in PostgreSQL's, the SQL standard's and ISO 8601's notation. */
+final class IntervalParser {
+  private static final int MAX_TEXT_LENGTH = 256;
+  private static final String NUMBER = "[+-]?(?:\\d+\\.?\\d*|\\.\\d+)";
+  private static final Pattern FIELD =
+      Pattern.compile(
+          "\\s*(?:(?<sign>[+-]?)(?:(?<hours>\\d+):(?<minutes>\\d+)(?::(?<seconds>\\d+\\.?\\d*))?"
+              + "|(?<years>\\d+)-(?<months>\\d+))"
+              + "|(?<number>"
+              + NUMBER
+              + ")\\s*(?!ago)(?<unit>[a-z]*)|(?<ago>ago$))[\\s,]*");
+  private static final Pattern ISO_FIELD = Pattern.compile("(t?)(" + NUMBER + ")([ymwdhs])");
+
+  private final String text;
+  private long months;
+  private long days;
+  private long micros;
+
+  private IntervalParser(String text) {
+    this.text = text;
+  }
+
+  static Value parseInterval(String text) {
+    IntervalParser parser = new IntervalParser(text);
+    String fields = text.strip().toLowerCase(Locale.ROOT);
+    parser.requireSyntax(!fields.isEmpty() && fields.length() <= MAX_TEXT_LENGTH);
+    try {
+      if (fields.startsWith("p")) {
+        parser.readIsoFields(fields);
+      } else {
+        parser.readFields(fields.startsWith("@") ? fields.substring(1) : fields);
+      }
+      return new Value.Int128(
+          Intervals.packHighWord(Math.toIntExact(parser.months), Math.toIntExact(parser.days)),
+          parser.micros);
+    } catch (ArithmeticException _) {
+      throw new QueryException(
+          SqlState.DATETIME_FIELD_OVERFLOW, "interval field value out of range: \"" + text + "\"");
+    }
+  }
+
+  private void readFields(String fields) {
+    Matcher matcher = FIELD.matcher(fields);
+    for (int start = 0; start < fields.length(); start = matcher.end()) {
+      requireSyntax(matcher.region(start, fields.length()).lookingAt());
+      if (matcher.group("ago") != null) {
+        months = -months;
+        days = -days;
+        micros = Math.negateExact(micros);
+      } else if (matcher.group("number") != null) {
+        TimeField unit = findUnit(matcher.group("unit"), fields.substring(matcher.end()));
+        addAmount(new BigDecimal(matcher.group("number")), unit);
+      } else {
+        addGroup(matcher, "years", TimeField.YEAR);
+        addGroup(matcher, "months", TimeField.MONTH);
+        addGroup(matcher, "hours", TimeField.HOUR);
+        addGroup(matcher, "minutes", TimeField.MINUTE);
+        addGroup(matcher, "seconds", TimeField.SECOND);
+      }
+    }
+  }
+
+  /** A number without a unit counts days before a time, and seconds at the end. */
+  private @Nullable TimeField findUnit(String name, String remainder) {
+    if (!name.isEmpty()) {
+      return TimeField.findField(name);
+    }
+    requireSyntax(remainder.isEmpty() || remainder.equals("ago") || remainder.contains(":"));
+    return remainder.contains(":") ? TimeField.DAY : TimeField.SECOND;
+  }
+
+  private void readIsoFields(String fields) {
+    Matcher matcher = ISO_FIELD.matcher(fields);
+    boolean inTime = false;
+    requireSyntax(fields.length() > 1);
+    for (int start = 1; start < fields.length(); start = matcher.end()) {
+      requireSyntax(matcher.region(start, fields.length()).lookingAt());
+      inTime |= !matcher.group(1).isEmpty();
+      String unit = matcher.group(3);
+      addAmount(
+          new BigDecimal(matcher.group(2)),
+          !inTime && unit.equals("m") ? TimeField.MONTH : TimeField.findField(unit));
+    }
+  }
+
+  private void addGroup(Matcher matcher, String group, TimeField unit) {
+    String digits = matcher.group(group);
+    if (digits != null) {
+      addAmount(new BigDecimal(matcher.group("sign") + digits), unit);
+    }
+  }
+
+  /** Adds the whole part in its own unit, and carries the fraction into the next smaller one. */
+  private void addAmount(BigDecimal amount, @Nullable TimeField unit) {
+    if (unit == TimeField.MONTH) {
+      months = Math.addExact(months, amount.toBigInteger().longValueExact());
+      addDays(amount.remainder(BigDecimal.ONE), Intervals.DAYS_PER_MONTH);
+    } else if (unit == TimeField.DAY || unit == TimeField.WEEK) {
+      addDays(amount, unit == TimeField.WEEK ? 7 : 1);
+    } else if (unit != null && unit.getMonths() > 0) {
+      months = Math.addExact(months, multiplyRounded(amount, unit.getMonths()));
+    } else {
+      long unitMicros = unit == null ? 0 : unit.getMicros();
+      requireSyntax(unitMicros > 0);
+      micros = Math.addExact(micros, multiplyRounded(amount, unitMicros));
+    }
+  }
+
+  private void addDays(BigDecimal amount, int daysPerUnit) {
+    BigDecimal dayCount = amount.multiply(BigDecimal.valueOf(daysPerUnit));
+    days = Math.addExact(days, dayCount.toBigInteger().longValueExact());
+    micros =
+        Math.addExact(
+            micros, multiplyRounded(dayCount.remainder(BigDecimal.ONE), Dates.MICROS_PER_DAY));
+  }
+
+  private static long multiplyRounded(BigDecimal amount, long factor) {
+    return amount
+        .multiply(BigDecimal.valueOf(factor))
+        .setScale(0, RoundingMode.HALF_EVEN)
+        .longValueExact();
+  }
+
+  private void requireSyntax(boolean condition) {
+    if (!condition) {
+      throw new QueryException(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "invalid input syntax for type interval: \"" + text + "\"");
+    }
+  }
+}

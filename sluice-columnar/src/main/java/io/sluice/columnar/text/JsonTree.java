@@ -1,0 +1,169 @@
+package io.sluice.columnar.text;
+
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.TokenStreamFactory;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * Validates JSON text and converts it to the canonical form of jsonb. A node of a tree is a {@link
+ * Map} in jsonb's key order, a {@link List}, a {@link String}, a {@link BigDecimal}, a {@link
+ * Boolean} or {@link #NULL}.
+ */
+public final class JsonTree {
+  /** The JSON value {@code null}. */
+  public static final Object NULL = JsonToken.VALUE_NULL;
+
+  private static final int MAX_NUMBER_SCALE = 1_000;
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder().disable(TokenStreamFactory.Feature.CHARSET_DETECTION).build();
+
+  /** Shorter keys come first, and keys of one length are in byte order. */
+  private static final Comparator<String> KEY_ORDER =
+      Comparator.comparing(
+          key -> key.getBytes(StandardCharsets.UTF_8),
+          Comparator.<byte[]>comparingInt(bytes -> bytes.length)
+              .thenComparing(Arrays::compareUnsigned));
+
+  private JsonTree() {}
+
+  /** Throws 22P02 unless the bytes are exactly one JSON value. */
+  public static void validateJson(byte[] data, int offset, int length) {
+    readDocument(data, offset, length, JsonParser::skipChildren);
+  }
+
+  public static Object parseJson(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    return parseJson(bytes, 0, bytes.length);
+  }
+
+  public static Object parseJson(byte[] data, int offset, int length) {
+    return readDocument(data, offset, length, JsonTree::readNode);
+  }
+
+  public static Map<String, Object> createObject() {
+    return new TreeMap<>(KEY_ORDER);
+  }
+
+  public static String formatJsonb(Object node) {
+    TextBuffer buffer = new TextBuffer();
+    appendJsonb(node, buffer);
+    return buffer.toString();
+  }
+
+  public static void appendJsonb(Object node, TextBuffer target) {
+    switch (node) {
+      case Map<?, ?> members -> appendItems(members.entrySet(), "{}", target);
+      case List<?> elements -> appendItems(elements, "[]", target);
+      case Map.Entry<?, ?> member -> {
+        appendJsonb(member.getKey(), target);
+        target.appendText(": ");
+        appendJsonb(member.getValue(), target);
+      }
+      case String text -> {
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        appendString(bytes, 0, bytes.length, target);
+      }
+      case BigDecimal number -> target.appendText(number.toPlainString());
+      default -> target.appendText(node == NULL ? "null" : node.toString());
+    }
+  }
+
+  /** Appends UTF-8 text as a JSON string. */
+  public static void appendString(byte[] data, int offset, int length, TextBuffer target) {
+    target.appendByte('"');
+    for (int index = offset; index < offset + length; index++) {
+      int character = data[index] & 0xFF;
+      if (character >= ' ' && character != '"' && character != '\\') {
+        target.appendByte(character);
+        continue;
+      }
+      int escapeIndex = "\"\\\b\f\n\r\t".indexOf(character);
+      target.appendByte('\\');
+      if (escapeIndex >= 0) {
+        target.appendByte("\"\\bfnrt".charAt(escapeIndex));
+      } else {
+        target.appendByte('u');
+        target.appendHex(character, 4);
+      }
+    }
+    target.appendByte('"');
+  }
+
+  private static void appendItems(Collection<?> items, String brackets, TextBuffer target) {
+    target.appendByte(brackets.charAt(0));
+    String separator = "";
+    for (Object item : items) {
+      target.appendText(separator);
+      appendJsonb(item, target);
+      separator = ", ";
+    }
+    target.appendByte(brackets.charAt(1));
+  }
+
+  private static Object readDocument(
+      byte[] data, int offset, int length, Function<JsonParser, Object> reader) {
+    try (JsonParser parser =
+        FACTORY.createParser(ObjectReadContext.empty(), data, offset, length)) {
+      if (parser.nextToken() == null) {
+        throw createSyntaxError("the input is empty");
+      }
+      Object node = reader.apply(parser);
+      if (parser.nextToken() != null) {
+        throw createSyntaxError("expected the end of the input");
+      }
+      return node;
+    } catch (JacksonException exception) {
+      throw createSyntaxError(exception.getOriginalMessage());
+    }
+  }
+
+  private static Object readNode(JsonParser parser) {
+    return switch (parser.currentToken()) {
+      case START_OBJECT -> {
+        Map<String, Object> members = createObject();
+        for (String key = parser.nextName(); key != null; key = parser.nextName()) {
+          parser.nextToken();
+          members.put(key, readNode(parser));
+        }
+        yield members;
+      }
+      case START_ARRAY -> {
+        List<Object> elements = new ArrayList<>();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          elements.add(readNode(parser));
+        }
+        yield elements;
+      }
+      case VALUE_STRING -> parser.getString();
+      case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
+      case VALUE_NULL -> NULL;
+      default -> {
+        BigDecimal number = parser.getDecimalValue();
+        if (Math.abs((long) number.scale()) > MAX_NUMBER_SCALE) {
+          throw createSyntaxError("the exponent of " + number + " exceeds " + MAX_NUMBER_SCALE);
+        }
+        yield number;
+      }
+    };
+  }
+
+  private static QueryException createSyntaxError(String detail) {
+    return new QueryException(
+        SqlState.INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json: " + detail);
+  }
+}

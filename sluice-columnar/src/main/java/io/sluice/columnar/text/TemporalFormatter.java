@@ -1,0 +1,118 @@
+package io.sluice.columnar.text;
+
+import io.sluice.columnar.Intervals;
+import io.sluice.columnar.time.Dates;
+
+/** Formats dates, times, timestamps and intervals. */
+public final class TemporalFormatter {
+  private TemporalFormatter() {}
+
+  static void appendDate(long epochDay, TextBuffer target) {
+    appendEra(appendDateDigits(epochDay, target), target);
+  }
+
+  static void appendTimestamp(long timestamp, TextBuffer target) {
+    appendEra(appendTimestampDigits(timestamp, target), target);
+  }
+
+  static void appendZonedTimestamp(long instant, long offset, TextBuffer target) {
+    int year = appendTimestampDigits(instant + offset, target);
+    appendOffset(offset, false, target);
+    appendEra(year, target);
+  }
+
+  /** Appends a UTC offset, with minutes if they are not zero or {@code forceMinutes} is set. */
+  public static void appendOffset(long offsetMicros, boolean forceMinutes, TextBuffer target) {
+    int seconds = (int) (Math.abs(offsetMicros) / Dates.MICROS_PER_SECOND);
+    target.appendByte(offsetMicros < 0 ? '-' : '+');
+    target.appendTwoDigits(seconds / 3600);
+    if (forceMinutes || seconds % 3600 != 0) {
+      target.appendByte(':');
+      target.appendTwoDigits(seconds / 60 % 60);
+    }
+    if (seconds % 60 != 0) {
+      target.appendByte(':');
+      target.appendTwoDigits(seconds % 60);
+    }
+  }
+
+  /** Appends the magnitude of {@code micros} as hours, minutes and seconds. */
+  static void appendTime(long micros, TextBuffer target) {
+    long seconds = Math.abs(micros / Dates.MICROS_PER_SECOND);
+    target.appendPadded(seconds / 3600, 2);
+    target.appendByte(':');
+    target.appendTwoDigits((int) (seconds / 60 % 60));
+    target.appendByte(':');
+    target.appendTwoDigits((int) (seconds % 60));
+    long fraction = Math.abs(micros % Dates.MICROS_PER_SECOND);
+    if (fraction != 0) {
+      target.appendByte('.');
+      target.appendPadded(fraction, 6);
+      while (target.getBytes()[target.getLength() - 1] == '0') {
+        target.setLength(target.getLength() - 1);
+      }
+    }
+  }
+
+  static void appendInterval(long highWord, long micros, TextBuffer target) {
+    int months = Intervals.getMonths(highWord);
+    int previous = appendIntervalPart(months / 12, " year", 0, target);
+    previous = appendIntervalPart(months % 12, " mon", previous, target);
+    previous = appendIntervalPart(Intervals.getDays(highWord), " day", previous, target);
+    if (previous == 0 || micros != 0) {
+      appendPartPrefix(micros, previous, target);
+      if (micros < 0) {
+        target.appendByte('-');
+      }
+      appendTime(micros, target);
+    }
+  }
+
+  /** Appends {@code count} unless it is zero, and returns the last count that was appended. */
+  private static int appendIntervalPart(int count, String unit, int previous, TextBuffer target) {
+    if (count == 0) {
+      return previous;
+    }
+    appendPartPrefix(count, previous, target);
+    target.appendLong(count);
+    target.appendText(unit);
+    if (count != 1) {
+      target.appendByte('s');
+    }
+    return count;
+  }
+
+  private static void appendPartPrefix(long count, int previous, TextBuffer target) {
+    if (previous != 0) {
+      target.appendByte(' ');
+    }
+    if (previous < 0 && count > 0) {
+      target.appendByte('+');
+    }
+  }
+
+  private static int appendTimestampDigits(long timestamp, TextBuffer target) {
+    int year = appendDateDigits(Dates.getEpochDay(timestamp), target);
+    target.appendByte(' ');
+    appendTime(Dates.getTimeOfDay(timestamp), target);
+    return year;
+  }
+
+  /** Appends the date without its era, and returns the astronomical year. */
+  private static int appendDateDigits(long epochDay, TextBuffer target) {
+    int civilDate = Dates.computeCivilDate(epochDay);
+    int year = Dates.getYear(civilDate);
+    target.appendPadded(year > 0 ? year : 1L - year, 4);
+    target.appendByte('-');
+    target.appendTwoDigits(Dates.getMonth(civilDate));
+    target.appendByte('-');
+    target.appendTwoDigits(Dates.getDayOfMonth(civilDate));
+    return year;
+  }
+
+  private static void appendEra(int year, TextBuffer target) {
+    if (year <= 0) {
+      target.appendText(" BC");
+    }
+  }
+}

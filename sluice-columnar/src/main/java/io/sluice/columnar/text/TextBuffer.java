@@ -1,0 +1,131 @@
+package io.sluice.columnar.text;
+
+import io.sluice.columnar.decimal.Decimals;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** A growable buffer of UTF-8 bytes. */
+public final class TextBuffer {
+  private static final int MAX_LENGTH = 1 << 30;
+  private static final byte[] EMPTY = {};
+  private static final byte[] DIGIT_PAIRS = new byte[200];
+  private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(StandardCharsets.US_ASCII);
+
+  static {
+    for (int number = 0; number < 100; number++) {
+      DIGIT_PAIRS[2 * number] = (byte) ('0' + number / 10);
+      DIGIT_PAIRS[2 * number + 1] = (byte) ('0' + number % 10);
+    }
+  }
+
+  private byte[] bytes = EMPTY;
+  private int length;
+
+  /** Returns the backing array, which is replaced on growth. */
+  public byte[] getBytes() {
+    return bytes;
+  }
+
+  public int getLength() {
+    return length;
+  }
+
+  /** Truncates the content, or extends it over bytes written after {@link #reserveBytes}. */
+  public void setLength(int length) {
+    this.length = length;
+  }
+
+  public void clear() {
+    length = 0;
+  }
+
+  /** Returns the backing array with room for {@code byteCount} bytes at {@link #getLength}. */
+  public byte[] reserveBytes(long byteCount) {
+    if (byteCount > bytes.length - length) {
+      growArray(length + byteCount);
+    }
+    return bytes;
+  }
+
+  public void appendByte(int value) {
+    reserveBytes(1)[length++] = (byte) value;
+  }
+
+  public void appendBytes(byte[] source, int offset, int byteCount) {
+    System.arraycopy(source, offset, reserveBytes(byteCount), length, byteCount);
+    length += byteCount;
+  }
+
+  public void appendText(String text) {
+    byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
+    appendBytes(encoded, 0, encoded.length);
+  }
+
+  public void appendLong(long value) {
+    if (value == Long.MIN_VALUE) {
+      appendText(Long.toString(value));
+      return;
+    }
+    if (value < 0) {
+      appendByte('-');
+    }
+    appendPadded(Math.abs(value), 1);
+  }
+
+  /** Appends a non-negative {@code value} with leading zeros up to {@code minDigitCount}. */
+  public void appendPadded(long value, int minDigitCount) {
+    int digitCount = Math.max(countDigits(value), minDigitCount);
+    byte[] target = reserveBytes(digitCount);
+    int start = length;
+    int position = start + digitCount;
+    length = position;
+    long remaining = value;
+    while (position - start >= 2) {
+      long quotient = remaining / 100;
+      int pair = 2 * (int) (remaining - 100 * quotient);
+      target[--position] = DIGIT_PAIRS[pair + 1];
+      target[--position] = DIGIT_PAIRS[pair];
+      remaining = quotient;
+    }
+    if (position > start) {
+      target[start] = (byte) ('0' + remaining);
+    }
+  }
+
+  /** Appends a {@code value} from 0 to 99 as two digits. */
+  public void appendTwoDigits(int value) {
+    byte[] target = reserveBytes(2);
+    target[length++] = DIGIT_PAIRS[2 * value];
+    target[length++] = DIGIT_PAIRS[2 * value + 1];
+  }
+
+  /** Appends the low {@code digitCount} hexadecimal digits of {@code value}. */
+  public void appendHex(long value, int digitCount) {
+    byte[] target = reserveBytes(digitCount);
+    for (int shift = 4 * (digitCount - 1); shift >= 0; shift -= 4) {
+      target[length++] = HEX_DIGITS[(int) (value >>> shift) & 15];
+    }
+  }
+
+  @Override
+  public String toString() {
+    return new String(bytes, 0, length, StandardCharsets.UTF_8);
+  }
+
+  private static int countDigits(long value) {
+    // 1233 / 4096 approximates log10(2).
+    int estimate = ((Long.SIZE - Long.numberOfLeadingZeros(value)) * 1233) >>> 12;
+    return value >= Decimals.getPowerOfTen(estimate) ? estimate + 1 : estimate;
+  }
+
+  private void growArray(long capacity) {
+    if (capacity > MAX_LENGTH) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "text of byte_count=%d exceeds the limit of %d".formatted(capacity, MAX_LENGTH));
+    }
+    bytes = Arrays.copyOf(bytes, Math.clamp(2L * bytes.length + 64, (int) capacity, MAX_LENGTH));
+  }
+}

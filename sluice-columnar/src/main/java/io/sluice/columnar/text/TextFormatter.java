@@ -1,0 +1,119 @@
+package io.sluice.columnar.text;
+
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int128Vector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.time.ZoneConverter;
+import java.time.ZoneId;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the values of one type in PostgreSQL's text form. Not thread-safe. */
+public final class TextFormatter {
+  private final DataType type;
+  private final ZoneId zone;
+  private @Nullable ZoneConverter zoneConverter;
+  private @Nullable NumberFormatter numberFormatter;
+  private @Nullable ArrayText arrayText;
+
+  private TextFormatter(DataType type, ZoneId zone) {
+    this.type = type;
+    this.zone = zone;
+  }
+
+  public static TextFormatter create(DataType type, ZoneId zone) {
+    return new TextFormatter(type, zone);
+  }
+
+  /** Formats one non-NULL value. This allocates, so it is not for loops over rows. */
+  public static String formatValue(DataType type, Value value, ZoneId zone) {
+    FlatVector vector = type.createVector();
+    vector.appendValue(value);
+    TextBuffer buffer = new TextBuffer();
+    create(type, zone).appendValue(vector, 0, buffer);
+    return buffer.toString();
+  }
+
+  /** Appends the non-NULL value in {@code row} to {@code target}. */
+  public void appendValue(FlatVector vector, int row, TextBuffer target) {
+    if (vector instanceof Int64Vector longs) {
+      appendInt64(longs.getLong(row), target);
+    } else if (vector instanceof BytesVector strings) {
+      appendBytes(strings.getData(), strings.getOffset(row), strings.getLength(row), target);
+    } else {
+      Int128Vector words = (Int128Vector) vector;
+      appendInt128(words.getHighWords()[row], words.getLowWords()[row], target);
+    }
+  }
+
+  public void appendInt64(long value, TextBuffer target) {
+    switch (type.kind()) {
+      case BOOLEAN -> target.appendByte(value != 0 ? 't' : 'f');
+      case REAL -> getNumberFormatter().appendReal(Double.longBitsToDouble(value), target);
+      case DOUBLE -> getNumberFormatter().appendDouble(Double.longBitsToDouble(value), target);
+      case DECIMAL -> getNumberFormatter().appendDecimal(value >> 63, value, type.scale(), target);
+      case DATE -> TemporalFormatter.appendDate(value, target);
+      case TIME -> TemporalFormatter.appendTime(value, target);
+      case TIMESTAMP -> TemporalFormatter.appendTimestamp(value, target);
+      case TIMESTAMPTZ ->
+          TemporalFormatter.appendZonedTimestamp(
+              value, getZoneConverter().getOffset(value), target);
+      default -> target.appendLong(value);
+    }
+  }
+
+  public void appendInt128(long high, long low, TextBuffer target) {
+    switch (type.kind()) {
+      case INTERVAL -> TemporalFormatter.appendInterval(high, low, target);
+      case UUID -> {
+        target.appendHex(high >>> 32, 8);
+        appendUuidGroup(high >>> 16, 4, target);
+        appendUuidGroup(high, 4, target);
+        appendUuidGroup(low >>> 48, 4, target);
+        appendUuidGroup(low, 12, target);
+      }
+      default -> getNumberFormatter().appendDecimal(high, low, type.scale(), target);
+    }
+  }
+
+  public void appendBytes(byte[] data, int offset, int length, TextBuffer target) {
+    switch (type.kind()) {
+      case BYTEA -> {
+        target.appendByte('\\');
+        target.appendByte('x');
+        for (int index = offset; index < offset + length; index++) {
+          target.appendHex(data[index], 2);
+        }
+      }
+      case ARRAY -> {
+        if (arrayText == null) {
+          arrayText = new ArrayText(type.getElementType(), zone);
+        }
+        arrayText.appendArray(data, offset, target);
+      }
+      default -> target.appendBytes(data, offset, length);
+    }
+  }
+
+  private static void appendUuidGroup(long bits, int digitCount, TextBuffer target) {
+    target.appendByte('-');
+    target.appendHex(bits, digitCount);
+  }
+
+  private NumberFormatter getNumberFormatter() {
+    if (numberFormatter == null) {
+      numberFormatter = new NumberFormatter();
+    }
+    return numberFormatter;
+  }
+
+  private ZoneConverter getZoneConverter() {
+    if (zoneConverter == null) {
+      zoneConverter = new ZoneConverter(zone);
+    }
+    return zoneConverter;
+  }
+}

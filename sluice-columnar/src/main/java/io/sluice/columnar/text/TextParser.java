@@ -1,0 +1,193 @@
+package io.sluice.columnar.text;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.decimal.Decimals;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads PostgreSQL's text input of every type. */
+public final class TextParser {
+  private static final int MAX_NUMBER_LENGTH = 2_000;
+  private static final Pattern UUID_TEXT = Pattern.compile("(?:\\p{XDigit}{4}-?){7}\\p{XDigit}{4}");
+
+  private TextParser() {}
+
+  /**
+   * Parses {@code text} as {@code type}. A timestamp without an offset is local to {@code zone}.
+   *
+   * @throws QueryException of class 22 if the text is invalid or the value is out of range
+   */
+  public static Value parseValue(DataType type, String text, ZoneId zone) {
+    return switch (type.kind()) {
+      case TEXT, UNKNOWN -> Value.fromText(text);
+      case BOOLEAN -> Value.fromBoolean(parseBoolean(text));
+      case SMALLINT, INTEGER, BIGINT -> Value.fromLong(parseInteger(type, text));
+      case REAL, DOUBLE -> Value.fromDouble(parseFloatingPoint(type, text));
+      case DECIMAL -> Decimals.fromBigDecimal(parseDecimal(text), type);
+      case DATE, TIME, TIMESTAMP, TIMESTAMPTZ ->
+          Value.fromLong(TimestampParser.parseTemporal(type, text, zone));
+      case INTERVAL -> IntervalParser.parseInterval(text);
+      case UUID -> parseUuid(text);
+      case BYTEA -> new Value.Bytes(parseBytea(text));
+      case JSON -> {
+        Value value = Value.fromText(text);
+        JsonTree.validateJson(value.toBytes(), 0, value.toBytes().length);
+        yield value;
+      }
+      case JSONB -> Value.fromText(JsonTree.formatJsonb(JsonTree.parseJson(text)));
+      case ARRAY -> ArrayText.parseArray(type, text, zone);
+    };
+  }
+
+  /** Parses a numeric literal and keeps its scale. */
+  public static BigDecimal parseDecimal(String text) {
+    String number = text.strip();
+    if (!isNumber(number)) {
+      if (parseNonFinite(number) != null) {
+        throw QueryException.createUnsupported("numeric value \"" + number + "\"");
+      }
+      throw createSyntaxError("numeric", text);
+    }
+    try {
+      return new BigDecimal(number);
+    } catch (NumberFormatException _) {
+      throw createSyntaxError("numeric", text);
+    }
+  }
+
+  static QueryException createSyntaxError(Object type, String text) {
+    return new QueryException(
+        SqlState.INVALID_TEXT_REPRESENTATION,
+        "invalid input syntax for type %s: \"%s\"".formatted(type, text));
+  }
+
+  private static boolean parseBoolean(String text) {
+    String word = text.strip().toLowerCase(Locale.ROOT);
+    if (!word.isEmpty()) {
+      if ("true".startsWith(word) || "yes".startsWith(word) || word.matches("on|1")) {
+        return true;
+      }
+      if ("false".startsWith(word) || "no".startsWith(word) || word.matches("off?|0")) {
+        return false;
+      }
+    }
+    throw createSyntaxError(DataType.BOOLEAN, text);
+  }
+
+  private static long parseInteger(DataType type, String text) {
+    String number = text.strip();
+    int start = number.startsWith("-") || number.startsWith("+") ? 1 : 0;
+    boolean valid = number.length() > start;
+    for (int index = start; index < number.length(); index++) {
+      valid &= isDigit(number.charAt(index));
+    }
+    if (!valid) {
+      throw createSyntaxError(type, text);
+    }
+    try {
+      return switch (type.kind()) {
+        case SMALLINT -> Short.parseShort(number);
+        case INTEGER -> Integer.parseInt(number);
+        default -> Long.parseLong(number);
+      };
+    } catch (NumberFormatException _) {
+      throw createRangeError(type, text);
+    }
+  }
+
+  private static double parseFloatingPoint(DataType type, String text) {
+    String number = text.strip();
+    if (!isNumber(number)) {
+      Double nonFinite = parseNonFinite(number);
+      if (nonFinite == null) {
+        throw createSyntaxError(type, text);
+      }
+      return nonFinite;
+    }
+    try {
+      double value =
+          type.kind() == TypeKind.REAL ? Float.parseFloat(number) : Double.parseDouble(number);
+      if (Double.isInfinite(value) || (value == 0 && new BigDecimal(number).signum() != 0)) {
+        throw createRangeError(type, text);
+      }
+      return value;
+    } catch (NumberFormatException _) {
+      throw createSyntaxError(type, text);
+    }
+  }
+
+  /** Excludes what Java accepts and PostgreSQL does not: suffixes and non-ASCII digits. */
+  private static boolean isNumber(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (!isDigit(character) && "+-.eE".indexOf(character) < 0) {
+        return false;
+      }
+    }
+    return text.length() <= MAX_NUMBER_LENGTH;
+  }
+
+  static boolean isDigit(int character) {
+    return character >= '0' && character <= '9';
+  }
+
+  private static @Nullable Double parseNonFinite(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "nan" -> Double.NaN;
+      case "infinity", "+infinity", "inf", "+inf" -> Double.POSITIVE_INFINITY;
+      case "-infinity", "-inf" -> Double.NEGATIVE_INFINITY;
+      default -> null;
+    };
+  }
+
+  private static Value parseUuid(String text) {
+    String groups =
+        text.startsWith("{") && text.endsWith("}") ? text.substring(1, text.length() - 1) : text;
+    if (!UUID_TEXT.matcher(groups).matches()) {
+      throw createSyntaxError(DataType.UUID, text);
+    }
+    String digits = groups.replace("-", "");
+    return new Value.Int128(
+        HexFormat.fromHexDigitsToLong(digits, 0, 16),
+        HexFormat.fromHexDigitsToLong(digits, 16, 32));
+  }
+
+  private static byte[] parseBytea(String text) {
+    try {
+      if (text.startsWith("\\x")) {
+        return HexFormat.of().parseHex(text.substring(2).replaceAll("\\s", ""));
+      }
+      byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+      int length = 0;
+      for (int index = 0; index < bytes.length; index++) {
+        if (bytes[index] != '\\' || bytes[++index] == '\\') {
+          bytes[length++] = bytes[index];
+        } else {
+          String octal = new String(bytes, index, 3, StandardCharsets.UTF_8);
+          bytes[length++] = (byte) Integer.parseUnsignedInt(octal, 8);
+          index += 2;
+        }
+      }
+      return Arrays.copyOf(bytes, length);
+    } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+      throw createSyntaxError(DataType.BYTEA, text);
+    }
+  }
+
+  private static QueryException createRangeError(DataType type, String text) {
+    return new QueryException(
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+        "value \"%s\" is out of range for type %s".formatted(text, type));
+  }
+}
