@@ -8,6 +8,8 @@ import io.sluice.runtime.scheduler.TaskStatus;
 import io.sluice.runtime.scheduler.TimeSlice;
 import io.sluice.runtime.scheduler.WaitReason;
 import io.sluice.runtime.scheduler.Waker;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ public final class Driver implements Task, OperatorContext {
   /** By position in the tree; null before the first run and after the operator is closed. */
   private final @Nullable Operator[] operators;
 
+  private @Nullable Map<Integer, ScanFilter> scanFilters;
   private boolean opened;
   private volatile boolean cancelled;
   private volatile @Nullable WaitReason waitReason;
@@ -91,6 +94,19 @@ public final class Driver implements Task, OperatorContext {
   }
 
   @Override
+  public void publishScanFilter(int filterId, ScanFilter filter) {
+    if (scanFilters == null) {
+      scanFilters = new HashMap<>();
+    }
+    scanFilters.put(filterId, filter);
+  }
+
+  @Override
+  public @Nullable ScanFilter getScanFilter(int filterId) {
+    return scanFilters == null ? null : scanFilters.get(filterId);
+  }
+
+  @Override
   public TaskStatus run(TimeSlice slice) {
     if (profile != null) {
       profile.startRun(waitReason);
@@ -107,6 +123,7 @@ public final class Driver implements Task, OperatorContext {
       // Other tenants share this thread, so even an Error fails only this query.
       failure = QueryException.wrapFailure(exception);
     }
+    scanFilters = null;
     QueryException closeFailure = closeOperators(0);
     listener.handleInstanceEnd(this, failure != null ? failure : closeFailure);
     return TaskStatus.FINISHED;

@@ -3,6 +3,7 @@ package io.sluice.execution.operator;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.scheduler.WaitReason;
 import io.sluice.runtime.scheduler.Waker;
+import org.jspecify.annotations.Nullable;
 
 /** What the operators of one stage instance share. */
 public interface OperatorContext {
@@ -15,6 +16,12 @@ public interface OperatorContext {
 
   /** Records why the instance waits, and returns {@link OperatorStatus#BLOCKED}. */
   OperatorStatus blockOn(WaitReason reason);
+
+  /** Offers {@code filter} to a scan of this instance, before that scan first advances. */
+  void publishScanFilter(int filterId, ScanFilter filter);
+
+  /** Returns the filter that an operator above the calling scan has published, if any. */
+  @Nullable ScanFilter getScanFilter(int filterId);
 
   /** Creates an account, which the operator releases in {@link Operator#close}. */
   default MemoryAccount createMemoryAccount() {

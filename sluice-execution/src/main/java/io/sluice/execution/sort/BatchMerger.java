@@ -1,0 +1,256 @@
+package io.sluice.execution.sort;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.execution.operator.Operator;
+import io.sluice.execution.operator.OperatorStatus;
+import io.sluice.execution.rows.RowStore;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges sorted streams of batches with a tree of losers over key prefixes. It follows the {@link
+ * Operator} protocol with one input for each stream, except that a batch must stay valid until its
+ * own input is requested again. The caller reserves {@link #getRetainedBytes}.
+ */
+public final class BatchMerger implements Operator {
+  private static final int NO_INPUT = -1;
+  private static final int[] NO_INTS = {};
+
+  private final SortOrder order;
+  private final Input[] inputs;
+
+  /** The prefix of each input's next row; {@link Long#MAX_VALUE} after its end. */
+  private final long[] headPrefixes;
+
+  /** Entry 0 is the input with the least row; entry {@code n} lost the match at tree node n. */
+  private final int[] losers;
+
+  private int startedCount;
+  private int finishedCount;
+  private int requestedInput;
+  private int maxOutputRowCount = Batch.MAX_ROW_COUNT;
+  private int[] mergedInputs = NO_INTS;
+  private int[] mergedRows = NO_INTS;
+  private @Nullable Batch mergedBatch;
+  private @Nullable Batch output;
+
+  /** The current batch of one stream. */
+  private static final class Input {
+    private static final long[] NO_PREFIXES = {};
+
+    final Batch batch;
+    final @Nullable FlatVector[] decodedColumns;
+    long[] prefixes = NO_PREFIXES;
+    int row;
+    boolean finished;
+
+    Input(int columnCount) {
+      batch = new Batch(columnCount);
+      decodedColumns = new FlatVector[columnCount];
+    }
+  }
+
+  public BatchMerger(SortOrder order, int inputCount) {
+    this.order = order;
+    this.inputs = new Input[inputCount];
+    this.headPrefixes = new long[inputCount];
+    this.losers = new int[inputCount];
+    Arrays.setAll(inputs, _ -> new Input(order.getTypes().size()));
+  }
+
+  @Override
+  public OperatorStatus advance() {
+    if (finishedCount == inputs.length) {
+      return OperatorStatus.FINISHED;
+    }
+    if (requestedInput != NO_INPUT) {
+      return OperatorStatus.NEEDS_INPUT;
+    }
+    Input winner = inputs[losers[0]];
+    if (finishedCount == inputs.length - 1 && winner.row == 0) {
+      output = winner.batch;
+      requestedInput = losers[0];
+    } else {
+      output = gatherRows(mergeRows());
+    }
+    return OperatorStatus.HAS_OUTPUT;
+  }
+
+  @Override
+  public int getRequestedInput() {
+    return requestedInput;
+  }
+
+  @Override
+  public void addInput(Batch batch) {
+    Input input = inputs[requestedInput];
+    int rowCount = batch.getRowCount();
+    long usedBytes = 1;
+    for (int index = 0; index < batch.getColumnCount(); index++) {
+      FlatVector column = flattenColumn(input, batch, index);
+      input.batch.setColumn(index, column);
+      usedBytes += column.getUsedBytes();
+    }
+    input.batch.setRowCount(rowCount);
+    maxOutputRowCount =
+        Math.clamp((long) Batch.TARGET_BYTE_COUNT * rowCount / usedBytes, 1, maxOutputRowCount);
+    if (input.prefixes.length < rowCount) {
+      input.prefixes = new long[rowCount];
+    }
+    order.computePrefixes(input.batch, input.prefixes);
+    input.row = 0;
+    resumeInput(input.prefixes[0]);
+  }
+
+  @Override
+  public void finishInput() {
+    Input input = new Input(0);
+    input.finished = true;
+    inputs[requestedInput] = input;
+    finishedCount++;
+    resumeInput(Long.MAX_VALUE);
+  }
+
+  @Override
+  public Batch getOutput() {
+    return Objects.requireNonNull(output);
+  }
+
+  /** Returns the bytes of the merger's own buffers, which exclude the input batches. */
+  public long getRetainedBytes() {
+    long byteCount = 2L * Integer.BYTES * mergedRows.length;
+    for (Input input : inputs) {
+      byteCount += (long) Long.BYTES * input.prefixes.length;
+      for (FlatVector column : input.decodedColumns) {
+        byteCount += column == null ? 0 : column.getRetainedBytes();
+      }
+    }
+    return mergedBatch == null ? byteCount : byteCount + mergedBatch.getRetainedBytes();
+  }
+
+  private static FlatVector flattenColumn(Input input, Batch batch, int index) {
+    if (batch.getColumn(index) instanceof FlatVector flat) {
+      return flat;
+    }
+    FlatVector buffer = input.decodedColumns[index];
+    if (buffer == null) {
+      buffer = batch.getColumn(index).getLayout().createVector();
+      input.decodedColumns[index] = buffer;
+    }
+    return batch.getColumn(index).flattenInto(buffer);
+  }
+
+  private void resumeInput(long prefix) {
+    int input = requestedInput;
+    headPrefixes[input] = prefix;
+    requestedInput = NO_INPUT;
+    if (startedCount == inputs.length) {
+      replayMatches(input);
+    } else if (++startedCount < inputs.length) {
+      requestedInput = startedCount;
+    } else {
+      losers[0] = playMatches(1);
+    }
+  }
+
+  /** Fills the subtree at {@code node} and returns its winner. Input i is node inputCount + i. */
+  private int playMatches(int node) {
+    if (node >= inputs.length) {
+      return node - inputs.length;
+    }
+    int left = playMatches(2 * node);
+    int right = playMatches(2 * node + 1);
+    boolean leftWins = isBefore(left, right);
+    losers[node] = leftWins ? right : left;
+    return leftWins ? left : right;
+  }
+
+  /** Restores the tree after the next row of the previous winner has changed. */
+  private void replayMatches(int input) {
+    int winner = input;
+    for (int node = (input + losers.length) >> 1; node > 0; node >>= 1) {
+      int opponent = losers[node];
+      if (isBefore(opponent, winner)) {
+        losers[node] = winner;
+        winner = opponent;
+      }
+    }
+    losers[0] = winner;
+  }
+
+  private boolean isBefore(int leftInput, int rightInput) {
+    long leftPrefix = headPrefixes[leftInput];
+    long rightPrefix = headPrefixes[rightInput];
+    if (leftPrefix != rightPrefix) {
+      return leftPrefix < rightPrefix;
+    }
+    Input left = inputs[leftInput];
+    Input right = inputs[rightInput];
+    if (left.finished || right.finished) {
+      return !left.finished;
+    }
+    return order.compareRows(left.batch, left.row, right.batch, right.row) < 0;
+  }
+
+  /** Selects rows until the output is full or an input's batch ends, and returns their count. */
+  private int mergeRows() {
+    int count = 0;
+    while (count < maxOutputRowCount) {
+      if (count == mergedRows.length) {
+        mergedRows = Arrays.copyOf(mergedRows, Math.max(16, 2 * count));
+        mergedInputs = Arrays.copyOf(mergedInputs, mergedRows.length);
+      }
+      int winner = losers[0];
+      Input input = inputs[winner];
+      mergedInputs[count] = winner;
+      mergedRows[count++] = input.row++;
+      if (input.row == input.batch.getRowCount()) {
+        requestedInput = winner;
+        break;
+      }
+      headPrefixes[winner] = input.prefixes[input.row];
+      replayMatches(winner);
+    }
+    return count;
+  }
+
+  private Batch gatherRows(int count) {
+    if (mergedBatch == null) {
+      mergedBatch = RowStore.createFlatBatch(order.getTypes());
+    }
+    for (int index = 0; index < mergedBatch.getColumnCount(); index++) {
+      gatherColumn(index, count, (FlatVector) mergedBatch.getColumn(index));
+    }
+    mergedBatch.setRowCount(count);
+    return mergedBatch;
+  }
+
+  private void gatherColumn(int columnIndex, int count, FlatVector target) {
+    if (target instanceof Int64Vector longs) {
+      long[] values = longs.resetRows(count);
+      for (int index = 0; index < count; index++) {
+        Int64Vector source = (Int64Vector) inputs[mergedInputs[index]].batch.getColumn(columnIndex);
+        values[index] = source.getLong(mergedRows[index]);
+        if (source.isNull(mergedRows[index])) {
+          longs.setNull(index);
+        }
+      }
+      return;
+    }
+    target.clear();
+    for (int index = 0; index < count; index++) {
+      FlatVector source = (FlatVector) inputs[mergedInputs[index]].batch.getColumn(columnIndex);
+      int row = mergedRows[index];
+      if (source instanceof BytesVector strings && !strings.isNull(row)) {
+        ((BytesVector) target)
+            .appendBytes(strings.getData(), strings.getOffset(row), strings.getLength(row));
+      } else {
+        target.appendRow(source, row);
+      }
+    }
+  }
+}

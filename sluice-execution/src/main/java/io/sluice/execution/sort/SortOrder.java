@@ -1,0 +1,149 @@
+package io.sluice.execution.sort;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int128Vector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Intervals;
+import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.ValueOrder;
+import io.sluice.plan.SortKey;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A compiled sort order. Rows whose keys are all equal are ordered by the keys' representations,
+ * such as -0.0 before 0.0, so that only identical keys tie. Immutable.
+ */
+public final class SortOrder {
+  private final List<DataType> types;
+  private final SortKey[] keys;
+  private final SortWord[] words;
+
+  /** Creates the order of rows with columns of {@code types}. */
+  public SortOrder(List<DataType> types, List<SortKey> keys) {
+    this.types = types;
+    this.keys = keys.toArray(SortKey[]::new);
+    this.words = SortWord.listWords(keys).toArray(SortWord[]::new);
+  }
+
+  public List<DataType> getTypes() {
+    return types;
+  }
+
+  SortWord[] getWords() {
+    return words;
+  }
+
+  /** Compares row {@code leftRow} of {@code left} with row {@code rightRow} of {@code right}. */
+  public int compareRows(Batch left, int leftRow, Batch right, int rightRow) {
+    for (SortKey key : keys) {
+      int index = key.column().index();
+      int order =
+          compareValues(key, left.getColumn(index), leftRow, right.getColumn(index), rightRow);
+      if (order != 0) {
+        return order;
+      }
+    }
+    for (SortKey key : keys) {
+      if (SortWord.hasEquivalentValues(key.column().type())) {
+        int index = key.column().index();
+        DataType rawType = SortWord.getRawType(key.column().type());
+        int order =
+            compareAs(rawType, left.getColumn(index), leftRow, right.getColumn(index), rightRow);
+        if (order != 0) {
+          return order;
+        }
+      }
+    }
+    return 0;
+  }
+
+  /** Compares two values in the direction of {@code key}, in which -0.0 equals 0.0. */
+  public static int compareValues(
+      SortKey key, ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
+    boolean leftIsNull = left.isNull(leftRow);
+    boolean rightIsNull = right.isNull(rightRow);
+    if (leftIsNull || rightIsNull) {
+      int order = Boolean.compare(leftIsNull, rightIsNull);
+      return key.nullsFirst() ? -order : order;
+    }
+    int order = compareAs(key.column().type(), left, leftRow, right, rightRow);
+    return key.descending() ? -order : order;
+  }
+
+  /**
+   * Writes one prefix for each row of {@code batch}. A row with a smaller prefix precedes a row
+   * with a greater one; equal prefixes imply nothing.
+   */
+  void computePrefixes(Batch batch, long[] prefixes) {
+    int rowCount = batch.getRowCount();
+    if (keys.length == 0) {
+      Arrays.fill(prefixes, 0, rowCount, 0);
+      return;
+    }
+    SortKey key = keys[0];
+    DataType type = key.column().type();
+    ColumnVector column = batch.getColumn(key.column().index());
+    long inversionMask = key.descending() ? -1 : 0;
+    if (column instanceof Int64Vector longs && !longs.mayHaveNulls() && !type.isFloatingPoint()) {
+      long[] values = longs.getValues();
+      for (int row = 0; row < rowCount; row++) {
+        prefixes[row] = values[row] ^ inversionMask;
+      }
+      return;
+    }
+    long nullPrefix = key.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
+    FlatVector values = getFlatValues(column);
+    for (int row = 0; row < rowCount; row++) {
+      int flatRow = getFlatRow(column, row);
+      prefixes[row] =
+          values.isNull(flatRow) ? nullPrefix : getPrefix(type, values, flatRow) ^ inversionMask;
+    }
+  }
+
+  private static long getPrefix(DataType type, FlatVector vector, int row) {
+    if (vector instanceof Int64Vector longs) {
+      long value = longs.getLong(row);
+      return type.isFloatingPoint() ? ValueOrder.getDoubleSortKey(value) : value;
+    }
+    if (vector instanceof BytesVector strings) {
+      return type.kind() == TypeKind.ARRAY
+          ? 0
+          : SortWord.getBytesWord(
+              strings.getData(), strings.getOffset(row), strings.getLength(row));
+    }
+    Int128Vector words = (Int128Vector) vector;
+    long high = words.getHighWords()[row];
+    long low = words.getLowWords()[row];
+    if (type.kind() == TypeKind.DECIMAL) {
+      // Saturation keeps the order, and distinguishes all values that fit in 64 bits.
+      return high == low >> 63 ? low : (high >> 63) ^ Long.MAX_VALUE;
+    }
+    return type.kind() == TypeKind.UUID ? high ^ Long.MIN_VALUE : Intervals.getSpanDays(high, low);
+  }
+
+  private static int compareAs(
+      DataType type, ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
+    return ValueOrder.compareRows(
+        type,
+        getFlatValues(left),
+        getFlatRow(left, leftRow),
+        getFlatValues(right),
+        getFlatRow(right, rightRow));
+  }
+
+  private static FlatVector getFlatValues(ColumnVector vector) {
+    return vector instanceof DictionaryVector encoded
+        ? encoded.getDictionary().getValues()
+        : (FlatVector) vector;
+  }
+
+  private static int getFlatRow(ColumnVector vector, int row) {
+    return vector instanceof DictionaryVector encoded ? encoded.getCodes()[row] : row;
+  }
+}

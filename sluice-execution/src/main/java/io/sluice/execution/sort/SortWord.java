@@ -1,0 +1,193 @@
+package io.sluice.execution.sort;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Intervals;
+import io.sluice.columnar.LittleEndian;
+import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.ValueOrder;
+import io.sluice.execution.rows.BytesColumn;
+import io.sluice.execution.rows.Int128Column;
+import io.sluice.execution.rows.Int64Column;
+import io.sluice.execution.rows.StoredColumn;
+import io.sluice.plan.SortKey;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One 64-bit word of a normalized sort key. Rows are ordered by the signed order of their first
+ * word, then of the next, and so on.
+ *
+ * @param inversionMask is XORed with the word: -1 reverses the order, and {@link Long#MIN_VALUE}
+ *     makes it unsigned
+ */
+record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
+  /** The bytes of a string in one word. The lowest byte of the word holds the remaining length. */
+  private static final int STRING_BYTES_PER_WORD = 7;
+
+  enum Kind {
+    NULL_FLAG,
+    INTEGER,
+    FLOATING_POINT,
+    HIGH_WORD,
+    LOW_WORD,
+    SPAN_DAYS,
+    SPAN_MICROS,
+    /** Repeats at increasing depth until the strings end. */
+    STRING,
+    /** The comparison with a pivot row, repeated on both sides of it as in quicksort. */
+    ARRAY
+  }
+
+  static List<SortWord> listWords(List<SortKey> keys) {
+    List<SortWord> words = new ArrayList<>();
+    for (SortKey key : keys) {
+      int index = key.column().index();
+      DataType type = key.column().type();
+      words.add(new SortWord(Kind.NULL_FLAG, index, type, key.nullsFirst() ? -1 : 0));
+      addValueWords(index, type, key.descending() ? -1 : 0, words);
+    }
+    for (SortKey key : keys) {
+      DataType type = key.column().type();
+      if (hasEquivalentValues(type)) {
+        addValueWords(key.column().index(), getRawType(type), 0, words);
+      }
+    }
+    return words;
+  }
+
+  /** Returns whether values of {@code type} with different bits can compare as equal. */
+  static boolean hasEquivalentValues(DataType type) {
+    return type.kind() == TypeKind.ARRAY
+        ? hasEquivalentValues(type.getElementType())
+        : !type.hasBitwiseEquality();
+  }
+
+  /** Returns the type that orders the values of {@code type} by their bits. */
+  static DataType getRawType(DataType type) {
+    return switch (type.getLayout()) {
+      case INT64 -> DataType.BIGINT;
+      case INT128 -> DataType.UUID;
+      case BYTES -> DataType.BYTEA;
+    };
+  }
+
+  /** Returns the ascending word of the first bytes of {@code data[offset, offset + length)}. */
+  static long getBytesWord(byte[] data, int offset, int length) {
+    int byteCount = Math.min(length, STRING_BYTES_PER_WORD);
+    long word = 0;
+    if (offset + Long.BYTES <= data.length) {
+      word = LittleEndian.readLong(data, offset) & ((1L << (Byte.SIZE * byteCount)) - 1);
+    } else {
+      for (int index = 0; index < byteCount; index++) {
+        word |= (data[offset + index] & 0xFFL) << (Byte.SIZE * index);
+      }
+    }
+    return (Long.reverseBytes(word) | Math.min(length, STRING_BYTES_PER_WORD + 1)) ^ Long.MIN_VALUE;
+  }
+
+  /** Returns whether rows that share {@code word} may still differ in this column. */
+  boolean isRepeated(long word) {
+    long plainWord = word ^ inversionMask;
+    return kind == Kind.STRING
+        ? (plainWord & 0xFF) > STRING_BYTES_PER_WORD
+        : kind == Kind.ARRAY && plainWord != 0;
+  }
+
+  /**
+   * Writes the words of {@code rows[0, count)} to {@code words}.
+   *
+   * @param depth how often this word has been repeated for these rows
+   * @param pivotRow any one row of the range that is being sorted
+   */
+  void loadWords(
+      StoredColumn column, int[] rows, int count, int depth, int pivotRow, long[] words) {
+    switch (kind) {
+      case NULL_FLAG -> {
+        for (int index = 0; index < count; index++) {
+          words[index] = column.isNull(rows[index]) ? 1 : 0;
+        }
+      }
+      case INTEGER -> ((Int64Column) column).getValues().gatherValues(rows, count, words);
+      case FLOATING_POINT -> {
+        ((Int64Column) column).getValues().gatherValues(rows, count, words);
+        for (int index = 0; index < count; index++) {
+          words[index] = ValueOrder.getDoubleSortKey(words[index]);
+        }
+      }
+      case HIGH_WORD -> ((Int128Column) column).getHighWords().gatherValues(rows, count, words);
+      case LOW_WORD -> ((Int128Column) column).getLowWords().gatherValues(rows, count, words);
+      case SPAN_DAYS, SPAN_MICROS -> loadSpans((Int128Column) column, rows, count, words);
+      case STRING -> loadStrings((BytesColumn) column, rows, count, depth, words);
+      case ARRAY -> compareWithPivot((BytesColumn) column, rows, count, pivotRow, words);
+    }
+    if (inversionMask != 0) {
+      for (int index = 0; index < count; index++) {
+        words[index] ^= inversionMask;
+      }
+    }
+  }
+
+  private static void addValueWords(int index, DataType type, long mask, List<SortWord> words) {
+    if (type.kind() == TypeKind.INTERVAL) {
+      words.add(new SortWord(Kind.SPAN_DAYS, index, type, mask));
+      words.add(new SortWord(Kind.SPAN_MICROS, index, type, mask));
+      return;
+    }
+    Kind kind =
+        switch (type.getLayout()) {
+          case INT64 -> type.isFloatingPoint() ? Kind.FLOATING_POINT : Kind.INTEGER;
+          case INT128 -> Kind.HIGH_WORD;
+          case BYTES -> type.kind() == TypeKind.ARRAY ? Kind.ARRAY : Kind.STRING;
+        };
+    long unsignedMask = mask ^ Long.MIN_VALUE;
+    words.add(new SortWord(kind, index, type, type.kind() == TypeKind.UUID ? unsignedMask : mask));
+    if (kind == Kind.HIGH_WORD) {
+      words.add(new SortWord(Kind.LOW_WORD, index, type, unsignedMask));
+    }
+  }
+
+  private void loadSpans(Int128Column column, int[] rows, int count, long[] words) {
+    for (int index = 0; index < count; index++) {
+      long micros = column.getLowWords().getValue(rows[index]);
+      words[index] =
+          kind == Kind.SPAN_DAYS
+              ? Intervals.getSpanDays(column.getHighWords().getValue(rows[index]), micros)
+              : Intervals.getSpanMicros(micros);
+    }
+  }
+
+  private static void loadStrings(
+      BytesColumn column, int[] rows, int count, int depth, long[] words) {
+    int skippedBytes = depth * STRING_BYTES_PER_WORD;
+    column.getAddresses().gatherValues(rows, count, words);
+    for (int index = 0; index < count; index++) {
+      long address = words[index];
+      words[index] =
+          getBytesWord(
+              column.getData(address),
+              BytesColumn.getOffset(address) + skippedBytes,
+              column.getLength(address) - skippedBytes);
+    }
+  }
+
+  private void compareWithPivot(
+      BytesColumn column, int[] rows, int count, int pivotRow, long[] words) {
+    long pivot = column.getAddresses().getValue(pivotRow);
+    for (int index = 0; index < count; index++) {
+      long address = column.getAddresses().getValue(rows[index]);
+      // Rows that tie on the NULL flag are either all NULL or all arrays.
+      words[index] =
+          column.isNull(pivotRow)
+              ? 0
+              : Integer.signum(
+                  ValueOrder.compareBytes(
+                      type,
+                      column.getData(address),
+                      BytesColumn.getOffset(address),
+                      BytesColumn.getOffset(address) + column.getLength(address),
+                      column.getData(pivot),
+                      BytesColumn.getOffset(pivot),
+                      BytesColumn.getOffset(pivot) + column.getLength(pivot)));
+    }
+  }
+}
