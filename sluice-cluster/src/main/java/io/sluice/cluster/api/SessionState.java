@@ -1,5 +1,6 @@
 package io.sluice.cluster.api;
 
+import io.sluice.sql.SessionContext;
 import java.time.ZoneId;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * setting changes.
  *
  * @param tenant the only tenant whose rows and queries the session may see, or null for all
+ * @param tenantBound whether the user is bound to {@code tenant} and cannot change it
  * @param partitionCount the partitions of every stage but the final one, or 0 for the planner's
  *     choice
  * @param statementTimeoutMillis the time after which the service cancels a query, or 0 for never
@@ -18,11 +20,13 @@ import org.jspecify.annotations.Nullable;
 public record SessionState(
     String user,
     @Nullable String tenant,
+    boolean tenantBound,
     ZoneId timeZone,
     int partitionCount,
     long statementTimeoutMillis,
     int processId,
-    Map<String, String> settings) {
+    Map<String, String> settings)
+    implements SessionContext {
 
   /** Returns whether this session may see and cancel work of a session with {@code ownerTenant}. */
   public boolean mayAccessTenant(@Nullable String ownerTenant) {
