@@ -6,101 +6,139 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * PostgreSQL's built-in scalar types, as clients identify them. Several may share a {@link
- * TypeKind}; results use the first of those.
+ * The PostgreSQL types that clients may name. Several map to one {@link DataType}; results report
+ * the first of them.
  */
 public enum PostgresType {
-  BOOL(16, 1000, 1, TypeKind.BOOLEAN),
-  BYTEA(17, 1001, -1, TypeKind.BYTEA),
-  INT8(20, 1016, 8, TypeKind.BIGINT),
-  INT2(21, 1005, 2, TypeKind.SMALLINT),
-  INT4(23, 1007, 4, TypeKind.INTEGER),
-  TEXT(25, 1009, -1, TypeKind.TEXT),
-  JSON(114, 199, -1, TypeKind.JSON),
-  FLOAT4(700, 1021, 4, TypeKind.REAL),
-  FLOAT8(701, 1022, 8, TypeKind.DOUBLE),
-  DATE(1082, 1182, 4, TypeKind.DATE),
-  TIME(1083, 1183, 8, TypeKind.TIME),
-  TIMESTAMP(1114, 1115, 8, TypeKind.TIMESTAMP),
-  TIMESTAMPTZ(1184, 1185, 8, TypeKind.TIMESTAMPTZ),
-  INTERVAL(1186, 1187, 16, TypeKind.INTERVAL),
-  NUMERIC(1700, 1231, -1, TypeKind.DECIMAL),
-  UUID(2950, 2951, 16, TypeKind.UUID),
-  JSONB(3802, 3807, -1, TypeKind.JSONB),
-  CHAR(18, 1002, 1, TypeKind.TEXT),
-  NAME(19, 1003, 64, TypeKind.TEXT),
-  OID(26, 1028, 4, TypeKind.BIGINT),
-  BPCHAR(1042, 1014, -1, TypeKind.TEXT),
-  VARCHAR(1043, 1015, -1, TypeKind.TEXT);
+  BOOL(16, 1000, 1, 'B', DataType.BOOLEAN),
+  BYTEA(17, 1001, -1, 'U', DataType.BYTEA),
+  INT8(20, 1016, 8, 'N', DataType.BIGINT),
+  INT2(21, 1005, 2, 'N', DataType.SMALLINT),
+  INT4(23, 1007, 4, 'N', DataType.INTEGER),
+  TEXT(25, 1009, -1, 'S', DataType.TEXT),
+  JSON(114, 199, -1, 'U', DataType.JSON),
+  FLOAT4(700, 1021, 4, 'N', DataType.REAL),
+  FLOAT8(701, 1022, 8, 'N', DataType.DOUBLE),
+  UNKNOWN(705, 0, -2, 'X', DataType.UNKNOWN),
+  DATE(1082, 1182, 4, 'D', DataType.DATE),
+  TIME(1083, 1183, 8, 'D', DataType.TIME),
+  TIMESTAMP(1114, 1115, 8, 'D', DataType.TIMESTAMP),
+  TIMESTAMPTZ(1184, 1185, 8, 'D', DataType.TIMESTAMPTZ),
+  INTERVAL(1186, 1187, 16, 'T', DataType.INTERVAL),
+  /** The data type is the one for a value whose digits are not known in advance. */
+  NUMERIC(1700, 1231, -1, 'N', DataType.createDecimal(DataType.MAX_DECIMAL_PRECISION, 16)),
+  UUID(2950, 2951, 16, 'U', DataType.UUID),
+  JSONB(3802, 3807, -1, 'U', DataType.JSONB),
+  CHAR(18, 1002, 1, 'Z', DataType.TEXT, "\"char\""),
+  NAME(19, 1003, 64, 'S', DataType.TEXT, "name"),
+  OID(26, 1028, 4, 'N', DataType.BIGINT, "oid"),
+  BPCHAR(1042, 1014, -1, 'S', DataType.TEXT, "character"),
+  VARCHAR(1043, 1015, -1, 'S', DataType.TEXT, "character varying");
 
-  /** PostgreSQL's type modifiers include the length of a variable-length value's header. */
-  private static final int MODIFIER_HEADER_LENGTH = 4;
+  /** The bytes of a variable-length header, which a type modifier includes. */
+  private static final int HEADER_LENGTH = 4;
 
-  private static final Map<TypeKind, PostgresType> BY_KIND = new EnumMap<>(TypeKind.class);
   private static final PostgresType[] TYPES = values();
+  private static final Map<TypeKind, PostgresType> TYPES_BY_KIND = new EnumMap<>(TypeKind.class);
 
   static {
     for (PostgresType type : TYPES) {
-      BY_KIND.putIfAbsent(type.kind, type);
+      TYPES_BY_KIND.putIfAbsent(type.dataType.kind(), type);
     }
   }
 
   private final int oid;
   private final int arrayOid;
   private final int length;
-  private final TypeKind kind;
+  private final char category;
 
-  PostgresType(int oid, int arrayOid, int length, TypeKind kind) {
+  @SuppressWarnings("ImmutableEnumChecker") // DataType is a record of immutable components.
+  private final DataType dataType;
+
+  private final String sqlName;
+
+  PostgresType(int oid, int arrayOid, int length, char category, DataType dataType) {
+    this(oid, arrayOid, length, category, dataType, dataType.kind().getSqlName());
+  }
+
+  PostgresType(
+      int oid, int arrayOid, int length, char category, DataType dataType, String sqlName) {
     this.oid = oid;
     this.arrayOid = arrayOid;
     this.length = length;
-    this.kind = kind;
+    this.category = category;
+    this.dataType = dataType;
+    this.sqlName = sqlName;
   }
 
-  /** Returns the type of {@code type}'s values, or of its innermost elements. UNKNOWN is text. */
-  public static PostgresType findScalarType(DataType type) {
-    return type.kind() == TypeKind.ARRAY
-        ? findScalarType(type.getElementType())
-        : BY_KIND.getOrDefault(type.kind(), TEXT);
+  /** Returns the type that represents {@code type} or, for an array, its innermost elements. */
+  public static PostgresType findBaseType(DataType type) {
+    PostgresType baseType = TYPES_BY_KIND.get(type.kind());
+    return baseType != null ? baseType : findBaseType(type.getElementType());
   }
 
-  /** Returns the type that has {@code oid} as its own or its array type's OID, or null. */
-  public static @Nullable PostgresType findByOid(int oid) {
+  /** Returns the OID that describes {@code type} to clients. */
+  public static int findOid(DataType type) {
+    return type.kind() == TypeKind.ARRAY ? findBaseType(type).arrayOid : findBaseType(type).oid;
+  }
+
+  /** Returns the {@code typlen} of {@code type}: its size in bytes, or negative if that varies. */
+  public static int findLength(DataType type) {
+    return type.kind() == TypeKind.ARRAY ? -1 : findBaseType(type).length;
+  }
+
+  /** Returns the {@code atttypmod} of {@code type}, which is -1 except for decimals. */
+  public static int findModifier(DataType type) {
+    return type.kind() == TypeKind.DECIMAL
+        ? ((type.precision() << 16) | type.scale()) + HEADER_LENGTH
+        : -1;
+  }
+
+  /** Returns the type of a base or array {@code oid}, UNKNOWN for 0, or null if there is none. */
+  public static @Nullable DataType findDataType(int oid) {
+    if (oid == 0) {
+      return DataType.UNKNOWN;
+    }
     for (PostgresType type : TYPES) {
       if (type.oid == oid || type.arrayOid == oid) {
+        return type.oid == oid ? type.dataType : DataType.createArray(type.dataType);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the type with the internal name, SQL name or alias {@code name}, or null. */
+  public static @Nullable PostgresType findByName(String name) {
+    String internalName =
+        switch (name) {
+          case "int" -> "int4";
+          case "float" -> "float8";
+          case "decimal", "dec" -> "numeric";
+          default -> name;
+        };
+    for (PostgresType type : TYPES) {
+      if (type.getTypeName().equals(internalName) || type.sqlName.equals(name)) {
         return type;
       }
     }
     return null;
   }
 
-  /** Returns the OID with which clients see a value of {@code type}. */
-  public static int getTypeOid(DataType type) {
-    PostgresType scalarType = findScalarType(type);
-    return type.kind() == TypeKind.ARRAY ? scalarType.arrayOid : scalarType.oid;
-  }
-
-  /** Returns {@code pg_type.typlen} of {@code type}: its size in bytes, or -1 if that varies. */
-  public static int getTypeLength(DataType type) {
-    return type.kind() == TypeKind.ARRAY ? -1 : findScalarType(type).length;
-  }
-
-  /** Returns {@code pg_attribute.atttypmod} of {@code type}: a decimal's digits, otherwise -1. */
-  public static int getTypeModifier(DataType type) {
-    return type.kind() == TypeKind.DECIMAL
-        ? (type.precision() << 16 | type.scale()) + MODIFIER_HEADER_LENGTH
-        : -1;
-  }
-
-  /** Returns {@code pg_type.typname}. */
-  public String getName() {
+  /** Returns the internal name, {@code pg_type.typname}. */
+  public String getTypeName() {
     return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns the name that {@code format_type} reports. */
+  public String getSqlName() {
+    return sqlName;
   }
 
   public int getOid() {
     return oid;
   }
 
+  /** Returns the OID of the array of this type, or 0 if there is none. */
   public int getArrayOid() {
     return arrayOid;
   }
@@ -109,7 +147,12 @@ public enum PostgresType {
     return length;
   }
 
-  public TypeKind getKind() {
-    return kind;
+  /** Returns {@code pg_type.typcategory}. */
+  public char getCategory() {
+    return category;
+  }
+
+  public DataType getDataType() {
+    return dataType;
   }
 }

@@ -121,7 +121,7 @@ public final class BinaryFormatter {
     int elementCount = elements.getRowCount();
     appendInt(target, elementCount == 0 ? 0 : 1);
     appendInt(target, elements.mayHaveNulls() ? 1 : 0);
-    appendInt(target, PostgresType.getTypeOid(elementType));
+    appendInt(target, PostgresType.findOid(elementType));
     if (elementCount > 0) {
       appendInt(target, elementCount);
       appendInt(target, 1);
