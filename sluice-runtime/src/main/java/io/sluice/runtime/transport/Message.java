@@ -8,4 +8,9 @@ public interface Message {
 
   /** Appends the bytes that the type's decoder reads. May run later, on a network thread. */
   void encode(ByteBuf output);
+
+  /**
+   * Called once, without locks, when the transport has encoded, delivered or dropped the message.
+   */
+  default void handleDequeue() {}
 }

@@ -1,0 +1,11 @@
+package io.sluice.runtime.stream;
+
+/**
+ * The unit of data in a stream. Immutable.
+ *
+ * @param data holds the content in its first {@code length} bytes
+ * @param checksum any digest of the content; the end of the stream verifies the sum of them
+ */
+public record Frame(byte[] data, int length, int rowCount, long checksum) {
+  public static final Frame EMPTY = new Frame(new byte[0], 0, 0, 0);
+}

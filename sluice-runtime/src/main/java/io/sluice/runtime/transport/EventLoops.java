@@ -1,0 +1,56 @@
+package io.sluice.runtime.transport;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.sluice.runtime.io.EventLoop;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The network threads of a node, shared by links and client sockets: epoll if available, else NIO.
+ */
+public final class EventLoops implements AutoCloseable {
+  private final EventLoopGroup group;
+
+  /** Starts {@code threadCount} threads. */
+  public EventLoops(int threadCount) {
+    group =
+        new MultiThreadIoEventLoopGroup(
+            threadCount,
+            new DefaultThreadFactory("sluice-network", true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    // Netty starts a thread on first use; starting them now keeps the thread count constant.
+    group.forEach(loop -> loop.execute(() -> {}));
+  }
+
+  public EventLoopGroup getGroup() {
+    return group;
+  }
+
+  public Class<? extends ServerChannel> getServerChannelClass() {
+    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  public Class<? extends SocketChannel> getSocketChannelClass() {
+    return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+  }
+
+  /** Returns one of the threads, for timers and serial work. */
+  public EventLoop chooseEventLoop() {
+    return EventLoop.wrapExecutor(group.next());
+  }
+
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+  }
+}

@@ -1,0 +1,143 @@
+package io.sluice.runtime.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One connection to a peer. It always reads its socket. Apart from {@link #getWriter} and {@link
+ * #requestFailure}, it is confined to its event loop.
+ */
+final class Link extends ByteToMessageDecoder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Link.class);
+
+  private final NettyTransport transport;
+  private final ScheduledExecutorService eventLoop;
+  private final LinkWriter writer;
+
+  /** The address that was dialed or, on an accepted connection, the one in the handshake. */
+  private @Nullable NodeAddress peer;
+
+  private @Nullable Channel channel;
+  private @Nullable ScheduledFuture<?> heartbeatTimer;
+  private boolean handshakeReceived;
+  private boolean failed;
+
+  /** Counted in timer ticks, so that a pause of this process does not fail its links. */
+  private int silentIntervalCount;
+
+  Link(NettyTransport transport, ScheduledExecutorService eventLoop, @Nullable NodeAddress peer) {
+    this.transport = transport;
+    this.eventLoop = eventLoop;
+    this.peer = peer;
+    this.writer = new LinkWriter(eventLoop);
+  }
+
+  LinkWriter getWriter() {
+    return writer;
+  }
+
+  void requestFailure(String reason) {
+    eventLoop.execute(() -> failLink(reason));
+  }
+
+  void failLink(String reason) {
+    if (failed) {
+      return;
+    }
+    failed = true;
+    if (heartbeatTimer != null) {
+      heartbeatTimer.cancel(false);
+    }
+    if (channel != null) {
+      channel.close();
+    }
+    if (peer == null) {
+      writer.close();
+    } else {
+      transport.removeLink(peer, this, reason);
+    }
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    channel = context.channel();
+    if (failed) {
+      channel.close();
+      return;
+    }
+    long intervalNanos = transport.getConfig().heartbeatInterval().toNanos();
+    heartbeatTimer =
+        eventLoop.scheduleWithFixedDelay(
+            this::checkHeartbeat, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
+    writer.startWriting(channel, transport.getLocalAddress());
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (context.channel().isWritable()) {
+      writer.scheduleWrite();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    super.channelInactive(context);
+    failLink("the connection was closed");
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause instanceof CorruptedFrameException) {
+      LOGGER.warn(
+          "Closing the link to {}: {}", context.channel().remoteAddress(), cause.getMessage());
+    } else if (!(cause instanceof IOException) && !failed) {
+      LOGGER.warn("Closing the link to {}", context.channel().remoteAddress(), cause);
+    }
+    failLink(cause.toString());
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+    silentIntervalCount = 0;
+    if (failed) {
+      input.skipBytes(input.readableBytes());
+      return;
+    }
+    ByteBuf body =
+        WireFormat.readFrame(
+            input, handshakeReceived ? WireFormat.MAX_BODY_BYTES : WireFormat.MAX_HANDSHAKE_BYTES);
+    if (body == null) {
+      return;
+    }
+    if (handshakeReceived) {
+      transport.getRouter().deliverEncoded(Objects.requireNonNull(peer), body.readByte(), body);
+      return;
+    }
+    NodeAddress advertisedAddress = WireFormat.readHandshake(body);
+    handshakeReceived = true;
+    if (peer == null) {
+      peer = advertisedAddress;
+      transport.addAcceptedLink(peer, this);
+    }
+  }
+
+  private void checkHeartbeat() {
+    if (++silentIntervalCount > TransportConfig.MISSED_HEARTBEAT_LIMIT) {
+      failLink("missed_heartbeat_count=" + TransportConfig.MISSED_HEARTBEAT_LIMIT);
+    } else {
+      writer.writeHeartbeat();
+    }
+  }
+}
