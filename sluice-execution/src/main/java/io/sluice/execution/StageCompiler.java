@@ -1,5 +1,6 @@
 package io.sluice.execution;
 
+import io.sluice.execution.exchange.ExchangePlan;
 import io.sluice.execution.operator.BatchListSource;
 import io.sluice.execution.operator.OperatorFactory;
 import io.sluice.execution.operator.OperatorTree;
@@ -30,7 +31,7 @@ public final class StageCompiler {
                       .getService(VirtualTableRows.class)
                       .getBatches(scan.tableName()));
 
-      case PlanNode.ExchangeSource _ -> throw QueryException.createUnsupported("exchange");
+      case PlanNode.ExchangeSource source -> ExchangePlan.compileSource(source);
 
       case PlanNode.Union union -> _ -> new UnionOperator(union.inputs().size());
 

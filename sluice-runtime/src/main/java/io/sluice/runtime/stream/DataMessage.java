@@ -1,7 +1,6 @@
 package io.sluice.runtime.stream;
 
 import io.netty.buffer.ByteBuf;
-import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
 import org.jspecify.annotations.Nullable;
 
@@ -13,14 +12,13 @@ import org.jspecify.annotations.Nullable;
  * @param owner the sender whose memory holds the frame; null in a decoded message
  */
 record DataMessage(
-    ChannelId channelId,
-    int senderIndex,
+    StreamId streamId,
     long sequence,
     boolean onAllowance,
     Frame frame,
     @Nullable Totals end,
     @Nullable FrameSender owner)
-    implements Message {
+    implements StreamMessage {
   static final MessageType<DataMessage> TYPE = new MessageType<>(2, DataMessage::decode);
 
   /** The sums over all frames of a stream. */
@@ -33,8 +31,8 @@ record DataMessage(
 
   @Override
   public void encode(ByteBuf output) {
-    channelId.encode(output);
-    output.writeShort(senderIndex).writeLong(sequence).writeBoolean(onAllowance);
+    streamId.encode(output);
+    output.writeLong(sequence).writeBoolean(onAllowance);
     output.writeBoolean(end != null);
     if (end != null) {
       output.writeLong(end.rowCount()).writeLong(end.checksum());
@@ -51,8 +49,7 @@ record DataMessage(
   }
 
   private static DataMessage decode(ByteBuf input) {
-    ChannelId channelId = ChannelId.decode(input);
-    int senderIndex = input.readUnsignedShort();
+    StreamId streamId = StreamId.decode(input);
     long sequence = input.readLong();
     boolean onAllowance = input.readBoolean();
     Totals end = input.readBoolean() ? new Totals(input.readLong(), input.readLong()) : null;
@@ -61,6 +58,6 @@ record DataMessage(
     byte[] data = new byte[input.readableBytes()];
     input.readBytes(data);
     Frame frame = new Frame(data, data.length, rowCount, checksum);
-    return new DataMessage(channelId, senderIndex, sequence, onAllowance, frame, end, null);
+    return new DataMessage(streamId, sequence, onAllowance, frame, end, null);
   }
 }

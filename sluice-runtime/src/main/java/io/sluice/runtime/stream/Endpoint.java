@@ -43,7 +43,9 @@ abstract sealed class Endpoint permits FrameSender, FrameReceiver {
   }
 
   /** Applies {@code message}. The caller calls {@link #runDeferredCalls} afterwards. */
-  abstract void acceptMessage(Message message);
+  abstract void acceptMessage(StreamMessage message);
+
+  abstract StreamId createStreamId(int peerIndex);
 
   final void handleLinkFailure(NodeAddress peer, String reason) {
     synchronized (this) {
@@ -72,7 +74,7 @@ abstract sealed class Endpoint permits FrameSender, FrameReceiver {
   /** The caller holds the monitor. */
   final void deferFlowMessage(FlowMessage.Kind kind, int peerIndex, long offset) {
     NodeAddress peer = end.peers().get(peerIndex);
-    Message message = new FlowMessage(kind, end.id(), end.ownIndex(), offset);
+    Message message = new FlowMessage(kind, createStreamId(peerIndex), offset);
     deferCall(() -> service.getTransport().send(peer, message));
   }
 

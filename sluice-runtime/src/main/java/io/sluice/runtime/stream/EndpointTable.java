@@ -3,7 +3,6 @@ package io.sluice.runtime.stream;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.NodeAddress;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -23,7 +22,7 @@ import java.util.Set;
  */
 final class EndpointTable {
   /** A message and the node that sent it. */
-  record Envelope(NodeAddress sender, Message message) {}
+  record Envelope(NodeAddress sender, StreamMessage message) {}
 
   /** What became of a message. */
   enum Outcome {
@@ -69,7 +68,8 @@ final class EndpointTable {
   }
 
   /** Delivers {@code message} to its endpoint or, if it {@code mayBeEarly}, holds it for one. */
-  Outcome routeMessage(ChannelId id, NodeAddress sender, Message message, boolean mayBeEarly) {
+  Outcome routeMessage(NodeAddress sender, StreamMessage message, boolean mayBeEarly) {
+    ChannelId id = message.streamId().channelId();
     Endpoint endpoint;
     synchronized (this) {
       endpoint = endpoints.get(id);

@@ -1,16 +1,11 @@
 package io.sluice.runtime.stream;
 
 import io.netty.buffer.ByteBuf;
-import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
 import java.util.List;
 
-/**
- * A control message of a stream. Offsets are cumulative bytes of the frames that need credit.
- *
- * @param peerIndex the position of the message's origin in the destination's peers
- */
-record FlowMessage(Kind kind, ChannelId channelId, int peerIndex, long offset) implements Message {
+/** A control message of a stream. Offsets are cumulative bytes of the frames that need credit. */
+record FlowMessage(Kind kind, StreamId streamId, long offset) implements StreamMessage {
   static final MessageType<FlowMessage> TYPE = new MessageType<>(3, FlowMessage::decode);
 
   private static final List<Kind> KINDS = List.of(Kind.values());
@@ -22,9 +17,7 @@ record FlowMessage(Kind kind, ChannelId channelId, int peerIndex, long offset) i
     CREDIT,
     /** To a sender: the receiver has verified the stream, or needs no more of it. */
     CLOSE,
-    /**
-     * To a node: as many bytes as the offset return to its allowance. The channel is irrelevant.
-     */
+    /** To a node: as many bytes as the offset return to its allowance. The stream is irrelevant. */
     ALLOWANCE
   }
 
@@ -35,15 +28,11 @@ record FlowMessage(Kind kind, ChannelId channelId, int peerIndex, long offset) i
 
   @Override
   public void encode(ByteBuf output) {
-    channelId.encode(output.writeByte(kind.ordinal()));
-    output.writeShort(peerIndex).writeLong(offset);
+    streamId.encode(output.writeByte(kind.ordinal()));
+    output.writeLong(offset);
   }
 
   private static FlowMessage decode(ByteBuf input) {
-    return new FlowMessage(
-        KINDS.get(input.readByte()),
-        ChannelId.decode(input),
-        input.readUnsignedShort(),
-        input.readLong());
+    return new FlowMessage(KINDS.get(input.readByte()), StreamId.decode(input), input.readLong());
   }
 }

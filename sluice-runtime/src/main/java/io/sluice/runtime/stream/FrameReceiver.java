@@ -2,7 +2,6 @@ package io.sluice.runtime.stream;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import io.sluice.runtime.transport.Message;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +71,12 @@ public final class FrameReceiver extends Endpoint implements AutoCloseable {
   }
 
   @Override
-  synchronized void acceptMessage(Message message) {
+  StreamId createStreamId(int senderIndex) {
+    return new StreamId(end.id(), senderIndex, end.ownIndex());
+  }
+
+  @Override
+  synchronized void acceptMessage(StreamMessage message) {
     if (stopped) {
       return;
     }
@@ -84,10 +88,11 @@ public final class FrameReceiver extends Endpoint implements AutoCloseable {
   }
 
   private void acceptBacklog(FlowMessage message) {
-    if (!openPeers.get(message.peerIndex())) {
+    int senderIndex = message.streamId().senderIndex();
+    if (!openPeers.get(senderIndex)) {
       return;
     }
-    Stream stream = getStream(message.peerIndex());
+    Stream stream = getStream(senderIndex);
     if (stream.announcedOffset == stream.grantedOffset) {
       waitingStreams.add(stream);
     }
@@ -96,7 +101,7 @@ public final class FrameReceiver extends Endpoint implements AutoCloseable {
   }
 
   private void acceptData(DataMessage message) {
-    int senderIndex = message.senderIndex();
+    int senderIndex = message.streamId().senderIndex();
     Stream stream = getStream(senderIndex);
     Frame frame = message.frame();
     if (!openPeers.get(senderIndex) || message.sequence() != stream.frameCount) {

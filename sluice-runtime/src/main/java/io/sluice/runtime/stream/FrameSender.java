@@ -1,7 +1,6 @@
 package io.sluice.runtime.stream;
 
 import io.sluice.runtime.scheduler.Waker;
-import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.NodeAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -83,9 +82,14 @@ public final class FrameSender extends Endpoint implements AutoCloseable {
   }
 
   @Override
-  synchronized void acceptMessage(Message message) {
+  StreamId createStreamId(int receiverIndex) {
+    return new StreamId(end.id(), end.ownIndex(), receiverIndex);
+  }
+
+  @Override
+  synchronized void acceptMessage(StreamMessage message) {
     FlowMessage flow = (FlowMessage) message;
-    int receiverIndex = flow.peerIndex();
+    int receiverIndex = flow.streamId().receiverIndex();
     if (stopped || !openPeers.get(receiverIndex)) {
       return;
     }
@@ -126,7 +130,7 @@ public final class FrameSender extends Endpoint implements AutoCloseable {
         last ? new DataMessage.Totals(stream.rowCount, stream.checksum) : null;
     DataMessage message =
         new DataMessage(
-            end.id(), end.ownIndex(), stream.frameCount++, onAllowance, frame, totals, this);
+            createStreamId(receiverIndex), stream.frameCount++, onAllowance, frame, totals, this);
     if (onAllowance || (frame.length() == 0 && stream.backlog.isEmpty())) {
       deferData(receiverIndex, message);
       return;
@@ -173,9 +177,7 @@ public final class FrameSender extends Endpoint implements AutoCloseable {
     return condition;
   }
 
-  /**
-   * Wakes the waiters once the sender is complete, or writable while it still has frames to take.
-   */
+  /** Wakes the waiters once the sender is complete, or writable. */
   private void wakeWaiters() {
     if (!waiters.isEmpty()
         && (openPeers.isEmpty() || memory.getReservedBytes() < end.bufferBytes().getAsInt())) {

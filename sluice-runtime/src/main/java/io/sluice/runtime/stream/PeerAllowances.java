@@ -17,8 +17,6 @@ final class PeerAllowances {
   /** Used allowance returns in amounts of at least this size, to save messages. */
   private static final int RETURN_BYTES = ALLOWANCE_BYTES / 4;
 
-  private static final ChannelId NO_CHANNEL = new ChannelId(0, 0);
-
   private static final class Balance {
     long sentBytes;
     long owedBytes;
@@ -63,7 +61,8 @@ final class PeerAllowances {
       returnedBytes = balance.owedBytes;
       balance.owedBytes = 0;
     }
-    transport.send(peer, new FlowMessage(FlowMessage.Kind.ALLOWANCE, NO_CHANNEL, 0, returnedBytes));
+    transport.send(
+        peer, new FlowMessage(FlowMessage.Kind.ALLOWANCE, data.streamId(), returnedBytes));
   }
 
   /** Restores the full allowance, because frames or returns may have been lost. */

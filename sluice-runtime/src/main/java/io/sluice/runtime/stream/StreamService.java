@@ -1,10 +1,8 @@
 package io.sluice.runtime.stream;
 
 import io.sluice.runtime.io.Timer;
-import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
@@ -51,7 +49,9 @@ public final class StreamService {
   /** Opens a receiving end, which the caller closes. Early frames arrive before this returns. */
   public FrameReceiver openReceiver(ChannelEnd end, FrameListener listener) {
     FrameReceiver receiver = new FrameReceiver(this, end, listener);
-    returnAllowances(receivers.addEndpoint(receiver));
+    receivers
+        .addEndpoint(receiver)
+        .forEach(early -> allowances.returnAllowance(early.sender(), early.message()));
     receiver.runDeferredCalls();
     return receiver;
   }
@@ -86,30 +86,34 @@ public final class StreamService {
 
   private void handleData(NodeAddress sender, DataMessage message) {
     // A frame that needed a grant cannot precede its receiver.
-    boolean mayBeEarly = message.onAllowance() || message.frame().length() == 0;
-    if (!routeMessage(receivers, message.channelId(), sender, message, mayBeEarly)) {
-      allowances.returnAllowance(sender, message);
-    }
+    routeToReceiver(sender, message, message.onAllowance() || message.frame().length() == 0);
   }
 
   private void handleFlow(NodeAddress sender, FlowMessage message) {
     switch (message.kind()) {
-      case BACKLOG -> routeMessage(receivers, message.channelId(), sender, message, true);
-      case CREDIT -> routeMessage(senders, message.channelId(), sender, message, false);
-      case CLOSE -> routeMessage(senders, message.channelId(), sender, message, true);
+      case BACKLOG -> routeToReceiver(sender, message, true);
+      case CREDIT -> senders.routeMessage(sender, message, false);
+      case CLOSE -> {
+        if (senders.routeMessage(sender, message, true) == EndpointTable.Outcome.HELD) {
+          scheduleExpiry();
+        }
+      }
       case ALLOWANCE -> allowances.handleReturn(sender, message.offset());
     }
   }
 
-  /** Returns whether the message is held for an end that has not opened. */
-  private boolean routeMessage(
-      EndpointTable table, ChannelId id, NodeAddress sender, Message message, boolean mayBeEarly) {
-    boolean held =
-        table.routeMessage(id, sender, message, mayBeEarly) == EndpointTable.Outcome.HELD;
-    if (held) {
-      scheduleExpiry();
+  private void routeToReceiver(NodeAddress sender, StreamMessage message, boolean mayBeEarly) {
+    switch (receivers.routeMessage(sender, message, mayBeEarly)) {
+      case DELIVERED -> allowances.returnAllowance(sender, message);
+      case HELD -> scheduleExpiry();
+      case DROPPED -> rejectMessage(sender, message);
     }
-    return held;
+  }
+
+  /** Stops a sender whose receiver is gone; the receiver's own close message may have been lost. */
+  private void rejectMessage(NodeAddress sender, StreamMessage message) {
+    allowances.returnAllowance(sender, message);
+    transport.send(sender, new FlowMessage(FlowMessage.Kind.CLOSE, message.streamId(), 0));
   }
 
   private void handleLinkFailure(NodeAddress peer, String reason) {
@@ -126,15 +130,12 @@ public final class StreamService {
 
   private void expireRecords() {
     senders.expireRecords();
-    returnAllowances(receivers.expireRecords());
+    receivers
+        .expireRecords()
+        .forEach(expired -> rejectMessage(expired.sender(), expired.message()));
     expiryScheduled.set(false);
     if (senders.hasRecords() || receivers.hasRecords()) {
       scheduleExpiry();
     }
-  }
-
-  private void returnAllowances(List<EndpointTable.Envelope> envelopes) {
-    envelopes.forEach(
-        envelope -> allowances.returnAllowance(envelope.sender(), envelope.message()));
   }
 }

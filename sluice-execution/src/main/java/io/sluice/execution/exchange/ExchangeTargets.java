@@ -1,0 +1,97 @@
+package io.sluice.execution.exchange;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.BatchBuilder;
+import io.sluice.columnar.DataType;
+import io.sluice.runtime.scheduler.Waker;
+import io.sluice.runtime.stream.Frame;
+import io.sluice.runtime.stream.FrameSender;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The consumer nodes of one output. A target is a consumer node with its partitions or, for a
+ * broadcast, all consumer nodes with one queue each. Thread-safe.
+ *
+ * @param inbox the inbox on this node, if it has consumers
+ * @param sender the streams to the other consumer nodes, if there are any
+ */
+record ExchangeTargets(
+    boolean broadcast,
+    StageLocation consumers,
+    @Nullable Inbox inbox,
+    @Nullable FrameSender sender) {
+
+  /** Why buffered rows are sent. */
+  enum Flush {
+    /** More rows follow, so the buffers are kept. */
+    PARTIAL,
+    /** More rows follow, and the buffers are given up. */
+    HANDOVER,
+    /** The producers have ended, and other buffers remain. */
+    FINAL,
+    /** These are the last rows of this node. */
+    LAST
+  }
+
+  int getTargetCount() {
+    return broadcast ? 1 : consumers.nodes().size();
+  }
+
+  int getPartitionCount() {
+    return broadcast ? 1 : consumers.partitionCount();
+  }
+
+  /** Returns whether to send more; if not, calls {@code waker} when that may have changed. */
+  boolean isWritable(Waker waker) {
+    return (inbox == null || inbox.isWritable(waker))
+        && (sender == null || sender.isWritable(waker));
+  }
+
+  /** Returns whether no consumer needs further rows. */
+  boolean isClosed() {
+    return (inbox == null || inbox.isClosed()) && (sender == null || sender.isComplete());
+  }
+
+  /** Returns whether every remote consumer has answered; if not, calls {@code waker} later. */
+  boolean isDelivered(Waker waker) {
+    return sender == null || sender.isComplete(waker);
+  }
+
+  /**
+   * Sends the non-null {@code batches}, whose positions are their queue indexes at the target.
+   * After a {@link Flush#PARTIAL} flush the caller may reuse them.
+   */
+  void sendBatches(int targetIndex, @Nullable Batch[] batches, Flush flush) {
+    int ownIndex = consumers.ownIndex();
+    if (sender != null && (broadcast || targetIndex != ownIndex)) {
+      Frame frame = FrameLayout.encodeFrame(batches);
+      int endIndex = broadcast ? consumers.nodes().size() : targetIndex + 1;
+      for (int nodeIndex = targetIndex; nodeIndex < endIndex; nodeIndex++) {
+        if (nodeIndex != ownIndex && (frame.length() > 0 || flush == Flush.LAST)) {
+          sender.sendFrame(nodeIndex, frame, flush == Flush.LAST);
+        }
+      }
+    }
+    if (inbox != null && (broadcast || targetIndex == ownIndex)) {
+      if (flush == Flush.PARTIAL) {
+        copyBatches(batches, inbox.getTypes());
+      }
+      inbox.addBatches(batches, flush == Flush.FINAL || flush == Flush.LAST);
+      if (flush == Flush.LAST) {
+        inbox.finishLocalProducer();
+      }
+    }
+  }
+
+  private static void copyBatches(@Nullable Batch[] batches, List<DataType> types) {
+    for (int index = 0; index < batches.length; index++) {
+      Batch batch = batches[index];
+      if (batch != null) {
+        BatchBuilder copy = new BatchBuilder(types);
+        copy.appendBatch(batch);
+        batches[index] = copy.viewBatch();
+      }
+    }
+  }
+}

@@ -1,0 +1,226 @@
+package io.sluice.execution.exchange;
+
+import io.sluice.execution.operator.InstanceId;
+import io.sluice.execution.operator.Operator;
+import io.sluice.execution.operator.OperatorContext;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.sort.SortOrder;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.stream.ChannelEnd;
+import io.sluice.runtime.stream.ChannelId;
+import io.sluice.runtime.stream.FrameSender;
+import io.sluice.runtime.transport.NodeAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ends of one attempt's exchanges on one node.
+ *
+ * <p>An unordered exchange has one output and one inbox on each node. A merge has an inbox for each
+ * sorted run, so that no run can take another's buffer space. The first instance on a node merges
+ * the node's runs into its own, and the consumer merges the runs of the nodes.
+ */
+public final class QueryExchanges implements AutoCloseable {
+  private static final int RUN_INDEX_BITS = 16;
+
+  /** This node's part of one exchange. */
+  private static final class Ends {
+    /** Where the local producers write: one output, or for a merge one for each of them. */
+    List<ExchangeOutput> outputs = List.of();
+
+    /** For a merge, the runs of the local producers after the first. */
+    List<Inbox> localRuns = List.of();
+
+    /** Where the local consumers read: one inbox, or for a merge one for each producer node. */
+    List<Inbox> inboxes = List.of();
+  }
+
+  private final ExchangeService service;
+  private final long attemptId;
+  private final List<ExchangeDefinition> definitions;
+  private final QueryContext query;
+  private final Consumer<QueryException> failureHandler;
+  private final List<Ends> endsByStage = new ArrayList<>();
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  QueryExchanges(
+      ExchangeService service,
+      long attemptId,
+      ExchangePlan plan,
+      QueryContext query,
+      Consumer<QueryException> failureHandler) {
+    this.service = service;
+    this.attemptId = attemptId;
+    this.definitions = plan.getDefinitions();
+    this.query = query;
+    this.failureHandler = failureHandler;
+  }
+
+  /** Releases buffers and streams. Call it after the last instance has ended. Idempotent. */
+  @Override
+  public void close() {
+    if (closed.compareAndSet(false, true)) {
+      for (Ends ends : endsByStage) {
+        ends.outputs.forEach(ExchangeOutput::close);
+        ends.localRuns.forEach(Inbox::close);
+        ends.inboxes.forEach(Inbox::close);
+      }
+      service.removeExchanges(definitions.size());
+    }
+  }
+
+  void openEnds(PartitionPlacement placement) {
+    int workerIndex = placement.workers().indexOf(service.getStreams().getLocalAddress());
+    if (workerIndex < 0) {
+      throw new IllegalArgumentException(
+          "node "
+              + service.getStreams().getLocalAddress()
+              + " is not among workers="
+              + placement.workers());
+    }
+    for (ExchangeDefinition definition : definitions) {
+      StageLocation producers = placement.locateStage(definition.producerParallel(), workerIndex);
+      StageLocation consumers = placement.locateStage(definition.consumerParallel(), workerIndex);
+      Ends ends = new Ends();
+      endsByStage.add(ends);
+      if (definition.order() == null) {
+        openUnordered(ends, definition, producers, consumers);
+      } else {
+        openMerge(ends, definition, producers, consumers);
+      }
+    }
+  }
+
+  Operator createSink(OperatorContext context) {
+    InstanceId instance = context.getInstanceId();
+    Ends ends = endsByStage.get(instance.stageId());
+    SortOrder order = definitions.get(instance.stageId()).order();
+    if (order == null) {
+      return new ExchangeSinkOperator(context, ends.outputs.getFirst());
+    }
+    Operator sink = new ExchangeSinkOperator(context, ends.outputs.get(instance.localIndex()));
+    return instance.localIndex() > 0 || ends.localRuns.isEmpty()
+        ? sink
+        : new MergingSinkOperator(new RunMergeOperator(context, order, true, ends.localRuns), sink);
+  }
+
+  Operator createSource(int producerStageId, OperatorContext context) {
+    List<Inbox> inboxes = endsByStage.get(producerStageId).inboxes;
+    ExchangeDefinition definition = definitions.get(producerStageId);
+    if (definition.order() != null && inboxes.size() > 1) {
+      return new RunMergeOperator(context, definition.order(), false, inboxes);
+    }
+    int queueIndex = definition.broadcast() ? 0 : context.getInstanceId().localIndex();
+    return new ExchangeSourceOperator(context, inboxes.getFirst(), queueIndex);
+  }
+
+  private void openUnordered(
+      Ends ends, ExchangeDefinition definition, StageLocation producers, StageLocation consumers) {
+    ChannelId channelId = createChannelId(definition, 0);
+    Inbox inbox = null;
+    if (consumers.isLocal()) {
+      int queueCount = definition.broadcast() ? 1 : consumers.localCount();
+      int readerCount = definition.broadcast() ? consumers.localCount() : 1;
+      inbox = createInbox(definition, queueCount, readerCount, producers.nodes().size(), 1);
+      ends.inboxes = List.of(inbox);
+      if (producers.hasRemoteNodes()) {
+        openReceiver(inbox, channelId, producers, consumers.ownIndex());
+      }
+    }
+    if (producers.isLocal()) {
+      FrameSender sender = openSender(channelId, consumers, producers.ownIndex());
+      ends.outputs =
+          List.of(createOutput(definition, producers.localCount(), consumers, inbox, sender));
+    }
+  }
+
+  private void openMerge(
+      Ends ends, ExchangeDefinition definition, StageLocation producers, StageLocation consumers) {
+    if (consumers.isLocal()) {
+      ends.inboxes = new ArrayList<>();
+      for (NodeAddress node : producers.nodes()) {
+        int runIndex = ends.inboxes.size();
+        Inbox inbox = createInbox(definition, 1, 1, 1, producers.nodes().size());
+        ends.inboxes.add(inbox);
+        if (runIndex != producers.ownIndex()) {
+          StageLocation producer = new StageLocation(List.of(node), 1, -1);
+          openReceiver(inbox, createChannelId(definition, runIndex), producer, 0);
+        }
+      }
+    }
+    if (!producers.isLocal()) {
+      return;
+    }
+    Inbox nodeRun = consumers.isLocal() ? ends.inboxes.get(producers.ownIndex()) : null;
+    FrameSender sender =
+        openSender(createChannelId(definition, producers.ownIndex()), consumers, 0);
+    ends.outputs =
+        new ArrayList<>(List.of(createOutput(definition, 1, consumers, nodeRun, sender)));
+    ends.localRuns = new ArrayList<>();
+    StageLocation merger = new StageLocation(List.of(service.getStreams().getLocalAddress()), 1, 0);
+    for (int localIndex = 1; localIndex < producers.localCount(); localIndex++) {
+      Inbox run = createInbox(definition, 1, 1, 1, producers.localCount());
+      ends.localRuns.add(run);
+      ends.outputs.add(createOutput(definition, 1, merger, run, null));
+    }
+  }
+
+  /** Creates one of {@code inboxCount} inboxes that share the space of two buffers. */
+  private Inbox createInbox(
+      ExchangeDefinition definition,
+      int queueCount,
+      int readerCount,
+      int producerCount,
+      int inboxCount) {
+    return new Inbox(
+        definition.types(),
+        queueCount,
+        readerCount,
+        producerCount,
+        query.getMemory().createAccount(),
+        () -> Math.ceilDiv(2 * service.getBufferBytes(), inboxCount));
+  }
+
+  private ExchangeOutput createOutput(
+      ExchangeDefinition definition,
+      int sinkCount,
+      StageLocation consumers,
+      @Nullable Inbox inbox,
+      @Nullable FrameSender sender) {
+    ExchangeTargets targets = new ExchangeTargets(definition.broadcast(), consumers, inbox, sender);
+    return new ExchangeOutput(service, definition, sinkCount, targets, query.getMemory());
+  }
+
+  private void openReceiver(Inbox inbox, ChannelId id, StageLocation producers, int ownIndex) {
+    ChannelEnd end = createEnd(id, producers, ownIndex, inbox::getLimitBytes);
+    inbox.setReceiver(service.getStreams().openReceiver(end, inbox));
+  }
+
+  private @Nullable FrameSender openSender(ChannelId id, StageLocation consumers, int ownIndex) {
+    if (!consumers.hasRemoteNodes()) {
+      return null;
+    }
+    ChannelEnd end = createEnd(id, consumers, ownIndex, () -> 2 * service.getBufferBytes());
+    return service.getStreams().openSender(end, query.getTaskGroup()::getPriority);
+  }
+
+  private ChannelEnd createEnd(
+      ChannelId id, StageLocation peers, int ownIndex, IntSupplier bufferBytes) {
+    return new ChannelEnd(
+        id,
+        peers.nodes(),
+        ownIndex,
+        peers.ownIndex(),
+        query.getMemory(),
+        bufferBytes,
+        failureHandler);
+  }
+
+  private ChannelId createChannelId(ExchangeDefinition definition, int runIndex) {
+    return new ChannelId(attemptId, (definition.stageId() << RUN_INDEX_BITS) | runIndex);
+  }
+}
