@@ -38,7 +38,7 @@ final class PartitionBuffers {
    * still differ in every bit that a hash table may use.
    */
   static int computePartition(long hash, int partitionCount) {
-    return (int) (((hash * 0xD6E8FEB86659FD93L) >>> 32) * partitionCount >>> 32);
+    return (int) Math.unsignedMultiplyHigh(hash * 0xD6E8FEB86659FD93L, partitionCount);
   }
 
   /**
