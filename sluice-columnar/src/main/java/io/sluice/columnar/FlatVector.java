@@ -140,7 +140,7 @@ public abstract sealed class FlatVector extends ColumnVector
   }
 
   /** Adds {@code count} rows that are not NULL and have no value yet; returns the first of them. */
-  final int extendRows(int count) {
+  public final int extendRows(int count) {
     int firstRow = rowCount;
     int endRow = firstRow + count;
     if (endRow > getCapacity()) {

@@ -1,0 +1,224 @@
+package io.sluice.execution.hash;
+
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.execution.state.StateArena;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One int for each combination of dictionary codes or small integers in some columns. A row's slot
+ * is its position in the product of the columns' {@link CodeRange}s. Entries start at 0.
+ *
+ * <p>Clearing an entry costs about 1/50 of hashing a row. The cache therefore earns credit for each
+ * row and spends it on each entry that it clears, which bounds its cost on any input.
+ */
+public final class CodeCache {
+  private static final int MAX_SLOT_COUNT = 1 << 21;
+  private static final int CREDIT_PER_ROW = 16;
+
+  /** The first batch earns more, because later batches are likely to share its ranges. */
+  private static final int INITIAL_CREDIT_PER_ROW = 512;
+
+  private static final int MIN_INITIAL_CREDIT = 8192;
+
+  private final StateArena arena;
+  private final @Nullable ColumnVector[] decodedColumns;
+  private CodeRange @Nullable [] ranges;
+
+  /** The ranges of the last batch passed to {@link #coverBatch}, or null if a column has none. */
+  private CodeRange @Nullable [] batchRanges;
+
+  private int[] entries = {};
+  private int slotCount;
+  private int[] slots = {};
+  private int[] offsets = {};
+  private long credit = -1;
+
+  public CodeCache(int columnCount, StateArena arena) {
+    this.arena = arena;
+    this.decodedColumns = new ColumnVector[columnCount];
+  }
+
+  /** Returns whether every row has a slot, after any widening that keeps all entries. */
+  public boolean coverBatch(ColumnVector[] columns, int rowCount) {
+    credit =
+        credit < 0
+            ? MIN_INITIAL_CREDIT + (long) INITIAL_CREDIT_PER_ROW * rowCount
+            : credit + (long) CREDIT_PER_ROW * rowCount;
+    batchRanges = null;
+    CodeRange[] required = new CodeRange[columns.length];
+    boolean covered = ranges != null;
+    for (int column = 0; column < columns.length; column++) {
+      CodeRange range = CodeRange.computeRange(columns[column], rowCount);
+      if (range == null) {
+        return false;
+      }
+      required[column] = range;
+      covered &= ranges != null && ranges[column].containsRange(range);
+    }
+    batchRanges = required;
+    return covered || (ranges != null && isLinear() && widenOnlyRange(ranges, required[0]));
+  }
+
+  /**
+   * After {@link #coverBatch} failed, tries to cover that batch by clearing all entries. Returns
+   * false, and changes nothing, if that is impossible or too costly.
+   */
+  public boolean resetForBatch() {
+    if (batchRanges == null) {
+      return false;
+    }
+    if (ranges != null) {
+      CodeRange[] widened = batchRanges.clone();
+      for (int column = 0; column < widened.length; column++) {
+        if (ranges[column].dictionary() == widened[column].dictionary()) {
+          widened[column] = ranges[column].widenRange(widened[column]);
+        }
+      }
+      if (resetRanges(widened)) {
+        return true;
+      }
+    }
+    return resetRanges(batchRanges);
+  }
+
+  /** Returns the entries by slot. The array is valid until the next batch is covered. */
+  public int[] getEntries() {
+    return entries;
+  }
+
+  /**
+   * Returns an array whose element for each row, minus {@link #getSlotBias}, is the row's slot. The
+   * caller must not modify it.
+   */
+  public int[] computeSlots(ColumnVector[] columns, int rowCount) {
+    if (hasOnlyCodes()) {
+      return ((DictionaryVector) columns[0]).getCodes();
+    }
+    slots = arena.ensureBuffer(slots, rowCount);
+    Arrays.fill(slots, 0, rowCount, 0);
+    for (int column = 0; column < columns.length; column++) {
+      getRanges()[column].combineOffsets(columns[column], rowCount, slots);
+    }
+    return slots;
+  }
+
+  public int getSlotBias() {
+    return hasOnlyCodes() ? (int) getRanges()[0].min() : 0;
+  }
+
+  /** Returns a number whose sum with a slot is not changed by {@link #coverBatch}. */
+  long getSlotOrigin() {
+    return isLinear() ? getRanges()[0].min() : 0;
+  }
+
+  /** Returns whether different slots always stand for different keys. */
+  boolean isInjective() {
+    for (CodeRange range : getRanges()) {
+      Dictionary dictionary = range.dictionary();
+      if (dictionary != null && !dictionary.isDistinct()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Sets {@code target} to the keys of {@code listedSlots}, valid until the next call. */
+  void decodeSlots(int[] listedSlots, int count, ColumnVector[] target) {
+    CodeRange[] columnRanges = getRanges();
+    int stride = slotCount;
+    for (int column = 0; column < columnRanges.length; column++) {
+      CodeRange range = columnRanges[column];
+      int[] columnOffsets = listedSlots;
+      if (columnRanges.length > 1) {
+        columnOffsets = offsets = arena.ensureBuffer(offsets, count);
+        int size = (int) range.getSize();
+        stride /= size;
+        for (int index = 0; index < count; index++) {
+          columnOffsets[index] = listedSlots[index] / stride % size;
+        }
+      }
+      target[column] = getDecodedColumn(column, range.dictionary() != null);
+      range.decodeOffsets(columnOffsets, count, target[column]);
+    }
+  }
+
+  private ColumnVector getDecodedColumn(int column, boolean encoded) {
+    ColumnVector vector = decodedColumns[column];
+    if (vector == null || (vector instanceof DictionaryVector) != encoded) {
+      vector = encoded ? new DictionaryVector() : new Int64Vector();
+      decodedColumns[column] = vector;
+    }
+    return vector;
+  }
+
+  private CodeRange[] getRanges() {
+    if (ranges == null) {
+      throw new IllegalStateException("code cache covers no batch");
+    }
+    return ranges;
+  }
+
+  private boolean hasOnlyCodes() {
+    return getRanges().length == 1 && getRanges()[0].dictionary() != null;
+  }
+
+  /** Returns whether widening only shifts the slots. */
+  private boolean isLinear() {
+    return getRanges().length == 1 && !getRanges()[0].nullable();
+  }
+
+  private boolean widenOnlyRange(CodeRange[] columnRanges, CodeRange required) {
+    CodeRange current = columnRanges[0];
+    if (current.dictionary() != required.dictionary() || required.nullable()) {
+      return false;
+    }
+    CodeRange widened = current.widenRange(required);
+    if (!acquireSlots(widened.getSize())) {
+      return false;
+    }
+    int newCount = (int) widened.getSize();
+    int shift = (int) (current.min() - widened.min());
+    int[] newEntries = newCount > entries.length ? new int[newCount] : entries;
+    System.arraycopy(entries, 0, newEntries, shift, slotCount);
+    if (newEntries == entries) {
+      Arrays.fill(entries, 0, shift, 0);
+      Arrays.fill(entries, shift + slotCount, newCount, 0);
+    }
+    entries = newEntries;
+    slotCount = newCount;
+    columnRanges[0] = widened;
+    return true;
+  }
+
+  private boolean resetRanges(CodeRange[] newRanges) {
+    long newCount = 1;
+    for (int column = 0; column < newRanges.length && newCount <= MAX_SLOT_COUNT; column++) {
+      newCount *= Math.min(newRanges[column].getSize(), Integer.MAX_VALUE);
+    }
+    if (!acquireSlots(newCount)) {
+      return false;
+    }
+    slotCount = (int) newCount;
+    ranges = newRanges;
+    if (slotCount > entries.length) {
+      entries = new int[slotCount];
+    } else {
+      Arrays.fill(entries, 0, slotCount, 0);
+    }
+    return true;
+  }
+
+  /** Spends the credit and reserves the memory for {@code count} slots, if both are available. */
+  private boolean acquireSlots(long count) {
+    if (count > Math.min(credit, MAX_SLOT_COUNT)
+        || !arena.tryReserveBytes(Math.max(0, count - entries.length) * Integer.BYTES)) {
+      return false;
+    }
+    credit -= count;
+    return true;
+  }
+}

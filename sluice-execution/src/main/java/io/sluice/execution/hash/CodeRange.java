@@ -1,0 +1,131 @@
+package io.sluice.execution.hash;
+
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.Int64Vector;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An inclusive range of the codes of {@code dictionary}, or of plain integers if that is null. Each
+ * member has an offset from 0 to {@code getSize() - 1}.
+ *
+ * @param nullable whether the last offset stands for a plain NULL
+ */
+record CodeRange(@Nullable Dictionary dictionary, long min, long max, boolean nullable) {
+  /** A range up to this size is taken as declared, so that later batches fit in it too. */
+  private static final int SMALL_SIZE = 256;
+
+  /** Integers beyond this magnitude have no range, which keeps all arithmetic from overflowing. */
+  private static final long MAX_MAGNITUDE = 1L << 60;
+
+  /** Returns a range that contains the rows of {@code vector}, or null if there is none. */
+  static @Nullable CodeRange computeRange(ColumnVector vector, int rowCount) {
+    if (vector instanceof DictionaryVector encoded) {
+      Dictionary dictionary = encoded.getDictionary();
+      return dictionary.getEntryCount() <= SMALL_SIZE
+          ? new CodeRange(dictionary, 0, dictionary.getEntryCount() - 1, false)
+          : new CodeRange(dictionary, encoded.getMinCode(), encoded.getMaxCode(), false);
+    }
+    if (!(vector instanceof Int64Vector longs)) {
+      return null;
+    }
+    long min = longs.getLowerBound();
+    long max = longs.getUpperBound();
+    if (Long.compareUnsigned(max - min, SMALL_SIZE) >= 0) {
+      min = Long.MAX_VALUE;
+      max = Long.MIN_VALUE;
+      long[] values = longs.getValues();
+      if (longs.mayHaveNulls()) {
+        boolean[] nulls = longs.getNulls();
+        for (int row = 0; row < rowCount; row++) {
+          min = Math.min(min, nulls[row] ? Long.MAX_VALUE : values[row]);
+          max = Math.max(max, nulls[row] ? Long.MIN_VALUE : values[row]);
+        }
+      } else {
+        for (int row = 0; row < rowCount; row++) {
+          min = Math.min(min, values[row]);
+          max = Math.max(max, values[row]);
+        }
+      }
+    }
+    return min > max || min < -MAX_MAGNITUDE || max > MAX_MAGNITUDE
+        ? null
+        : new CodeRange(null, min, max, longs.mayHaveNulls());
+  }
+
+  long getSize() {
+    return max - min + (nullable ? 2 : 1);
+  }
+
+  boolean containsRange(CodeRange other) {
+    return dictionary == other.dictionary
+        && min <= other.min
+        && max >= other.max
+        && (nullable || !other.nullable);
+  }
+
+  /**
+   * Returns a range that contains this one and {@code other}, which has the same dictionary. A side
+   * that moves does so by half of the size or more, so that repeated widening is amortized.
+   */
+  CodeRange widenRange(CodeRange other) {
+    long margin = (max - min) / 2 + 1;
+    long lowest = dictionary == null ? -MAX_MAGNITUDE : 0;
+    long highest = dictionary == null ? MAX_MAGNITUDE : dictionary.getEntryCount() - 1;
+    return new CodeRange(
+        dictionary,
+        other.min < min ? Math.max(lowest, Math.min(other.min, min - margin)) : min,
+        other.max > max ? Math.min(highest, Math.max(other.max, max + margin)) : max,
+        nullable || other.nullable);
+  }
+
+  /** Multiplies each row's entry in {@code slots} by the size, and adds the row's offset. */
+  void combineOffsets(ColumnVector vector, int rowCount, int[] slots) {
+    int size = (int) getSize();
+    int base = (int) min;
+    if (vector instanceof DictionaryVector encoded) {
+      int[] codes = encoded.getCodes();
+      for (int row = 0; row < rowCount; row++) {
+        slots[row] = slots[row] * size + codes[row] - base;
+      }
+      return;
+    }
+    Int64Vector longs = (Int64Vector) vector;
+    long[] values = longs.getValues();
+    if (longs.mayHaveNulls()) {
+      boolean[] nulls = longs.getNulls();
+      for (int row = 0; row < rowCount; row++) {
+        slots[row] = slots[row] * size + (nulls[row] ? size - 1 : (int) values[row] - base);
+      }
+    } else {
+      for (int row = 0; row < rowCount; row++) {
+        slots[row] = slots[row] * size + (int) values[row] - base;
+      }
+    }
+  }
+
+  /** Replaces the content of {@code target} with the members that have {@code offsets}. */
+  void decodeOffsets(int[] offsets, int count, ColumnVector target) {
+    if (dictionary != null) {
+      DictionaryVector encoded = (DictionaryVector) target;
+      int[] codes = encoded.resetRows(dictionary, count);
+      for (int index = 0; index < count; index++) {
+        codes[index] = offsets[index] + (int) min;
+      }
+      encoded.setCodeBounds((int) min, (int) max);
+      return;
+    }
+    Int64Vector longs = (Int64Vector) target;
+    long[] values = longs.resetRows(count);
+    for (int index = 0; index < count; index++) {
+      values[index] = offsets[index] + min;
+    }
+    for (int index = 0; nullable && index < count; index++) {
+      if (values[index] > max) {
+        longs.setNull(index);
+      }
+    }
+    longs.setBounds(min, max);
+  }
+}

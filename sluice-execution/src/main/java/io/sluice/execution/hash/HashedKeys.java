@@ -1,0 +1,109 @@
+package io.sluice.execution.hash;
+
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.Layout;
+import io.sluice.execution.state.StateArena;
+import java.util.Arrays;
+
+/**
+ * Stores keys by column and finds them through a {@link HashIndex}.
+ *
+ * <p>A batch first takes the id of an equal hash to be its key's id, and then verifies that one
+ * column at a time. Only a row whose 32-bit hash collides is probed again.
+ */
+final class HashedKeys {
+  private final StateArena arena;
+  private final HashIndex index;
+  private final KeyColumn[] columns;
+  private long[] fullHashes = {};
+  private int[] hashes = {};
+  private int[] newRows = {};
+
+  HashedKeys(Layout[] layouts, StateArena arena) {
+    this.arena = arena;
+    this.index = new HashIndex(arena);
+    this.columns = new KeyColumn[layouts.length];
+    for (int column = 0; column < columns.length; column++) {
+      columns[column] =
+          layouts[column] == Layout.BYTES
+              ? new BytesKeyColumn(arena)
+              : new WordKeyColumn(layouts[column], arena);
+    }
+  }
+
+  int getKeyCount() {
+    return index.getEntryCount();
+  }
+
+  /** Writes each row's id to {@code ids}, adding the keys that are absent. */
+  void insertKeys(ColumnVector[] keys, int rowCount, int[] ids) {
+    loadRows(keys, rowCount);
+    newRows = arena.ensureBuffer(newRows, rowCount);
+    int firstId = getKeyCount();
+    int newCount = index.findOrAddEntries(hashes, rowCount, ids, newRows);
+    storeRows(newRows, newCount, firstId);
+    for (int column = 0; newCount < rowCount && column < columns.length; column++) {
+      if (!columns[column].matchesAllRows(ids, rowCount)) {
+        resolveCollisions(columns[column], ids, rowCount);
+      }
+    }
+  }
+
+  /** Adds keys that are known to be absent and distinct, under consecutive ids in row order. */
+  void appendKeys(ColumnVector[] keys, int rowCount) {
+    loadRows(keys, rowCount);
+    storeRows(VectorRows.getIdentity(), rowCount, getKeyCount());
+    index.addEntries(hashes, rowCount);
+  }
+
+  void readKeys(int[] ids, int count, ColumnVector[] target) {
+    for (int column = 0; column < columns.length; column++) {
+      target[column] = columns[column].readKeys(ids, count);
+    }
+  }
+
+  private void loadRows(ColumnVector[] keys, int rowCount) {
+    long[] wide = fullHashes = arena.ensureBuffer(fullHashes, rowCount);
+    int[] narrow = hashes = arena.ensureBuffer(hashes, rowCount);
+    Arrays.fill(wide, 0, rowCount, 0);
+    for (int column = 0; column < columns.length; column++) {
+      columns[column].loadRows(keys[column], rowCount, wide);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      narrow[row] = (int) (wide[row] >>> 32);
+    }
+  }
+
+  private void storeRows(int[] rows, int count, int firstId) {
+    for (KeyColumn column : columns) {
+      column.storeRows(rows, count, firstId);
+    }
+  }
+
+  private void resolveCollisions(KeyColumn column, int[] ids, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
+      if (!column.matchesRow(row, ids[row])) {
+        ids[row] = insertRow(row);
+      }
+    }
+  }
+
+  private int insertRow(int row) {
+    int nextId = getKeyCount();
+    int id = index.findOrAddEntry(hashes[row], candidate -> matchesRow(row, candidate));
+    if (id == nextId) {
+      newRows[0] = row;
+      storeRows(newRows, 1, id);
+    }
+    return id;
+  }
+
+  private boolean matchesRow(int row, int id) {
+    for (KeyColumn column : columns) {
+      if (!column.matchesRow(row, id)) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,184 @@
+package io.sluice.execution.hash;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.Layout;
+import io.sluice.execution.state.PagedLongs;
+import io.sluice.execution.state.StateArena;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns the ids 0, 1, 2, ... to the distinct keys of one or more columns.
+ *
+ * <p>The {@link CodeCache} holds {@code id + 1} for the slots seen so far, and only the first row
+ * of a slot is hashed. While one injective cache has covered every batch, an empty slot proves that
+ * a key is new. Hashing is then <em>deferred</em>: the table records only the slot of each id.
+ */
+public final class KeyTable {
+  /** The most ids for which every structure can compute its indexes in an int. */
+  public static final int MAX_KEY_COUNT = 1 << 27;
+
+  private final Layout[] layouts;
+  private final StateArena arena;
+  private final CodeCache cache;
+
+  /** For each id whose hashing was deferred, its slot plus the cache's slot origin. */
+  private final PagedLongs deferredSlots;
+
+  private final ColumnVector[] decodedKeys;
+  private @Nullable HashedKeys hashedKeys;
+  private int keyCount;
+  private boolean deferring;
+  private boolean batchCovered;
+
+  /** Whether the cache waits to be reset until the deferred keys are hashed. */
+  private boolean resetPending;
+
+  private int[] listedSlots = {};
+  private int[] hashedIds = {};
+
+  public KeyTable(Layout[] layouts, StateArena arena) {
+    this.layouts = layouts;
+    this.arena = arena;
+    this.cache = new CodeCache(layouts.length, arena);
+    this.deferredSlots = new PagedLongs(arena, 0);
+    this.decodedKeys = new ColumnVector[layouts.length];
+  }
+
+  public int getKeyCount() {
+    return keyCount;
+  }
+
+  /**
+   * Writes the id of each row to {@code ids}, adding the keys that are absent. Returns false after
+   * a bounded amount of preparatory work; the caller then repeats the call with the same rows.
+   */
+  public boolean insertKeys(ColumnVector[] keys, int rowCount, int[] ids) {
+    if (!prepareCache(keys, rowCount)) {
+      return false;
+    }
+    if (batchCovered) {
+      insertCoveredKeys(cache.computeSlots(keys, rowCount), rowCount, ids);
+    } else {
+      getHashedKeys().insertKeys(keys, rowCount, ids);
+      keyCount = getHashedKeys().getKeyCount();
+    }
+    return true;
+  }
+
+  /**
+   * Sets the first elements of {@code target} to the keys with the listed ids. The vectors are
+   * valid until the next call of any method.
+   */
+  public void readKeys(int[] ids, int count, ColumnVector[] target) {
+    if (!deferring) {
+      getHashedKeys().readKeys(ids, count, target);
+      return;
+    }
+    listedSlots = arena.ensureBuffer(listedSlots, count);
+    long origin = cache.getSlotOrigin();
+    for (int index = 0; index < count; index++) {
+      listedSlots[index] = (int) (deferredSlots.getLong(ids[index]) - origin);
+    }
+    cache.decodeSlots(listedSlots, count, target);
+  }
+
+  private boolean prepareCache(ColumnVector[] keys, int rowCount) {
+    if (!resetPending && cache.coverBatch(keys, rowCount)) {
+      batchCovered = true;
+      return true;
+    }
+    resetPending = deferring && !hashDeferredKeys();
+    if (!resetPending) {
+      batchCovered = cache.resetForBatch();
+      deferring = batchCovered && keyCount == 0 && cache.isInjective();
+    }
+    return !resetPending;
+  }
+
+  /** Hashes up to one batch of deferred keys, and returns whether none remains. */
+  private boolean hashDeferredKeys() {
+    int firstId = getHashedKeys().getKeyCount();
+    int count = Math.min(keyCount - firstId, Batch.MAX_ROW_COUNT);
+    hashedIds = arena.ensureBuffer(hashedIds, count);
+    for (int index = 0; index < count; index++) {
+      hashedIds[index] = firstId + index;
+    }
+    readKeys(hashedIds, count, decodedKeys);
+    getHashedKeys().appendKeys(decodedKeys, count);
+    return firstId + count == keyCount;
+  }
+
+  private void insertCoveredKeys(int[] slots, int rowCount, int[] ids) {
+    int[] entries = cache.getEntries();
+    int bias = cache.getSlotBias();
+    if (keyCount > 0 && lookUpIds(entries, slots, bias, rowCount, ids)) {
+      return;
+    }
+    listedSlots = arena.ensureBuffer(listedSlots, rowCount);
+    int newCount = claimEmptySlots(entries, slots, bias, rowCount, ids);
+    if (deferring) {
+      deferredSlots.ensureLength(keyCount + newCount);
+      long origin = cache.getSlotOrigin();
+      for (int index = 0; index < newCount; index++) {
+        deferredSlots.setLong(keyCount + index, listedSlots[index] + origin);
+      }
+      keyCount += newCount;
+    } else if (!hashClaimedSlots(entries, newCount)) {
+      lookUpIds(entries, slots, bias, rowCount, ids);
+    }
+  }
+
+  /** Writes each row's cached id, or -1, and returns whether every row has one. */
+  private static boolean lookUpIds(int[] entries, int[] slots, int bias, int rowCount, int[] ids) {
+    int signs = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int id = entries[slots[row] - bias] - 1;
+      ids[row] = id;
+      signs |= id;
+    }
+    return signs >= 0;
+  }
+
+  /**
+   * Writes each row's id, giving each empty slot the next one. Lists those slots and returns their
+   * number. The loop has no branch, because new keys arrive unpredictably.
+   */
+  private int claimEmptySlots(int[] entries, int[] slots, int bias, int rowCount, int[] ids) {
+    int[] newSlots = listedSlots;
+    int firstEntry = keyCount + 1;
+    int newCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int slot = slots[row] - bias;
+      int entry = entries[slot];
+      int emptyMask = (entry - 1) >> 31;
+      entry |= (firstEntry + newCount) & emptyMask;
+      entries[slot] = entry;
+      ids[row] = entry - 1;
+      newSlots[newCount] = slot;
+      newCount -= emptyMask;
+    }
+    return newCount;
+  }
+
+  /** Gives the claimed slots their true ids, and returns whether those are the claimed ones. */
+  private boolean hashClaimedSlots(int[] entries, int count) {
+    hashedIds = arena.ensureBuffer(hashedIds, count);
+    cache.decodeSlots(listedSlots, count, decodedKeys);
+    getHashedKeys().insertKeys(decodedKeys, count, hashedIds);
+    int difference = 0;
+    for (int index = 0; index < count; index++) {
+      entries[listedSlots[index]] = hashedIds[index] + 1;
+      difference |= hashedIds[index] ^ (keyCount + index);
+    }
+    keyCount = getHashedKeys().getKeyCount();
+    return difference == 0;
+  }
+
+  private HashedKeys getHashedKeys() {
+    if (hashedKeys == null) {
+      hashedKeys = new HashedKeys(layouts, arena);
+    }
+    return hashedKeys;
+  }
+}

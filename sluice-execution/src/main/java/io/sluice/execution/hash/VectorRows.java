@@ -1,0 +1,32 @@
+package io.sluice.execution.hash;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.FlatVector;
+import java.util.stream.IntStream;
+
+/**
+ * Reads either encoding of a batch's vector without decoding it: row {@code r} is row {@code
+ * getIndexes(vector)[r]} of {@code getValues(vector)}.
+ */
+public final class VectorRows {
+  private static final int[] IDENTITY = IntStream.range(0, Batch.MAX_ROW_COUNT).toArray();
+
+  private VectorRows() {}
+
+  public static FlatVector getValues(ColumnVector vector) {
+    return vector instanceof DictionaryVector encoded
+        ? encoded.getDictionary().getValues()
+        : (FlatVector) vector;
+  }
+
+  public static int[] getIndexes(ColumnVector vector) {
+    return vector instanceof DictionaryVector encoded ? encoded.getCodes() : IDENTITY;
+  }
+
+  /** Returns the shared array 0, 1, 2, ..., which nobody may modify. */
+  public static int[] getIdentity() {
+    return IDENTITY;
+  }
+}

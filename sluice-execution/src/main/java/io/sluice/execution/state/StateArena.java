@@ -1,0 +1,106 @@
+package io.sluice.execution.state;
+
+import io.sluice.columnar.Batch;
+import io.sluice.runtime.memory.MemoryAccount;
+import io.sluice.runtime.memory.PagePool;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Allocates and reserves the state of one operator. One thread uses it at a time.
+ *
+ * <p>An allocation succeeds even when the pool has no room for spillable state: it then draws on
+ * the pool's headroom and marks the arena {@linkplain #isExhausted exhausted}. Structures therefore
+ * never stop in the middle of a batch, and the operator spills between batches.
+ */
+public final class StateArena {
+  private final MemoryAccount memory;
+  private final PagePool pagePool;
+  private final List<long[]> longPages = new ArrayList<>();
+  private final List<byte[]> bytePages = new ArrayList<>();
+  private long reservedBytes;
+  private boolean exhausted;
+
+  public StateArena(MemoryAccount memory, PagePool pagePool) {
+    this.memory = memory;
+    this.pagePool = pagePool;
+  }
+
+  /** Reserves {@code bytes} for state that the caller allocates, or releases a negative amount. */
+  public void reserveBytes(long bytes) {
+    if (bytes < 0) {
+      memory.release(-bytes);
+    } else if (!memory.tryReserve(bytes)) {
+      memory.reserve(bytes);
+      exhausted = true;
+    }
+    reservedBytes += bytes;
+  }
+
+  /** Reserves {@code bytes} for optional state, unless that would exhaust the arena. */
+  public boolean tryReserveBytes(long bytes) {
+    boolean reserved = memory.tryReserve(bytes);
+    reservedBytes += reserved ? bytes : 0;
+    return reserved;
+  }
+
+  /** Returns a pooled page with arbitrary contents. */
+  public long[] acquireLongPage() {
+    reserveBytes(PagePool.PAGE_BYTES);
+    long[] page = pagePool.acquireLongs();
+    longPages.add(page);
+    return page;
+  }
+
+  /** Returns a pooled page with arbitrary contents. */
+  public byte[] acquireBytePage() {
+    reserveBytes(PagePool.PAGE_BYTES);
+    byte[] page = pagePool.acquireBytes();
+    bytePages.add(page);
+    return page;
+  }
+
+  /** Returns {@code buffer} if it has {@code length} elements, or else an empty replacement. */
+  public int[] ensureBuffer(int[] buffer, int length) {
+    return buffer.length >= length
+        ? buffer
+        : new int[reserveBuffer(buffer.length, length, Integer.BYTES)];
+  }
+
+  /** Returns {@code buffer} if it has {@code length} elements, or else an empty replacement. */
+  public long[] ensureBuffer(long[] buffer, int length) {
+    return buffer.length >= length
+        ? buffer
+        : new long[reserveBuffer(buffer.length, length, Long.BYTES)];
+  }
+
+  public long getReservedBytes() {
+    return reservedBytes;
+  }
+
+  /** Returns whether the pool refused an allocation or has requested a spill. */
+  public boolean isExhausted() {
+    return exhausted || memory.isSpillRequested();
+  }
+
+  /** Invalidates every structure in the arena, which remains usable for new ones. */
+  public void releaseAll() {
+    memory.release(reservedBytes);
+    reservedBytes = 0;
+    exhausted = false;
+    for (long[] page : longPages) {
+      pagePool.releasePage(page);
+    }
+    for (byte[] page : bytePages) {
+      pagePool.releasePage(page);
+    }
+    longPages.clear();
+    bytePages.clear();
+  }
+
+  private int reserveBuffer(int oldLength, int minLength, int elementBytes) {
+    int length = Math.max(minLength, Math.min(2 * minLength, Batch.MAX_ROW_COUNT));
+    reserveBytes((long) (length - oldLength) * elementBytes);
+    return length;
+  }
+}
