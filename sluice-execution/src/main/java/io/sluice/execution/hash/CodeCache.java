@@ -134,7 +134,8 @@ public final class CodeCache {
       CodeRange range = columnRanges[column];
       int[] columnOffsets = listedSlots;
       if (columnRanges.length > 1) {
-        columnOffsets = offsets = arena.ensureBuffer(offsets, count);
+        offsets = arena.ensureBuffer(offsets, count);
+        columnOffsets = offsets;
         int size = (int) range.getSize();
         stride /= size;
         for (int index = 0; index < count; index++) {

@@ -63,14 +63,14 @@ final class HashedKeys {
   }
 
   private void loadRows(ColumnVector[] keys, int rowCount) {
-    long[] wide = fullHashes = arena.ensureBuffer(fullHashes, rowCount);
-    int[] narrow = hashes = arena.ensureBuffer(hashes, rowCount);
-    Arrays.fill(wide, 0, rowCount, 0);
+    fullHashes = arena.ensureBuffer(fullHashes, rowCount);
+    hashes = arena.ensureBuffer(hashes, rowCount);
+    Arrays.fill(fullHashes, 0, rowCount, 0);
     for (int column = 0; column < columns.length; column++) {
-      columns[column].loadRows(keys[column], rowCount, wide);
+      columns[column].loadRows(keys[column], rowCount, fullHashes);
     }
     for (int row = 0; row < rowCount; row++) {
-      narrow[row] = (int) (wide[row] >>> 32);
+      hashes[row] = (int) (fullHashes[row] >>> 32);
     }
   }
 
