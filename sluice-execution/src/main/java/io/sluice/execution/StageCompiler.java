@@ -1,6 +1,7 @@
 package io.sluice.execution;
 
 import io.sluice.execution.exchange.ExchangePlan;
+import io.sluice.execution.expression.ExpressionOperators;
 import io.sluice.execution.operator.BatchListSource;
 import io.sluice.execution.operator.OperatorFactory;
 import io.sluice.execution.operator.OperatorTree;
@@ -40,7 +41,11 @@ public final class StageCompiler {
       case PlanNode.Join _, PlanNode.Sort _, PlanNode.Limit _, PlanNode.Window _ ->
           throw QueryException.createUnsupported("join");
 
-      default -> throw QueryException.createUnsupported("expression");
+      case PlanNode.Filter filter -> ExpressionOperators.compileFilter(filter);
+      case PlanNode.Project project -> ExpressionOperators.compileProject(project);
+      case PlanNode.Expand expand -> ExpressionOperators.compileExpand(expand);
+      case PlanNode.ValuesList values -> ExpressionOperators.compileValues(values);
+      case PlanNode.TableFunction function -> ExpressionOperators.compileTableFunction(function);
     };
   }
 }

@@ -1,0 +1,113 @@
+package io.sluice.execution.expression;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.Int64Vector;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * CASE, or COALESCE if there are no conditions, with a 64-bit result and only speculable parts. It
+ * computes each part for all rows and overlays the results with masks, from the last to the first.
+ */
+final class BlendingEvaluator extends Evaluator {
+  private final Evaluator[] conditions;
+  private final Evaluator[] branches;
+  private final Int64Vector result;
+  private long[] maskBuffer = {};
+
+  BlendingEvaluator(
+      CompiledExpression expression,
+      EvaluationContext context,
+      List<CompiledExpression> conditions,
+      List<CompiledExpression> branches) {
+    super(expression, context);
+    this.conditions = CompiledExpression.createEvaluators(conditions, context);
+    this.branches = CompiledExpression.createEvaluators(branches, context);
+    this.result = (Int64Vector) context.createBuffer(expression.getType());
+  }
+
+  @Override
+  public ColumnVector evaluate(Batch batch) {
+    int rowCount = batch.getRowCount();
+    boolean coalesces = conditions.length == 0;
+    Int64Vector current = null;
+    Int64Vector first = (Int64Vector) branches[0].evaluateFlat(batch);
+    if (coalesces && !first.mayHaveNulls()) {
+      return first;
+    }
+    long lowerBound = Long.MAX_VALUE;
+    long upperBound = Long.MIN_VALUE;
+    result.resetRows(rowCount);
+    for (int index = branches.length - 1; index >= 0; index--) {
+      if (index == branches.length - 1 && index > 0 && isNullScalar(branches[index], batch)) {
+        continue;
+      }
+      Int64Vector branch = index == 0 ? first : (Int64Vector) branches[index].evaluateFlat(batch);
+      lowerBound = Math.min(lowerBound, branch.getLowerBound());
+      upperBound = Math.max(upperBound, branch.getUpperBound());
+      if (index == branches.length - 1) {
+        current = branch;
+      } else {
+        Int64Vector condition =
+            coalesces ? null : (Int64Vector) conditions[index].evaluateFlat(batch);
+        overlayBranch(computeMask(condition, branch), branch, current);
+        current = result;
+      }
+    }
+    if (current == result && (lowerBound > Long.MIN_VALUE || upperBound < Long.MAX_VALUE)) {
+      result.setBounds(lowerBound, upperBound);
+    }
+    return Objects.requireNonNull(current);
+  }
+
+  private static boolean isNullScalar(Evaluator branch, Batch batch) {
+    return branch.expression.isScalar() && branch.evaluateOperand(batch).isNull(0);
+  }
+
+  /** Returns 1 for the rows where the condition is true or, without one, the branch is not NULL. */
+  private long[] computeMask(@Nullable Int64Vector condition, Int64Vector branch) {
+    if (condition != null && !condition.mayHaveNulls()) {
+      return condition.getValues();
+    }
+    int rowCount = result.getRowCount();
+    if (maskBuffer.length < rowCount) {
+      maskBuffer = new long[result.getValues().length];
+    }
+    long[] mask = maskBuffer;
+    for (int row = 0; row < rowCount; row++) {
+      mask[row] =
+          condition != null
+              ? condition.getLong(row) & (condition.isNull(row) ? 0 : 1)
+              : branch.isNull(row) ? 0 : 1;
+    }
+    return mask;
+  }
+
+  /** Sets the result to {@code branch} where the mask is 1, and elsewhere to the rest or NULL. */
+  private void overlayBranch(long[] mask, Int64Vector branch, @Nullable Int64Vector rest) {
+    int rowCount = result.getRowCount();
+    long[] target = result.getValues();
+    long[] values = branch.getValues();
+    if (rest == null) {
+      System.arraycopy(values, 0, target, 0, rowCount);
+      boolean[] nulls = result.getWritableNulls();
+      for (int row = 0; row < rowCount; row++) {
+        nulls[row] = mask[row] == 0;
+      }
+      result.addNullsFrom(branch);
+      return;
+    }
+    long[] restValues = rest.getValues();
+    for (int row = 0; row < rowCount; row++) {
+      target[row] = restValues[row] ^ ((restValues[row] ^ values[row]) & -mask[row]);
+    }
+    if (rest.mayHaveNulls() || (branch.mayHaveNulls() && conditions.length > 0)) {
+      boolean[] nulls = result.getWritableNulls();
+      for (int row = 0; row < rowCount; row++) {
+        nulls[row] = mask[row] != 0 ? branch.isNull(row) : rest.isNull(row);
+      }
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.sluice.execution.expression;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.Constant;
+import io.sluice.plan.Expression.Parameter;
+import java.time.ZoneId;
+import java.util.List;
+
+/** What can be derived from an expression alone. Immutable, and shared by all executions. */
+public final class CompiledExpression {
+  /** Creates the evaluator of one instance. */
+  @FunctionalInterface
+  interface EvaluatorFactory {
+    Evaluator createEvaluator(CompiledExpression expression, EvaluationContext context);
+  }
+
+  private final Expression source;
+  private final int[] columnIndexes;
+  private final boolean scalar;
+  private final boolean speculable;
+  private final EvaluatorFactory factory;
+
+  CompiledExpression(
+      Expression source,
+      int[] columnIndexes,
+      boolean scalar,
+      boolean speculable,
+      EvaluatorFactory factory) {
+    this.source = source;
+    this.columnIndexes = columnIndexes;
+    this.scalar = scalar;
+    this.speculable = speculable;
+    this.factory = factory;
+  }
+
+  public DataType getType() {
+    return source.type();
+  }
+
+  /** Creates an evaluator, which allocates no buffer before it sees rows. */
+  public Evaluator createEvaluator(EvaluationContext context) {
+    return factory.createEvaluator(this, context);
+  }
+
+  public Evaluator createEvaluator(QueryContext query) {
+    return createEvaluator(new EvaluationContext(query));
+  }
+
+  /** Returns the value of an expression that reads no column. */
+  public Value evaluateConstant(List<Value> parameters, ZoneId timeZone) {
+    return switch (source) {
+      case Constant constant -> constant.value();
+      case Parameter parameter -> parameters.get(parameter.index());
+      default ->
+          createEvaluator(new EvaluationContext(parameters, timeZone))
+              .evaluateOperand(ScalarEvaluator.ONE_ROW)
+              .getValue(0);
+    };
+  }
+
+  static Evaluator[] createEvaluators(
+      List<CompiledExpression> expressions, EvaluationContext context) {
+    Evaluator[] evaluators = new Evaluator[expressions.size()];
+    for (int index = 0; index < evaluators.length; index++) {
+      evaluators[index] = expressions.get(index).createEvaluator(context);
+    }
+    return evaluators;
+  }
+
+  Expression getSource() {
+    return source;
+  }
+
+  int[] getColumnIndexes() {
+    return columnIndexes;
+  }
+
+  /** Returns whether the expression has one value for a whole execution. */
+  boolean isScalar() {
+    return scalar;
+  }
+
+  /** Returns whether evaluation is cheap and fails for all rows or for none. */
+  boolean isSpeculable() {
+    return speculable;
+  }
+}

@@ -1,0 +1,21 @@
+package io.sluice.execution.expression;
+
+import io.sluice.columnar.Value;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.Constant;
+import io.sluice.plan.Expression.Parameter;
+import java.time.ZoneId;
+import java.util.List;
+
+/** Evaluates row-independent expressions that are not worth keeping in compiled form. */
+public final class ConstantEvaluator {
+  private ConstantEvaluator() {}
+
+  public static Value evaluate(Expression expression, List<Value> parameters, ZoneId timeZone) {
+    return switch (expression) {
+      case Constant constant -> constant.value();
+      case Parameter parameter -> parameters.get(parameter.index());
+      default -> ExpressionCompiler.compile(expression).evaluateConstant(parameters, timeZone);
+    };
+  }
+}

@@ -1,0 +1,81 @@
+package io.sluice.execution.expression;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.execution.function.Vectors;
+import io.sluice.plan.Expression.Constant;
+import io.sluice.plan.Expression.Parameter;
+import org.jspecify.annotations.Nullable;
+
+/** Computes a row-independent expression when the first row needs it. */
+final class ScalarEvaluator extends Evaluator {
+  static final Batch ONE_ROW = new Batch(1, new ColumnVector[0]);
+
+  private final @Nullable CompiledExpression call;
+  private @Nullable FlatVector scalar;
+  private @Nullable FlatVector repeated;
+  private @Nullable DictionaryVector encoded;
+
+  /** Creates the evaluator of a constant or a parameter. */
+  ScalarEvaluator(CompiledExpression expression, EvaluationContext context) {
+    this(expression, context, null);
+  }
+
+  ScalarEvaluator(
+      CompiledExpression expression, EvaluationContext context, @Nullable CompiledExpression call) {
+    super(expression, context);
+    this.call = call;
+  }
+
+  /** Repeats a string as a code, which is cheaper to produce, to copy and to group by. */
+  @Override
+  public ColumnVector evaluate(Batch batch) {
+    FlatVector value = evaluateOperand(batch);
+    if (!(value instanceof BytesVector) || batch.getRowCount() == 1) {
+      return evaluateFlat(batch);
+    }
+    Dictionary dictionary = encoded == null ? new Dictionary(value, true) : encoded.getDictionary();
+    if (encoded == null) {
+      encoded = new DictionaryVector();
+    }
+    // Nothing ever writes the codes, so they are all zero.
+    encoded.resetRows(dictionary, batch.getRowCount());
+    return encoded;
+  }
+
+  @Override
+  public FlatVector evaluateFlat(Batch batch) {
+    FlatVector value = evaluateOperand(batch);
+    if (batch.getRowCount() == 1) {
+      return value;
+    }
+    if (repeated == null) {
+      repeated = context.createBuffer(expression.getType());
+    }
+    if (repeated.getRowCount() != batch.getRowCount()) {
+      Vectors.repeatValue(value, batch.getRowCount(), repeated);
+    }
+    return repeated;
+  }
+
+  @Override
+  FlatVector evaluateOperand(Batch batch) {
+    if (scalar == null) {
+      scalar = call != null ? call.createEvaluator(context).evaluateOperand(ONE_ROW) : createLeaf();
+    }
+    return scalar;
+  }
+
+  private FlatVector createLeaf() {
+    FlatVector vector = expression.getType().createVector();
+    vector.appendValue(
+        expression.getSource() instanceof Parameter parameter
+            ? context.getParameter(parameter.index())
+            : ((Constant) expression.getSource()).value());
+    return vector;
+  }
+}

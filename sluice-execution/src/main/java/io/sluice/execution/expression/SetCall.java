@@ -1,0 +1,64 @@
+package io.sluice.execution.expression;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.execution.function.FunctionCatalog;
+import io.sluice.execution.function.Implementation;
+import io.sluice.execution.function.Invocation;
+import io.sluice.execution.function.Row;
+import io.sluice.execution.function.SetFunction;
+import io.sluice.plan.Expression.Call;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One set-returning call of a {@link TableFunctionOperator}, with its output column. */
+final class SetCall {
+  /** The compiled call. */
+  record Factory(CallSite site, SetFunction function, DataType type) {
+    static Factory compileCall(Call call) {
+      FunctionCatalog.Binding binding = FunctionCatalog.bindCall(call);
+      List<CompiledExpression> arguments =
+          ExpressionCompiler.compileAll(ExpressionCompiler.convertArguments(call, binding));
+      return new Factory(
+          new CallSite(arguments, binding.argumentTypes(), call.type(), true),
+          ((Implementation.SetReturning) binding.implementation()).function(),
+          call.type());
+    }
+  }
+
+  private final Factory factory;
+  private final Evaluator[] arguments;
+  private final Invocation invocation;
+  private final FlatVector output;
+  private SetFunction.@Nullable Generator generator;
+
+  SetCall(Factory factory, EvaluationContext context) {
+    this.factory = factory;
+    this.arguments = factory.site().createArguments(context);
+    this.invocation = factory.site().createInvocation(context);
+    this.output = context.createBuffer(factory.type());
+  }
+
+  FlatVector getOutput() {
+    return output;
+  }
+
+  void startBatch(Batch input) {
+    factory.site().evaluateArguments(arguments, input, invocation);
+  }
+
+  void startRow(int rowIndex) {
+    Row row = invocation.getRow();
+    row.moveTo(rowIndex);
+    generator = row.hasNullArgument() ? null : factory.function().createGenerator(row);
+  }
+
+  /** Appends the next value for the current input row, or returns false if none remains. */
+  boolean appendNext() {
+    if (generator != null && !generator.appendNext(output)) {
+      generator = null;
+    }
+    return generator != null;
+  }
+}

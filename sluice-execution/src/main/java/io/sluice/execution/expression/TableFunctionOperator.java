@@ -1,0 +1,155 @@
+package io.sluice.execution.expression;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.RowSelector;
+import io.sluice.execution.operator.Operator;
+import io.sluice.execution.operator.OperatorContext;
+import io.sluice.execution.operator.OperatorStatus;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Repeats each input row for the values of set-returning calls, one output batch at a time. */
+final class TableFunctionOperator implements Operator {
+  private final EvaluationContext evaluation;
+  private final BufferReservation reservation;
+  private final SetCall[] calls;
+  private final @Nullable Int64Vector ordinals;
+  private RowSelector[] selectors = {};
+  private int[] inputRows = {};
+  private @Nullable Batch input;
+  private @Nullable Batch output;
+  private int inputRow;
+
+  /** The rows emitted for {@link #inputRow}; 0 if its calls have not started. */
+  private long ordinal;
+
+  private boolean finished;
+
+  TableFunctionOperator(
+      OperatorContext context, List<SetCall.Factory> factories, boolean ordinality) {
+    this.evaluation = new EvaluationContext(context.getQuery());
+    this.reservation = new BufferReservation(context);
+    this.calls =
+        factories.stream().map(factory -> new SetCall(factory, evaluation)).toArray(SetCall[]::new);
+    this.ordinals = ordinality ? (Int64Vector) evaluation.createBuffer(DataType.BIGINT) : null;
+  }
+
+  @Override
+  public OperatorStatus advance() {
+    if (input == null || inputRow == input.getRowCount()) {
+      input = null;
+      return finished ? OperatorStatus.FINISHED : OperatorStatus.NEEDS_INPUT;
+    }
+    int rowCount = generateRows(input);
+    if (rowCount == 0) {
+      return OperatorStatus.IN_PROGRESS;
+    }
+    output = assembleOutput(input, rowCount);
+    reservation.growTo(evaluation.getRetainedBytes() + output.getRetainedBytes());
+    return OperatorStatus.HAS_OUTPUT;
+  }
+
+  @Override
+  public void addInput(Batch input) {
+    this.input = input;
+    inputRow = 0;
+    for (SetCall call : calls) {
+      call.startBatch(input);
+    }
+  }
+
+  @Override
+  public void finishInput() {
+    finished = true;
+  }
+
+  @Override
+  public Batch getOutput() {
+    return Objects.requireNonNull(output);
+  }
+
+  @Override
+  public void close() {
+    reservation.release();
+  }
+
+  private int generateRows(Batch batch) {
+    for (SetCall call : calls) {
+      call.getOutput().clear();
+    }
+    if (ordinals != null) {
+      ordinals.clear();
+    }
+    int maxRowCount = computeMaxRowCount(batch);
+    inputRows = Evaluator.ensureLength(inputRows, maxRowCount);
+    int rowCount = 0;
+    while (inputRow < batch.getRowCount() && rowCount < maxRowCount) {
+      if (appendValues(rowCount)) {
+        inputRows[rowCount++] = inputRow;
+      } else {
+        inputRow++;
+        ordinal = 0;
+      }
+    }
+    return rowCount;
+  }
+
+  /** Limits the output so that the copies of long input rows stay near the target size. */
+  private static int computeMaxRowCount(Batch batch) {
+    long inputBytes = 1;
+    for (int index = 0; index < batch.getColumnCount(); index++) {
+      inputBytes +=
+          batch.getColumn(index) instanceof BytesVector strings ? strings.getDataLength() : 0;
+    }
+    return Math.clamp(
+        (long) Batch.TARGET_BYTE_COUNT * batch.getRowCount() / inputBytes, 1, Batch.MAX_ROW_COUNT);
+  }
+
+  /** Appends output row {@code rowIndex}, or returns false if all calls have ended. */
+  private boolean appendValues(int rowIndex) {
+    boolean appended = false;
+    for (SetCall call : calls) {
+      if (ordinal == 0) {
+        call.startRow(inputRow);
+      }
+      appended |= call.appendNext();
+    }
+    if (!appended) {
+      return false;
+    }
+    for (SetCall call : calls) {
+      if (call.getOutput().getRowCount() == rowIndex) {
+        call.getOutput().appendNull();
+      }
+    }
+    ordinal++;
+    if (ordinals != null) {
+      ordinals.appendLong(ordinal);
+    }
+    return true;
+  }
+
+  private Batch assembleOutput(Batch batch, int rowCount) {
+    int inputCount = batch.getColumnCount();
+    if (selectors.length < inputCount) {
+      selectors = RowSelector.createSelectors(inputCount);
+    }
+    ColumnVector[] columns =
+        new ColumnVector[inputCount + calls.length + (ordinals != null ? 1 : 0)];
+    for (int index = 0; index < inputCount; index++) {
+      columns[index] = selectors[index].selectRows(batch.getColumn(index), inputRows, 0, rowCount);
+    }
+    for (int index = 0; index < calls.length; index++) {
+      columns[inputCount + index] = calls[index].getOutput();
+    }
+    if (ordinals != null) {
+      columns[columns.length - 1] = ordinals;
+    }
+    return new Batch(rowCount, columns);
+  }
+}

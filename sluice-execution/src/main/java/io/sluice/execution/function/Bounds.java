@@ -1,0 +1,89 @@
+package io.sluice.execution.function;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.decimal.Decimals;
+import io.sluice.columnar.time.Dates;
+
+/**
+ * An inclusive range of 64-bit values. Arithmetic saturates, so a result that may have overflowed
+ * is {@linkplain #isInside inside} no other range.
+ */
+record Bounds(long lower, long upper) {
+  static final Bounds DATES = new Bounds(Dates.MIN_DAY, Dates.MAX_DAY);
+  static final Bounds TIMESTAMPS = new Bounds(Dates.MIN_TIMESTAMP, Dates.MAX_TIMESTAMP);
+
+  private static final Bounds SMALLINTS = new Bounds(Short.MIN_VALUE, Short.MAX_VALUE);
+  private static final Bounds INTEGERS = new Bounds(Integer.MIN_VALUE, Integer.MAX_VALUE);
+  private static final Bounds BIGINTS = new Bounds(Long.MIN_VALUE, Long.MAX_VALUE);
+
+  /** Returns the values of an integer, narrow decimal, date or timestamp type. */
+  static Bounds getTypeRange(DataType type) {
+    return switch (type.kind()) {
+      case SMALLINT -> SMALLINTS;
+      case INTEGER -> INTEGERS;
+      case DATE -> DATES;
+      case TIMESTAMP, TIMESTAMPTZ -> TIMESTAMPS;
+      case DECIMAL -> {
+        long limit = Decimals.getPowerOfTen(type.precision()) - 1;
+        yield new Bounds(-limit, limit);
+      }
+      default -> BIGINTS;
+    };
+  }
+
+  /** Returns the declared bounds, or else those of all rows, NULL ones included. */
+  static Bounds findBounds(Int64Vector vector) {
+    if (vector.hasBounds()) {
+      return new Bounds(vector.getLowerBound(), vector.getUpperBound());
+    }
+    long[] values = vector.getValues();
+    long lower = Long.MAX_VALUE;
+    long upper = Long.MIN_VALUE;
+    for (int row = 0, count = vector.getRowCount(); row < count; row++) {
+      lower = Math.min(lower, values[row]);
+      upper = Math.max(upper, values[row]);
+    }
+    return new Bounds(lower, upper);
+  }
+
+  /** Returns whether this range lies strictly within {@code other}. */
+  boolean isInside(Bounds other) {
+    return lower > other.lower && upper < other.upper;
+  }
+
+  boolean contains(long value) {
+    return value >= lower && value <= upper;
+  }
+
+  Bounds add(Bounds other) {
+    try {
+      return new Bounds(Math.addExact(lower, other.lower), Math.addExact(upper, other.upper));
+    } catch (ArithmeticException _) {
+      return BIGINTS;
+    }
+  }
+
+  Bounds add(long addend) {
+    return add(new Bounds(addend, addend));
+  }
+
+  Bounds multiply(long factor) {
+    long first = lower * factor;
+    long second = upper * factor;
+    return Math.multiplyHigh(lower, factor) != first >> 63
+            || Math.multiplyHigh(upper, factor) != second >> 63
+        ? BIGINTS
+        : new Bounds(Math.min(first, second), Math.max(first, second));
+  }
+
+  Bounds multiply(Bounds other) {
+    Bounds first = multiply(other.lower);
+    Bounds second = multiply(other.upper);
+    return new Bounds(Math.min(first.lower, second.lower), Math.max(first.upper, second.upper));
+  }
+
+  void declareOn(Int64Vector vector) {
+    vector.setBounds(lower, upper);
+  }
+}

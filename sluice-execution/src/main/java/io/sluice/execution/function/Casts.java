@@ -1,0 +1,149 @@
+package io.sluice.execution.function;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.text.JsonTree;
+import io.sluice.columnar.text.TextParser;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The conversions between types. */
+final class Casts {
+  static final Implementation IDENTITY = new Implementation.Identity();
+
+  private Casts() {}
+
+  static Implementation getCast(DataType source, DataType target) {
+    Implementation cast = findCast(source, target);
+    if (cast == null) {
+      throw new QueryException(
+          SqlState.CANNOT_COERCE, "cannot cast type %s to %s".formatted(source, target));
+    }
+    return cast;
+  }
+
+  /** Returns the conversion, or null if PostgreSQL has none. */
+  static @Nullable Implementation findCast(DataType source, DataType target) {
+    if (source.equals(target)) {
+      return IDENTITY;
+    }
+    if (source.isNumeric() && target.isNumeric()) {
+      return NumericCasts.getCast(source, target);
+    }
+    if (target.kind() == TypeKind.TEXT) {
+      return switch (source.kind()) {
+        case UNKNOWN, JSON, JSONB -> IDENTITY;
+        case BOOLEAN ->
+            createRowCast(row -> row.returnText(row.getLong(0) != 0 ? "true" : "false"));
+        default -> createRowCast(Casts::formatValue);
+      };
+    }
+    return switch (source.kind()) {
+      case TEXT, UNKNOWN ->
+          createRowCast(target.isInteger() ? Casts::parseInteger : Casts::parseValue);
+      case JSON, JSONB -> findJsonCast(target);
+      case BOOLEAN -> target.kind() == TypeKind.INTEGER ? IDENTITY : null;
+      case INTEGER ->
+          target.kind() == TypeKind.BOOLEAN
+              ? createRowCast(row -> row.returnBoolean(row.getLong(0) != 0))
+              : null;
+      case ARRAY -> target.kind() == TypeKind.ARRAY ? findArrayCast(source, target) : null;
+      default -> TemporalCasts.findCast(source.kind(), target.kind());
+    };
+  }
+
+  static Implementation createCast(Kernel statelessKernel) {
+    return new Implementation.Scalar(() -> statelessKernel, true, false);
+  }
+
+  static Implementation createRowCast(RowFunction function) {
+    return createCast(new RowKernel(function));
+  }
+
+  private static void formatValue(Row row) {
+    row.formatArgument(0, row.startBuffer());
+    row.returnBuffer();
+  }
+
+  private static void parseValue(Row row) {
+    Invocation call = row.getCall();
+    row.returnValue(TextParser.parseValue(call.getResultType(), row.getText(0), call.getZone()));
+  }
+
+  /** Reads plain digits in place, and leaves signs, spaces and errors to the general parser. */
+  private static void parseInteger(Row row) {
+    byte[] data = row.getData(0);
+    int length = row.getLength(0);
+    boolean plain = length > 0 && length <= DataType.MAX_INT64_DECIMAL_PRECISION;
+    long value = 0;
+    for (int index = row.getStart(0), end = index + length; plain && index < end; index++) {
+      int digit = data[index] - '0';
+      plain = digit >= 0 && digit <= 9;
+      value = 10 * value + digit;
+    }
+    if (plain && Bounds.getTypeRange(row.getCall().getResultType()).contains(value)) {
+      row.returnLong(value);
+    } else {
+      parseValue(row);
+    }
+  }
+
+  private static @Nullable Implementation findJsonCast(DataType target) {
+    return switch (target.kind()) {
+      case JSON -> IDENTITY;
+      case JSONB -> createRowCast(Casts::parseValue);
+      default ->
+          target.isNumeric() || target.kind() == TypeKind.BOOLEAN
+              ? createRowCast(Casts::convertJsonScalar)
+              : null;
+    };
+  }
+
+  private static void convertJsonScalar(Row row) {
+    DataType type = row.getCall().getResultType();
+    Object node =
+        JsonTree.parseJson(row.getData(0), row.getStart(0), row.getEnd(0) - row.getStart(0));
+    if (node == JsonTree.NULL) {
+      row.returnNull();
+    } else if (node instanceof Boolean value && !type.isNumeric()) {
+      row.returnBoolean(value);
+    } else if (node instanceof BigDecimal number && type.isNumeric()) {
+      BigDecimal rounded = type.isInteger() ? number.setScale(0, RoundingMode.HALF_UP) : number;
+      row.returnValue(TextParser.parseValue(type, rounded.toPlainString(), ZoneOffset.UTC));
+    } else {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "cannot cast jsonb value %s to type %s".formatted(row.getText(0), type));
+    }
+  }
+
+  private static @Nullable Implementation findArrayCast(DataType source, DataType target) {
+    DataType sourceElement = source.getElementType();
+    DataType targetElement = target.getElementType();
+    Implementation elementCast = findCast(sourceElement, targetElement);
+    if (!(elementCast instanceof Implementation.Scalar scalar)) {
+      return elementCast;
+    }
+    return createRowCast(row -> {
+      FlatVector elements = row.getElements(0);
+      Invocation call =
+          new Invocation(
+              List.of(sourceElement),
+              new boolean[1],
+              true,
+              targetElement,
+              targetElement.createVector(),
+              row.getCall().getZone());
+      call.startBatch(elements.getRowCount());
+      call.setArgument(0, elements);
+      row.returnArray(
+          elements.getRowCount() == 0 ? elements : scalar.kernelFactory().get().computeRows(call));
+    });
+  }
+}

@@ -1,0 +1,206 @@
+package io.sluice.execution.function;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Intervals;
+import io.sluice.columnar.Layout;
+import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.ValueOrder;
+import io.sluice.columnar.time.Dates;
+import io.sluice.plan.FunctionNames;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Comparisons, NULL tests, and the functions that choose among their arguments. */
+final class ComparisonFunctions {
+  private static final Set<String> COMPARISON_NAMES =
+      Set.of("=", "<>", "<", "<=", ">", ">=", FunctionNames.IS_NOT_DISTINCT_FROM, FunctionNames.IN);
+
+  private ComparisonFunctions() {}
+
+  static boolean isComparison(String name) {
+    return COMPARISON_NAMES.contains(name);
+  }
+
+  static void registerFunctions(Registry registry) {
+    for (Comparison comparison : Comparison.values()) {
+      addSpeculable(
+          registry,
+          comparison.getSymbol() + "(T, T) bool",
+          true,
+          () -> new ComparisonKernel(comparison));
+    }
+    addSpeculable(registry, "in(T, T...) bool", false, InKernel::new);
+    addSpeculable(registry, "not(bool) bool", true, () -> ComparisonFunctions::negateRows);
+    addSpeculable(registry, "is_null(any) bool", false, () -> call -> testNulls(call, 1));
+    addSpeculable(registry, "is_not_null(any) bool", false, () -> call -> testNulls(call, 0));
+    addSpeculable(
+        registry,
+        "is_not_distinct_from(T, T) bool",
+        false,
+        () -> createIdentityTest(new ComparisonKernel(Comparison.EQUAL)));
+    addSpeculable(registry, "nullif(T, T) T", false, () -> ComparisonFunctions::nullifyEqualRows);
+    addSpeculable(registry, "greatest(T...) T", false, () -> createExtremumKernel(1));
+    addSpeculable(registry, "least(T...) T", false, () -> createExtremumKernel(-1));
+    registry.addNonStrictFunction("num_nulls(any...) int4", row -> row.returnLong(countNulls(row)));
+    registry.addNonStrictFunction(
+        "num_nonnulls(any...) int4",
+        row -> row.returnLong(row.getArgumentCount() - countNulls(row)));
+    registry.addKernel("normalize_key(float8) float8", () -> ComparisonFunctions::normalizeDoubles);
+    registry.addKernel("normalize_key(float4) float4", () -> ComparisonFunctions::normalizeDoubles);
+    registry.addRowFunction(
+        "normalize_key(interval) interval", ComparisonFunctions::normalizeInterval);
+    registry.addOverload("normalize_key(T) T", null, new Implementation.Identity());
+  }
+
+  private static void addSpeculable(
+      Registry registry, String signature, boolean strict, Supplier<Kernel> factory) {
+    registry.addOverload(signature, null, new Implementation.Scalar(factory, strict, true));
+  }
+
+  private static FlatVector negateRows(Invocation call) {
+    Int64Vector result = call.startInt64Result();
+    long[] source = call.getLongs(0);
+    long[] target = result.getValues();
+    for (int row = 0, count = call.getRowCount(); row < count; row++) {
+      target[row] = source[row] ^ 1;
+    }
+    result.setBounds(0, 1);
+    return result;
+  }
+
+  private static FlatVector testNulls(Invocation call, long valueIfNull) {
+    Int64Vector result = call.startInt64Result();
+    FlatVector column = call.getColumn(0);
+    long[] target = result.getValues();
+    int count = call.getRowCount();
+    if (column.mayHaveNulls()) {
+      boolean[] nulls = column.getNulls();
+      for (int row = 0; row < count; row++) {
+        target[row] = (nulls[row] ? 0 : 1) ^ valueIfNull;
+      }
+    } else {
+      Arrays.fill(target, 0, count, valueIfNull ^ 1);
+    }
+    result.setBounds(0, 1);
+    return result;
+  }
+
+  /** Creates IS NOT DISTINCT FROM: an equality in which NULL is an ordinary value. */
+  private static Kernel createIdentityTest(Kernel equality) {
+    return call -> {
+      FlatVector left = call.getColumn(0);
+      FlatVector right = call.getColumn(1);
+      if (call.getType(0).kind() == TypeKind.ARRAY) {
+        return new RowKernel(row -> row.returnBoolean(compareArguments(row, 0, 1) == 0))
+            .computeRows(call);
+      }
+      Int64Vector result = (Int64Vector) equality.computeRows(call);
+      if (left.mayHaveNulls() || right.mayHaveNulls()) {
+        for (int row = 0; row < call.getRowCount(); row++) {
+          if (left.isNull(row) || right.isNull(row)) {
+            result.getValues()[row] = left.isNull(row) == right.isNull(row) ? 1 : 0;
+          }
+        }
+      }
+      return result;
+    };
+  }
+
+  private static FlatVector nullifyEqualRows(Invocation call) {
+    FlatVector left = call.getColumn(0);
+    FlatVector right = call.getVector(1);
+    int rightMask = call.getRowMask(1);
+    DataType type = call.getType(0);
+    FlatVector result = call.startAppendedResult();
+    result.appendRange(left, 0, call.getRowCount());
+    for (int row = 0; row < call.getRowCount(); row++) {
+      if (ValueOrder.compareRows(type, left, row, right, row & rightMask) == 0) {
+        result.setNull(row);
+      }
+    }
+    return result;
+  }
+
+  /** Creates GREATEST for {@code sign} 1 and LEAST for -1. Both ignore NULL arguments. */
+  private static Kernel createExtremumKernel(int sign) {
+    Kernel general =
+        new RowKernel(row -> {
+          int best = 0;
+          for (int index = 1; index < row.getArgumentCount(); index++) {
+            if (!row.isNull(index)
+                && (row.isNull(best) || sign * compareArguments(row, index, best) > 0)) {
+              best = index;
+            }
+          }
+          row.returnArgument(best);
+        });
+    return call ->
+        call.getResultType().getLayout() == Layout.INT64
+            ? findInt64Extremum(call, sign)
+            : general.computeRows(call);
+  }
+
+  private static FlatVector findInt64Extremum(Invocation call, int sign) {
+    int count = call.getRowCount();
+    DataType type = call.getResultType();
+    Int64Vector result = (Int64Vector) call.startAppendedResult();
+    result.appendRange(call.getColumn(0), 0, count);
+    long[] target = result.getValues();
+    for (int index = 1; index < call.getArgumentCount(); index++) {
+      FlatVector column = call.getColumn(index);
+      long[] values = call.getLongs(index);
+      for (int row = 0; row < count; row++) {
+        if (result.isNull(row)) {
+          target[row] = values[row];
+          result.getNulls()[row] = column.isNull(row);
+        } else if (!column.isNull(row)) {
+          boolean better = sign * ValueOrder.compareInt64(type, values[row], target[row]) > 0;
+          target[row] = better ? values[row] : target[row];
+        }
+      }
+    }
+
+    return result;
+  }
+
+  private static int compareArguments(Row row, int left, int right) {
+    return ValueOrder.compareRows(
+        row.getType(left),
+        row.getVector(left),
+        row.getPosition(left),
+        row.getVector(right),
+        row.getPosition(right));
+  }
+
+  private static long countNulls(Row row) {
+    return IntStream.range(0, row.getArgumentCount()).filter(row::isNull).count();
+  }
+
+  private static FlatVector normalizeDoubles(Invocation call) {
+    Int64Vector result = call.startInt64Result();
+    long[] source = call.getLongs(0);
+    long[] target = result.getValues();
+    for (int row = 0, count = call.getRowCount(); row < count; row++) {
+      target[row] = Double.doubleToLongBits(Double.longBitsToDouble(source[row]) + 0.0);
+    }
+    return result;
+  }
+
+  /** Represents a span as days and a time of the same sign, which is how timestamps differ. */
+  private static void normalizeInterval(Row row) {
+    long days = Intervals.getSpanDays(row.getHighWord(0), row.getLowWord(0));
+    long micros = Intervals.getSpanMicros(row.getLowWord(0));
+    if (days < 0 && micros > 0) {
+      days++;
+      micros -= Dates.MICROS_PER_DAY;
+    }
+    long months = days == (int) days ? 0 : days / Intervals.DAYS_PER_MONTH;
+    row.returnWords(
+        Intervals.packHighWord((int) months, (int) (days - months * Intervals.DAYS_PER_MONTH)),
+        micros);
+  }
+}

@@ -1,0 +1,136 @@
+package io.sluice.execution.function;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.Value;
+import io.sluice.plan.Expression.Call;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** All scalar and set-returning functions and operators, with PostgreSQL's overload resolution. */
+public final class FunctionCatalog {
+  private static final Registry REGISTRY = new Registry();
+
+  static {
+    ComparisonFunctions.registerFunctions(REGISTRY);
+    ArithmeticFunctions.registerFunctions(REGISTRY);
+  }
+
+  /** An implementation with the argument types that it requires. */
+  public record Binding(List<DataType> argumentTypes, Implementation implementation) {}
+
+  private FunctionCatalog() {}
+
+  public static boolean hasFunction(String name) {
+    return name.equals(FunctionNames.COALESCE) || !REGISTRY.getOverloads(name).isEmpty();
+  }
+
+  public static boolean isSetReturning(String name) {
+    List<Overload> overloads = REGISTRY.getOverloads(name);
+    return !overloads.isEmpty()
+        && overloads.getFirst().implementation() instanceof Implementation.SetReturning;
+  }
+
+  /**
+   * Chooses the overload of a function, or of an operator that is named by its symbol.
+   *
+   * @param pinArgument called if the result type depends on the value of an argument. It returns
+   *     that value if the argument is a literal, which a cached plan then depends on
+   * @throws QueryException with SQLSTATE 42883 if no overload accepts the arguments
+   */
+  public static ResolvedFunction resolveCall(
+      String name, List<DataType> argumentTypes, IntFunction<@Nullable Value> pinArgument) {
+    if (name.equals(FunctionNames.COALESCE)) {
+      DataType type = TypeCoercion.findCommonType("COALESCE", argumentTypes);
+      return new ResolvedFunction(
+          name, Collections.nCopies(argumentTypes.size(), type), type, false);
+    }
+    Overload.Match match = findBestMatch(name, argumentTypes);
+    return new ResolvedFunction(
+        name,
+        getRequiredTypes(name, argumentTypes, match),
+        match.getResultType(pinArgument),
+        isSetReturning(name));
+  }
+
+  /** Returns the implementation of a call in a plan. */
+  public static Binding bindCall(Call call) {
+    List<DataType> types = Expressions.getTypes(call.arguments());
+    if (call.name().equals(FunctionNames.CAST)) {
+      return new Binding(types, Casts.getCast(types.getFirst(), call.type()));
+    }
+    Overload.Match match = findBestMatch(call.name(), types);
+    return new Binding(
+        getRequiredTypes(call.name(), types, match), match.overload().implementation());
+  }
+
+  private static List<DataType> getRequiredTypes(
+      String name, List<DataType> arguments, Overload.Match match) {
+    return ComparisonFunctions.isComparison(name)
+        ? TypeCoercion.getComparedTypes(arguments, match.argumentTypes())
+        : match.argumentTypes();
+  }
+
+  private static Overload.Match findBestMatch(String name, List<DataType> arguments) {
+    Overload.Match best = findSameTypeOperator(name, arguments);
+    if (best != null) {
+      return best;
+    }
+    long bestScore = -1;
+    for (Overload overload : REGISTRY.getOverloads(name)) {
+      Overload.Match match = overload.matchArguments(arguments);
+      if (match != null && match.computeScore(arguments) > bestScore) {
+        best = match;
+        bestScore = match.computeScore(arguments);
+      }
+    }
+    if (best == null) {
+      throw createUndefinedError(name, arguments);
+    }
+    return best;
+  }
+
+  /** A binary operator first assumes that an unknown operand has the type of the other one. */
+  private static Overload.@Nullable Match findSameTypeOperator(
+      String name, List<DataType> arguments) {
+    int unknownIndex = arguments.indexOf(DataType.UNKNOWN);
+    if (!isOperator(name) || arguments.size() != 2 || unknownIndex < 0) {
+      return null;
+    }
+    DataType known = arguments.get(1 - unknownIndex);
+    for (Overload overload : REGISTRY.getOverloads(name)) {
+      Overload.Match match = overload.matchArguments(arguments);
+      if (match != null
+          && match.argumentTypes().stream().allMatch(type -> type.kind() == known.kind())) {
+        return match;
+      }
+    }
+    return null;
+  }
+
+  private static boolean isOperator(String name) {
+    return !Character.isJavaIdentifierPart(name.charAt(name.length() - 1));
+  }
+
+  private static QueryException createUndefinedError(String name, List<DataType> arguments) {
+    List<String> typeNames =
+        arguments.stream()
+            .map(type -> type.kind() == TypeKind.DECIMAL ? "numeric" : type.toString())
+            .toList();
+    String message =
+        isOperator(name)
+            ? "operator does not exist: %s%s %s"
+                .formatted(
+                    typeNames.size() == 2 ? typeNames.getFirst() + " " : "",
+                    name,
+                    typeNames.getLast())
+            : "function %s(%s) does not exist".formatted(name, String.join(", ", typeNames));
+    return new QueryException(SqlState.UNDEFINED_FUNCTION, message);
+  }
+}

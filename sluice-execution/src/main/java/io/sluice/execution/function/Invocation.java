@@ -1,0 +1,209 @@
+package io.sluice.execution.function;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.time.ZoneConverter;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The arguments and the result buffer of one call site, reused for every batch.
+ *
+ * <p>A <i>scalar</i> argument has one row, whose value never changes, so a kernel may keep what it
+ * derives from it. The kernel of a <i>strict</i> function, whose result is NULL if any argument is,
+ * never sees a NULL scalar.
+ */
+public final class Invocation {
+  /** Bounds the memory of one result vector. */
+  static final int MAX_RESULT_BYTES = 32 << 20;
+
+  /** Bounds the time of one batch, in steps of roughly 10 ns, so that cancellation is prompt. */
+  private static final long MAX_WORK_STEPS = 100_000_000;
+
+  private final List<DataType> argumentTypes;
+  private final DataType resultType;
+  private final boolean[] scalars;
+  private final boolean strict;
+  private final ZoneId zone;
+  private final FlatVector result;
+  private final FlatVector[] arguments;
+  private @Nullable FlatVector @Nullable [] broadcasts;
+  private boolean @Nullable [] nullRows;
+  private @Nullable ZoneConverter zoneConverter;
+  private @Nullable Row row;
+  private int rowCount;
+  private long workSteps;
+
+  public Invocation(
+      List<DataType> argumentTypes,
+      boolean[] scalars,
+      boolean strict,
+      DataType resultType,
+      FlatVector result,
+      ZoneId zone) {
+    this.argumentTypes = argumentTypes;
+    this.scalars = scalars;
+    this.strict = strict;
+    this.resultType = resultType;
+    this.result = result;
+    this.zone = zone;
+    this.arguments = new FlatVector[scalars.length];
+  }
+
+  /** Starts a batch, for which the caller then sets each argument. */
+  public void startBatch(int rowCount) {
+    this.rowCount = rowCount;
+    workSteps = 0;
+  }
+
+  public void setArgument(int index, FlatVector vector) {
+    arguments[index] = vector;
+  }
+
+  /** Returns a cursor over the rows of the arguments. */
+  public Row getRow() {
+    if (row == null) {
+      row = new Row(this, arguments, scalars, result);
+    }
+    return row;
+  }
+
+  /** Returns a result in which every row is NULL. */
+  public FlatVector createNullResult() {
+    Vectors.fillNulls(result, rowCount);
+    return result;
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  int getArgumentCount() {
+    return arguments.length;
+  }
+
+  DataType getType(int index) {
+    return argumentTypes.get(index);
+  }
+
+  DataType getResultType() {
+    return resultType;
+  }
+
+  boolean isScalar(int index) {
+    return scalars[index];
+  }
+
+  /** Returns an argument as it is: with one row if it is a scalar. */
+  FlatVector getVector(int index) {
+    return arguments[index];
+  }
+
+  /** Returns the mask that maps a row of the batch to the row of {@link #getVector}. */
+  int getRowMask(int index) {
+    return scalars[index] ? 0 : -1;
+  }
+
+  long getScalarLong(int index) {
+    return ((Int64Vector) arguments[index]).getLong(0);
+  }
+
+  /** Returns an argument with at least one row for each row of the batch. */
+  FlatVector getColumn(int index) {
+    if (!scalars[index] || rowCount == 1) {
+      return arguments[index];
+    }
+    if (broadcasts == null) {
+      broadcasts = new FlatVector[arguments.length];
+    }
+    FlatVector column = broadcasts[index];
+    if (column == null) {
+      column = arguments[index].getLayout().createVector();
+      broadcasts[index] = column;
+    }
+    if (column.getRowCount() < rowCount) {
+      Vectors.repeatValue(arguments[index], rowCount, column);
+    }
+    return column;
+  }
+
+  long[] getLongs(int index) {
+    return ((Int64Vector) getColumn(index)).getValues();
+  }
+
+  /** Returns bounds of a 64-bit argument: the declared ones, or else those of its rows. */
+  Bounds getBounds(int index) {
+    return Bounds.findBounds((Int64Vector) arguments[index]);
+  }
+
+  ZoneId getZone() {
+    return zone;
+  }
+
+  ZoneConverter getZoneConverter() {
+    if (zoneConverter == null) {
+      zoneConverter = new ZoneConverter(zone);
+    }
+    return zoneConverter;
+  }
+
+  /** Sizes a 64-bit result and sets the rows that are NULL by strictness. */
+  Int64Vector startInt64Result() {
+    return (Int64Vector) startFixedWidthResult();
+  }
+
+  /** Sizes a 64-bit or 128-bit result and sets the rows that are NULL by strictness. */
+  FlatVector startFixedWidthResult() {
+    Vectors.resetFixedWidthRows(result, rowCount);
+    if (strict) {
+      for (FlatVector argument : arguments) {
+        result.addNullsFrom(argument);
+      }
+    }
+    return result;
+  }
+
+  /** Returns an empty result, to which the kernel appends every row. */
+  FlatVector startAppendedResult() {
+    result.clear();
+    result.ensureCapacity(rowCount);
+    return result;
+  }
+
+  /** Returns the flags of the rows that are NULL by strictness, or null if there are none. */
+  boolean @Nullable [] findNullRows() {
+    boolean[] merged = null;
+    for (FlatVector argument : arguments) {
+      if (strict && argument.mayHaveNulls()) {
+        merged = merged == null ? argument.getNulls() : mergeNulls(merged, argument.getNulls());
+      }
+    }
+    return merged;
+  }
+
+  /** Counts work that is more than linear in the input, and throws 54000 past the limit. */
+  void chargeWork(long stepCount) {
+    workSteps += stepCount;
+    if (workSteps > MAX_WORK_STEPS) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a function needs step_count=%d for one batch of rows, above the limit of %d"
+              .formatted(workSteps, MAX_WORK_STEPS));
+    }
+  }
+
+  private boolean[] mergeNulls(boolean[] first, boolean[] second) {
+    if (nullRows == null || nullRows.length < rowCount) {
+      nullRows = new boolean[rowCount];
+    }
+    boolean[] merged = nullRows;
+    for (int index = 0; index < rowCount; index++) {
+      merged[index] = first[index] || second[index];
+    }
+    return merged;
+  }
+}

@@ -1,0 +1,296 @@
+package io.sluice.execution.function;
+
+import io.sluice.columnar.ArrayCodec;
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int128Vector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.decimal.Decimals;
+import io.sluice.columnar.decimal.MutableInt128;
+import io.sluice.columnar.text.TextBuffer;
+import io.sluice.columnar.text.TextFormatter;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A cursor over the arguments of an {@link Invocation}, which appends one result for each row. */
+public final class Row {
+  private final Invocation call;
+  private final FlatVector[] arguments;
+  private final int[] rowMasks;
+  private final FlatVector result;
+  private final TextBuffer buffer = new TextBuffer();
+  private final MutableInt128 number = new MutableInt128();
+  private final @Nullable FlatVector[] elementBuffers;
+  private final @Nullable TextFormatter[] formatters;
+  private final @Nullable Object[] preparedValues;
+  private final byte[] @Nullable [] preparedKeys;
+  private int rowIndex;
+
+  Row(Invocation call, FlatVector[] arguments, boolean[] scalars, FlatVector result) {
+    this.call = call;
+    this.arguments = arguments;
+    this.result = result;
+    this.rowMasks = new int[arguments.length];
+    this.elementBuffers = new FlatVector[arguments.length];
+    this.formatters = new TextFormatter[arguments.length];
+    this.preparedValues = new Object[arguments.length];
+    this.preparedKeys = new byte[arguments.length][];
+    Arrays.setAll(rowMasks, index -> scalars[index] ? 0 : -1);
+  }
+
+  public void moveTo(int rowIndex) {
+    this.rowIndex = rowIndex;
+  }
+
+  public boolean hasNullArgument() {
+    for (int index = 0; index < arguments.length; index++) {
+      if (isNull(index)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  Invocation getCall() {
+    return call;
+  }
+
+  int getArgumentCount() {
+    return arguments.length;
+  }
+
+  DataType getType(int index) {
+    return call.getType(index);
+  }
+
+  FlatVector getVector(int index) {
+    return arguments[index];
+  }
+
+  /** Returns the position of the current row in {@link #getVector}. */
+  int getPosition(int index) {
+    return rowIndex & rowMasks[index];
+  }
+
+  boolean isNull(int index) {
+    return arguments[index].isNull(getPosition(index));
+  }
+
+  long getLong(int index) {
+    return ((Int64Vector) arguments[index]).getLong(getPosition(index));
+  }
+
+  int getInt(int index) {
+    return (int) getLong(index);
+  }
+
+  /** Returns an optional argument, or {@code defaultValue} if the call omits it. */
+  int getInt(int index, int defaultValue) {
+    return index < arguments.length ? getInt(index) : defaultValue;
+  }
+
+  double getDouble(int index) {
+    return Double.longBitsToDouble(getLong(index));
+  }
+
+  long getHighWord(int index) {
+    return ((Int128Vector) arguments[index]).getHighWords()[getPosition(index)];
+  }
+
+  long getLowWord(int index) {
+    return ((Int128Vector) arguments[index]).getLowWords()[getPosition(index)];
+  }
+
+  /** Returns the digits of an integer or decimal in a holder that the next call overwrites. */
+  MutableInt128 getUnscaled(int index) {
+    number.loadRow(arguments[index], getPosition(index));
+    return number;
+  }
+
+  BigDecimal getDecimal(int index) {
+    return getUnscaled(index).toBigDecimal(getType(index).scale());
+  }
+
+  byte[] getData(int index) {
+    return ((BytesVector) arguments[index]).getData();
+  }
+
+  int getStart(int index) {
+    return ((BytesVector) arguments[index]).getOffset(getPosition(index));
+  }
+
+  int getEnd(int index) {
+    return ((BytesVector) arguments[index]).getOffset(getPosition(index) + 1);
+  }
+
+  int getLength(int index) {
+    return ((BytesVector) arguments[index]).getLength(getPosition(index));
+  }
+
+  String getText(int index) {
+    return ((BytesVector) arguments[index]).getText(getPosition(index));
+  }
+
+  /** Returns an optional argument, or {@code defaultValue} if the call omits it. */
+  String getText(int index, String defaultValue) {
+    return index < arguments.length ? getText(index) : defaultValue;
+  }
+
+  Value getValue(int index) {
+    return arguments[index].getValue(getPosition(index));
+  }
+
+  /** Decodes an array into a buffer that belongs to the argument. NULL has no elements. */
+  FlatVector getElements(int index) {
+    FlatVector elements = elementBuffers[index];
+    if (elements == null) {
+      elements = getType(index).getElementType().createVector();
+      elementBuffers[index] = elements;
+    }
+    elements.clear();
+    if (!isNull(index)) {
+      ArrayCodec.appendElements(getData(index), getStart(index), elements);
+    }
+    return elements;
+  }
+
+  /** Appends the text form of a non-NULL argument to {@code target}. */
+  void formatArgument(int index, TextBuffer target) {
+    TextFormatter formatter = formatters[index];
+    if (formatter == null) {
+      formatter = TextFormatter.create(getType(index), call.getZone());
+      formatters[index] = formatter;
+    }
+    formatter.appendValue(arguments[index], getPosition(index), target);
+    checkResultSize(target.getLength());
+  }
+
+  /**
+   * Returns what {@code compiler} derives from the arguments from {@code firstIndex} to {@code
+   * lastIndex}, such as a pattern. They are byte strings, and those that the call omits are
+   * ignored. The result is kept for as long as their values repeat.
+   */
+  <T> T getPrepared(int firstIndex, int lastIndex, Class<T> type, Function<Row, T> compiler) {
+    boolean changed = false;
+    for (int index = firstIndex; index <= lastIndex && index < arguments.length; index++) {
+      changed |= updatePreparedKey(index);
+    }
+    Object prepared = preparedValues[firstIndex];
+    if (changed || prepared == null) {
+      prepared = compiler.apply(this);
+      preparedValues[firstIndex] = prepared;
+    }
+    return type.cast(prepared);
+  }
+
+  /** Returns an empty buffer for {@link #returnBuffer}. */
+  TextBuffer startBuffer() {
+    buffer.clear();
+    return buffer;
+  }
+
+  /** Throws 54000 if the result vector has no room for a value of {@code byteCount} bytes. */
+  void checkResultSize(long byteCount) {
+    long totalBytes = byteCount + (result instanceof BytesVector bytes ? bytes.getDataLength() : 0);
+    if (totalBytes > Invocation.MAX_RESULT_BYTES) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a function returns byte_count=%d for one batch of rows, above the limit of %d"
+              .formatted(totalBytes, Invocation.MAX_RESULT_BYTES));
+    }
+  }
+
+  void returnNull() {
+    result.appendNull();
+  }
+
+  void returnLong(long value) {
+    ((Int64Vector) result).appendLong(value);
+  }
+
+  void returnBoolean(boolean value) {
+    returnLong(value ? 1 : 0);
+  }
+
+  void returnDouble(double value) {
+    ((Int64Vector) result).appendDouble(value);
+  }
+
+  void returnWords(long high, long low) {
+    ((Int128Vector) result).appendWords(high, low);
+  }
+
+  /** Returns digits at the scale of the integer or decimal result type, or throws 22003. */
+  void returnUnscaled(MutableInt128 value) {
+    NumericErrors.checkRange(value, call.getResultType());
+    if (result instanceof Int128Vector) {
+      returnWords(value.getHigh(), value.getLow());
+    } else {
+      returnLong(value.getLow());
+    }
+  }
+
+  void returnDecimal(BigDecimal value) {
+    result.appendValue(Decimals.fromBigDecimal(value, call.getResultType()));
+  }
+
+  void returnBytes(byte[] data, int start, int end) {
+    checkResultSize(end - start);
+    ((BytesVector) result).appendBytes(data, start, end - start);
+  }
+
+  void returnBytes(byte[] data) {
+    returnBytes(data, 0, data.length);
+  }
+
+  void returnBuffer() {
+    returnBytes(buffer.getBytes(), 0, buffer.getLength());
+  }
+
+  void returnText(@Nullable String text) {
+    if (text == null) {
+      returnNull();
+    } else {
+      returnBytes(text.getBytes(StandardCharsets.UTF_8));
+    }
+  }
+
+  void returnValue(Value value) {
+    result.appendValue(value);
+  }
+
+  void returnRow(FlatVector source, int position) {
+    result.appendRow(source, position);
+  }
+
+  void returnArgument(int index) {
+    returnRow(arguments[index], getPosition(index));
+  }
+
+  void returnArray(FlatVector elements) {
+    returnArray(elements, 0, elements.getRowCount());
+  }
+
+  void returnArray(FlatVector elements, int startRow, int count) {
+    ArrayCodec.appendArray(elements, startRow, count, (BytesVector) result);
+    checkResultSize(0);
+  }
+
+  private boolean updatePreparedKey(int index) {
+    byte[] key = preparedKeys[index];
+    if (key != null
+        && (rowMasks[index] == 0
+            || Arrays.equals(key, 0, key.length, getData(index), getStart(index), getEnd(index)))) {
+      return false;
+    }
+    preparedKeys[index] = Arrays.copyOfRange(getData(index), getStart(index), getEnd(index));
+    return true;
+  }
+}

@@ -1,0 +1,28 @@
+package io.sluice.execution.function;
+
+import io.sluice.columnar.FlatVector;
+
+/** Applies a {@link RowFunction} to each row that is not NULL by strictness. */
+final class RowKernel implements Kernel {
+  private final RowFunction function;
+
+  RowKernel(RowFunction function) {
+    this.function = function;
+  }
+
+  @Override
+  public FlatVector computeRows(Invocation call) {
+    Row row = call.getRow();
+    FlatVector result = call.startAppendedResult();
+    boolean[] nulls = call.findNullRows();
+    for (int index = 0, count = call.getRowCount(); index < count; index++) {
+      if (nulls != null && nulls[index]) {
+        result.appendNull();
+      } else {
+        row.moveTo(index);
+        function.computeRow(row);
+      }
+    }
+    return result;
+  }
+}

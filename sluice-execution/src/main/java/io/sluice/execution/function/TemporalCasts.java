@@ -1,0 +1,128 @@
+package io.sluice.execution.function;
+
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.time.Dates;
+import io.sluice.columnar.time.ZoneConverter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Conversions among dates, times, timestamps and intervals. */
+final class TemporalCasts {
+  private TemporalCasts() {}
+
+  static @Nullable Implementation findCast(TypeKind source, TypeKind target) {
+    boolean fromTimestamp = source == TypeKind.TIMESTAMP || source == TypeKind.TIMESTAMPTZ;
+    return switch (target) {
+      case DATE -> fromTimestamp ? Casts.createCast(TemporalCasts::convertToDates) : null;
+      case TIMESTAMP, TIMESTAMPTZ ->
+          fromTimestamp || source == TypeKind.DATE
+              ? Casts.createCast(TemporalCasts::convertToTimestamps)
+              : null;
+      case TIME -> {
+        if (source == TypeKind.INTERVAL) {
+          yield Casts.createRowCast(row -> row.returnLong(Dates.getTimeOfDay(row.getLowWord(0))));
+        }
+        yield fromTimestamp
+            ? Casts.createRowCast(row -> row.returnLong(Dates.getTimeOfDay(getLocalTime(row, 0))))
+            : null;
+      }
+      case INTERVAL ->
+          source == TypeKind.TIME
+              ? Casts.createRowCast(row -> row.returnWords(0, row.getLong(0)))
+              : null;
+      default -> null;
+    };
+  }
+
+  /** Returns a date or timestamp argument as a timestamp in the session's local time. */
+  static long getLocalTime(Row row, int index) {
+    long value = row.getLong(index);
+    return switch (row.getType(index).kind()) {
+      case DATE -> value * Dates.MICROS_PER_DAY;
+      case TIMESTAMPTZ -> row.getCall().getZoneConverter().convertToLocal(value);
+      default -> value;
+    };
+  }
+
+  /** Writes the local times of the non-NULL {@code instants} to {@code result}. */
+  static void convertToLocal(long[] instants, ZoneConverter zone, Int64Vector result) {
+    long[] target = result.getValues();
+    for (int row = 0, count = result.getRowCount(); row < count; row++) {
+      target[row] = result.isNull(row) ? 0 : zone.convertToLocal(instants[row]);
+    }
+  }
+
+  /** Writes the instants of the non-NULL {@code localTimes} to {@code result}. */
+  static void convertToInstants(long[] localTimes, ZoneConverter zone, Int64Vector result) {
+    long[] target = result.getValues();
+    for (int row = 0, count = result.getRowCount(); row < count; row++) {
+      target[row] = result.isNull(row) ? 0 : zone.convertToInstant(localTimes[row]);
+    }
+  }
+
+  /**
+   * Converts the timestamp argument at {@code index} to an instant, or an instant to local time.
+   */
+  static FlatVector convertZone(Invocation call, int index, ZoneConverter zone) {
+    boolean toLocal = call.getType(index).kind() == TypeKind.TIMESTAMPTZ;
+    if (zone.isFixedOffset()) {
+      long offset = zone.getOffset(0);
+      return offset == 0 && !call.isScalar(index)
+          ? call.getVector(index)
+          : IntegerArithmetic.shiftRows(call, index, toLocal ? offset : -offset);
+    }
+    Int64Vector result = call.startInt64Result();
+    if (toLocal) {
+      convertToLocal(call.getLongs(index), zone, result);
+    } else {
+      convertToInstants(call.getLongs(index), zone, result);
+    }
+    return result;
+  }
+
+  private static FlatVector convertToTimestamps(Invocation call) {
+    if (call.getType(0).kind() != TypeKind.DATE) {
+      return convertZone(call, 0, call.getZoneConverter());
+    }
+    if (call.getResultType().kind() == TypeKind.TIMESTAMP) {
+      return IntegerArithmetic.scaleRows(call, Dates.MICROS_PER_DAY);
+    }
+    Int64Vector result = call.startInt64Result();
+    long[] days = call.getLongs(0);
+    long[] target = result.getValues();
+    for (int row = 0, count = call.getRowCount(); row < count; row++) {
+      target[row] = days[row] * Dates.MICROS_PER_DAY;
+    }
+    convertToInstants(target, call.getZoneConverter(), result);
+    return result;
+  }
+
+  private static FlatVector convertToDates(Invocation call) {
+    Int64Vector result = call.startInt64Result();
+    Int64Vector column = (Int64Vector) call.getColumn(0);
+    long[] source = column.getValues();
+    long[] target = result.getValues();
+    int count = call.getRowCount();
+    boolean zoned = call.getType(0).kind() == TypeKind.TIMESTAMPTZ;
+    if (zoned) {
+      convertToLocal(source, call.getZoneConverter(), result);
+      source = target;
+    }
+    long firstDay = Dates.getEpochDay(column.getLowerBound()) - (zoned ? 1 : 0);
+    long lastDay = Dates.getEpochDay(column.getUpperBound()) + (zoned ? 1 : 0);
+    if (firstDay == lastDay) {
+      Arrays.fill(target, 0, count, firstDay);
+    } else {
+      for (int row = 0; row < count; row++) {
+        long sign = source[row] >> 63;
+        target[row] = ((source[row] ^ sign) / Dates.MICROS_PER_DAY) ^ sign;
+      }
+    }
+    if (column.hasBounds()) {
+      result.setBounds(firstDay, lastDay);
+    }
+    return result;
+  }
+}

@@ -1,0 +1,90 @@
+package io.sluice.execution.function;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.ValueOrder;
+import io.sluice.columnar.VectorHasher;
+import java.util.Arrays;
+
+/** A hash set over the rows of a vector, for IN lists and {@code = ANY}. */
+final class ValueSet {
+  private static final int MAX_LINEAR_COUNT = 8;
+
+  private final DataType type;
+  private final FlatVector values;
+  private final boolean hashed;
+  private final boolean hasNull;
+
+  /** Open addressing: a row of {@link #values} plus one, or 0 for an empty slot. */
+  private final int[] slots;
+
+  ValueSet(DataType type, FlatVector values) {
+    this.type = type;
+    this.values = values;
+    this.hashed = type.hasBitwiseEquality() && type.kind() != TypeKind.ARRAY;
+    this.slots = new int[8 * Integer.highestOneBit(values.getRowCount() + 1)];
+    boolean foundNull = false;
+    for (int row = 0; row < values.getRowCount(); row++) {
+      if (values.isNull(row)) {
+        foundNull = true;
+      } else {
+        slots[findSlot(values, row)] = row + 1;
+      }
+    }
+    this.hasNull = foundNull;
+  }
+
+  /** Sets each row of {@code result} to the three-valued membership of that row of a column. */
+  void testRows(FlatVector column, Int64Vector result) {
+    int count = result.getRowCount();
+    long[] target = result.getValues();
+    if (values.getRowCount() > 0) {
+      result.addNullsFrom(column);
+    }
+    if (hashed
+        && !hasNull
+        && values.getRowCount() <= MAX_LINEAR_COUNT
+        && column instanceof Int64Vector longs) {
+      Arrays.fill(target, 0, count, 0);
+      for (int index = 0; index < values.getRowCount(); index++) {
+        markEqualRows(longs.getValues(), ((Int64Vector) values).getLong(index), target, count);
+      }
+      return;
+    }
+    for (int row = 0; row < count; row++) {
+      boolean found = !column.isNull(row) && slots[findSlot(column, row)] != 0;
+      target[row] = found ? 1 : 0;
+      if (hasNull && !found) {
+        result.setNull(row);
+      }
+    }
+  }
+
+  private static void markEqualRows(long[] column, long candidate, long[] target, int count) {
+    for (int row = 0; row < count; row++) {
+      long difference = column[row] ^ candidate;
+      target[row] |= ~(difference | -difference) >>> 63;
+    }
+  }
+
+  /** Returns the slot that holds the value, or the empty slot where it belongs. */
+  private int findSlot(FlatVector column, int row) {
+    int mask = slots.length - 1;
+    int slot = (int) hashRow(column, row) & mask;
+    while (slots[slot] != 0
+        && ValueOrder.compareRows(type, column, row, values, slots[slot] - 1) != 0) {
+      slot = (slot + 1) & mask;
+    }
+    return slot;
+  }
+
+  private long hashRow(FlatVector column, int row) {
+    if (type.isFloatingPoint()) {
+      return VectorHasher.hashLong(
+          ValueOrder.getDoubleSortKey(((Int64Vector) column).getLong(row)));
+    }
+    return hashed ? VectorHasher.hashRow(column, row) : 0;
+  }
+}
