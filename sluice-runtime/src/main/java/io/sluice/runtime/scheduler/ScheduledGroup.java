@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A task group and its queued tasks. The run queue's lock guards the non-volatile fields. */
 final class ScheduledGroup implements TaskGroup {
-  final ThreadPoolScheduler scheduler;
+  final AbstractScheduler scheduler;
 
   /** The queue that holds this group; null exactly when the group has no queued task. */
   @Nullable TenantQueue queue;
@@ -20,7 +20,7 @@ final class ScheduledGroup implements TaskGroup {
   private volatile long remoteCpuNanos;
   private volatile boolean expedited;
 
-  ScheduledGroup(ThreadPoolScheduler scheduler, String tenant) {
+  ScheduledGroup(AbstractScheduler scheduler, String tenant) {
     this.scheduler = scheduler;
     this.tenant = tenant;
   }
@@ -37,7 +37,7 @@ final class ScheduledGroup implements TaskGroup {
 
   @Override
   public long getCpuNanos() {
-    return cpuNanos;
+    return cpuNanos + scheduler.getCurrentRunNanos(this);
   }
 
   @Override

@@ -15,11 +15,10 @@ import org.jspecify.annotations.Nullable;
  * recently idle one, whose caches are warmest. If none is idle, every running task of a less urgent
  * level sees its slice end, and the first to return takes the new task.
  */
-public final class ThreadPoolScheduler implements Scheduler, AutoCloseable {
+public final class ThreadPoolScheduler extends AbstractScheduler implements AutoCloseable {
   public static final long DEFAULT_QUANTUM_NANOS = 1_000_000;
 
   private final long quantumNanos;
-  private final RunQueue runQueue;
   private final List<ComputeThread> threads = new ArrayList<>();
 
   @GuardedBy("runQueue")
@@ -33,36 +32,12 @@ public final class ThreadPoolScheduler implements Scheduler, AutoCloseable {
   }
 
   public ThreadPoolScheduler(int threadCount, long quantumNanos) {
-    if (threadCount < 1) {
-      throw new IllegalArgumentException("thread_count=" + threadCount + " must be at least 1");
-    }
+    super(threadCount, quantumNanos);
     this.quantumNanos = quantumNanos;
-    this.runQueue = new RunQueue(threadCount, quantumNanos);
     for (int index = 0; index < threadCount; index++) {
       threads.add(new ComputeThread(index));
     }
     threads.forEach(Thread::start);
-  }
-
-  @Override
-  public TaskGroup createGroup(String tenant) {
-    return new ScheduledGroup(this, tenant);
-  }
-
-  @Override
-  public void setTenantWeight(String tenant, double weight) {
-    if (!(weight > 0)) {
-      throw new IllegalArgumentException(
-          "weight=" + weight + " of tenant=" + tenant + " must be positive");
-    }
-    synchronized (runQueue) {
-      runQueue.setTenantWeight(tenant, weight);
-    }
-  }
-
-  @Override
-  public int getThreadCount() {
-    return threads.size();
   }
 
   /** Stops each thread after its current run. Queued tasks never run. */
@@ -72,6 +47,16 @@ public final class ThreadPoolScheduler implements Scheduler, AutoCloseable {
     threads.forEach(LockSupport::unpark);
   }
 
+  @Override
+  long getCurrentRunNanos(ScheduledGroup group) {
+    return Thread.currentThread() instanceof ComputeThread thread
+            && thread.turn.task != null
+            && thread.turn.task.group == group
+        ? System.nanoTime() - (thread.deadlineNanos - quantumNanos)
+        : 0;
+  }
+
+  @Override
   void enqueueTask(ScheduledTask task) {
     ComputeThread idleThread;
     synchronized (runQueue) {
@@ -81,12 +66,6 @@ public final class ThreadPoolScheduler implements Scheduler, AutoCloseable {
     if (idleThread != null) {
       idleThread.idle = false;
       LockSupport.unpark(idleThread);
-    }
-  }
-
-  void requeueGroup(ScheduledGroup group) {
-    synchronized (runQueue) {
-      runQueue.requeueGroup(group);
     }
   }
 

@@ -1,0 +1,49 @@
+package io.sluice.runtime.scheduler;
+
+
+/** A scheduler over one {@link RunQueue}, whose monitor guards all scheduling state. */
+abstract sealed class AbstractScheduler implements Scheduler permits ThreadPoolScheduler, SteppedScheduler {
+  final RunQueue runQueue;
+  private final int threadCount;
+
+  AbstractScheduler(int threadCount, long quantumNanos) {
+    if (threadCount < 1) {
+      throw new IllegalArgumentException("thread_count=" + threadCount + " must be at least 1");
+    }
+    this.threadCount = threadCount;
+    this.runQueue = new RunQueue(threadCount, quantumNanos);
+  }
+
+  @Override
+  public final TaskGroup createGroup(String tenant) {
+    return new ScheduledGroup(this, tenant);
+  }
+
+  @Override
+  public final void setTenantWeight(String tenant, double weight) {
+    if (!(weight > 0)) {
+      throw new IllegalArgumentException(
+          "weight=" + weight + " of tenant=" + tenant + " must be positive");
+    }
+    synchronized (runQueue) {
+      runQueue.setTenantWeight(tenant, weight);
+    }
+  }
+
+  @Override
+  public final int getThreadCount() {
+    return threadCount;
+  }
+
+  /** Queues a task that has just left the idle state. */
+  abstract void enqueueTask(ScheduledTask task);
+
+  /** Returns the time for which the calling thread has been running a task of {@code group}, or 0. */
+  abstract long getCurrentRunNanos(ScheduledGroup group);
+
+  final void requeueGroup(ScheduledGroup group) {
+    synchronized (runQueue) {
+      runQueue.requeueGroup(group);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package io.sluice.runtime.scheduler;
+
+import java.util.Objects;
+import java.util.concurrent.Executor;
+
+/** The scheduling policy without threads: its single-threaded caller runs one turn at a time. */
+public final class SteppedScheduler extends AbstractScheduler {
+  private final RunQueue.Turn turn = new RunQueue.Turn();
+  private final Executor admission;
+
+  /**
+   * Creates a scheduler that reports {@code threadCount} threads.
+   *
+   * @param admission runs, now or later, the actions that put runnable tasks into the run queue
+   */
+  public SteppedScheduler(int threadCount, Executor admission) {
+    super(threadCount, ThreadPoolScheduler.DEFAULT_QUANTUM_NANOS);
+    this.admission = admission;
+  }
+
+  /** Runs the next task and charges it {@code elapsedNanos}; returns false if none is queued. */
+  public boolean runNextTask(TimeSlice slice, long elapsedNanos) {
+    if (!runQueue.startTurn(turn)) {
+      return false;
+    }
+    boolean requeue = Objects.requireNonNull(turn.task).runOnce(slice);
+    runQueue.finishTurn(turn, elapsedNanos, requeue);
+    return true;
+  }
+
+  @Override
+  long getCurrentRunNanos(ScheduledGroup group) {
+    return 0;
+  }
+
+  @Override
+  void enqueueTask(ScheduledTask task) {
+    admission.execute(() -> runQueue.addTask(task));
+  }
+}

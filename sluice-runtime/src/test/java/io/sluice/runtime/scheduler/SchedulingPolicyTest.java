@@ -1,0 +1,130 @@
+package io.sluice.runtime.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+
+class SchedulingPolicyTest {
+  private static final long TURN_NANOS = 1_000_000;
+
+  private final SteppedScheduler scheduler = new SteppedScheduler(1, Runnable::run);
+
+  @Test
+  void newQueryRunsBeforeLongQueries() {
+    for (int index = 0; index < 32; index++) {
+      startLongQuery("tenant" + index);
+    }
+    runTurns(100);
+    TaskHandle light = scheduler.createGroup("tenant0").createTask(_ -> TaskStatus.FINISHED);
+    light.wake();
+    runTurns(1);
+    assertThat(light.isFinished()).isTrue();
+  }
+
+  @Test
+  void longQueriesKeepTheirFloorUnderSaturation() {
+    TaskGroup heavy = startLongQuery("heavy");
+    for (int index = 0; index < 8; index++) {
+      startClient("light" + index, 1 + 3 * index, new AtomicInteger());
+    }
+    runTurns(10_000);
+    assertThat(heavy.getCpuNanos() / TURN_NANOS).isBetween(1_200L, 1_600L);
+  }
+
+  @Test
+  void middleLevelsDoNotStarve() {
+    startLongQuery("heavy");
+    startClient("light", 1, new AtomicInteger());
+    AtomicInteger completedCount = new AtomicInteger();
+    startClient("medium", 50, completedCount);
+    runTurns(10_000);
+    assertThat(completedCount).hasPositiveValue();
+  }
+
+  @Test
+  void tenantsShareALevelByWeightWhateverTheirQueryCount() {
+    scheduler.setTenantWeight("double", 2);
+    TaskGroup weighted = startLongQuery("double");
+    TaskGroup single = startLongQuery("single");
+    for (int index = 0; index < 20; index++) {
+      startLongQuery("many");
+    }
+    runTurns(4_000);
+    assertThat(weighted.getCpuNanos() / TURN_NANOS).isBetween(1_950L, 2_050L);
+    assertThat(single.getCpuNanos() / TURN_NANOS).isBetween(950L, 1_050L);
+  }
+
+  @Test
+  void tenantWithAThousandShortQueriesDoesNotDelayLongerOnes() {
+    for (int index = 0; index < 1_000; index++) {
+      startClient("noisy", 1, new AtomicInteger());
+    }
+    AtomicInteger completedCount = new AtomicInteger();
+    startClient("quiet", 20, completedCount);
+    runTurns(4_000);
+    assertThat(completedCount).hasValueGreaterThan(150);
+  }
+
+  @Test
+  void expeditedGroupRunsNext() {
+    startClient("light", 5, new AtomicInteger());
+    TaskGroup cancelled = startLongQuery("heavy");
+    runTurns(2);
+    cancelled.expediteTasks();
+    runTurns(1);
+    assertThat(cancelled.getCpuNanos()).isEqualTo(TURN_NANOS);
+    assertThat(cancelled.getPriority()).isEqualTo(PriorityLevels.LOWEST);
+  }
+
+  @Test
+  void wakeDuringARunCausesExactlyOneMoreRun() {
+    AtomicInteger runCount = new AtomicInteger();
+    AtomicReference<TaskHandle> handle = new AtomicReference<>();
+    handle.set(
+        scheduler
+            .createGroup("tenant")
+            .createTask(
+                _ -> {
+                  if (runCount.incrementAndGet() == 1) {
+                    handle.get().wake();
+                    handle.get().wake();
+                  }
+                  return TaskStatus.BLOCKED;
+                }));
+    runTurns(5);
+    assertThat(runCount).hasValue(0);
+    handle.get().wake();
+    runTurns(5);
+    assertThat(runCount).hasValue(2);
+  }
+
+  private TaskGroup startLongQuery(String tenant) {
+    TaskGroup group = scheduler.createGroup(tenant);
+    group.setRemoteCpuNanos(TimeUnit.SECONDS.toNanos(10));
+    group.createTask(_ -> TaskStatus.YIELDED).wake();
+    return group;
+  }
+
+  /** Starts a closed-loop client whose queries each take {@code turnCount} turns. */
+  private void startClient(String tenant, int turnCount, AtomicInteger completedCount) {
+    AtomicInteger remainingCount = new AtomicInteger(turnCount);
+    Task query =
+        _ -> {
+          if (remainingCount.decrementAndGet() > 0) {
+            return TaskStatus.YIELDED;
+          }
+          completedCount.incrementAndGet();
+          startClient(tenant, turnCount, completedCount);
+          return TaskStatus.FINISHED;
+        };
+    scheduler.createGroup(tenant).createTask(query).wake();
+  }
+
+  private void runTurns(int turnCount) {
+    for (int turn = 0; turn < turnCount; turn++) {
+      scheduler.runNextTask(TimeSlice.UNLIMITED, TURN_NANOS);
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.sluice.runtime.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.sluice.runtime.scheduler.PriorityLevels;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import io.netty.buffer.ByteBufUtil;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+
+class NettyTransportTest {
+  private record Numbered(int number, int paddingBytes) implements Message {
+    static final MessageType<Numbered> TYPE =
+        new MessageType<>(16, input -> new Numbered(input.readInt(), input.readableBytes()));
+
+    @Override
+    public MessageType<?> getType() {
+      return TYPE;
+    }
+
+    @Override
+    public void encode(ByteBuf output) {
+      output.writeInt(number).writeZero(paddingBytes);
+    }
+  }
+
+  private record Peer(NettyTransport transport, BlockingQueue<Numbered> messages, BlockingQueue<String> failures) {
+    NodeAddress getAddress() {
+      return transport.getLocalAddress();
+    }
+  }
+
+  private final EventLoops eventLoops = new EventLoops(1);
+  private final List<Peer> peers = new ArrayList<>();
+
+  @AfterEach
+  void closePeers() {
+    peers.forEach(peer -> peer.transport().close());
+    eventLoops.close();
+  }
+
+  @Test
+  void messagesOfOnePriorityArriveInOrderInBothDirections() throws Exception {
+    Peer first = startPeer(TransportConfig.createLoopback());
+    Peer second = startPeer(TransportConfig.createLoopback());
+    for (int number = 0; number < 2_000; number++) {
+      Numbered message = new Numbered(number, number % 100 == 0 ? 700_000 : number);
+      first.transport().send(second.getAddress(), 3, message);
+      second.transport().send(first.getAddress(), 3, message);
+    }
+    for (int number = 0; number < 2_000; number++) {
+      assertThat(first.messages().take()).isEqualTo(second.messages().take()).extracting(Numbered::number).isEqualTo(number);
+    }
+  }
+
+  @Test
+  void controlMessageOvertakesQueuedData() throws Exception {
+    Peer sender = startPeer(TransportConfig.createLoopback());
+    Peer receiver = startPeer(TransportConfig.createLoopback());
+    eventLoops
+        .getGroup()
+        .execute(
+            () -> {
+              sender.transport().send(receiver.getAddress(), PriorityLevels.LOWEST, new Numbered(1, 0));
+              sender.transport().send(receiver.getAddress(), new Numbered(2, 0));
+            });
+    assertThat(receiver.messages().take().number()).isEqualTo(2);
+  }
+
+  @Test
+  void messageToTheNodeItselfPassesByReference() throws Exception {
+    Peer peer = startPeer(TransportConfig.createLoopback());
+    Numbered message = new Numbered(1, 0);
+    peer.transport().send(peer.getAddress(), message);
+    assertThat(peer.messages().poll()).isSameAs(message);
+  }
+
+  @Test
+  void closedPeerIsReported() throws Exception {
+    Peer sender = startPeer(TransportConfig.createLoopback());
+    Peer receiver = startPeer(TransportConfig.createLoopback());
+    sender.transport().send(receiver.getAddress(), new Numbered(1, 0));
+    receiver.messages().take();
+    receiver.transport().close();
+    assertThat(sender.failures().take()).isNotEmpty();
+    assertThat(sender.transport().getPeerCount()).isZero();
+  }
+
+  @Test
+  void silentPeerMissesItsHeartbeats() throws Exception {
+    Peer sender = startPeer(new TransportConfig("127.0.0.1", 0, "127.0.0.1", null, null, Duration.ofMillis(100)));
+    try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+      sender.transport().send(new NodeAddress("127.0.0.1", silent.getLocalPort()), new Numbered(1, 0));
+      assertThat(sender.failures().take()).containsAnyOf("missed_heartbeat_count=8", "timed out");
+    }
+  }
+
+  @Test
+  void corruptFrameFailsTheLinkAndIsNotDelivered() throws Exception {
+    Peer receiver = startPeer(TransportConfig.createLoopback());
+    ByteBuf frames = Unpooled.buffer();
+    WireFormat.writeHandshake(frames, new NodeAddress("127.0.0.1", 1));
+    WireFormat.writeFrame(frames, Numbered.TYPE.code(), new Numbered(1, 8)::encode);
+    frames.setByte(frames.writerIndex() - 1, 1);
+    try (Socket socket = new Socket("127.0.0.1", receiver.getAddress().port())) {
+      socket.getOutputStream().write(ByteBufUtil.getBytes(frames));
+      assertThat(receiver.failures().take()).contains("expected_checksum");
+    }
+    assertThat(receiver.messages()).isEmpty();
+  }
+
+  private Peer startPeer(TransportConfig config) throws IOException {
+    Peer peer = new Peer(new NettyTransport(eventLoops, config), new LinkedBlockingQueue<>(), new LinkedBlockingQueue<>());
+    peer.transport().registerHandler(Numbered.TYPE, (_, message) -> peer.messages().add(message));
+    peer.transport().addLinkListener((_, reason) -> peer.failures().add(reason));
+    peer.transport().acceptConnections();
+    peers.add(peer);
+    return peer;
+  }
+}
