@@ -1,7 +1,9 @@
 package io.sluice.execution.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sluice.columnar.Batch;
+import io.sluice.execution.exchange.PlanBuilder.Relation;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.simulation.Simulation;
@@ -10,9 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
-import io.sluice.execution.exchange.PlanBuilder.Relation;
 
-/** Runs random plans on simulated workers. The properties sluice.seed.first and .count choose seeds. */
+/**
+ * Runs random plans on simulated workers. The properties sluice.seed.first and .count choose seeds.
+ */
 class ExchangeSimulationTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
   private static final long MEMORY_BYTES = 256 << 20;
@@ -48,24 +51,32 @@ class ExchangeSimulationTest {
     RandomGenerator random = simulation.getRandom();
     int bufferBytes = new int[] {1, 1, 4 << 10, 1 << 20}[random.nextInt(4)];
     List<SimulatedWorker> workers =
-        SimulatedWorker.startWorkers(simulation, 1 + random.nextInt(4), 1 + random.nextInt(2), MEMORY_BYTES, bufferBytes);
+        SimulatedWorker.startWorkers(
+            simulation, 1 + random.nextInt(4), 1 + random.nextInt(2), MEMORY_BYTES, bufferBytes);
     List<Query> queries = new ArrayList<>();
     for (int attemptId = random.nextInt(3); attemptId >= 0; attemptId--) {
       queries.add(startQuery(attemptId, random, workers));
     }
     Fault fault = random.nextBoolean() ? Fault.NONE : Fault.values()[random.nextInt(3)];
-    simulation.scheduleAction(random.nextLong(80_000_000), () -> injectFault(fault, simulation, workers, queries));
+    simulation.scheduleAction(
+        random.nextLong(80_000_000), () -> injectFault(fault, simulation, workers, queries));
 
-    boolean ended = simulation.runUntil(() -> queries.stream().allMatch(query -> query.attempt().hasEnded()), TIMEOUT);
+    boolean ended =
+        simulation.runUntil(
+            () -> queries.stream().allMatch(query -> query.attempt().hasEnded()), TIMEOUT);
     long endNanos = simulation.getNanos();
-    assertThat(ended).as(() -> queries.stream().map(query -> query.attempt().describeWaits()).toList().toString()).isTrue();
+    assertThat(ended)
+        .as(() ->
+            queries.stream().map(query -> query.attempt().describeWaits()).toList().toString())
+        .isTrue();
     queries.forEach(query -> checkResult(query, fault));
     simulation.runFor(Duration.ofSeconds(2));
     workers.forEach(SimulatedWorker::assertNoLeak);
     return endNanos;
   }
 
-  private static Query startQuery(int attemptId, RandomGenerator random, List<SimulatedWorker> workers) {
+  private static Query startQuery(
+      int attemptId, RandomGenerator random, List<SimulatedWorker> workers) {
     PlanBuilder builder = new PlanBuilder();
     Relation input = builder.createRandomRelation(random, random.nextInt(5));
     int resultKind = random.nextInt(3);
@@ -76,33 +87,41 @@ class ExchangeSimulationTest {
           default -> builder.limitRows(input, random.nextInt(100));
         };
     int batchRowCount = new int[] {7, 100, Batch.MAX_ROW_COUNT}[random.nextInt(3)];
-    SimulatedAttempt attempt = new SimulatedAttempt(attemptId, builder, builder.buildPlan(result), batchRowCount);
+    SimulatedAttempt attempt =
+        new SimulatedAttempt(attemptId, builder, builder.buildPlan(result), batchRowCount);
     attempt.start(random, workers, workers.size() + random.nextInt(8));
     return new Query(attempt, result.rows(), resultKind > 0);
   }
 
-  private static void injectFault(Fault fault, Simulation simulation, List<SimulatedWorker> workers, List<Query> queries) {
+  private static void injectFault(
+      Fault fault, Simulation simulation, List<SimulatedWorker> workers, List<Query> queries) {
     if (fault == Fault.CANCELLATION) {
       queries.getFirst().attempt().cancel();
     } else if (fault == Fault.CONNECTION_RESET && workers.size() > 1) {
-      simulation.getNetwork().resetConnection(workers.getFirst().getAddress(), workers.getLast().getAddress());
+      simulation
+          .getNetwork()
+          .resetConnection(workers.getFirst().getAddress(), workers.getLast().getAddress());
     }
   }
 
   private static void checkResult(Query query, Fault fault) {
     SimulatedAttempt attempt = query.attempt();
     QueryException failure = attempt.getFailure();
-    if (failure != null && (fault != Fault.CONNECTION_RESET || failure.getSqlState() != SqlState.CONNECTION_FAILURE)) {
+    if (failure != null
+        && (fault != Fault.CONNECTION_RESET
+            || failure.getSqlState() != SqlState.CONNECTION_FAILURE)) {
       throw failure;
     }
-    assertThat(attempt.isResultComplete() || failure != null || fault == Fault.CANCELLATION).isTrue();
+    assertThat(attempt.isResultComplete() || failure != null || fault == Fault.CANCELLATION)
+        .isTrue();
     if (!attempt.isResultComplete()) {
       return;
     }
     if (query.ordered()) {
       assertThat(attempt.getResultRows()).isEqualTo(query.expectedRows());
     } else {
-      assertThat(attempt.getResultRows().stream().sorted().toList()).isEqualTo(query.expectedRows().stream().sorted().toList());
+      assertThat(attempt.getResultRows().stream().sorted().toList())
+          .isEqualTo(query.expectedRows().stream().sorted().toList());
     }
   }
 }

@@ -28,9 +28,12 @@ final class PlanBuilder {
 
   private static final List<SortKey> SORT_KEYS =
       IntStream.range(0, TestRow.TYPES.size())
-          .mapToObj(index -> SortKey.createAscending(new Expression.ColumnReference(index, TestRow.TYPES.get(index))))
+          .mapToObj(index ->
+              SortKey.createAscending(
+                  new Expression.ColumnReference(index, TestRow.TYPES.get(index))))
           .toList();
-  private static final List<Column> COLUMNS = TestRow.TYPES.stream().map(type -> new Column("column", type)).toList();
+  private static final List<Column> COLUMNS =
+      TestRow.TYPES.stream().map(type -> new Column("column", type)).toList();
 
   private final List<Stage> stages = new ArrayList<>();
   private final Map<String, List<TestRow>> tables = new HashMap<>();
@@ -65,7 +68,9 @@ final class PlanBuilder {
     Relation sorted = sortRows(input);
     Expression limit = new Expression.Constant(new Value.Int64(rowCount), DataType.BIGINT);
     return new Relation(
-        new PlanNode.Limit(sorted.node(), null, limit), false, sorted.rows().stream().limit(rowCount).toList());
+        new PlanNode.Limit(sorted.node(), null, limit),
+        false,
+        sorted.rows().stream().limit(rowCount).toList());
   }
 
   /** Both inputs are parallel. */
@@ -79,13 +84,25 @@ final class PlanBuilder {
   /** Joins on the key with {@code type} SEMI or ANTI. */
   Relation joinRows(JoinType type, Relation probe, Relation build, boolean broadcast) {
     Relation left = broadcast ? probe : shuffleByKey(probe);
-    Relation right = broadcast ? addStage(build, new Distribution.Broadcast(), probe.parallel()) : shuffleByKey(build);
+    Relation right =
+        broadcast
+            ? addStage(build, new Distribution.Broadcast(), probe.parallel())
+            : shuffleByKey(build);
     Set<Long> keys = build.rows().stream().map(TestRow::key).collect(Collectors.toSet());
     return new Relation(
         new PlanNode.Join(
-            type, left.node(), right.node(), List.of(new JoinKey(0, 0, false)), null, List.of(0, 1, 2), broadcast, List.of()),
+            type,
+            left.node(),
+            right.node(),
+            List.of(new JoinKey(0, 0, false)),
+            null,
+            List.of(0, 1, 2),
+            broadcast,
+            List.of()),
         left.parallel(),
-        probe.rows().stream().filter(row -> keys.contains(row.key()) == (type == JoinType.SEMI)).toList());
+        probe.rows().stream()
+            .filter(row -> keys.contains(row.key()) == (type == JoinType.SEMI))
+            .toList());
   }
 
   /** Returns a random parallel relation with exchanges up to {@code depth} levels deep. */
@@ -121,13 +138,15 @@ final class PlanBuilder {
     int keyCount = 1 + random.nextInt(500);
     int skewPercent = random.nextInt(4) == 0 ? 90 : 0;
     return IntStream.range(0, rowCount)
-        .mapToObj(value -> new TestRow(random.nextInt(100) < skewPercent ? 0 : random.nextInt(keyCount), value))
+        .mapToObj(value ->
+            new TestRow(random.nextInt(100) < skewPercent ? 0 : random.nextInt(keyCount), value))
         .toList();
   }
 
   private Relation addStage(Relation input, Distribution output, boolean consumerParallel) {
     int stageId = stages.size();
     stages.add(new Stage(stageId, input.node(), input.parallel(), output));
-    return new Relation(new PlanNode.ExchangeSource(stageId, TestRow.TYPES), consumerParallel, input.rows());
+    return new Relation(
+        new PlanNode.ExchangeSource(stageId, TestRow.TYPES), consumerParallel, input.rows());
   }
 }

@@ -1,6 +1,7 @@
 package io.sluice.execution.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sluice.columnar.Batch;
 import io.sluice.execution.StageCompiler;
 import io.sluice.execution.operator.Driver;
@@ -21,11 +22,11 @@ import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.runtime.scheduler.TaskGroup;
 import io.sluice.runtime.scheduler.WaitReason;
 import io.sluice.runtime.scheduler.Waker;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import java.time.ZoneOffset;
 
 /**
  * One execution of a {@link PlanBuilder} plan on simulated workers. Nothing cancels its instances
@@ -57,7 +58,9 @@ final class SimulatedAttempt {
   void start(RandomGenerator random, List<SimulatedWorker> workers, int partitionCount) {
     PartitionPlacement placement =
         new PartitionPlacement(
-            workers.stream().map(SimulatedWorker::getAddress).toList(), partitionCount, random.nextInt(workers.size()));
+            workers.stream().map(SimulatedWorker::getAddress).toList(),
+            partitionCount,
+            random.nextInt(workers.size()));
     pendingWorkerCount = workers.size();
     for (SimulatedWorker worker : workers) {
       long delayNanos = random.nextLong(random.nextBoolean() ? 100_000 : 50_000_000);
@@ -105,10 +108,14 @@ final class SimulatedAttempt {
     pendingWorkerCount--;
     QueryMemory memory = worker.pool().createQueryMemory();
     TaskGroup group = worker.node().getScheduler().createGroup("tenant");
-    QueryContext query = new QueryContext(List.of(), ZoneOffset.UTC, memory, group, worker.node().getIoExecutor());
-    query.registerService(SpillContext.class, worker.spillSpace().createContext(memory, group, Long.MAX_VALUE));
+    QueryContext query =
+        new QueryContext(List.of(), ZoneOffset.UTC, memory, group, worker.node().getIoExecutor());
+    query.registerService(
+        SpillContext.class, worker.spillSpace().createContext(memory, group, Long.MAX_VALUE));
     QueryExchanges exchanges =
-        worker.exchanges().openExchanges(attemptId, new ExchangePlan(plan), placement, query, this::fail);
+        worker
+            .exchanges()
+            .openExchanges(attemptId, new ExchangePlan(plan), placement, query, this::fail);
     InstanceListener listener =
         (driver, instanceFailure) -> {
           liveDrivers.remove(driver);
@@ -122,7 +129,8 @@ final class SimulatedAttempt {
         };
     int workerIndex = placement.workers().indexOf(worker.getAddress());
     for (Stage stage : plan.stages()) {
-      OperatorFactory sink = stage == plan.getFinalStage() ? ResultSink::new : ExchangePlan.SINK_FACTORY;
+      OperatorFactory sink =
+          stage == plan.getFinalStage() ? ResultSink::new : ExchangePlan.SINK_FACTORY;
       OperatorTree tree = new OperatorTree(sink, stage.root(), this::compileNode);
       for (InstanceId instance : placement.listInstances(stage, workerIndex)) {
         Driver driver = new Driver(tree, query, instance, listener, null);
@@ -165,7 +173,9 @@ final class SimulatedAttempt {
       if (startRow >= rows.size()) {
         return OperatorStatus.FINISHED;
       }
-      output = TestRow.createBatch(rows.subList(startRow, Math.min(rows.size(), startRow + batchRowCount)));
+      output =
+          TestRow.createBatch(
+              rows.subList(startRow, Math.min(rows.size(), startRow + batchRowCount)));
       batchIndex += partitionCount;
       scannedRowCount += output.getRowCount();
       return OperatorStatus.HAS_OUTPUT;

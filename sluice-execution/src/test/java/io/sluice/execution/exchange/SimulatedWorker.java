@@ -1,6 +1,7 @@
 package io.sluice.execution.exchange;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sluice.execution.spill.SpillSpace;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.simulation.SimulatedNode;
@@ -12,7 +13,11 @@ import java.util.List;
 
 /** The runtime services of one simulated worker. */
 record SimulatedWorker(
-    SimulatedNode node, MemoryPool pool, StreamService streams, ExchangeService exchanges, SpillSpace spillSpace) {
+    SimulatedNode node,
+    MemoryPool pool,
+    StreamService streams,
+    ExchangeService exchanges,
+    SpillSpace spillSpace) {
 
   static List<SimulatedWorker> startWorkers(
       Simulation simulation, int workerCount, int threadCount, long memoryBytes, int bufferBytes) {

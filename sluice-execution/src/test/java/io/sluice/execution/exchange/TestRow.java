@@ -33,9 +33,12 @@ record TestRow(long key, long value) implements Comparable<TestRow> {
   /** Returns one row of {@code batch}, after checking that its text belongs to its value. */
   static TestRow readRow(Batch batch, int index) {
     TestRow row =
-        new TestRow(batch.getColumn(0).getValue(index).toLong(), batch.getColumn(1).getValue(index).toLong());
+        new TestRow(
+            batch.getColumn(0).getValue(index).toLong(),
+            batch.getColumn(1).getValue(index).toLong());
     Value text = batch.getColumn(2).getValue(index);
-    if (!Objects.equals(row.getText(), text.isNull() ? null : new String(text.toBytes(), StandardCharsets.UTF_8))) {
+    if (!Objects.equals(
+        row.getText(), text.isNull() ? null : new String(text.toBytes(), StandardCharsets.UTF_8))) {
       throw new AssertionError(row + " has text=" + text);
     }
     return row;

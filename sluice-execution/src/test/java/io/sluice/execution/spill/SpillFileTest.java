@@ -2,6 +2,7 @@ package io.sluice.execution.spill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
@@ -33,7 +34,8 @@ class SpillFileTest {
   private final SimulatedNode node = simulation.startNode(new NodeAddress("node", 1), 1);
   private final MemoryPool pool = new MemoryPool(64 << 20);
   private final SpillSpace space = new SpillSpace(node.getDisk(), node.getIoExecutor(), 8 << 20);
-  private final SpillContext context = space.createContext(pool.createQueryMemory(), null, Long.MAX_VALUE);
+  private final SpillContext context =
+      space.createContext(pool.createQueryMemory(), null, Long.MAX_VALUE);
   private final AtomicBoolean woken = new AtomicBoolean();
   private final Waker waker = () -> woken.set(true);
 
@@ -60,7 +62,11 @@ class SpillFileTest {
       for (int partition = 0; partition < PartitionedSpiller.PARTITION_COUNT; partition++) {
         int expectedPartition = partition;
         assertThat(readValues(spiller.getRun(partition)))
-            .isEqualTo(LongStream.range(0, rowCount).filter(value -> PartitionedSpiller.computePartition(value, 1) == expectedPartition).toArray());
+            .isEqualTo(
+                LongStream.range(0, rowCount)
+                    .filter(
+                        value -> PartitionedSpiller.computePartition(value, 1) == expectedPartition)
+                    .toArray());
       }
     }
     assertThat(pool.getPeakBytes()).isLessThan(2 << 20);
@@ -68,8 +74,10 @@ class SpillFileTest {
 
   @Test
   void runOnARealDiskLeavesNoFile(@TempDir Path directory) {
-    SpillSpace diskSpace = new SpillSpace(new DiskTemporaryStorage(directory), IoExecutor.DIRECT, Long.MAX_VALUE);
-    try (SpillFile file = diskSpace.createContext(pool.createQueryMemory(), null, Long.MAX_VALUE).createFile(waker)) {
+    SpillSpace diskSpace =
+        new SpillSpace(new DiskTemporaryStorage(directory), IoExecutor.DIRECT, Long.MAX_VALUE);
+    try (SpillFile file =
+        diskSpace.createContext(pool.createQueryMemory(), null, Long.MAX_VALUE).createFile(waker)) {
       SpillRun run = file.createRun(TYPES);
       run.appendBatch(createBatch(1, 2, 3));
       assertThat(readValues(run)).containsExactly(1, 2, 3);
@@ -103,7 +111,10 @@ class SpillFileTest {
 
   @Test
   void queryLimitIsAnError() {
-    assertFailure(SqlState.CONFIGURATION_LIMIT_EXCEEDED, space.createContext(pool.createQueryMemory(), null, 20_000), 2);
+    assertFailure(
+        SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+        space.createContext(pool.createQueryMemory(), null, 20_000),
+        2);
   }
 
   private void assertFailure(SqlState expectedState, SpillContext spillContext, int batchCount) {
@@ -116,7 +127,9 @@ class SpillFileTest {
                 }
                 readValues(run);
               })
-          .isInstanceOfSatisfying(QueryException.class, error -> assertThat(error.getSqlState()).isEqualTo(expectedState));
+          .isInstanceOfSatisfying(
+              QueryException.class,
+              error -> assertThat(error.getSqlState()).isEqualTo(expectedState));
     }
   }
 
@@ -128,7 +141,8 @@ class SpillFileTest {
         if (batch == null) {
           waitForWakeUp();
         } else {
-          Arrays.stream(((Int64Vector) batch.getColumn(0)).getValues(), 0, batch.getRowCount()).forEach(values);
+          Arrays.stream(((Int64Vector) batch.getColumn(0)).getValues(), 0, batch.getRowCount())
+              .forEach(values);
         }
       }
     }

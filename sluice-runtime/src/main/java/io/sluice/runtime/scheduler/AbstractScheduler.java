@@ -1,8 +1,8 @@
 package io.sluice.runtime.scheduler;
 
-
 /** A scheduler over one {@link RunQueue}, whose monitor guards all scheduling state. */
-abstract sealed class AbstractScheduler implements Scheduler permits ThreadPoolScheduler, SteppedScheduler {
+abstract sealed class AbstractScheduler implements Scheduler
+    permits ThreadPoolScheduler, SteppedScheduler {
   final RunQueue runQueue;
   private final int threadCount;
 
@@ -38,7 +38,9 @@ abstract sealed class AbstractScheduler implements Scheduler permits ThreadPoolS
   /** Queues a task that has just left the idle state. */
   abstract void enqueueTask(ScheduledTask task);
 
-  /** Returns the time for which the calling thread has been running a task of {@code group}, or 0. */
+  /**
+   * Returns the time for which the calling thread has been running a task of {@code group}, or 0.
+   */
   abstract long getCurrentRunNanos(ScheduledGroup group);
 
   final void requeueGroup(ScheduledGroup group) {

@@ -1,6 +1,5 @@
 package io.sluice.runtime.scheduler;
 
-
 /** The tasks of one query on one node, which share CPU accounting and priority. Thread-safe. */
 public interface TaskGroup {
   /** Creates an idle task. */
@@ -8,7 +7,9 @@ public interface TaskGroup {
 
   String getTenant();
 
-  /** Returns the time of the group's completed runs on this node, and of the caller's current run. */
+  /**
+   * Returns the time of the group's completed runs on this node, and of the caller's current run.
+   */
   long getCpuNanos();
 
   /** Sets the CPU time that the query has used on other nodes, which counts toward its decay. */

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A connection between two simulated nodes. Each direction delivers its most urgent message after a
- * random delay. It stalls while a node is paused or partitioned, and breaks when the heartbeat timeout
- * passes. The two nodes learn of a break at different times.
+ * random delay. It stalls while a node is paused or partitioned, and breaks when the heartbeat
+ * timeout passes. The two nodes learn of a break at different times.
  */
 final class SimulatedConnection {
   private static final long MESSAGE_NANOS = 40_000;
@@ -31,7 +31,10 @@ final class SimulatedConnection {
 
   /** {@code acceptor} is null if nothing listens at {@code peer}. */
   SimulatedConnection(
-      Simulation simulation, SimulatedTransport dialer, NodeAddress peer, @Nullable SimulatedTransport acceptor) {
+      Simulation simulation,
+      SimulatedTransport dialer,
+      NodeAddress peer,
+      @Nullable SimulatedTransport acceptor) {
     this.simulation = simulation;
     this.dialerEnd = new End(dialer.getLocalAddress(), dialer);
     this.acceptorEnd = new End(peer, acceptor);
@@ -52,7 +55,8 @@ final class SimulatedConnection {
             || simulation.getNetwork().isPartitioned(dialerEnd.address, acceptorEnd.address);
     if (stalled && heartbeatTimeout == null) {
       heartbeatTimeout =
-          simulation.scheduleAction(HEARTBEAT_TIMEOUT_NANOS, () -> breakConnection("missed heartbeats"));
+          simulation.scheduleAction(
+              HEARTBEAT_TIMEOUT_NANOS, () -> breakConnection("missed heartbeats"));
     } else if (!stalled && heartbeatTimeout != null) {
       heartbeatTimeout.cancel();
       heartbeatTimeout = null;
@@ -76,7 +80,8 @@ final class SimulatedConnection {
     private final @Nullable SimulatedTransport transport;
     private final PriorityQueue<QueuedMessage> messages =
         new PriorityQueue<>(
-            Comparator.comparingInt(QueuedMessage::priority).thenComparingLong(QueuedMessage::sequence));
+            Comparator.comparingInt(QueuedMessage::priority)
+                .thenComparingLong(QueuedMessage::sequence));
     private long sequence;
     private boolean transferScheduled;
 

@@ -20,7 +20,9 @@ public final class SimulatedNetwork {
     this.simulation = simulation;
   }
 
-  /** Sets whether packets between two nodes are lost silently. Heartbeats detect a long partition. */
+  /**
+   * Sets whether packets between two nodes are lost silently. Heartbeats detect a long partition.
+   */
   public void setPartitioned(NodeAddress first, NodeAddress second, boolean partitioned) {
     if (partitioned) {
       partitionedPairs.add(Set.of(first, second));

@@ -10,7 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 
-/** One process of a simulation. Its own {@link EventLoop} methods stop while it is paused or crashed. */
+/**
+ * One process of a simulation. Its own {@link EventLoop} methods stop while it is paused or
+ * crashed.
+ */
 public final class SimulatedNode implements EventLoop {
   private static final long WAKE_NANOS = 50_000;
   private static final long TURN_NANOS = 200_000;
@@ -131,7 +134,8 @@ public final class SimulatedNode implements EventLoop {
   private void runTurn() {
     long elapsedNanos = simulation.drawDelay(TURN_NANOS);
     turnScheduled =
-        scheduler.runNextTask(() -> simulation.getRandom().nextInt(yieldInterval) == 0, elapsedNanos);
+        scheduler.runNextTask(
+            () -> simulation.getRandom().nextInt(yieldInterval) == 0, elapsedNanos);
     if (turnScheduled) {
       scheduleAction(elapsedNanos / scheduler.getThreadCount(), this::runTurn);
     }

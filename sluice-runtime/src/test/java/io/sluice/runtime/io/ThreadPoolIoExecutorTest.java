@@ -2,6 +2,7 @@ package io.sluice.runtime.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.scheduler.SteppedScheduler;
 import io.sluice.runtime.scheduler.TaskGroup;
@@ -38,6 +39,8 @@ class ThreadPoolIoExecutorTest {
               throw new IOException("device error");
             },
             () -> {});
-    assertThatThrownBy(future::getResult).isInstanceOf(QueryException.class).hasMessageContaining("device error");
+    assertThatThrownBy(future::getResult)
+        .isInstanceOf(QueryException.class)
+        .hasMessageContaining("device error");
   }
 }

@@ -2,6 +2,7 @@ package io.sluice.runtime.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.util.SplittableRandom;
@@ -23,7 +24,8 @@ class MemoryPoolTest {
     account.reserve(40 * MEBIBYTE);
     assertThatThrownBy(() -> account.reserve(20 * MEBIBYTE))
         .isInstanceOfSatisfying(
-            QueryException.class, error -> assertThat(error.getSqlState()).isEqualTo(SqlState.OUT_OF_MEMORY))
+            QueryException.class,
+            error -> assertThat(error.getSqlState()).isEqualTo(SqlState.OUT_OF_MEMORY))
         .hasMessageContaining("memory_limit_bytes=104857600");
     account.releaseAll();
     assertThat(pool.getUsedBytes()).isZero();
@@ -82,13 +84,13 @@ class MemoryPoolTest {
     AtomicReference<CacheMemory> cache = new AtomicReference<>();
     long protectedBytes = 55 * MEBIBYTE;
     cache.set(
-        pool.registerCache(
-            (bytes, includeProtected) -> {
-              long evictableBytes = cache.get().getReservedBytes() - (includeProtected ? 0 : protectedBytes);
-              long evictedBytes = Math.clamp(evictableBytes, 0, bytes);
-              cache.get().release(evictedBytes);
-              return evictedBytes;
-            }));
+        pool.registerCache((bytes, includeProtected) -> {
+          long evictableBytes =
+              cache.get().getReservedBytes() - (includeProtected ? 0 : protectedBytes);
+          long evictedBytes = Math.clamp(evictableBytes, 0, bytes);
+          cache.get().release(evictedBytes);
+          return evictedBytes;
+        }));
     assertThat(cache.get().tryReserve(90 * MEBIBYTE)).isTrue();
     MemoryAccount account = pool.createQueryMemory().createAccount();
     fillAccount(account);
@@ -114,18 +116,17 @@ class MemoryPoolTest {
     QueryMemory[] queries = {pool.createQueryMemory(), pool.createQueryMemory()};
     IntStream.range(0, 8)
         .parallel()
-        .forEach(
-            seed -> {
-              SplittableRandom random = new SplittableRandom(seed);
-              MemoryAccount account = queries[seed % 2].createAccount();
-              account.markSpillable(() -> {});
-              for (int step = 0; step < 20_000; step++) {
-                if (account.isSpillRequested() || !account.tryReserve(random.nextLong(MEBIBYTE))) {
-                  account.release(random.nextLong(account.getReservedBytes() + 1));
-                }
-              }
-              account.releaseAll();
-            });
+        .forEach(seed -> {
+          SplittableRandom random = new SplittableRandom(seed);
+          MemoryAccount account = queries[seed % 2].createAccount();
+          account.markSpillable(() -> {});
+          for (int step = 0; step < 20_000; step++) {
+            if (account.isSpillRequested() || !account.tryReserve(random.nextLong(MEBIBYTE))) {
+              account.release(random.nextLong(account.getReservedBytes() + 1));
+            }
+          }
+          account.releaseAll();
+        });
     assertThat(pool.getPeakBytes()).isLessThanOrEqualTo(pool.getCapacityBytes());
     assertThat(pool.getUsedBytes()).isZero();
   }

@@ -1,6 +1,7 @@
 package io.sluice.runtime.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -85,14 +86,13 @@ class SchedulingPolicyTest {
     handle.set(
         scheduler
             .createGroup("tenant")
-            .createTask(
-                _ -> {
-                  if (runCount.incrementAndGet() == 1) {
-                    handle.get().wake();
-                    handle.get().wake();
-                  }
-                  return TaskStatus.BLOCKED;
-                }));
+            .createTask(_ -> {
+              if (runCount.incrementAndGet() == 1) {
+                handle.get().wake();
+                handle.get().wake();
+              }
+              return TaskStatus.BLOCKED;
+            }));
     runTurns(5);
     assertThat(runCount).hasValue(0);
     handle.get().wake();

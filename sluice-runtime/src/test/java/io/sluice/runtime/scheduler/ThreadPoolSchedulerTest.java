@@ -1,6 +1,7 @@
 package io.sluice.runtime.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -50,23 +51,21 @@ class ThreadPoolSchedulerTest {
       TaskGroup heavy = scheduler.createGroup("heavy");
       heavy.setRemoteCpuNanos(TimeUnit.SECONDS.toNanos(10));
       heavy
-          .createTask(
-              slice -> {
-                heavyStarted.countDown();
-                while (!slice.shouldYield()) {
-                  Thread.onSpinWait();
-                }
-                return TaskStatus.FINISHED;
-              })
+          .createTask(slice -> {
+            heavyStarted.countDown();
+            while (!slice.shouldYield()) {
+              Thread.onSpinWait();
+            }
+            return TaskStatus.FINISHED;
+          })
           .wake();
       heavyStarted.await();
       scheduler
           .createGroup("light")
-          .createTask(
-              _ -> {
-                lightFinished.countDown();
-                return TaskStatus.FINISHED;
-              })
+          .createTask(_ -> {
+            lightFinished.countDown();
+            return TaskStatus.FINISHED;
+          })
           .wake();
       assertThat(lightFinished.await(2, TimeUnit.MINUTES)).isTrue();
     }

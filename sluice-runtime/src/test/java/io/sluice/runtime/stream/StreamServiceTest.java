@@ -2,6 +2,7 @@ package io.sluice.runtime.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryPool;
@@ -97,7 +98,9 @@ class StreamServiceTest {
     openSender(1).sendFrame(0, createFrame(100, 0), true);
     simulation.runFor(Duration.ofSeconds(10));
     assertThat(ended).isFalse();
-    assertThat(failures).extracting(QueryException::getSqlState).containsExactly(SqlState.CONNECTION_FAILURE);
+    assertThat(failures)
+        .extracting(QueryException::getSqlState)
+        .containsExactly(SqlState.CONNECTION_FAILURE);
   }
 
   @Test
@@ -112,13 +115,27 @@ class StreamServiceTest {
     openReceiver(1);
     openReceiver(2);
     Frame frame = createFrame(10, 5);
-    senderService.getTransport().send(RECEIVER,
-        new DataMessage(new StreamId(new ChannelId(1, 0), 0, 0), 1, true, frame, null, null));
-    senderService.getTransport().send(RECEIVER,
-        new DataMessage(new StreamId(new ChannelId(2, 0), 0, 0), 0, true, frame, new DataMessage.Totals(1, 6), null));
+    senderService
+        .getTransport()
+        .send(
+            RECEIVER,
+            new DataMessage(new StreamId(new ChannelId(1, 0), 0, 0), 1, true, frame, null, null));
+    senderService
+        .getTransport()
+        .send(
+            RECEIVER,
+            new DataMessage(
+                new StreamId(new ChannelId(2, 0), 0, 0),
+                0,
+                true,
+                frame,
+                new DataMessage.Totals(1, 6),
+                null));
     simulation.runFor(SETTLE_TIME);
     assertThat(receivedFrames).isEmpty();
-    assertThat(failures).hasSize(2).allMatch(failure -> failure.getMessage().contains("does not verify"));
+    assertThat(failures)
+        .hasSize(2)
+        .allMatch(failure -> failure.getMessage().contains("does not verify"));
   }
 
   private StreamService startService(NodeAddress address) {

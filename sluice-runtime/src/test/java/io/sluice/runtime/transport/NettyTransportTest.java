@@ -1,10 +1,15 @@
 package io.sluice.runtime.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.sluice.runtime.scheduler.PriorityLevels;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,10 +17,6 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import io.netty.buffer.ByteBufUtil;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
 
 class NettyTransportTest {
   private record Numbered(int number, int paddingBytes) implements Message {
@@ -33,7 +34,8 @@ class NettyTransportTest {
     }
   }
 
-  private record Peer(NettyTransport transport, BlockingQueue<Numbered> messages, BlockingQueue<String> failures) {
+  private record Peer(
+      NettyTransport transport, BlockingQueue<Numbered> messages, BlockingQueue<String> failures) {
     NodeAddress getAddress() {
       return transport.getLocalAddress();
     }
@@ -58,7 +60,10 @@ class NettyTransportTest {
       second.transport().send(first.getAddress(), 3, message);
     }
     for (int number = 0; number < 2_000; number++) {
-      assertThat(first.messages().take()).isEqualTo(second.messages().take()).extracting(Numbered::number).isEqualTo(number);
+      assertThat(first.messages().take())
+          .isEqualTo(second.messages().take())
+          .extracting(Numbered::number)
+          .isEqualTo(number);
     }
   }
 
@@ -68,11 +73,10 @@ class NettyTransportTest {
     Peer receiver = startPeer(TransportConfig.createLoopback());
     eventLoops
         .getGroup()
-        .execute(
-            () -> {
-              sender.transport().send(receiver.getAddress(), PriorityLevels.LOWEST, new Numbered(1, 0));
-              sender.transport().send(receiver.getAddress(), new Numbered(2, 0));
-            });
+        .execute(() -> {
+          sender.transport().send(receiver.getAddress(), PriorityLevels.LOWEST, new Numbered(1, 0));
+          sender.transport().send(receiver.getAddress(), new Numbered(2, 0));
+        });
     assertThat(receiver.messages().take().number()).isEqualTo(2);
   }
 
@@ -97,9 +101,13 @@ class NettyTransportTest {
 
   @Test
   void silentPeerMissesItsHeartbeats() throws Exception {
-    Peer sender = startPeer(new TransportConfig("127.0.0.1", 0, "127.0.0.1", null, null, Duration.ofMillis(100)));
+    Peer sender =
+        startPeer(
+            new TransportConfig("127.0.0.1", 0, "127.0.0.1", null, null, Duration.ofMillis(100)));
     try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
-      sender.transport().send(new NodeAddress("127.0.0.1", silent.getLocalPort()), new Numbered(1, 0));
+      sender
+          .transport()
+          .send(new NodeAddress("127.0.0.1", silent.getLocalPort()), new Numbered(1, 0));
       assertThat(sender.failures().take()).containsAnyOf("missed_heartbeat_count=8", "timed out");
     }
   }
@@ -119,7 +127,11 @@ class NettyTransportTest {
   }
 
   private Peer startPeer(TransportConfig config) throws IOException {
-    Peer peer = new Peer(new NettyTransport(eventLoops, config), new LinkedBlockingQueue<>(), new LinkedBlockingQueue<>());
+    Peer peer =
+        new Peer(
+            new NettyTransport(eventLoops, config),
+            new LinkedBlockingQueue<>(),
+            new LinkedBlockingQueue<>());
     peer.transport().registerHandler(Numbered.TYPE, (_, message) -> peer.messages().add(message));
     peer.transport().addLinkListener((_, reason) -> peer.failures().add(reason));
     peer.transport().acceptConnections();
