@@ -6,6 +6,7 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Value;
 import io.sluice.execution.function.Vectors;
 import io.sluice.plan.Expression.Constant;
 import io.sluice.plan.Expression.Parameter;
@@ -65,17 +66,19 @@ final class ScalarEvaluator extends Evaluator {
   @Override
   FlatVector evaluateOperand(Batch batch) {
     if (scalar == null) {
-      scalar = call != null ? call.createEvaluator(context).evaluateOperand(ONE_ROW) : createLeaf();
+      Value value = computeValue();
+      scalar = expression.getType().createVector();
+      scalar.appendValue(value);
     }
     return scalar;
   }
 
-  private FlatVector createLeaf() {
-    FlatVector vector = expression.getType().createVector();
-    vector.appendValue(
-        expression.getSource() instanceof Parameter parameter
-            ? context.getParameter(parameter.index())
-            : ((Constant) expression.getSource()).value());
-    return vector;
+  private Value computeValue() {
+    if (call != null) {
+      return call.createEvaluator(context).evaluateOperand(ONE_ROW).getValue(0);
+    }
+    return expression.getSource() instanceof Parameter parameter
+        ? context.getParameter(parameter.index())
+        : ((Constant) expression.getSource()).value();
   }
 }

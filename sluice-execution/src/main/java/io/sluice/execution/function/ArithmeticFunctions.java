@@ -90,7 +90,7 @@ final class ArithmeticFunctions {
     registry.addRowFunction("abs; @(numeric) numeric", sameTyper, row -> negateDecimal(row, false));
   }
 
-  private static BigDecimal getDivisor(Row row) {
+  static BigDecimal getDivisor(Row row) {
     if (row.getUnscaled(1).isZero()) {
       throw NumericErrors.createDivisionByZeroError();
     }

@@ -20,6 +20,15 @@ public final class FunctionCatalog {
   static {
     ComparisonFunctions.registerFunctions(REGISTRY);
     ArithmeticFunctions.registerFunctions(REGISTRY);
+    MathFunctions.registerFunctions(REGISTRY);
+    RoundingFunctions.registerFunctions(REGISTRY);
+    SeriesFunctions.registerFunctions(REGISTRY);
+    TimeFunctions.registerFunctions(REGISTRY);
+    TimeTruncation.registerFunctions(REGISTRY);
+    TimeExtraction.registerFunctions(REGISTRY);
+    IntervalFunctions.registerFunctions(REGISTRY);
+    StringFunctions.registerFunctions(REGISTRY);
+    LikeKernel.registerFunctions(REGISTRY);
   }
 
   /** An implementation with the argument types that it requires. */

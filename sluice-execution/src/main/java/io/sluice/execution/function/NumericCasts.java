@@ -143,27 +143,40 @@ final class NumericCasts {
   }
 
   private static void convertDoubleToDecimal(Row row) {
-    double value = row.getDouble(0);
+    DataType type = row.getCall().getResultType();
+    MutableInt128 unscaled = row.startNumber(0);
+    int scale =
+        convertToDecimal(row.getDouble(0), row.getType(0).kind() == TypeKind.REAL, unscaled);
+    if (!DecimalArithmetic.rescale(unscaled, type.scale() - scale)) {
+      throw NumericErrors.createOverflowError(type);
+    }
+    row.returnUnscaled(unscaled);
+  }
+
+  /** Sets {@code unscaled} to the significant digits of {@code value}, and returns their scale. */
+  static int convertToDecimal(double value, boolean real, MutableInt128 unscaled) {
     if (!Double.isFinite(value)) {
       throw QueryException.createUnsupported("numeric value " + value);
     }
-    MathContext digits = row.getType(0).kind() == TypeKind.REAL ? REAL_DIGITS : DOUBLE_DIGITS;
-    double magnitude = Math.abs(value);
-    int scale = digits.getPrecision() - 1 - (int) Math.floor(Math.log10(magnitude));
-    if (magnitude > 0 && scale >= 0 && scale <= MAX_FACTOR_DIGITS) {
-      // The fused operation recovers the rounding error of the product, which decides near a half.
+    MathContext digits = real ? REAL_DIGITS : DOUBLE_DIGITS;
+    // 1233 / 4096 approximates log10(2), so the estimate is the decimal exponent or one less.
+    int maxScale = digits.getPrecision() - 1 - ((Math.getExponent(value) * 1233) >> 12);
+    for (int scale = maxScale;
+        scale >= Math.max(maxScale - 1, 0) && scale <= MAX_FACTOR_DIGITS;
+        scale--) {
       double factor = (double) Decimals.getPowerOfTen(scale);
       double nearest = Math.rint(value * factor);
-      boolean hasAllDigits = Math.abs(nearest) > Decimals.getPowerOfTen(digits.getPrecision() - 1);
-      if (hasAllDigits && Math.abs(Math.fma(value, factor, -nearest)) < 0.5) {
-        MutableInt128 unscaled = row.getUnscaled(0);
-        unscaled.set((long) nearest);
-        if (DecimalArithmetic.rescale(unscaled, row.getCall().getResultType().scale() - scale)) {
-          row.returnUnscaled(unscaled);
-          return;
+      // The fused operation recovers the rounding error of the product, which decides near a half.
+      if (Math.abs(nearest) < (double) Decimals.getPowerOfTen(digits.getPrecision())) {
+        if (Math.abs(Math.fma(value, factor, -nearest)) >= 0.5) {
+          break;
         }
+        unscaled.set((long) nearest);
+        return scale;
       }
     }
-    row.returnDecimal(new BigDecimal(value, digits));
+    BigDecimal rounded = new BigDecimal(value, digits);
+    unscaled.set(rounded.unscaledValue().longValueExact());
+    return rounded.scale();
   }
 }

@@ -114,6 +114,12 @@ public final class Row {
     return number;
   }
 
+  /** Returns the holder of {@link #getUnscaled}, set to {@code value}. */
+  MutableInt128 startNumber(long value) {
+    number.set(value);
+    return number;
+  }
+
   BigDecimal getDecimal(int index) {
     return getUnscaled(index).toBigDecimal(getType(index).scale());
   }
@@ -159,6 +165,12 @@ public final class Row {
       ArrayCodec.appendElements(getData(index), getStart(index), elements);
     }
     return elements;
+  }
+
+  /** Appends the bytes of an argument to {@code target}. */
+  void appendArgument(int index, TextBuffer target) {
+    checkResultSize((long) target.getLength() + getLength(index));
+    target.appendBytes(getData(index), getStart(index), getLength(index));
   }
 
   /** Appends the text form of a non-NULL argument to {@code target}. */

@@ -1,0 +1,77 @@
+package io.sluice.execution.function;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.decimal.Decimals;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.math.BigDecimal;
+import java.util.Iterator;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
+
+/** {@code generate_series} of numbers. */
+final class SeriesFunctions {
+  private SeriesFunctions() {}
+
+  static void registerFunctions(Registry registry) {
+    registry.addSetFunction(
+        "generate_series(int4, int4, int4?) int4", SeriesFunctions::generateIntegers);
+    registry.addSetFunction(
+        "generate_series(int8, int8, int8?) int8", SeriesFunctions::generateIntegers);
+    registry.addOverload(
+        "generate_series(numeric, numeric, numeric?) numeric",
+        (types, _) -> TypeCoercion.findCommonType("generate_series", types),
+        new Implementation.SetReturning(SeriesFunctions::generateDecimals));
+  }
+
+  /**
+   * Creates the series from {@code start} to {@code stop}, which it includes.
+   *
+   * @param direction the sign of the step
+   */
+  static SetFunction.Generator createSeries(
+      long start, long stop, int direction, LongUnaryOperator successor) {
+    checkDirection(direction);
+    return new SetFunction.Generator() {
+      private long next = start;
+      private boolean ended = Long.compare(start, stop) == direction;
+
+      @Override
+      public boolean appendNext(FlatVector target) {
+        if (ended) {
+          return false;
+        }
+        long value = next;
+        ((Int64Vector) target).appendLong(value);
+        next = successor.applyAsLong(value);
+        ended = Long.compare(next, stop) == direction || Long.compare(next, value) != direction;
+        return true;
+      }
+    };
+  }
+
+  private static SetFunction.Generator generateIntegers(Row row) {
+    long step = row.getArgumentCount() > 2 ? row.getLong(2) : 1;
+    return createSeries(row.getLong(0), row.getLong(1), Long.signum(step), value -> value + step);
+  }
+
+  private static SetFunction.Generator generateDecimals(Row row) {
+    BigDecimal step = row.getArgumentCount() > 2 ? row.getDecimal(2) : BigDecimal.ONE;
+    BigDecimal stop = row.getDecimal(1);
+    checkDirection(step.signum());
+    Iterator<BigDecimal> values =
+        Stream.iterate(
+                row.getDecimal(0), value -> value.compareTo(stop) != step.signum(), step::add)
+            .iterator();
+    DataType type = row.getCall().getResultType();
+    return SetFunction.iterateValues(values, value -> Decimals.fromBigDecimal(value, type));
+  }
+
+  private static void checkDirection(int direction) {
+    if (direction == 0) {
+      throw new QueryException(SqlState.INVALID_PARAMETER_VALUE, "step size cannot equal zero");
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package io.sluice.execution.function;
+
+import io.sluice.columnar.LittleEndian;
+import io.sluice.columnar.text.TextBuffer;
+import java.nio.charset.StandardCharsets;
+
+/** Character positions in UTF-8 bytes. */
+final class Utf8 {
+  private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
+
+  private Utf8() {}
+
+  static boolean isAscii(byte[] data, int start, int end) {
+    long bits = 0;
+    int index = start;
+    for (; index + Long.BYTES <= end; index += Long.BYTES) {
+      bits |= LittleEndian.readLong(data, index);
+    }
+    for (; index < end; index++) {
+      bits |= data[index];
+    }
+    return (bits & HIGH_BITS) == 0;
+  }
+
+  static int countCharacters(byte[] data, int start, int end) {
+    int count = end - start;
+    int index = start;
+    for (; index + Long.BYTES <= end; index += Long.BYTES) {
+      long word = LittleEndian.readLong(data, index);
+      count -= Long.bitCount(word & ~(word << 1) & HIGH_BITS);
+    }
+    for (; index < end; index++) {
+      count -= isContinuation(data[index]) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Returns the offset {@code count} characters after {@code start}, at most {@code end}. */
+  static int skipCharacters(byte[] data, int start, int end, long count) {
+    if (count >= end - start) {
+      return end;
+    }
+    int index = start;
+    for (long remaining = count; remaining > 0 && index < end; remaining--) {
+      do {
+        index++;
+      } while (index < end && isContinuation(data[index]));
+    }
+    return index;
+  }
+
+  /** Returns the offset {@code count} characters before {@code end}, at least {@code start}. */
+  static int skipCharactersBackward(byte[] data, int start, int end, long count) {
+    int index = end;
+    for (long remaining = count; remaining > 0 && index > start; remaining--) {
+      do {
+        index--;
+      } while (index > start && isContinuation(data[index]));
+    }
+    return index;
+  }
+
+  /** Appends the text with each character mapped to upper or lower case. */
+  static void appendConverted(
+      byte[] data, int start, int end, boolean uppercase, TextBuffer target) {
+    if (isAscii(data, start, end)) {
+      int offset = target.getLength();
+      convertAscii(data, start, end, uppercase, target.reserveBytes(end - start), offset);
+      target.setLength(offset + end - start);
+      return;
+    }
+    StringBuilder converted = new StringBuilder(end - start);
+    new String(data, start, end - start, StandardCharsets.UTF_8)
+        .codePoints()
+        .map(uppercase ? Character::toUpperCase : Character::toLowerCase)
+        .forEach(converted::appendCodePoint);
+    target.appendText(converted.toString());
+  }
+
+  /** Converts the case of ASCII text, eight bytes at a time. */
+  static void convertAscii(
+      byte[] data, int start, int end, boolean uppercase, byte[] target, int offset) {
+    int first = uppercase ? 'a' : 'A';
+    long toFirst = (0x80L - first) * (HIGH_BITS >>> 7);
+    long pastLast = (0x80L - first - 26) * (HIGH_BITS >>> 7);
+    int index = start;
+    for (; index + Long.BYTES <= end; index += Long.BYTES) {
+      long word = LittleEndian.readLong(data, index);
+      long letters = (word + toFirst) & ~(word + pastLast) & HIGH_BITS;
+      LittleEndian.writeLong(target, offset + index - start, word ^ (letters >>> 2));
+    }
+    for (; index < end; index++) {
+      int character = data[index];
+      target[offset + index - start] =
+          (byte) (character >= first && character < first + 26 ? character ^ 0x20 : character);
+    }
+  }
+
+  private static boolean isContinuation(byte value) {
+    return (value & 0xC0) == 0x80;
+  }
+}
