@@ -1,0 +1,49 @@
+package io.sluice.storage.catalog;
+
+import io.sluice.columnar.Value;
+import io.sluice.columnar.VectorHasher;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** All tables at one moment. Immutable. */
+public final class CatalogSnapshot {
+  private final Map<String, TableSnapshot> tablesByName = new HashMap<>();
+  private final List<TableSnapshot> tables;
+  private final long schemaVersion;
+
+  public CatalogSnapshot(List<TableSnapshot> tables) {
+    this.tables = tables.stream().sorted(Comparator.comparing(TableSnapshot::getName)).toList();
+    StringBuilder schemas = new StringBuilder();
+    for (TableSnapshot table : this.tables) {
+      tablesByName.put(table.getName(), table);
+      schemas.append(table.getName()).append(table.getColumns());
+    }
+    this.schemaVersion = VectorHasher.hashValue(Value.fromText(schemas.toString()));
+  }
+
+  /**
+   * Returns the table with exactly this name, or null.
+   *
+   * @throws QueryException if the table exists, but none of its files gives it a schema
+   */
+  public @Nullable TableSnapshot findTable(String name) {
+    TableSnapshot table = tablesByName.get(name);
+    if (table != null && table.getColumns().isEmpty()) {
+      table.checkReadable();
+    }
+    return table;
+  }
+
+  /** Returns the tables in the order of their names. */
+  public List<TableSnapshot> listTables() {
+    return tables;
+  }
+
+  /** Returns a hash of all table names and columns. Adding or removing files does not change it. */
+  public long getSchemaVersion() {
+    return schemaVersion;
+  }
+}

@@ -1,0 +1,170 @@
+package io.sluice.storage.catalog;
+
+import io.sluice.columnar.Column;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.io.Clock;
+import io.sluice.storage.parquet.ParquetFile;
+import io.sluice.storage.parquet.ParquetFooter;
+import io.sluice.storage.source.FooterCache;
+import io.sluice.storage.store.StoredObject;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks the table that is made of the Parquet files below one directory. Not thread-safe.
+ *
+ * <p>An unreadable file makes every scan of the table fail. The exception is a file that is still
+ * being written: one without a trailer that was never readable, and that appeared or changed within
+ * {@link #WRITE_TIMEOUT}.
+ */
+final class DirectoryTable {
+  static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
+
+  private static final System.Logger LOGGER = System.getLogger(DirectoryTable.class.getName());
+  private static final Pattern PARQUET_EXTENSION = Pattern.compile("(?i)parquet|parq|pq");
+  private static final int CONCURRENT_FOOTER_READS = 16;
+
+  private final String location;
+  private final FooterCache footers;
+  private final Clock clock;
+  private final TableAssembler assembler;
+  private final Map<List<Column>, List<Column>> schemas = new ConcurrentHashMap<>();
+  private Map<String, FileState> states = Map.of();
+  private @Nullable TableSnapshot snapshot;
+
+  /** The outcome of reading the footer of one version of a file. */
+  private sealed interface FileState {
+    StoredObject object();
+  }
+
+  private record Readable(StoredObject object, CatalogFile file) implements FileState {}
+
+  private record Incomplete(StoredObject object, QueryException failure, long deadlineNanos)
+      implements FileState {}
+
+  private record Unreadable(StoredObject object, QueryException failure, boolean wasReadable)
+      implements FileState {}
+
+  DirectoryTable(
+      String name, String location, String tenantColumn, FooterCache footers, Clock clock) {
+    this.location = location;
+    this.footers = footers;
+    this.clock = clock;
+    this.assembler = new TableAssembler(name, location, tenantColumn, footers);
+  }
+
+  /**
+   * Returns the table's snapshot for the current {@code listing} of its directory, or null if it
+   * has no files. If this throws, the next call starts from the same previous state.
+   *
+   * @param isFirstListing whether nothing is known about when the files appeared
+   */
+  @Nullable TableSnapshot refreshSnapshot(List<StoredObject> listing, boolean isFirstListing) {
+    Map<String, FileState> current = new HashMap<>();
+    List<StoredObject> changedObjects = new ArrayList<>();
+    for (StoredObject object : listing) {
+      FileState state = states.get(object.location());
+      if (state != null && state.object().equals(object) && !hasTransientFailure(state)) {
+        current.put(object.location(), expireState(state));
+      } else if (isDataFile(object)) {
+        changedObjects.add(object);
+      }
+    }
+    changedObjects.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                CONCURRENT_FOOTER_READS, object -> readState(object, isFirstListing)))
+        .forEach(state -> current.put(state.object().location(), state));
+    if (!current.equals(states)) {
+      snapshot = assembleSnapshot(current.values());
+      states = current;
+    }
+    return snapshot;
+  }
+
+  private @Nullable TableSnapshot assembleSnapshot(Collection<FileState> current) {
+    List<FileState> sorted = new ArrayList<>(current);
+    sorted.sort(Comparator.comparing(state -> state.object().location()));
+    List<CatalogFile> files = new ArrayList<>();
+    QueryException failure = null;
+    for (FileState state : sorted) {
+      if (state instanceof Readable readable) {
+        files.add(readable.file());
+      } else if (state instanceof Unreadable unreadable && failure == null) {
+        failure = unreadable.failure();
+      }
+    }
+    List<Column> columns = List.of();
+    try {
+      columns = SchemaMerger.mergeSchemas(location, files);
+    } catch (QueryException exception) {
+      failure = exception;
+    }
+    if (failure != null) {
+      LOGGER.log(System.Logger.Level.WARNING, failure.getMessage());
+      return assembler.assembleFailedTable(columns, failure);
+    }
+    if (files.isEmpty()) {
+      // A table whose files were all deleted keeps its columns while its directory exists.
+      columns = snapshot == null ? List.of() : snapshot.getColumns();
+    }
+    return columns.isEmpty() ? null : assembler.assembleTable(columns, files);
+  }
+
+  private FileState readState(StoredObject object, boolean isFirstListing) {
+    FileState previous = states.get(object.location());
+    boolean wasReadable =
+        previous instanceof Readable
+            || (previous instanceof Unreadable unreadable && unreadable.wasReadable());
+    try {
+      ParquetFooter footer = footers.getFooter(object);
+      return new Readable(object, CatalogFile.summarizeFooter(object, footer, schemas));
+    } catch (QueryException failure) {
+      boolean isChanging = failure.getSqlState() == SqlState.UNDEFINED_FILE;
+      if (!wasReadable && (isChanging || (!isFirstListing && lacksTrailer(object)))) {
+        return new Incomplete(object, failure, clock.getNanos() + WRITE_TIMEOUT.toNanos());
+      }
+      return new Unreadable(object, failure, wasReadable);
+    }
+  }
+
+  private boolean lacksTrailer(StoredObject object) {
+    try (ParquetFile file = new ParquetFile(footers.getStore(), object)) {
+      return !file.hasTrailer();
+    } catch (QueryException failure) {
+      return failure.getSqlState() == SqlState.UNDEFINED_FILE;
+    }
+  }
+
+  private FileState expireState(FileState state) {
+    return state instanceof Incomplete incomplete
+            && clock.getNanos() - incomplete.deadlineNanos() >= 0
+        ? new Unreadable(state.object(), incomplete.failure(), false)
+        : state;
+  }
+
+  private static boolean hasTransientFailure(FileState state) {
+    return state instanceof Unreadable unreadable
+        && (unreadable.failure().getSqlState() == SqlState.IO_ERROR
+            || unreadable.failure().getSqlState() == SqlState.UNDEFINED_FILE);
+  }
+
+  /** Hive and Trino write Parquet files without an extension; empty ones are markers. */
+  private static boolean isDataFile(StoredObject object) {
+    String fileName = object.location().substring(object.location().lastIndexOf('/') + 1);
+    int separator = fileName.lastIndexOf('.');
+    return separator < 0
+        ? object.size() > 0
+        : PARQUET_EXTENSION.matcher(fileName.substring(separator + 1)).matches();
+  }
+}

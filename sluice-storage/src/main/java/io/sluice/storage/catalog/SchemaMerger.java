@@ -1,0 +1,53 @@
+package io.sluice.storage.catalog;
+
+import io.sluice.columnar.Column;
+import io.sluice.columnar.DataType;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.source.HivePartitions;
+import io.sluice.storage.source.TypeWidening;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Derives a table's columns from its files: their union by name, then the partition keys. */
+final class SchemaMerger {
+  private SchemaMerger() {}
+
+  /** Fails with 42804 if a column has types in two files that no one type can hold. */
+  static List<Column> mergeSchemas(String tableLocation, List<CatalogFile> files) {
+    Map<String, DataType> types = new LinkedHashMap<>();
+    Map<String, Set<String>> partitionValues = new LinkedHashMap<>();
+    Set<List<Column>> mergedSchemas = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (CatalogFile file : files) {
+      if (mergedSchemas.add(file.columns())) {
+        for (Column column : file.columns()) {
+          types.merge(column.name(), column.type(), (known, _) -> widenType(known, column, file));
+        }
+      }
+      HivePartitions.parsePath(tableLocation, file.object().location())
+          .forEach((key, value) ->
+              value.ifPresent(partitionValues.computeIfAbsent(key, _ -> new HashSet<>())::add));
+    }
+    partitionValues.forEach(
+        (key, values) -> types.computeIfAbsent(key, _ -> HivePartitions.inferType(values)));
+    return types.entrySet().stream()
+        .map(entry -> new Column(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  private static DataType widenType(DataType knownType, Column column, CatalogFile file) {
+    DataType commonType = TypeWidening.findCommonType(knownType, column.type());
+    if (commonType == null) {
+      throw new QueryException(
+          SqlState.DATATYPE_MISMATCH,
+          "column \"%s\" has type %s in file \"%s\" and the incompatible type %s in earlier files"
+              .formatted(column.name(), column.type(), file.object().location(), knownType));
+    }
+    return commonType;
+  }
+}

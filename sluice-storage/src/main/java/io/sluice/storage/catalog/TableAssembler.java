@@ -1,0 +1,64 @@
+package io.sluice.storage.catalog;
+
+import io.sluice.columnar.Column;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.storage.source.FileSlice;
+import io.sluice.storage.source.FooterCache;
+import io.sluice.storage.source.SourceSet;
+import io.sluice.storage.source.TableLayout;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Builds the snapshots of one table from its files, reusing the sets that have not changed. */
+final class TableAssembler {
+  /** A smaller table is one segment: filtering it costs less than a segment for each bucket. */
+  private static final int MIN_CLUSTERED_ROW_COUNT = 8192;
+
+  private final String name;
+  private final String location;
+  private final String tenantColumn;
+  private final FooterCache footers;
+  private Map<Long, SourceSetSummary> setsById = Map.of();
+
+  TableAssembler(String name, String location, String tenantColumn, FooterCache footers) {
+    this.name = name;
+    this.location = location;
+    this.tenantColumn = tenantColumn;
+    this.footers = footers;
+  }
+
+  /** Builds the snapshot of {@code files}, which are sorted by location. Blocks. */
+  TableSnapshot assembleTable(List<Column> columns, List<CatalogFile> files) {
+    int tenantColumnIndex = TableLayout.findTenantColumn(columns, tenantColumn);
+    boolean isClustered =
+        tenantColumnIndex >= 0
+            && columns.get(tenantColumnIndex).type().hasBitwiseEquality()
+            && files.stream().mapToLong(CatalogFile::rowCount).sum() >= MIN_CLUSTERED_ROW_COUNT;
+    TableLayout layout = TableLayout.createLayout(columns, isClustered ? tenantColumnIndex : -1);
+    long targetWeight =
+        isClustered
+            ? SourceSetPlanner.CLUSTERED_TARGET_WEIGHT
+            : SourceSetPlanner.UNCLUSTERED_TARGET_WEIGHT;
+    Map<Long, SourceSetSummary> sets = new LinkedHashMap<>();
+    for (List<FileSlice> slices : SourceSetPlanner.planSets(files, targetWeight)) {
+      SourceSet set = SourceSet.describeFiles(layout, location, slices);
+      SourceSetSummary summary = setsById.get(set.id());
+      sets.put(
+          set.id(),
+          summary != null ? summary : new SourceSetSummary(set, set.openData(footers).getIndex()));
+    }
+    setsById = sets;
+    return new TableSnapshot(name, layout, tenantColumnIndex, List.copyOf(sets.values()), null);
+  }
+
+  /** Builds a snapshot whose scans fail with {@code failure}. */
+  TableSnapshot assembleFailedTable(List<Column> columns, QueryException failure) {
+    return new TableSnapshot(
+        name,
+        TableLayout.createLayout(columns, -1),
+        TableLayout.findTenantColumn(columns, tenantColumn),
+        List.of(),
+        failure);
+  }
+}

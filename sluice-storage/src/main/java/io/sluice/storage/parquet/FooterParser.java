@@ -1,0 +1,144 @@
+package io.sluice.storage.parquet;
+
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.LittleEndian;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.Values;
+import io.sluice.columnar.VectorHasher;
+import io.sluice.runtime.error.QueryException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Type;
+import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a serialized footer into its validated, compact form. */
+final class FooterParser {
+  /** Longer minimums are truncated and longer maximums are dropped, to bound catalog memory. */
+  private static final int MAX_BOUND_BYTES = 128;
+
+  private static final int TYPICAL_STRING_BYTES = 12;
+
+  private FooterParser() {}
+
+  /** Parses {@code footer}, which follows {@code dataEnd} bytes of the file. */
+  static ParquetFooter parseFooter(byte[] footer, long dataEnd) throws IOException {
+    FileMetaData metadata = Util.readFileMetaData(new ByteArrayInputStream(footer));
+    if (metadata.isSetEncryption_algorithm()) {
+      throw QueryException.createUnsupported("encrypted Parquet");
+    }
+    ParquetField.Struct schema = SchemaParser.parseSchema(metadata.getSchema());
+    List<ParquetField.Primitive> leaves = schema.listLeaves();
+    List<RowGroup> rowGroups = new ArrayList<>();
+    for (var rowGroup : metadata.getRow_groups()) {
+      if (rowGroup.getNum_rows() < 0 || rowGroup.getColumnsSize() != leaves.size()) {
+        throw new MalformedParquetException(
+            "row group has num_rows=%d and column_count=%d, expected %d columns"
+                .formatted(rowGroup.getNum_rows(), rowGroup.getColumnsSize(), leaves.size()));
+      }
+      if (rowGroup.getNum_rows() == 0) {
+        continue;
+      }
+      ColumnChunk[] chunks = new ColumnChunk[leaves.size()];
+      for (int index = 0; index < chunks.length; index++) {
+        boolean hasTypeOrder =
+            metadata.isSetColumn_orders()
+                && metadata.getColumn_orders().get(index).isSetTYPE_ORDER();
+        ColumnMetaData column = rowGroup.getColumns().get(index).getMeta_data();
+        chunks[index] = parseChunk(column, leaves.get(index).type(), hasTypeOrder, dataEnd);
+      }
+      rowGroups.add(new RowGroup(Math.toIntExact(rowGroup.getNum_rows()), chunks));
+    }
+    return new ParquetFooter(schema, List.copyOf(rowGroups), hashFooter(footer));
+  }
+
+  static long hashFooter(byte[] footer) {
+    return VectorHasher.hashBytes(footer, 0, footer.length);
+  }
+
+  private static ColumnChunk parseChunk(
+      ColumnMetaData column, PrimitiveType type, boolean hasTypeOrder, long dataEnd) {
+    long offset = column.getData_page_offset();
+    long dictionaryOffset = column.getDictionary_page_offset();
+    if (dictionaryOffset > 0 && (dictionaryOffset < offset || offset == 0)) {
+      offset = dictionaryOffset;
+    }
+    long length = column.getTotal_compressed_size();
+    if (offset < 0 || length < 0 || length > dataEnd - offset) {
+      throw new MalformedParquetException(
+          "column chunk with offset=%d, length=%d ends after data_end=%d"
+              .formatted(offset, length, dataEnd));
+    }
+    Statistics statistics = column.isSetStatistics() ? column.getStatistics() : new Statistics();
+    Value min = Values.NULL;
+    Value max = Values.NULL;
+    if (hasOrderedBounds(type)) {
+      if (statistics.isSetMin_value() && (hasTypeOrder || hasSignedOrder(type))) {
+        min = parseBound(statistics.getMin_value(), type, false);
+        max = parseBound(statistics.getMax_value(), type, true);
+      } else if (hasSignedOrder(type)) {
+        min = parseBound(statistics.getMin(), type, false);
+        max = parseBound(statistics.getMax(), type, true);
+      }
+    }
+    return new ColumnChunk(
+        offset,
+        length,
+        column.getTotal_uncompressed_size(),
+        column.getNum_values(),
+        column.getCodec(),
+        statistics.isSetNull_count() ? statistics.getNull_count() : -1,
+        Math.clamp(
+            statistics.isSetDistinct_count()
+                ? statistics.getDistinct_count()
+                : estimateDictionarySize(column.getData_page_offset() - offset, type),
+            -1,
+            Integer.MAX_VALUE),
+        min,
+        max);
+  }
+
+  /** Estimates the entries of a dictionary page of {@code pageBytes}; -1 if there is none. */
+  private static long estimateDictionarySize(long pageBytes, PrimitiveType type) {
+    int entryBytes = type.byteLength() > 0 ? type.byteLength() : TYPICAL_STRING_BYTES;
+    return pageBytes <= 0 ? -1 : Math.max(1, pageBytes / entryBytes);
+  }
+
+  /** Floating-point bounds omit NaN, which SQL orders above every number, so they are not used. */
+  private static boolean hasOrderedBounds(PrimitiveType type) {
+    return type.dataType().hasBitwiseEquality() && type.physicalType() != Type.INT96;
+  }
+
+  /** Returns whether the deprecated statistics, which use signed comparison, are valid. */
+  private static boolean hasSignedOrder(PrimitiveType type) {
+    return (type.physicalType() == Type.INT32 || type.physicalType() == Type.INT64)
+        && type.conversion() != PrimitiveType.Conversion.UNSIGNED_INT32
+        && type.conversion() != PrimitiveType.Conversion.UNSIGNED_INT64;
+  }
+
+  private static Value parseBound(byte @Nullable [] bytes, PrimitiveType type, boolean isMax) {
+    if (bytes == null || (type.byteLength() > 0 && bytes.length != type.byteLength())) {
+      return Values.NULL;
+    }
+    FlatVector physical = type.createPhysicalVector();
+    switch (type.physicalType()) {
+      case BOOLEAN -> physical.appendValue(Value.fromBoolean(bytes.length > 0 && bytes[0] != 0));
+      case INT32 -> ((Int64Vector) physical).appendLong(LittleEndian.readInt(bytes, 0));
+      case INT64 -> ((Int64Vector) physical).appendLong(LittleEndian.readLong(bytes, 0));
+      default -> {
+        if (isMax && bytes.length > MAX_BOUND_BYTES) {
+          return Values.NULL;
+        }
+        ((BytesVector) physical).appendBytes(bytes, 0, Math.min(bytes.length, MAX_BOUND_BYTES));
+      }
+    }
+    return type.convertValues(physical).getValue(0);
+  }
+}

@@ -1,0 +1,132 @@
+package io.sluice.storage.parquet;
+
+import io.airlift.compress.v3.Decompressor;
+import io.airlift.compress.v3.MalformedInputException;
+import io.airlift.compress.v3.lz4.Lz4Decompressor;
+import io.airlift.compress.v3.snappy.SnappyDecompressor;
+import io.airlift.compress.v3.zstd.ZstdDecompressor;
+import io.airlift.compress.v3.zstd.ZstdInputStream;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.ScopedBudget;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.lz4.BlockLZ4CompressorInputStream;
+import org.apache.commons.compress.compressors.snappy.SnappyCompressorInputStream;
+import org.apache.commons.io.input.BoundedInputStream;
+import org.apache.parquet.format.CompressionCodec;
+import org.brotli.dec.BrotliInputStream;
+
+/** Decompresses pages: ordinary ones at once, and large ones as their values are read. */
+final class PageDecompressor {
+  /** Some writers put a whole column chunk of up to 100 MB in one page. */
+  static final int MAX_BUFFERED_PAGE_BYTES = 4 << 20;
+
+  private static final int STREAM_WINDOW_BYTES = 64 * 1024;
+  private static final int ZSTD_STREAM_STATE_BYTES = 4 << 20;
+  private static final int HADOOP_BLOCK_HEADER_BYTES = 2 * Integer.BYTES;
+
+  private final ScopedBudget streamBudget;
+
+  PageDecompressor(MemoryBudget budget) {
+    this.streamBudget = new ScopedBudget(budget);
+  }
+
+  /**
+   * Makes {@code target} the decompressed form of the next {@code compressedBytes} of {@code
+   * source}. The target may keep reading from the source until it is reset.
+   */
+  void decompressPage(
+      CompressionCodec codec,
+      ByteInput source,
+      int compressedBytes,
+      int pageBytes,
+      ByteInput target)
+      throws IOException {
+    if (pageBytes == 0) {
+      target.resetToLength(0);
+    } else if (isStreamed(codec, pageBytes)) {
+      InputStream compressed =
+          BoundedInputStream.builder().setInputStream(source).setMaxCount(compressedBytes).get();
+      target.resetToStream(openStream(codec, compressed), pageBytes, STREAM_WINDOW_BYTES);
+    } else if (codec == CompressionCodec.UNCOMPRESSED) {
+      source.moveBytes(compressedBytes, target);
+    } else {
+      int offset = source.consumeBytes(compressedBytes);
+      byte[] input = source.getBuffer();
+      byte[] output = target.resetToLength(pageBytes);
+      if (codec == CompressionCodec.LZ4
+          && decompressHadoopBlocks(ByteBuffer.wrap(input, offset, compressedBytes), output)
+              == pageBytes) {
+        return;
+      }
+      int byteCount =
+          createDecompressor(codec)
+              .decompress(input, offset, compressedBytes, output, 0, pageBytes);
+      if (byteCount != pageBytes) {
+        throw new MalformedParquetException(
+            "page has byte_count=%d, expected %d".formatted(byteCount, pageBytes));
+      }
+    }
+  }
+
+  private static boolean isStreamed(CompressionCodec codec, int pageBytes) {
+    return switch (codec) {
+      case GZIP, BROTLI -> true;
+      case LZ4, LZO -> false;
+      case UNCOMPRESSED, SNAPPY, ZSTD, LZ4_RAW -> pageBytes > MAX_BUFFERED_PAGE_BYTES;
+    };
+  }
+
+  private InputStream openStream(CompressionCodec codec, InputStream compressed)
+      throws IOException {
+    return switch (codec) {
+      case GZIP -> new GZIPInputStream(compressed, 8192);
+      case BROTLI -> new BrotliInputStream(compressed);
+      case SNAPPY -> new SnappyCompressorInputStream(compressed, STREAM_WINDOW_BYTES);
+      case LZ4_RAW -> new BlockLZ4CompressorInputStream(compressed);
+      case ZSTD -> {
+        streamBudget.reserveAtLeast(ZSTD_STREAM_STATE_BYTES);
+        yield new ZstdInputStream(compressed);
+      }
+      default -> compressed;
+    };
+  }
+
+  private static Decompressor createDecompressor(CompressionCodec codec) {
+    return switch (codec) {
+      case SNAPPY -> SnappyDecompressor.create();
+      case ZSTD -> ZstdDecompressor.create();
+      case LZ4, LZ4_RAW -> Lz4Decompressor.create();
+      default -> throw QueryException.createUnsupported("Parquet compression codec " + codec);
+    };
+  }
+
+  /**
+   * Decompresses LZ4 blocks in Hadoop's framing and returns the output size, or -1 if the input is
+   * not framed that way: some writers store one raw block under the same codec.
+   */
+  private static int decompressHadoopBlocks(ByteBuffer input, byte[] output) {
+    Decompressor decompressor = Lz4Decompressor.create();
+    int outputBytes = 0;
+    while (input.remaining() >= HADOOP_BLOCK_HEADER_BYTES) {
+      int blockBytes = input.getInt();
+      int compressedBytes = input.getInt();
+      if (Integer.compareUnsigned(blockBytes, output.length - outputBytes) > 0
+          || Integer.compareUnsigned(compressedBytes, input.remaining()) > 0) {
+        return -1;
+      }
+      try {
+        outputBytes +=
+            decompressor.decompress(
+                input.array(), input.position(), compressedBytes, output, outputBytes, blockBytes);
+      } catch (MalformedInputException | IllegalArgumentException _) {
+        return -1;
+      }
+      input.position(input.position() + compressedBytes);
+    }
+    return input.hasRemaining() ? -1 : outputBytes;
+  }
+}

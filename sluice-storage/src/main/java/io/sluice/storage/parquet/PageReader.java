@@ -1,0 +1,148 @@
+package io.sluice.storage.parquet;
+
+import io.sluice.runtime.error.QueryException;
+import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.ReadableObject;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.zip.CRC32;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.Util;
+
+/** Iterates over the pages of a column chunk and exposes their levels and value bytes. */
+final class PageReader {
+  private final ReadableObject object;
+  private final ParquetField.Primitive leaf;
+  private final PageDecompressor decompressor;
+  private final ByteInput chunkInput;
+  private final ByteInput valueInput;
+  private final ByteInput repetitionInput;
+  private final ByteInput definitionInput;
+  private CompressionCodec codec = CompressionCodec.UNCOMPRESSED;
+
+  /** The bytes of the chunk that follow the current page. */
+  private long followingBytes;
+
+  PageReader(ReadableObject object, ParquetField.Primitive leaf, MemoryBudget budget) {
+    this.object = object;
+    this.leaf = leaf;
+    this.decompressor = new PageDecompressor(budget);
+    this.chunkInput = new ByteInput(budget);
+    this.valueInput = new ByteInput(budget);
+    this.repetitionInput = new ByteInput(budget);
+    this.definitionInput = new ByteInput(budget);
+  }
+
+  void openChunk(ColumnChunk chunk) {
+    chunkInput.resetToStream(
+        new ObjectStream(object, chunk.offset()), chunk.length(), object.getPreferredReadBytes());
+    codec = chunk.codec();
+    followingBytes = chunk.length();
+  }
+
+  /** Skips what remains of the current page and returns the header of the next one. */
+  PageHeader readHeader() throws IOException {
+    chunkInput.skipBytes(chunkInput.getRemainingBytes() - followingBytes);
+    PageHeader header = Util.readPageHeader(chunkInput);
+    followingBytes = chunkInput.getRemainingBytes() - header.getCompressed_page_size();
+    if (followingBytes < 0
+        || header.getCompressed_page_size() < 0
+        || header.getUncompressed_page_size() < 0) {
+      throw new MalformedParquetException(
+          "page with compressed_page_size=%d, uncompressed_page_size=%d does not fit its chunk"
+              .formatted(header.getCompressed_page_size(), header.getUncompressed_page_size()));
+    }
+    return header;
+  }
+
+  /** Fills the three inputs from the page whose {@code header} was just read. */
+  void openPage(PageHeader header) throws IOException {
+    int compressedBytes = header.getCompressed_page_size();
+    int pageBytes = header.getUncompressed_page_size();
+    if (header.isSetCrc() && compressedBytes <= PageDecompressor.MAX_BUFFERED_PAGE_BYTES) {
+      verifyChecksum(header.getCrc(), compressedBytes);
+    }
+    CompressionCodec pageCodec = codec;
+    if (header.getType() == PageType.DATA_PAGE_V2) {
+      var page = header.getData_page_header_v2();
+      chunkInput.moveBytes(page.getRepetition_levels_byte_length(), repetitionInput);
+      chunkInput.moveBytes(page.getDefinition_levels_byte_length(), definitionInput);
+      int levelBytes =
+          page.getRepetition_levels_byte_length() + page.getDefinition_levels_byte_length();
+      compressedBytes -= levelBytes;
+      pageBytes -= levelBytes;
+      pageCodec = page.isIs_compressed() ? codec : CompressionCodec.UNCOMPRESSED;
+    }
+    decompressor.decompressPage(pageCodec, chunkInput, compressedBytes, pageBytes, valueInput);
+    if (header.getType() == PageType.DATA_PAGE) {
+      var page = header.getData_page_header();
+      moveLevels(leaf.repetitionLevel(), page.getRepetition_level_encoding(), repetitionInput);
+      moveLevels(leaf.definitionLevel(), page.getDefinition_level_encoding(), definitionInput);
+    }
+  }
+
+  ByteInput getValueInput() {
+    return valueInput;
+  }
+
+  ByteInput getRepetitionInput() {
+    return repetitionInput;
+  }
+
+  ByteInput getDefinitionInput() {
+    return definitionInput;
+  }
+
+  private void moveLevels(int maxLevel, Encoding encoding, ByteInput target) {
+    if (maxLevel == 0) {
+      return;
+    }
+    if (encoding != Encoding.RLE) {
+      throw QueryException.createUnsupported("Parquet level encoding " + encoding);
+    }
+    valueInput.moveBytes(valueInput.readInt(), target);
+  }
+
+  private void verifyChecksum(int expectedChecksum, int compressedBytes) {
+    int offset = chunkInput.requireBytes(compressedBytes);
+    CRC32 checksum = new CRC32();
+    checksum.update(chunkInput.getBuffer(), offset, compressedBytes);
+    if ((int) checksum.getValue() != expectedChecksum) {
+      throw new MalformedParquetException(
+          "page has crc=%08x, expected %08x".formatted(checksum.getValue(), expectedChecksum));
+    }
+  }
+
+  /** The bytes of an object from a position onwards. {@link ByteInput} bounds the reads. */
+  private static final class ObjectStream extends InputStream {
+    private final ReadableObject object;
+    private long position;
+
+    ObjectStream(ReadableObject object, long position) {
+      this.object = object;
+      this.position = position;
+    }
+
+    @Override
+    public int read() {
+      byte[] next = new byte[1];
+      return read(next, 0, 1) == 1 ? next[0] & 0xFF : -1;
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) {
+      object.readFully(position, target, offset, length);
+      position += length;
+      return length;
+    }
+
+    @Override
+    public long skip(long length) {
+      position += length;
+      return length;
+    }
+  }
+}

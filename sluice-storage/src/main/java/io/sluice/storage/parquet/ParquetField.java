@@ -1,0 +1,63 @@
+package io.sluice.storage.parquet;
+
+import io.sluice.columnar.DataType;
+import java.util.List;
+
+/** A node of a file's schema, with Parquet's list and map conventions resolved. */
+public sealed interface ParquetField {
+  /** Returns the definition level from which a value of this field is not NULL. */
+  int definitionLevel();
+
+  /** Returns the SQL type: lists are arrays, and structs and maps are JSON objects. */
+  DataType getDataType();
+
+  /** Returns the leaf columns that store this field, in file order. */
+  List<Primitive> listLeaves();
+
+  /** A named child of the root or of a struct. {@code fieldId} is -1 if the file has none. */
+  record Member(String name, int fieldId, ParquetField field) {}
+
+  /** A leaf column. {@code repetitionLevel} is the number of lists around it. */
+  record Primitive(int leafIndex, int definitionLevel, int repetitionLevel, PrimitiveType type)
+      implements ParquetField {
+    @Override
+    public DataType getDataType() {
+      return type.dataType();
+    }
+
+    @Override
+    public List<Primitive> listLeaves() {
+      return List.of(this);
+    }
+  }
+
+  /** A group of named fields. */
+  record Struct(int definitionLevel, List<Member> members) implements ParquetField {
+    @Override
+    public DataType getDataType() {
+      return DataType.JSON;
+    }
+
+    @Override
+    public List<Primitive> listLeaves() {
+      return members.stream().flatMap(member -> member.field().listLeaves().stream()).toList();
+    }
+  }
+
+  /**
+   * A list, or a map whose elements are structs of a key and a value. It has elements from {@code
+   * definitionLevel + 1}, and {@code repetitionLevel} marks each element after the first.
+   */
+  record Repeated(int definitionLevel, int repetitionLevel, boolean isMap, ParquetField element)
+      implements ParquetField {
+    @Override
+    public DataType getDataType() {
+      return isMap ? DataType.JSON : DataType.createArray(element.getDataType());
+    }
+
+    @Override
+    public List<Primitive> listLeaves() {
+      return element.listLeaves();
+    }
+  }
+}

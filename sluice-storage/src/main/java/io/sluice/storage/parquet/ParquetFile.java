@@ -1,0 +1,148 @@
+package io.sluice.storage.parquet;
+
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.LittleEndian;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.ObjectStore;
+import io.sluice.storage.store.ReadableObject;
+import io.sluice.storage.store.StoredObject;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** An open Parquet file. Every failure is a {@link QueryException} that names the file. */
+public final class ParquetFile implements AutoCloseable {
+  private static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
+  private static final byte[] ENCRYPTED_MAGIC = "PARE".getBytes(StandardCharsets.US_ASCII);
+  private static final int TRAILER_BYTES = Integer.BYTES + MAGIC.length;
+  private static final int MAX_FOOTER_BYTES = 256 << 20;
+
+  /** The first read covers this many bytes at the end of the file, which hold most footers. */
+  private static final int TAIL_BYTES = 16 * 1024;
+
+  private final StoredObject object;
+  private final ReadableObject input;
+
+  public ParquetFile(ObjectStore store, StoredObject object) {
+    this.object = object;
+    this.input = store.openObject(object);
+  }
+
+  public ParquetFooter readFooter() {
+    try {
+      byte[] footer = readFooterBytes();
+      return FooterParser.parseFooter(footer, object.size() - TRAILER_BYTES - footer.length);
+    } catch (IOException | RuntimeException exception) {
+      throw describeFailure(exception);
+    }
+  }
+
+  /** Returns whether the file ends with the magic number, which a writer writes last. */
+  public boolean hasTrailer() {
+    byte[] magic = new byte[MAGIC.length];
+    if (object.size() < MAGIC.length + TRAILER_BYTES) {
+      return false;
+    }
+    input.readFully(object.size() - magic.length, magic, 0, magic.length);
+    return Arrays.equals(magic, MAGIC) || Arrays.equals(magic, ENCRYPTED_MAGIC);
+  }
+
+  /** Fails with 58P01 unless the file has the content whose footer had {@code expectedHash}. */
+  public void verifyIdentity(long expectedHash) {
+    try {
+      if (!input.hasListedVersion() && FooterParser.hashFooter(readFooterBytes()) != expectedHash) {
+        throw ObjectStore.createVanishedError(object.location());
+      }
+    } catch (MalformedParquetException _) {
+      throw ObjectStore.createVanishedError(object.location());
+    }
+  }
+
+  /** Creates a reader of a top-level {@code field}, in the field's own type. */
+  public ColumnReader createReader(ParquetField field, MemoryBudget budget) {
+    return new FailureNamingReader(
+        field instanceof ParquetField.Primitive leaf
+            ? new LeafReader(input, leaf, budget)
+            : new NestedReader(input, field, budget));
+  }
+
+  @Override
+  public void close() {
+    input.close();
+  }
+
+  private byte[] readFooterBytes() {
+    long size = object.size();
+    if (size < MAGIC.length + TRAILER_BYTES) {
+      throw new MalformedParquetException("size=" + size + " is too small for a footer");
+    }
+    byte[] tail = new byte[(int) Math.min(size, TAIL_BYTES)];
+    input.readFully(size - tail.length, tail, 0, tail.length);
+    byte[] magic = Arrays.copyOfRange(tail, tail.length - MAGIC.length, tail.length);
+    if (Arrays.equals(magic, ENCRYPTED_MAGIC)) {
+      throw QueryException.createUnsupported("encrypted Parquet");
+    } else if (!Arrays.equals(magic, MAGIC)) {
+      throw new MalformedParquetException("the file does not end with PAR1");
+    }
+    int footerEnd = tail.length - TRAILER_BYTES;
+    int length = LittleEndian.readInt(tail, footerEnd);
+    if (length < 0 || length > Math.min(MAX_FOOTER_BYTES, size - TRAILER_BYTES - MAGIC.length)) {
+      throw new MalformedParquetException("footer_length=" + length + " is invalid");
+    }
+    if (length <= footerEnd) {
+      return Arrays.copyOfRange(tail, footerEnd - length, footerEnd);
+    }
+    byte[] footer = new byte[length];
+    input.readFully(size - TRAILER_BYTES - length, footer, 0, length);
+    return footer;
+  }
+
+  /** Decoders report damaged input with any exception type, so all of them mean corruption. */
+  private QueryException describeFailure(Exception failure) {
+    if (failure instanceof QueryException exception) {
+      return exception.getSqlState() == SqlState.FEATURE_NOT_SUPPORTED
+          ? new QueryException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "%s, in file \"%s\"".formatted(exception.getMessage(), object.location()))
+          : exception;
+    }
+    Object reason = failure instanceof MalformedParquetException ? failure.getMessage() : failure;
+    return new QueryException(
+        SqlState.DATA_CORRUPTED,
+        "Parquet file \"%s\" is corrupt: %s".formatted(object.location(), reason),
+        failure);
+  }
+
+  private final class FailureNamingReader implements ColumnReader {
+    private final ColumnReader delegate;
+
+    FailureNamingReader(ColumnReader delegate) {
+      this.delegate = delegate;
+    }
+
+    @Override
+    public void openRowGroup(RowGroup rowGroup) {
+      delegate.openRowGroup(rowGroup);
+    }
+
+    @Override
+    public ColumnVector readRows(int maxRowCount) {
+      try {
+        return delegate.readRows(maxRowCount);
+      } catch (RuntimeException exception) {
+        throw describeFailure(exception);
+      }
+    }
+
+    @Override
+    public void skipRows(int rowCount) {
+      try {
+        delegate.skipRows(rowCount);
+      } catch (RuntimeException exception) {
+        throw describeFailure(exception);
+      }
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package io.sluice.storage.parquet;
+
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int128Vector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Intervals;
+import io.sluice.columnar.LittleEndian;
+import org.apache.parquet.format.Type;
+
+/**
+ * How a leaf column's physical values map to a SQL type.
+ *
+ * @param byteLength the size of a PLAIN value, or 0 if it is not fixed
+ */
+public record PrimitiveType(
+    Type physicalType, int byteLength, DataType dataType, Conversion conversion) {
+  private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
+
+  /** The step from a physical value to the representation of its SQL type. */
+  public enum Conversion {
+    NONE,
+    UNSIGNED_INT32,
+    UNSIGNED_INT64,
+    MILLIS_TO_MICROS,
+    NANOS_TO_MICROS,
+    INT96_TO_MICROS,
+    BIG_ENDIAN_DECIMAL,
+    BIG_ENDIAN_UUID,
+    FLOAT16,
+    INTERVAL
+  }
+
+  FlatVector createPhysicalVector() {
+    return switch (physicalType) {
+      case BOOLEAN, INT32, INT64, FLOAT, DOUBLE -> new Int64Vector();
+      case INT96, BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> new BytesVector();
+    };
+  }
+
+  /** Converts non-NULL physical values, in place if the layout stays the same. */
+  FlatVector convertValues(FlatVector physical) {
+    if (conversion == Conversion.NONE) {
+      return physical;
+    }
+    int count = physical.getRowCount();
+    if (physical instanceof Int64Vector numbers && conversion != Conversion.UNSIGNED_INT64) {
+      convertNumbers(numbers.getValues(), count);
+      return physical;
+    }
+    FlatVector converted = dataType.createVector();
+    converted.ensureCapacity(count + 1);
+    for (int row = 0; row < count; row++) {
+      if (physical instanceof BytesVector bytes) {
+        appendConverted(bytes.getData(), bytes.getOffset(row), bytes.getLength(row), converted);
+      } else {
+        ((Int128Vector) converted).appendWords(0, ((Int64Vector) physical).getLong(row));
+      }
+    }
+    return converted;
+  }
+
+  private void convertNumbers(long[] values, int count) {
+    for (int index = 0; index < count; index++) {
+      long value = values[index];
+      values[index] =
+          switch (conversion) {
+            case UNSIGNED_INT32 -> value & 0xFFFF_FFFFL;
+            case MILLIS_TO_MICROS -> Math.multiplyExact(value, 1000);
+            default -> Math.floorDiv(value, 1000);
+          };
+    }
+  }
+
+  private void appendConverted(byte[] data, int offset, int length, FlatVector target) {
+    switch (conversion) {
+      case INT96_TO_MICROS -> {
+        long days = LittleEndian.readInt(data, offset + Long.BYTES) - JULIAN_DAY_OF_EPOCH;
+        long micros = Math.floorDiv(LittleEndian.readLong(data, offset), 1000);
+        ((Int64Vector) target).appendLong(days * Intervals.MICROS_PER_DAY + micros);
+      }
+      case FLOAT16 -> {
+        short bits = (short) ((data[offset] & 0xFF) | (data[offset + 1] << Byte.SIZE));
+        ((Int64Vector) target).appendDouble(Float.float16ToFloat(bits));
+      }
+      case INTERVAL -> {
+        int months = LittleEndian.readInt(data, offset);
+        int days = LittleEndian.readInt(data, offset + Integer.BYTES);
+        long millis = Integer.toUnsignedLong(LittleEndian.readInt(data, offset + Long.BYTES));
+        ((Int128Vector) target).appendWords(Intervals.packHighWord(months, days), millis * 1000);
+      }
+      default -> appendBigEndian(data, offset, length, target);
+    }
+  }
+
+  private static void appendBigEndian(byte[] data, int offset, int length, FlatVector target) {
+    long high = length > 0 && data[offset] < 0 ? -1 : 0;
+    long low = high;
+    for (int index = 0; index < length; index++) {
+      high = (high << Byte.SIZE) | (low >>> (Long.SIZE - Byte.SIZE));
+      low = (low << Byte.SIZE) | (data[offset + index] & 0xFF);
+    }
+    if (target instanceof Int128Vector words) {
+      words.appendWords(high, low);
+    } else {
+      ((Int64Vector) target).appendLong(low);
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package io.sluice.storage.parquet;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.SchemaElement;
+
+/** Builds the field tree from the depth-first list of schema elements in a footer. */
+final class SchemaParser {
+  private static final int MAX_DEPTH = 100;
+
+  private final Iterator<SchemaElement> elements;
+  private int leafCount;
+
+  private SchemaParser(List<SchemaElement> elements) {
+    this.elements = elements.iterator();
+  }
+
+  static ParquetField.Struct parseSchema(List<SchemaElement> elements) {
+    SchemaParser parser = new SchemaParser(elements);
+    return parser.parseStruct(parser.readNode(0), 0, 0);
+  }
+
+  private record Node(SchemaElement element, List<Node> children) {
+    boolean isRepeated() {
+      return element.getRepetition_type() == FieldRepetitionType.REPEATED;
+    }
+  }
+
+  private Node readNode(int depth) {
+    if (depth > MAX_DEPTH || !elements.hasNext()) {
+      throw new MalformedParquetException("schema is incomplete or deeper than " + MAX_DEPTH);
+    }
+    SchemaElement element = elements.next();
+    List<Node> children = new ArrayList<>();
+    for (int index = 0; index < element.getNum_children(); index++) {
+      children.add(readNode(depth + 1));
+    }
+    return new Node(element, children);
+  }
+
+  /** Parses {@code node}, including its repetition, below a parent with the given levels. */
+  private ParquetField parseField(Node node, int definitionLevel, int repetitionLevel) {
+    if (node.isRepeated()) {
+      return new ParquetField.Repeated(
+          definitionLevel,
+          repetitionLevel + 1,
+          false,
+          parseValue(node, definitionLevel + 1, repetitionLevel + 1));
+    }
+    boolean isOptional = node.element().getRepetition_type() == FieldRepetitionType.OPTIONAL;
+    return parseValue(node, definitionLevel + (isOptional ? 1 : 0), repetitionLevel);
+  }
+
+  /** Parses one value of {@code node}, which is present from {@code definitionLevel}. */
+  private ParquetField parseValue(Node node, int definitionLevel, int repetitionLevel) {
+    SchemaElement element = node.element();
+    if (node.children().isEmpty()) {
+      if (!element.isSetType()) {
+        throw new MalformedParquetException("group \"" + element.getName() + "\" has no fields");
+      }
+      return new ParquetField.Primitive(
+          leafCount++, definitionLevel, repetitionLevel, PrimitiveTypes.resolveType(element));
+    }
+    Node entries = node.children().getFirst();
+    if (node.children().size() > 1 || !entries.isRepeated() || !isCollection(element)) {
+      return parseStruct(node, definitionLevel, repetitionLevel);
+    }
+    boolean isMap = !isList(element) && entries.children().size() == 2;
+    ParquetField entry =
+        isElementWrapper(node, entries)
+            ? parseField(entries.children().getFirst(), definitionLevel + 1, repetitionLevel + 1)
+            : parseValue(entries, definitionLevel + 1, repetitionLevel + 1);
+    return new ParquetField.Repeated(definitionLevel, repetitionLevel + 1, isMap, entry);
+  }
+
+  private ParquetField.Struct parseStruct(Node node, int definitionLevel, int repetitionLevel) {
+    List<ParquetField.Member> members = new ArrayList<>();
+    for (Node child : node.children()) {
+      SchemaElement element = child.element();
+      members.add(
+          new ParquetField.Member(
+              element.getName(),
+              element.isSetField_id() ? element.getField_id() : -1,
+              parseField(child, definitionLevel, repetitionLevel)));
+    }
+    return new ParquetField.Struct(definitionLevel, List.copyOf(members));
+  }
+
+  /** Applies the format's backward-compatibility rules for two-level and three-level lists. */
+  private static boolean isElementWrapper(Node list, Node entries) {
+    String name = entries.element().getName();
+    return entries.children().size() == 1
+        && !entries.children().getFirst().isRepeated()
+        && !name.equals("array")
+        && !name.equals(list.element().getName() + "_tuple");
+  }
+
+  private static boolean isList(SchemaElement element) {
+    return element.getConverted_type() == ConvertedType.LIST
+        || (element.isSetLogicalType() && element.getLogicalType().isSetLIST());
+  }
+
+  private static boolean isCollection(SchemaElement element) {
+    return isList(element)
+        || element.getConverted_type() == ConvertedType.MAP
+        || element.getConverted_type() == ConvertedType.MAP_KEY_VALUE
+        || (element.isSetLogicalType() && element.getLogicalType().isSetMAP());
+  }
+}

@@ -1,0 +1,40 @@
+package io.sluice.storage.source;
+
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.ValueOrder;
+import io.sluice.columnar.Values;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What is known of one column in one row group, in the table's type.
+ *
+ * @param min a lower bound of the non-NULL values, or NULL if unknown
+ * @param max an upper bound likewise
+ * @param nullCount -1 if unknown
+ * @param distinctCount an estimate, or -1 if unknown
+ * @param byteCount the uncompressed size in the file
+ */
+record ChunkStatistics(Value min, Value max, long nullCount, long distinctCount, long byteCount) {
+
+  static ChunkStatistics describeConstant(Value value, int rowCount) {
+    return new ChunkStatistics(value, value, value.isNull() ? rowCount : 0, 1, 0);
+  }
+
+  static ChunkStatistics measureVector(DataType type, ColumnVector vector) {
+    List<Value> values =
+        IntStream.range(0, vector.getRowCount())
+            .mapToObj(vector::getValue)
+            .filter(value -> !value.isNull())
+            .sorted((left, right) -> ValueOrder.compareValues(type, left, right))
+            .toList();
+    return new ChunkStatistics(
+        values.isEmpty() ? Values.NULL : values.getFirst(),
+        values.isEmpty() ? Values.NULL : values.getLast(),
+        vector.getRowCount() - values.size(),
+        values.stream().distinct().count(),
+        vector.getRetainedBytes());
+  }
+}

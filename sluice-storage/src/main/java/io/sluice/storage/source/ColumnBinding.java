@@ -1,0 +1,96 @@
+package io.sluice.storage.source;
+
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.Values;
+import io.sluice.storage.parquet.ColumnChunk;
+import io.sluice.storage.parquet.ColumnReader;
+import io.sluice.storage.parquet.ParquetField;
+import io.sluice.storage.parquet.ParquetFile;
+import io.sluice.storage.parquet.RowGroup;
+import io.sluice.storage.store.MemoryBudget;
+
+/** Where the values of one table column come from in one file. */
+sealed interface ColumnBinding {
+  ChunkStatistics getStatistics(RowGroup rowGroup);
+
+  ColumnReader createReader(ParquetFile file, MemoryBudget budget);
+
+  /** A field of the file, widened to the table's {@code type}. */
+  record Stored(ParquetField field, DataType type) implements ColumnBinding {
+    @Override
+    public ChunkStatistics getStatistics(RowGroup rowGroup) {
+      if (field instanceof ParquetField.Primitive leaf) {
+        ColumnChunk chunk = rowGroup.chunks()[leaf.leafIndex()];
+        return new ChunkStatistics(
+            TypeWidening.widenValue(chunk.min(), leaf.getDataType(), type),
+            TypeWidening.widenValue(chunk.max(), leaf.getDataType(), type),
+            leaf.definitionLevel() == 0 ? 0 : chunk.nullCount(),
+            chunk.distinctCount(),
+            chunk.uncompressedBytes());
+      }
+      long byteCount = 0;
+      for (ParquetField.Primitive leaf : field.listLeaves()) {
+        ColumnChunk chunk = rowGroup.chunks()[leaf.leafIndex()];
+        byteCount += chunk.uncompressedBytes() + 2 * Long.BYTES * chunk.valueCount();
+      }
+      return new ChunkStatistics(Values.NULL, Values.NULL, -1, -1, byteCount);
+    }
+
+    @Override
+    public ColumnReader createReader(ParquetFile file, MemoryBudget budget) {
+      ColumnReader reader = file.createReader(field, budget);
+      DataType fileType = field.getDataType();
+      if (TypeWidening.hasSameRepresentation(fileType, type)) {
+        return reader;
+      }
+      return new ColumnReader() {
+        @Override
+        public void openRowGroup(RowGroup rowGroup) {
+          reader.openRowGroup(rowGroup);
+        }
+
+        @Override
+        public ColumnVector readRows(int maxRowCount) {
+          ColumnVector narrow = reader.readRows(maxRowCount);
+          FlatVector wide = type.createVector();
+          for (int row = 0; row < narrow.getRowCount(); row++) {
+            wide.appendValue(TypeWidening.widenValue(narrow.getValue(row), fileType, type));
+          }
+          return wide;
+        }
+      };
+    }
+  }
+
+  /** A partition value, or NULL for a column that the file lacks. */
+  record Constant(Value value, DataType type) implements ColumnBinding {
+    @Override
+    public ChunkStatistics getStatistics(RowGroup rowGroup) {
+      return ChunkStatistics.describeConstant(value, rowGroup.rowCount());
+    }
+
+    @Override
+    public ColumnReader createReader(ParquetFile file, MemoryBudget budget) {
+      FlatVector entry = type.createVector();
+      entry.appendValue(value);
+      Dictionary dictionary = new Dictionary(entry, true);
+      DictionaryVector codes = new DictionaryVector();
+      return new ColumnReader() {
+        @Override
+        public void openRowGroup(RowGroup rowGroup) {}
+
+        @Override
+        public ColumnVector readRows(int maxRowCount) {
+          // The code array is never written, so every code is 0.
+          codes.resetRows(dictionary, Math.min(maxRowCount, MAX_ROW_COUNT));
+          return codes;
+        }
+      };
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package io.sluice.storage.source;
+
+import io.netty.buffer.ByteBuf;
+import io.sluice.storage.store.StoredObject;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The row groups {@code [firstRowGroup, endRowGroup)} of one file.
+ *
+ * @param footerHash lets a worker verify that its copy of the file is the coordinator's
+ */
+public record FileSlice(StoredObject object, long footerHash, int firstRowGroup, int endRowGroup) {
+
+  static void encodeSlices(ByteBuf output, String tableLocation, List<FileSlice> slices) {
+    output.writeInt(slices.size());
+    String previousLocation = tableLocation;
+    for (FileSlice slice : slices) {
+      WireFormat.writeTextSuffix(output, previousLocation, slice.object.location());
+      output.writeLong(slice.object.size());
+      WireFormat.writeText(output, slice.object.version());
+      output.writeLong(slice.footerHash).writeInt(slice.firstRowGroup).writeInt(slice.endRowGroup);
+      previousLocation = slice.object.location();
+    }
+  }
+
+  static List<FileSlice> decodeSlices(ByteBuf input, String tableLocation) {
+    List<FileSlice> slices = new ArrayList<>();
+    String location = tableLocation;
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      location = WireFormat.readTextSuffix(input, location);
+      StoredObject object =
+          new StoredObject(location, input.readLong(), WireFormat.readText(input));
+      slices.add(new FileSlice(object, input.readLong(), input.readInt(), input.readInt()));
+    }
+    return slices;
+  }
+}

@@ -1,0 +1,73 @@
+package io.sluice.storage.source;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.RemovalCause;
+import io.sluice.runtime.memory.CacheMemory;
+import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.storage.parquet.ParquetFile;
+import io.sluice.storage.parquet.ParquetFooter;
+import io.sluice.storage.store.ObjectStore;
+import io.sluice.storage.store.StoredObject;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recently parsed footers, which a node's catalog and segment cache share. It uses only free
+ * memory, and gives all of it back on the first request. Thread-safe.
+ */
+public final class FooterCache {
+  private static final int CAPACITY_DIVISOR = 16;
+
+  private final ObjectStore store;
+  private final CacheMemory memory;
+  private final Cache<StoredObject, ParquetFooter> footers;
+
+  public FooterCache(ObjectStore store, MemoryPool pool) {
+    this.store = store;
+    this.footers =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(pool.getCapacityBytes() / CAPACITY_DIVISOR)
+            .weigher((StoredObject _, ParquetFooter footer) -> getWeight(footer))
+            .removalListener(this::releaseFooter)
+            .build();
+    this.memory = pool.registerCache((_, _) -> evictAll());
+  }
+
+  public ObjectStore getStore() {
+    return store;
+  }
+
+  /** Returns the footer of {@code object}, blocking while it is read. */
+  public ParquetFooter getFooter(StoredObject object) {
+    ParquetFooter footer = footers.getIfPresent(object);
+    if (footer == null) {
+      try (ParquetFile file = new ParquetFile(store, object)) {
+        footer = file.readFooter();
+      }
+      if (memory.tryReserve(getWeight(footer))) {
+        footers.put(object, footer);
+      }
+    }
+    return footer;
+  }
+
+  private void releaseFooter(
+      @Nullable StoredObject unusedObject,
+      @Nullable ParquetFooter footer,
+      RemovalCause unusedCause) {
+    memory.release(getWeight(requireNonNull(footer)));
+  }
+
+  private long evictAll() {
+    long reservedBytes = memory.getReservedBytes();
+    footers.invalidateAll();
+    return Math.max(0, reservedBytes - memory.getReservedBytes());
+  }
+
+  private static int getWeight(ParquetFooter footer) {
+    return (int) Math.min(footer.estimateRetainedBytes(), Integer.MAX_VALUE);
+  }
+}

@@ -1,0 +1,93 @@
+package io.sluice.storage.source;
+
+import io.netty.buffer.ByteBuf;
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.BatchCodec;
+import io.sluice.columnar.Column;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.storage.parquet.ColumnCursor;
+import io.sluice.storage.store.MemoryBudget;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/** A source set whose rows travel in its descriptor, for tests and simulation. */
+public final class InlineSource implements SourceData {
+  private final List<Batch> batches;
+  private final RowGroupIndex index;
+
+  /** Creates a source with one row group for each of the non-empty {@code batches}. */
+  public InlineSource(TableLayout layout, List<Batch> batches) {
+    this.batches = batches;
+    int[] rowCounts = batches.stream().mapToInt(Batch::getRowCount).toArray();
+    this.index =
+        new RowGroupIndex(
+            layout,
+            rowCounts,
+            (rowGroup, column) ->
+                ChunkStatistics.measureVector(
+                    layout.getType(column), batches.get(rowGroup).getColumn(column)));
+  }
+
+  static void encodeBatches(ByteBuf output, List<Batch> batches) {
+    WireFormat.writeList(
+        output,
+        batches,
+        batch -> {
+          ByteBuffer encoded = ByteBuffer.allocate(BatchCodec.getEncodedBytes(batch));
+          BatchCodec.encodeBatch(batch, encoded);
+          output.writeInt(encoded.position()).writeBytes(encoded.flip());
+        });
+  }
+
+  static InlineSource decode(TableLayout layout, ByteBuf input) {
+    List<DataType> types = layout.columns().stream().map(Column::type).toList();
+    return new InlineSource(
+        layout,
+        WireFormat.readList(
+            input,
+            () -> BatchCodec.decodeBatch(ByteBuffer.wrap(WireFormat.readBytes(input)), types)));
+  }
+
+  @Override
+  public RowGroupIndex getIndex() {
+    return index;
+  }
+
+  @Override
+  public long estimateRetainedBytes() {
+    return batches.stream().mapToLong(Batch::getRetainedBytes).sum();
+  }
+
+  @Override
+  public SourceReader createReader(MemoryBudget budget) {
+    return new SourceReader() {
+      @Override
+      public ColumnCursor openColumn(int rowGroup, int columnIndex) {
+        return new VectorCursor(batches.get(rowGroup).getColumn(columnIndex));
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  private static final class VectorCursor implements ColumnCursor {
+    private final ColumnVector vector;
+    private int nextRow;
+
+    VectorCursor(ColumnVector vector) {
+      this.vector = vector;
+    }
+
+    @Override
+    public ColumnVector readRows(int maxRowCount) {
+      int count = Math.min(maxRowCount, MAX_ROW_COUNT);
+      FlatVector rows = vector.getLayout().createVector();
+      rows.appendRange(vector, nextRow, count);
+      nextRow += count;
+      return rows;
+    }
+  }
+}

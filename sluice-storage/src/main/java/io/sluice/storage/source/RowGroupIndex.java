@@ -1,0 +1,206 @@
+package io.sluice.storage.source;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.ValueOrder;
+import java.util.Arrays;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sizes and statistics of a source set's row groups. Rows of the set are numbered from 0 in the
+ * order of the row groups. Immutable and thread-safe.
+ */
+public final class RowGroupIndex {
+  /** A set is clustered if a typical tenant's row groups hold at most this share of its rows. */
+  private static final double CLUSTERED_READ_SHARE = 0.25;
+
+  private static final int CLUSTERING_PROBE_COUNT = 16;
+
+  private final TableLayout layout;
+  private final int[] firstRows;
+  private final @Nullable ColumnBounds[] bounds;
+  private final ColumnSummary[] summaries;
+  private final boolean isSortedByTenant;
+  private final boolean isClustered;
+
+  /** Supplies the statistics of each chunk. */
+  @FunctionalInterface
+  interface StatisticsProvider {
+    ChunkStatistics getStatistics(int rowGroup, int columnIndex);
+  }
+
+  RowGroupIndex(TableLayout layout, int[] rowCounts, StatisticsProvider provider) {
+    this.layout = layout;
+    this.firstRows = new int[rowCounts.length + 1];
+    for (int rowGroup = 0; rowGroup < rowCounts.length; rowGroup++) {
+      firstRows[rowGroup + 1] = Math.addExact(firstRows[rowGroup], rowCounts[rowGroup]);
+    }
+    this.bounds = new ColumnBounds[layout.columns().size()];
+    this.summaries = new ColumnSummary[bounds.length];
+    for (int column = 0; column < bounds.length; column++) {
+      ColumnBounds columnBounds = new ColumnBounds(layout.getType(column), rowCounts.length);
+      bounds[column] = columnBounds;
+      summaries[column] = collectColumn(column, rowCounts, provider, columnBounds);
+    }
+    boolean hasTenant = layout.tenantColumnIndex() >= 0;
+    this.isSortedByTenant = hasTenant && getTenantBounds().countAscendingRuns() == rowCounts.length;
+    this.isClustered = !hasTenant || measureTenantReadShare() <= CLUSTERED_READ_SHARE;
+  }
+
+  private RowGroupIndex(RowGroupIndex source, @Nullable ColumnBounds[] bounds) {
+    this.layout = source.layout;
+    this.firstRows = source.firstRows;
+    this.bounds = bounds;
+    this.summaries = source.summaries;
+    this.isSortedByTenant = source.isSortedByTenant;
+    this.isClustered = source.isClustered;
+  }
+
+  /** Returns a smaller index that has row group bounds only for the tenant and time columns. */
+  public RowGroupIndex retainClusteringBounds() {
+    @Nullable ColumnBounds[] retained = new ColumnBounds[bounds.length];
+    for (int column : new int[] {layout.tenantColumnIndex(), layout.timeColumnIndex()}) {
+      if (column >= 0) {
+        retained[column] = bounds[column];
+      }
+    }
+    return new RowGroupIndex(this, retained);
+  }
+
+  public TableLayout getLayout() {
+    return layout;
+  }
+
+  public int getRowGroupCount() {
+    return firstRows.length - 1;
+  }
+
+  public int getRowCount() {
+    return firstRows[getRowGroupCount()];
+  }
+
+  /** Returns the number of the first row of {@code rowGroup}, which may be the row group count. */
+  public int getFirstRow(int rowGroup) {
+    return firstRows[rowGroup];
+  }
+
+  public int getRowCount(int rowGroup) {
+    return firstRows[rowGroup + 1] - firstRows[rowGroup];
+  }
+
+  /** Returns the row group that holds {@code row}. */
+  public int findRowGroup(int row) {
+    int index = Arrays.binarySearch(firstRows, row);
+    return index >= 0 ? index : -index - 2;
+  }
+
+  /** Returns the bounds of a column in each row group. */
+  public ColumnBounds getBounds(int columnIndex) {
+    return requireNonNull(bounds[columnIndex], "row group bounds of the column were dropped");
+  }
+
+  public ColumnBounds getTenantBounds() {
+    return getBounds(layout.tenantColumnIndex());
+  }
+
+  public ColumnSummary getSummary(int columnIndex) {
+    return summaries[columnIndex];
+  }
+
+  /** Returns whether a tenant's rows can be read without reading most of the set. */
+  public boolean isClustered() {
+    return isClustered;
+  }
+
+  /** Reports, in order, the row groups that may hold the tenant in {@code row} of a vector. */
+  public void findTenantRowGroups(FlatVector tenants, int row, IntConsumer consumer) {
+    ColumnBounds tenantBounds = getTenantBounds();
+    boolean isNull = tenants.isNull(row);
+    boolean isSearchable = isSortedByTenant && !isNull;
+    int rowGroup = isSearchable ? findFirstRowGroup(tenants, row) : 0;
+    for (; rowGroup < getRowGroupCount(); rowGroup++) {
+      if (isNull
+          ? tenantBounds.mayHaveNulls(rowGroup)
+          : tenantBounds.mayContain(rowGroup, tenants, row)) {
+        consumer.accept(rowGroup);
+      } else if (isSearchable) {
+        return;
+      }
+    }
+  }
+
+  public long estimateRetainedBytes() {
+    long byteCount = (long) Integer.BYTES * firstRows.length;
+    for (ColumnBounds columnBounds : bounds) {
+      byteCount += 512 + (columnBounds == null ? 0 : columnBounds.estimateRetainedBytes());
+    }
+    return byteCount;
+  }
+
+  private int findFirstRowGroup(FlatVector tenants, int row) {
+    DataType type = layout.getType(layout.tenantColumnIndex());
+    FlatVector maxes = getTenantBounds().getMaxes();
+    int low = 0;
+    int high = getRowGroupCount();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (ValueOrder.compareRows(type, maxes, middle, tenants, row) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /**
+   * Returns the mean share of the set's rows that lie in row groups which may hold a tenant and
+   * also hold others. The probed tenants are the minimums of evenly spaced row groups.
+   */
+  private double measureTenantReadShare() {
+    ColumnBounds tenantBounds = getTenantBounds();
+    int probeCount = Math.min(CLUSTERING_PROBE_COUNT, getRowGroupCount());
+    double rowCount = 0;
+    for (int probe = 0; probe < probeCount; probe++) {
+      int probed = (int) ((long) probe * getRowGroupCount() / probeCount);
+      for (int rowGroup = 0; rowGroup < getRowGroupCount(); rowGroup++) {
+        if (!tenantBounds.isConstant(rowGroup)
+            && (!tenantBounds.isKnown(probed)
+                || tenantBounds.mayContain(rowGroup, tenantBounds.getMins(), probed)
+                || tenantBounds.mayContain(rowGroup, tenantBounds.getMaxes(), probed))) {
+          rowCount += getRowCount(rowGroup);
+        }
+      }
+    }
+    return rowCount / probeCount / getRowCount();
+  }
+
+  private static ColumnSummary collectColumn(
+      int column, int[] rowCounts, StatisticsProvider provider, ColumnBounds target) {
+    long nullCount = 0;
+    long maxDistinctCount = 0;
+    long summedDistinctCount = 0;
+    long byteCount = 0;
+    for (int rowGroup = 0; rowGroup < rowCounts.length; rowGroup++) {
+      ChunkStatistics chunk = provider.getStatistics(rowGroup, column);
+      target.appendRun(chunk, rowCounts[rowGroup]);
+      long distinctCount = chunk.distinctCount() < 0 ? rowCounts[rowGroup] : chunk.distinctCount();
+      nullCount += Math.max(0, chunk.nullCount());
+      maxDistinctCount = Math.max(maxDistinctCount, distinctCount);
+      summedDistinctCount += distinctCount;
+      byteCount += chunk.byteCount();
+    }
+    boolean isAscending =
+        rowCounts.length > 1 && target.countAscendingRuns() > rowCounts.length / 2;
+    return new ColumnSummary(
+        target.mergeRuns(),
+        nullCount,
+        maxDistinctCount,
+        summedDistinctCount,
+        isAscending,
+        byteCount);
+  }
+}

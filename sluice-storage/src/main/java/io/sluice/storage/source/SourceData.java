@@ -1,0 +1,14 @@
+package io.sluice.storage.source;
+
+import io.sluice.storage.store.MemoryBudget;
+
+/** An opened {@link SourceSet}. Immutable and thread-safe. */
+public interface SourceData {
+  RowGroupIndex getIndex();
+
+  /** Returns the memory that this object holds. */
+  long estimateRetainedBytes();
+
+  /** Creates a reader for one thread, whose buffers {@code budget} accounts for. */
+  SourceReader createReader(MemoryBudget budget);
+}

@@ -1,0 +1,95 @@
+package io.sluice.storage.source;
+
+import io.netty.buffer.ByteBuf;
+import io.sluice.columnar.Column;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.TypeKind;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.util.List;
+
+/**
+ * A table's schema and the way in which its segments are clustered.
+ *
+ * @param tenantColumnIndex the column by which rows are divided into segments, or -1
+ * @param timeColumnIndex the column by which a tenant's rows are sorted, or -1
+ */
+public record TableLayout(List<Column> columns, int tenantColumnIndex, int timeColumnIndex) {
+
+  /** Clusters by {@code tenantColumnIndex}, if any, and by the first timestamp or else date. */
+  public static TableLayout createLayout(List<Column> columns, int tenantColumnIndex) {
+    int timeColumnIndex = -1;
+    for (int index = 0; tenantColumnIndex >= 0 && index < columns.size(); index++) {
+      TypeKind kind = columns.get(index).type().kind();
+      if (kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ) {
+        return new TableLayout(columns, tenantColumnIndex, index);
+      } else if (kind == TypeKind.DATE && timeColumnIndex < 0) {
+        timeColumnIndex = index;
+      }
+    }
+    return new TableLayout(columns, tenantColumnIndex, timeColumnIndex);
+  }
+
+  /** Returns the column that identifies tenants under the name {@code tenantColumn}, or -1. */
+  public static int findTenantColumn(List<Column> columns, String tenantColumn) {
+    int foundIndex = -1;
+    for (int index = 0; index < columns.size(); index++) {
+      String name = columns.get(index).name();
+      if (name.equals(tenantColumn) || (foundIndex < 0 && name.equalsIgnoreCase(tenantColumn))) {
+        foundIndex = index;
+      }
+    }
+    return foundIndex;
+  }
+
+  public DataType getType(int columnIndex) {
+    return columns.get(columnIndex).type();
+  }
+
+  /** Returns the position of {@code column}, which a plan took from a snapshot of this table. */
+  public int getColumnIndex(Column column) {
+    for (int index = 0; index < columns.size(); index++) {
+      Column candidate = columns.get(index);
+      if (candidate.name().equals(column.name()) && candidate.type().equals(column.type())) {
+        return index;
+      }
+    }
+    throw new QueryException(
+        SqlState.SERIALIZATION_FAILURE,
+        "column \"%s\" of type %s changed after the query was planned"
+            .formatted(column.name(), column.type()));
+  }
+
+  void encode(ByteBuf output) {
+    WireFormat.writeList(
+        output,
+        columns,
+        column -> {
+          WireFormat.writeText(output, column.name());
+          encodeType(output, column.type());
+        });
+    output.writeInt(tenantColumnIndex).writeInt(timeColumnIndex);
+  }
+
+  static TableLayout decode(ByteBuf input) {
+    List<Column> columns =
+        WireFormat.readList(input, () -> new Column(WireFormat.readText(input), decodeType(input)));
+    return new TableLayout(columns, input.readInt(), input.readInt());
+  }
+
+  private static void encodeType(ByteBuf output, DataType type) {
+    output.writeByte(type.kind().ordinal()).writeByte(type.precision()).writeByte(type.scale());
+    if (type.kind() == TypeKind.ARRAY) {
+      encodeType(output, type.getElementType());
+    }
+  }
+
+  private static DataType decodeType(ByteBuf input) {
+    TypeKind kind = TypeKind.values()[input.readByte()];
+    return new DataType(
+        kind,
+        input.readByte(),
+        input.readByte(),
+        kind == TypeKind.ARRAY ? decodeType(input) : null);
+  }
+}

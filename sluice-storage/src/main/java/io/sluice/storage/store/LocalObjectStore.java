@@ -1,0 +1,140 @@
+package io.sluice.storage.store;
+
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** The local file system. Symbolic links are followed. */
+public final class LocalObjectStore implements ObjectStore {
+  private static final int PREFERRED_READ_BYTES = 256 * 1024;
+
+  @Override
+  public List<String> listDirectories(String location) {
+    try (Stream<Path> children = Files.list(Path.of(location))) {
+      return children
+          .filter(Files::isDirectory)
+          .map(path -> path.getFileName().toString())
+          .filter(name -> !ObjectStore.isHiddenName(name))
+          .toList();
+    } catch (IOException exception) {
+      throw createIoError(location, exception);
+    }
+  }
+
+  @Override
+  public List<StoredObject> listObjects(String location) {
+    List<StoredObject> objects = new ArrayList<>();
+    try {
+      collectObjects(Path.of(location), objects);
+    } catch (IOException exception) {
+      throw createIoError(location, exception);
+    }
+    return objects;
+  }
+
+  @Override
+  public ReadableObject openObject(StoredObject object) {
+    Path path = Path.of(object.location());
+    try {
+      BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+      if (attributes.size() != object.size()) {
+        throw ObjectStore.createVanishedError(object.location());
+      }
+      return new LocalObject(object, getVersion(attributes), FileChannel.open(path));
+    } catch (NoSuchFileException exception) {
+      throw ObjectStore.createVanishedError(object.location());
+    } catch (IOException exception) {
+      throw createIoError(object.location(), exception);
+    }
+  }
+
+  private static void collectObjects(Path directory, List<StoredObject> objects)
+      throws IOException {
+    try (DirectoryStream<Path> children = Files.newDirectoryStream(directory)) {
+      for (Path child : children) {
+        if (ObjectStore.isHiddenName(child.getFileName().toString())) {
+          continue;
+        }
+        try {
+          BasicFileAttributes attributes = Files.readAttributes(child, BasicFileAttributes.class);
+          if (attributes.isDirectory()) {
+            collectObjects(child, objects);
+          } else if (attributes.isRegularFile()) {
+            objects.add(
+                new StoredObject(child.toString(), attributes.size(), getVersion(attributes)));
+          }
+        } catch (NoSuchFileException _) {
+          // The entry was deleted after the directory was read, so it is not part of the listing.
+        }
+      }
+    }
+  }
+
+  private static String getVersion(BasicFileAttributes attributes) {
+    return Long.toString(
+        attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS), Character.MAX_RADIX);
+  }
+
+  private static QueryException createIoError(String location, IOException cause) {
+    return new QueryException(
+        SqlState.IO_ERROR, "could not read \"%s\": %s".formatted(location, cause), cause);
+  }
+
+  private record LocalObject(StoredObject object, String openedVersion, FileChannel channel)
+      implements ReadableObject {
+    @Override
+    public void readFully(long position, byte[] target, int offset, int length) {
+      try {
+        for (int readBytes = 0; readBytes < length; ) {
+          // The JDK keeps a direct buffer of the largest read size for each thread.
+          int requestBytes = Math.min(length - readBytes, PREFERRED_READ_BYTES);
+          ByteBuffer buffer = ByteBuffer.wrap(target, offset + readBytes, requestBytes);
+          int byteCount = channel.read(buffer, position + readBytes);
+          if (byteCount < 0) {
+            throw ObjectStore.createVanishedError(object.location());
+          }
+          readBytes += byteCount;
+        }
+      } catch (IOException exception) {
+        throw createIoError(object.location(), exception);
+      }
+    }
+
+    @Override
+    public int getPreferredReadBytes() {
+      return PREFERRED_READ_BYTES;
+    }
+
+    @Override
+    public boolean hasListedVersion() {
+      return openedVersion.equals(object.version());
+    }
+
+    @Override
+    public void close() {
+      try {
+        channel.close();
+        Path path = Path.of(object.location());
+        if (!getVersion(Files.readAttributes(path, BasicFileAttributes.class))
+            .equals(openedVersion)) {
+          throw ObjectStore.createVanishedError(object.location());
+        }
+      } catch (NoSuchFileException _) {
+        // An open file keeps its content after it is unlinked, so the reads were valid.
+      } catch (IOException exception) {
+        throw createIoError(object.location(), exception);
+      }
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package io.sluice.storage.store;
+
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.util.List;
+
+/**
+ * A source of immutable objects. Thread-safe. Failures are {@link QueryException}s that name the
+ * location: 58P01 for an object that is missing or was replaced, otherwise 58030.
+ */
+public interface ObjectStore {
+  /** Returns the names of the directories directly below {@code location}, except hidden ones. */
+  List<String> listDirectories(String location);
+
+  /** Returns the objects at any depth below {@code location}, except hidden ones, in any order. */
+  List<StoredObject> listObjects(String location);
+
+  ReadableObject openObject(StoredObject object);
+
+  /**
+   * Returns whether listings omit the path element {@code name}. Writers use such names for markers
+   * and uncommitted output.
+   */
+  static boolean isHiddenName(String name) {
+    return name.startsWith(".") || (name.startsWith("_") && !name.contains("="));
+  }
+
+  /** Creates the retryable error for an object that no longer has the listed content. */
+  static QueryException createVanishedError(String location) {
+    return new QueryException(
+        SqlState.UNDEFINED_FILE,
+        "file \"%s\" was deleted or replaced during the query".formatted(location));
+  }
+}

@@ -1,0 +1,36 @@
+package io.sluice.storage.store;
+
+/** A part of a budget that is released as a whole when the buffers of one step are dropped. */
+public final class ScopedBudget implements MemoryBudget, AutoCloseable {
+  private final MemoryBudget parent;
+  private long reservedBytes;
+
+  public ScopedBudget(MemoryBudget parent) {
+    this.parent = parent;
+  }
+
+  @Override
+  public void reserve(long bytes) {
+    parent.reserve(bytes);
+    reservedBytes += bytes;
+  }
+
+  @Override
+  public void release(long bytes) {
+    parent.release(bytes);
+    reservedBytes -= bytes;
+  }
+
+  /** Grows the reservation to at least {@code bytes}. */
+  public void reserveAtLeast(long bytes) {
+    if (bytes > reservedBytes) {
+      reserve(bytes - reservedBytes);
+    }
+  }
+
+  /** Releases every byte. The budget remains usable. */
+  @Override
+  public void close() {
+    release(reservedBytes);
+  }
+}
