@@ -47,7 +47,7 @@ final class DirectoryTable {
     StoredObject object();
   }
 
-  private record Readable(StoredObject object, CatalogFile file) implements FileState {}
+  private record Complete(StoredObject object, CatalogFile file) implements FileState {}
 
   private record Incomplete(StoredObject object, QueryException failure, long deadlineNanos)
       implements FileState {}
@@ -98,7 +98,7 @@ final class DirectoryTable {
     List<CatalogFile> files = new ArrayList<>();
     QueryException failure = null;
     for (FileState state : sorted) {
-      if (state instanceof Readable readable) {
+      if (state instanceof Complete readable) {
         files.add(readable.file());
       } else if (state instanceof Unreadable unreadable && failure == null) {
         failure = unreadable.failure();
@@ -124,11 +124,11 @@ final class DirectoryTable {
   private FileState readState(StoredObject object, boolean isFirstListing) {
     FileState previous = states.get(object.location());
     boolean wasReadable =
-        previous instanceof Readable
+        previous instanceof Complete
             || (previous instanceof Unreadable unreadable && unreadable.wasReadable());
     try {
       ParquetFooter footer = footers.getFooter(object);
-      return new Readable(object, CatalogFile.summarizeFooter(object, footer, schemas));
+      return new Complete(object, CatalogFile.summarizeFooter(object, footer, schemas));
     } catch (QueryException failure) {
       boolean isChanging = failure.getSqlState() == SqlState.UNDEFINED_FILE;
       if (!wasReadable && (isChanging || (!isFirstListing && lacksTrailer(object)))) {
