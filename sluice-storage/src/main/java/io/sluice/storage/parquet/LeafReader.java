@@ -190,7 +190,7 @@ final class LeafReader implements ColumnReader {
       values.startPage(encoding, valueCount);
     }
     pageValueCount = valueCount;
-    long valueBytes = 1 + header.getUncompressed_page_size() / valueCount;
+    long valueBytes = 1L + header.getUncompressed_page_size() / valueCount;
     rowLimit = Math.clamp(Batch.TARGET_BYTE_COUNT / valueBytes, 1, MAX_ROW_COUNT);
   }
 

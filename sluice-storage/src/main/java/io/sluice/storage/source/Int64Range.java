@@ -27,6 +27,10 @@ public record Int64Range(long low, long high) {
     };
   }
 
+  public boolean containsValue(long value) {
+    return value >= low && value <= high;
+  }
+
   public Int64Range intersectRange(Int64Range other) {
     return new Int64Range(Math.max(low, other.low), Math.min(high, other.high));
   }

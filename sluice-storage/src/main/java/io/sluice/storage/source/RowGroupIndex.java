@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Layout;
 import io.sluice.columnar.ValueOrder;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
@@ -24,7 +25,7 @@ public final class RowGroupIndex {
   private final @Nullable ColumnBounds[] bounds;
   private final ColumnSummary[] summaries;
   private final boolean isSortedByTenant;
-  private final boolean isClustered;
+  private final double tenantReadShare;
 
   /** Supplies the statistics of each chunk. */
   @FunctionalInterface
@@ -47,7 +48,7 @@ public final class RowGroupIndex {
     }
     boolean hasTenant = layout.tenantColumnIndex() >= 0;
     this.isSortedByTenant = hasTenant && getTenantBounds().countAscendingRuns() == rowCounts.length;
-    this.isClustered = !hasTenant || measureTenantReadShare() <= CLUSTERED_READ_SHARE;
+    this.tenantReadShare = hasTenant ? measureTenantReadShare() : 0;
   }
 
   private RowGroupIndex(RowGroupIndex source, @Nullable ColumnBounds[] bounds) {
@@ -56,7 +57,7 @@ public final class RowGroupIndex {
     this.bounds = bounds;
     this.summaries = source.summaries;
     this.isSortedByTenant = source.isSortedByTenant;
-    this.isClustered = source.isClustered;
+    this.tenantReadShare = source.tenantReadShare;
   }
 
   /** Returns a smaller index that has row group bounds only for the tenant and time columns. */
@@ -112,7 +113,23 @@ public final class RowGroupIndex {
 
   /** Returns whether a tenant's rows can be read without reading most of the set. */
   public boolean isClustered() {
-    return isClustered;
+    return tenantReadShare <= CLUSTERED_READ_SHARE;
+  }
+
+  /** Returns how many rows of other tenants a typical tenant's row groups hold. */
+  public long estimateNeighborRowCount() {
+    return (long) (tenantReadShare * getRowCount());
+  }
+
+  /** Estimates the encoded size of one row of {@code columnIndexes}; at least 1. */
+  public long estimateRowBytes(int[] columnIndexes) {
+    long byteCount = 1;
+    for (int column : columnIndexes) {
+      long fileBytes = Math.ceilDiv(summaries[column].byteCount(), getRowCount());
+      byteCount +=
+          layout.getType(column).getLayout() == Layout.INT64 ? Math.min(fileBytes, 5) : fileBytes;
+    }
+    return byteCount;
   }
 
   /** Reports, in order, the row groups that may hold the tenant in {@code row} of a vector. */

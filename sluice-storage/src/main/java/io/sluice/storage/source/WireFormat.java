@@ -23,11 +23,11 @@ public final class WireFormat {
     return bytes;
   }
 
-  static void writeText(ByteBuf output, String text) {
+  public static void writeText(ByteBuf output, String text) {
     writeBytes(output, text.getBytes(StandardCharsets.UTF_8));
   }
 
-  static String readText(ByteBuf input) {
+  public static String readText(ByteBuf input) {
     return new String(readBytes(input), StandardCharsets.UTF_8);
   }
 

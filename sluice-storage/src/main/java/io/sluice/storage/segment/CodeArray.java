@@ -1,0 +1,130 @@
+package io.sluice.storage.segment;
+
+import java.util.Arrays;
+
+/** Non-negative ints stored in 0, 1, 2 or 4 bytes each, with the bounds of each block. */
+final class CodeArray {
+  private static final byte[] NO_BYTES = {};
+  private static final short[] NO_SHORTS = {};
+  private static final int[] NO_INTS = {};
+
+  private final int width;
+  private final int maxCode;
+  private final byte[] bytes;
+  private final short[] shorts;
+  private final int[] ints;
+
+  /** The minimum and maximum of each block, interleaved. */
+  private final int[] blockBounds;
+
+  /** Copies the first {@code count} of {@code codes}, none of which exceeds {@code maxCode}. */
+  CodeArray(int[] codes, int count, int maxCode) {
+    this.width = getWidth(maxCode);
+    this.maxCode = maxCode;
+    this.bytes = width == Byte.BYTES ? new byte[count] : NO_BYTES;
+    this.shorts = width == Short.BYTES ? new short[count] : NO_SHORTS;
+    this.ints = width == Integer.BYTES ? Arrays.copyOf(codes, count) : NO_INTS;
+    for (int index = 0; index < bytes.length; index++) {
+      bytes[index] = (byte) codes[index];
+    }
+    for (int index = 0; index < shorts.length; index++) {
+      shorts[index] = (short) codes[index];
+    }
+    this.blockBounds = new int[2 * Math.ceilDiv(count, EncodedColumn.BLOCK_ROW_COUNT)];
+    for (int block = 0; 2 * block < blockBounds.length; block++) {
+      int start = block * EncodedColumn.BLOCK_ROW_COUNT;
+      int end = Math.min(count, start + EncodedColumn.BLOCK_ROW_COUNT);
+      int min = Integer.MAX_VALUE;
+      int max = 0;
+      for (int index = start; index < end; index++) {
+        min = Math.min(min, codes[index]);
+        max = Math.max(max, codes[index]);
+      }
+      blockBounds[2 * block] = min;
+      blockBounds[2 * block + 1] = max;
+    }
+  }
+
+  static int getWidth(int maxCode) {
+    if (maxCode <= 0xFF) {
+      return maxCode == 0 ? 0 : Byte.BYTES;
+    }
+    return maxCode <= 0xFFFF ? Short.BYTES : Integer.BYTES;
+  }
+
+  int getMaxCode() {
+    return maxCode;
+  }
+
+  int getCode(int row) {
+    return switch (width) {
+      case 0 -> 0;
+      case Byte.BYTES -> bytes[row] & 0xFF;
+      case Short.BYTES -> shorts[row] & 0xFFFF;
+      default -> ints[row];
+    };
+  }
+
+  /** Returns a lower bound of the codes of the rows from {@code firstRow} to {@code lastRow}. */
+  int getMinCode(int firstRow, int lastRow) {
+    int min = Integer.MAX_VALUE;
+    for (int block = getBlock(firstRow); block <= getBlock(lastRow); block++) {
+      min = Math.min(min, blockBounds[2 * block]);
+    }
+    return min;
+  }
+
+  /** Returns an upper bound of the codes of the rows from {@code firstRow} to {@code lastRow}. */
+  int getMaxCode(int firstRow, int lastRow) {
+    int max = 0;
+    for (int block = getBlock(firstRow); block <= getBlock(lastRow); block++) {
+      max = Math.max(max, blockBounds[2 * block + 1]);
+    }
+    return max;
+  }
+
+  /** Writes the codes of the selected rows to the start of {@code target}. */
+  void readCodes(RowSelection selection, int[] target) {
+    int count = selection.getRowCount();
+    if (width == 0) {
+      Arrays.fill(target, 0, count, 0);
+    } else if (!selection.isRange()) {
+      gatherCodes(selection.getRows(), count, target);
+    } else if (width == Byte.BYTES) {
+      VectorKernels.widenBytes(bytes, selection.getFirstRow(), count, target);
+    } else if (width == Short.BYTES) {
+      VectorKernels.widenShorts(shorts, selection.getFirstRow(), count, target);
+    } else {
+      System.arraycopy(ints, selection.getFirstRow(), target, 0, count);
+    }
+  }
+
+  long getRetainedBytes() {
+    return bytes.length
+        + (long) Short.BYTES * shorts.length
+        + (long) Integer.BYTES * (ints.length + blockBounds.length);
+  }
+
+  private void gatherCodes(int[] rows, int count, int[] target) {
+    if (width == Byte.BYTES) {
+      byte[] source = bytes;
+      for (int index = 0; index < count; index++) {
+        target[index] = source[rows[index]] & 0xFF;
+      }
+    } else if (width == Short.BYTES) {
+      short[] source = shorts;
+      for (int index = 0; index < count; index++) {
+        target[index] = source[rows[index]] & 0xFFFF;
+      }
+    } else {
+      int[] source = ints;
+      for (int index = 0; index < count; index++) {
+        target[index] = source[rows[index]];
+      }
+    }
+  }
+
+  private static int getBlock(int row) {
+    return row / EncodedColumn.BLOCK_ROW_COUNT;
+  }
+}

@@ -1,0 +1,89 @@
+package io.sluice.storage.segment;
+
+import io.sluice.columnar.FlatVector;
+import io.sluice.storage.source.ColumnConstraint;
+import java.util.function.IntPredicate;
+
+/** Filters that test a column's codes without decoding them. */
+final class CodeFilters {
+  private static final byte UNKNOWN = 0;
+  private static final byte REJECTED = 1;
+  private static final byte ACCEPTED = 2;
+
+  private CodeFilters() {}
+
+  /** Keeps the rows with a code in {@code [low, high]}, skipping blocks by their bounds. */
+  static RowFilter createRangeFilter(CodeArray codes, int low, int high) {
+    if (low > high) {
+      return RowFilter.NONE;
+    } else if (low == 0 && high == codes.getMaxCode()) {
+      return RowFilter.ALL;
+    }
+    return selection -> {
+      int min = codes.getMinCode(selection.getFirstRow(), selection.getLastRow());
+      int max = codes.getMaxCode(selection.getFirstRow(), selection.getLastRow());
+      if (max < low || min > high) {
+        selection.clear();
+      } else if (min < low || max > high) {
+        int[] scratch = selection.getScratch();
+        codes.readCodes(selection, scratch);
+        selection.retainCodeRange(scratch, low, high);
+      }
+    };
+  }
+
+  /** Keeps the rows whose code satisfies {@code test}, which is called at most once per code. */
+  static RowFilter createCodeFilter(CodeArray codes, IntPredicate test) {
+    return codes.getMaxCode() < Integer.SIZE
+        ? createBitFilter(codes, test)
+        : createMemoizingFilter(codes, test);
+  }
+
+  private static RowFilter createBitFilter(CodeArray codes, IntPredicate test) {
+    int acceptedBits = 0;
+    for (int code = 0; code <= codes.getMaxCode(); code++) {
+      acceptedBits |= test.test(code) ? 1 << code : 0;
+    }
+    int low = Integer.numberOfTrailingZeros(acceptedBits);
+    int high = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(acceptedBits);
+    if (Integer.bitCount(acceptedBits) > high - low) {
+      return createRangeFilter(codes, low, high);
+    }
+    int bits = acceptedBits;
+    return selection -> {
+      int[] scratch = selection.getScratch();
+      codes.readCodes(selection, scratch);
+      VectorKernels.lookUpBits(scratch, selection.getRowCount(), bits);
+      selection.retainCodeRange(scratch, 1, 1);
+    };
+  }
+
+  private static RowFilter createMemoizingFilter(CodeArray codes, IntPredicate test) {
+    byte[] outcomes = new byte[codes.getMaxCode() + 1];
+    return selection -> {
+      int[] scratch = selection.getScratch();
+      codes.readCodes(selection, scratch);
+      for (int index = 0, count = selection.getRowCount(); index < count; index++) {
+        int code = scratch[index];
+        if (outcomes[code] == UNKNOWN) {
+          outcomes[code] = test.test(code) ? ACCEPTED : REJECTED;
+        }
+        scratch[index] = outcomes[code];
+      }
+      selection.retainCodeRange(scratch, ACCEPTED, ACCEPTED);
+    };
+  }
+
+  /** Keeps the rows that satisfy {@code constraint} after decoding them. */
+  static RowFilter createDecodingFilter(EncodedColumn column, ColumnConstraint constraint) {
+    ColumnBuffer buffer = new ColumnBuffer(constraint.getColumn().type().getLayout());
+    return selection -> {
+      FlatVector values = (FlatVector) column.readRows(selection, buffer);
+      int[] scratch = selection.getScratch();
+      for (int row = 0; row < values.getRowCount(); row++) {
+        scratch[row] = constraint.matchesRow(values, row) ? 1 : 0;
+      }
+      selection.retainCodeRange(scratch, 1, 1);
+    };
+  }
+}

@@ -1,0 +1,85 @@
+package io.sluice.storage.segment;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Layout;
+import io.sluice.storage.source.ColumnConstraint;
+import io.sluice.storage.source.Int64Range;
+
+/**
+ * One column of a segment. Immutable and thread-safe. Methods that take or return integers apply
+ * only to types of {@link Layout#INT64} other than floating point.
+ */
+public abstract sealed class EncodedColumn permits PackedColumn, DictionaryColumn, PlainColumn {
+  /** Bounds are kept for each aligned run of this many rows. */
+  public static final int BLOCK_ROW_COUNT = Batch.MAX_ROW_COUNT;
+
+  /** The size of the objects and array headers around a column's data. */
+  static final int OVERHEAD_BYTES = 160;
+
+  /**
+   * Decodes the non-empty {@code selection}. The result is valid until {@code buffer} is used
+   * again, and has value or code bounds if the column keeps them.
+   */
+  public abstract ColumnVector readRows(RowSelection selection, ColumnBuffer buffer);
+
+  public abstract long getRetainedBytes();
+
+  /** Creates the filter that keeps the rows which satisfy {@code constraint}. */
+  public abstract RowFilter createFilter(ColumnConstraint constraint);
+
+  /** Creates the filter that keeps the rows whose integer value lies in {@code range}. */
+  public abstract RowFilter createFilter(Int64Range range);
+
+  public abstract boolean mayHaveNulls();
+
+  /** Returns a lower bound of the non-NULL integers from {@code firstRow} to {@code lastRow}. */
+  public long getLowerBound(int firstRow, int lastRow) {
+    return Long.MIN_VALUE;
+  }
+
+  /** Returns an upper bound of the non-NULL integers from {@code firstRow} to {@code lastRow}. */
+  public long getUpperBound(int firstRow, int lastRow) {
+    return Long.MAX_VALUE;
+  }
+
+  /** Returns whether the column holds ascending integers and no NULL. */
+  public boolean isSorted() {
+    return false;
+  }
+
+  /** Returns the mean size of a decoded value. */
+  public int getMeanValueBytes() {
+    return Long.BYTES;
+  }
+
+  /** In a sorted column, returns the first row in {@code [start, end]} above {@code value}. */
+  public final int findFirstRowAbove(long value, int start, int end) {
+    // The block bounds answer without touching the values, which are probably not in CPU caches.
+    if (start == end || getLowerBound(start, start) > value) {
+      return start;
+    } else if (getUpperBound(end - 1, end - 1) <= value) {
+      return end;
+    }
+    int low = start;
+    int high = end;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (getUpperBound(middle, middle) <= value
+          || (getLowerBound(middle, middle) <= value && getInteger(middle) <= value)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Returns the integer in a row that is not NULL. */
+  abstract long getInteger(int row);
+
+  static int getMeanValueBytes(FlatVector values) {
+    return (int) (values.getUsedBytes() / Math.max(1, values.getRowCount()));
+  }
+}

@@ -1,0 +1,129 @@
+package io.sluice.storage.segment;
+
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.plan.ScanPredicate;
+import io.sluice.storage.source.ColumnConstraint;
+import io.sluice.storage.source.Int64Range;
+
+/**
+ * Numbers as narrow offsets from their minimum. An integer is {@code base + code * step}. A double
+ * with few decimal digits is {@code (base + code) / step}, where the step is a power of ten. The
+ * code after that of the maximum is NULL.
+ */
+final class PackedColumn extends EncodedColumn {
+  /** Up to this many codes, a condition is evaluated once per code rather than once per row. */
+  private static final int MAX_MEMOIZED_CODE = 0xFFFF;
+
+  private final CodeArray codes;
+  private final long base;
+  private final long step;
+  private final int maxValueCode;
+  private final boolean isFloatingPoint;
+  private final boolean isSorted;
+
+  PackedColumn(
+      CodeArray codes,
+      long base,
+      long step,
+      int maxValueCode,
+      boolean isFloatingPoint,
+      boolean isSorted) {
+    this.codes = codes;
+    this.base = base;
+    this.step = step;
+    this.maxValueCode = maxValueCode;
+    this.isFloatingPoint = isFloatingPoint;
+    this.isSorted = isSorted;
+  }
+
+  @Override
+  public ColumnVector readRows(RowSelection selection, ColumnBuffer buffer) {
+    int count = selection.getRowCount();
+    int[] scratch = selection.getScratch();
+    codes.readCodes(selection, scratch);
+    Int64Vector vector = (Int64Vector) buffer.getFlatVector();
+    long[] values = vector.resetRows(count);
+    int maxCode = codes.getMaxCode(selection.getFirstRow(), selection.getLastRow());
+    if (isFloatingPoint) {
+      VectorKernels.decodeDoubles(scratch, count, (double) base, (double) step, values);
+    } else {
+      VectorKernels.decodeIntegers(scratch, count, base, step, values);
+      vector.setBounds(
+          getLowerBound(selection.getFirstRow(), selection.getLastRow()), decodeBound(maxCode));
+    }
+    if (maxCode > maxValueCode) {
+      boolean[] nulls = vector.getWritableNulls();
+      for (int row = 0; row < count; row++) {
+        nulls[row] = scratch[row] == maxCode;
+      }
+    }
+    return vector;
+  }
+
+  @Override
+  public RowFilter createFilter(ColumnConstraint constraint) {
+    if (constraint.getComparison() == ScanPredicate.Comparison.IS_NULL) {
+      return CodeFilters.createRangeFilter(codes, maxValueCode + 1, codes.getMaxCode());
+    } else if (constraint.getComparison() == ScanPredicate.Comparison.IS_NOT_NULL) {
+      return CodeFilters.createRangeFilter(codes, 0, maxValueCode);
+    } else if (codes.getMaxCode() > MAX_MEMOIZED_CODE) {
+      return CodeFilters.createDecodingFilter(this, constraint);
+    }
+    Int64Vector candidate = new Int64Vector(new long[1]);
+    return CodeFilters.createCodeFilter(
+        codes,
+        code -> {
+          candidate.getValues()[0] =
+              isFloatingPoint
+                  ? Double.doubleToRawLongBits((double) (base + code) / (double) step)
+                  : base + code * step;
+          return code <= maxValueCode && constraint.matchesRow(candidate, 0);
+        });
+  }
+
+  @Override
+  public RowFilter createFilter(Int64Range range) {
+    long low = Math.max(range.low(), base);
+    long high = Math.min(range.high(), base + maxValueCode * step);
+    if (low > high) {
+      return RowFilter.NONE;
+    }
+    return CodeFilters.createRangeFilter(
+        codes, (int) Math.ceilDiv(low - base, step), (int) ((high - base) / step));
+  }
+
+  @Override
+  public boolean mayHaveNulls() {
+    return codes.getMaxCode() > maxValueCode;
+  }
+
+  @Override
+  public long getLowerBound(int firstRow, int lastRow) {
+    return decodeBound(codes.getMinCode(firstRow, lastRow));
+  }
+
+  @Override
+  public long getUpperBound(int firstRow, int lastRow) {
+    return decodeBound(codes.getMaxCode(firstRow, lastRow));
+  }
+
+  @Override
+  public boolean isSorted() {
+    return isSorted;
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return OVERHEAD_BYTES + codes.getRetainedBytes();
+  }
+
+  @Override
+  long getInteger(int row) {
+    return base + codes.getCode(row) * step;
+  }
+
+  private long decodeBound(int code) {
+    return base + Math.max(0, Math.min(code, maxValueCode)) * step;
+  }
+}

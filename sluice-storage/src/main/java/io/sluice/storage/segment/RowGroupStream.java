@@ -1,0 +1,130 @@
+package io.sluice.storage.segment;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.storage.source.RowGroupIndex;
+import io.sluice.storage.source.SourceData;
+import io.sluice.storage.source.SourceReader;
+import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.ScopedBudget;
+import java.util.Arrays;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decodes row groups a few thousand rows at a time, for a scan that bypasses the cache. Its memory
+ * does not depend on the size of a row group. Calls block; one thread at a time may make them.
+ */
+public final class RowGroupStream implements AutoCloseable {
+  private static final int MAX_CHUNK_ROW_COUNT = 16 * 1024;
+  private static final int TARGET_CHUNK_BYTES = 1 << 20;
+
+  /** A selective filter reads up to this many times a chunk's rows in one call. */
+  private static final int MAX_STEPS_PER_CHUNK = 16;
+
+  private final RowGroupIndex index;
+  private final int[] columnIndexes;
+  private final ScopedBudget budget;
+  private final SourceReader reader;
+  private final SetCursor[] cursors;
+  private final @Nullable Predicate<Value> tenantFilter;
+  private final int stepRowCount;
+
+  /** The tenant column has a reader of its own, since it may also be one of the columns. */
+  private final SourceReader tenantReader;
+
+  private @Nullable RowCollector collector;
+  private int nextRow;
+  private int endRow;
+
+  /** Decoded rows, with one column for each of the stream's columns. */
+  public record Chunk(int rowCount, EncodedColumn[] columns) {
+    public long getRetainedBytes() {
+      return Arrays.stream(columns).mapToLong(EncodedColumn::getRetainedBytes).sum();
+    }
+  }
+
+  /** Creates a stream of the rows whose tenant passes {@code tenantFilter}, if there is one. */
+  public RowGroupStream(
+      SourceData data,
+      int[] columnIndexes,
+      @Nullable Predicate<Value> tenantFilter,
+      MemoryBudget budget) {
+    this.index = data.getIndex();
+    this.columnIndexes = columnIndexes;
+    this.tenantFilter = tenantFilter;
+    this.budget = new ScopedBudget(budget);
+    this.reader = data.createReader(this.budget);
+    this.tenantReader = data.createReader(this.budget);
+    this.cursors = new SetCursor[columnIndexes.length];
+    Arrays.setAll(cursors, position -> new SetCursor(reader, index, columnIndexes[position]));
+    this.stepRowCount =
+        Math.clamp(
+            TARGET_CHUNK_BYTES / index.estimateRowBytes(columnIndexes), 1, MAX_CHUNK_ROW_COUNT);
+  }
+
+  /** Starts {@code rowGroup}, which follows every row group that the stream has read. */
+  public void startRowGroup(int rowGroup) {
+    nextRow = index.getFirstRow(rowGroup);
+    endRow = index.getFirstRow(rowGroup + 1);
+  }
+
+  public boolean hasRemainingRows() {
+    return nextRow < endRow;
+  }
+
+  /** Reads the next part of the row group, or returns null if none of its rows is selected. */
+  public @Nullable Chunk readChunk() {
+    try (ScopedBudget scratch = new ScopedBudget(budget)) {
+      RowPlacement placement =
+          tenantFilter == null ? placeAll(scratch) : placeSelected(tenantFilter, scratch);
+      int rowCount = placement.rowCount();
+      if (rowCount == 0) {
+        return null;
+      }
+      EncodedColumn[] columns = new EncodedColumn[cursors.length];
+      for (int position = 0; position < columns.length; position++) {
+        DataType type = index.getLayout().getType(columnIndexes[position]);
+        StagedColumn staged = new StagedColumn(type, cursors[position], placement, scratch);
+        columns[position] =
+            new ColumnEncoder(type, staged, rowCount, scratch).encodeForStream(rowCount);
+      }
+      return new Chunk(rowCount, columns);
+    }
+  }
+
+  @Override
+  public void close() {
+    try (budget;
+        reader;
+        tenantReader) {
+      collector = null;
+    }
+  }
+
+  private RowPlacement placeAll(MemoryBudget scratch) {
+    int firstRow = nextRow;
+    nextRow += Math.min(stepRowCount, endRow - nextRow);
+    return RowPlacement.placeInOrder(
+        IntStream.range(firstRow, nextRow).toArray(), nextRow - firstRow, scratch);
+  }
+
+  private RowPlacement placeSelected(Predicate<Value> filter, MemoryBudget scratch) {
+    if (collector == null) {
+      collector =
+          new RowCollector(tenantReader, index, tenant -> filter.test(tenant) ? 0 : -1, budget);
+    }
+    collector.clear();
+    for (int step = 0;
+        step < MAX_STEPS_PER_CHUNK
+            && hasRemainingRows()
+            && 2 * collector.getRowCount() < stepRowCount;
+        step++) {
+      int firstRow = nextRow;
+      nextRow += Math.min(stepRowCount, endRow - nextRow);
+      collector.collectRows(firstRow, nextRow);
+    }
+    return RowPlacement.placeInOrder(collector.getRows(), collector.getRowCount(), scratch);
+  }
+}

@@ -1,0 +1,84 @@
+package io.sluice.storage.segment;
+
+import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.ScopedBudget;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Rows to read from a source set: row {@code sourceRows[i]} goes to {@code destinations[i]}, for
+ * {@code i} below {@code rowCount}. The source rows ascend, and the destinations are a permutation.
+ */
+record RowPlacement(int[] sourceRows, int[] destinations, int rowCount) {
+
+  /** Source rows are ordered through a table if they fill at least one in this many entries. */
+  private static final int MAX_TABLE_SPARSITY = 4;
+
+  /** Places ascending {@code sourceRows} in their own order. */
+  static RowPlacement placeInOrder(int[] sourceRows, int rowCount, MemoryBudget budget) {
+    budget.reserve((long) Integer.BYTES * rowCount);
+    int[] destinations = new int[rowCount];
+    for (int index = 0; index < rowCount; index++) {
+      destinations[index] = index;
+    }
+    return new RowPlacement(sourceRows, destinations, rowCount);
+  }
+
+  /** Places the rows of {@code segments} one segment after another. */
+  static RowPlacement placeSegments(List<SourceRows> segments, MemoryBudget budget) {
+    int rowCount = segments.stream().mapToInt(SourceRows::getRowCount).sum();
+    budget.reserve((long) Integer.BYTES * rowCount);
+    int[] sourceRows = new int[rowCount];
+    int offset = 0;
+    for (SourceRows segment : segments) {
+      segment.expandInto(sourceRows, offset);
+      offset += segment.getRowCount();
+    }
+    int min = Integer.MAX_VALUE;
+    int max = -1;
+    int descents = 0;
+    for (int row : sourceRows) {
+      descents |= row - max;
+      min = Math.min(min, row);
+      max = Math.max(max, row);
+    }
+    RowPlacement placement = placeInOrder(sourceRows, rowCount, budget);
+    if (descents < 0) {
+      try (ScopedBudget sortBudget = new ScopedBudget(budget)) {
+        if (max - min < (long) MAX_TABLE_SPARSITY * rowCount) {
+          placement.orderThroughTable(min, max - min + 1, sortBudget);
+        } else {
+          placement.orderBySorting(sortBudget);
+        }
+      }
+    }
+    return placement;
+  }
+
+  private void orderThroughTable(int firstRow, int tableSize, MemoryBudget budget) {
+    budget.reserve((long) Integer.BYTES * tableSize);
+    int[] table = new int[tableSize];
+    for (int index = 0; index < rowCount; index++) {
+      table[sourceRows[index] - firstRow] = index + 1;
+    }
+    for (int offset = 0, index = 0; offset < tableSize; offset++) {
+      if (table[offset] != 0) {
+        sourceRows[index] = firstRow + offset;
+        destinations[index++] = table[offset] - 1;
+      }
+    }
+  }
+
+  private void orderBySorting(MemoryBudget budget) {
+    budget.reserve((long) Long.BYTES * rowCount);
+    long[] pairs = new long[rowCount];
+    for (int index = 0; index < rowCount; index++) {
+      pairs[index] = ((long) sourceRows[index] << Integer.SIZE) | index;
+    }
+    Arrays.sort(pairs);
+    for (int index = 0; index < rowCount; index++) {
+      sourceRows[index] = (int) (pairs[index] >>> Integer.SIZE);
+      destinations[index] = (int) pairs[index];
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package io.sluice.storage.segment;
+
+import java.util.Arrays;
+
+/**
+ * Some rows of a segment in ascending order: a range, or a list once a filter has narrowed it. It
+ * also owns the scratch space of the loops that read those rows. Arrays are allocated on first use.
+ */
+public final class RowSelection {
+  private static final int[] NO_INTS = {};
+
+  private int[] rows = NO_INTS;
+  private int[] scratch = NO_INTS;
+  private boolean isRange = true;
+  private int firstRow;
+  private int rowCount;
+
+  public void resetToRange(int firstRow, int rowCount) {
+    this.isRange = true;
+    this.firstRow = firstRow;
+    this.rowCount = rowCount;
+  }
+
+  public void clear() {
+    resetToRange(0, 0);
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the first row, which must exist. */
+  public int getFirstRow() {
+    return isRange ? firstRow : rows[0];
+  }
+
+  /** Returns the last row, which must exist. */
+  public int getLastRow() {
+    return isRange ? firstRow + rowCount - 1 : rows[rowCount - 1];
+  }
+
+  /** Returns an array with room for one int per row, whose content any read may overwrite. */
+  public int[] getScratch() {
+    if (scratch.length < rowCount) {
+      scratch = new int[getCapacity(rowCount)];
+    }
+    return scratch;
+  }
+
+  /** Keeps the rows at the first {@code count} of the ascending {@code indexes}. */
+  public void retainIndexes(int[] indexes, int count) {
+    if (count == rowCount) {
+      return;
+    }
+    ensureRowCapacity(count);
+    int[] target = rows;
+    if (isRange) {
+      for (int index = 0, first = firstRow; index < count; index++) {
+        target[index] = first + indexes[index];
+      }
+    } else {
+      for (int index = 0; index < count; index++) {
+        target[index] = target[indexes[index]];
+      }
+    }
+    isRange = false;
+    rowCount = count;
+  }
+
+  /** Moves the first {@code count} rows of {@code source}, which all follow these, to the end. */
+  public void moveRowsFrom(RowSelection source, int count) {
+    if (rowCount == 0 && source.isRange) {
+      resetToRange(source.firstRow, count);
+    } else {
+      convertToList(rowCount + count);
+      source.convertToList(source.rowCount);
+      System.arraycopy(source.rows, 0, rows, rowCount, count);
+      System.arraycopy(source.rows, count, source.rows, 0, source.rowCount - count);
+      rowCount += count;
+    }
+    source.firstRow += count;
+    source.rowCount -= count;
+  }
+
+  boolean isRange() {
+    return isRange;
+  }
+
+  /** Returns the rows of a selection that is not a range. */
+  int[] getRows() {
+    return rows;
+  }
+
+  /** Keeps the rows whose entry in {@code codes} lies in {@code [low, high]}. */
+  void retainCodeRange(int[] codes, int low, int high) {
+    if (isRange) {
+      ensureRowCapacity(rowCount);
+      int count = VectorKernels.selectRange(codes, rowCount, low, high, firstRow, rows);
+      isRange = count == rowCount;
+      rowCount = count;
+    } else {
+      rowCount = VectorKernels.retainRange(codes, rowCount, low, high, rows);
+    }
+  }
+
+  private void convertToList(int capacity) {
+    ensureRowCapacity(capacity);
+    for (int index = 0; isRange && index < rowCount; index++) {
+      rows[index] = firstRow + index;
+    }
+    isRange = false;
+  }
+
+  private void ensureRowCapacity(int capacity) {
+    if (rows.length < capacity) {
+      rows = Arrays.copyOf(rows, getCapacity(capacity));
+    }
+  }
+
+  private static int getCapacity(int rowCount) {
+    return Math.max(rowCount, Math.min(2 * rowCount, EncodedColumn.BLOCK_ROW_COUNT));
+  }
+}

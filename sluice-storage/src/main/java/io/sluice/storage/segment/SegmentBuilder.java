@@ -1,0 +1,172 @@
+package io.sluice.storage.segment;
+
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Value;
+import io.sluice.storage.parquet.ColumnCursor;
+import io.sluice.storage.source.RowGroupIndex;
+import io.sluice.storage.source.SourceData;
+import io.sluice.storage.source.SourceReader;
+import io.sluice.storage.source.TableLayout;
+import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.ScopedBudget;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Transcodes several segments of one source set together, so that each row group is decoded once
+ * however many of them it contributes to. Calls block. Results stay reserved in the budget.
+ */
+public final class SegmentBuilder {
+  private final SourceData data;
+  private final RowGroupIndex index;
+  private final TableLayout layout;
+  private final MemoryBudget budget;
+  private final ScopedBudget placementBudget;
+  private List<SourceRows> placedSegments = List.of();
+  private @Nullable RowPlacement placement;
+
+  public SegmentBuilder(SourceData data, MemoryBudget budget) {
+    this.data = data;
+    this.index = data.getIndex();
+    this.layout = index.getLayout();
+    this.budget = budget;
+    this.placementBudget = new ScopedBudget(budget);
+  }
+
+  /**
+   * Finds the source rows of each of the distinct {@code keys}, in the order of their time.
+   *
+   * @param directory required if a key is a remainder
+   */
+  public List<SourceRows> locateSegments(
+      List<SegmentKey> keys, @Nullable TenantDirectory directory) {
+    List<SourceRows> segments = new ArrayList<>(keys.size());
+    try (ScopedBudget scratch = new ScopedBudget(budget)) {
+      int[] offsets = new int[keys.size() + 1];
+      int[] rows;
+      if (keys.getFirst() instanceof SegmentKey.Whole) {
+        offsets[1] = index.getRowCount();
+        scratch.reserve((long) Integer.BYTES * offsets[1]);
+        rows = IntStream.range(0, offsets[1]).toArray();
+      } else {
+        rows = groupAndSortRows(collectRows(keys, directory, scratch), offsets, scratch);
+      }
+      for (int slot = 0; slot < keys.size(); slot++) {
+        segments.add(new SourceRows(rows, offsets[slot], offsets[slot + 1]));
+        budget.reserve(segments.getLast().getRetainedBytes());
+      }
+    }
+    return segments;
+  }
+
+  /** Encodes one column of each of the non-empty {@code segments}. */
+  public List<EncodedColumn> buildColumns(List<SourceRows> segments, int columnIndex) {
+    if (placement == null || !segments.equals(placedSegments)) {
+      placementBudget.close();
+      placement = RowPlacement.placeSegments(segments, placementBudget);
+      placedSegments = segments;
+    }
+    List<EncodedColumn> columns = new ArrayList<>(segments.size());
+    try (ScopedBudget scratch = new ScopedBudget(budget)) {
+      StagedColumn staged = stageColumn(columnIndex, placement, scratch);
+      int maxRowCount = segments.stream().mapToInt(SourceRows::getRowCount).max().orElse(0);
+      ColumnEncoder encoder =
+          new ColumnEncoder(layout.getType(columnIndex), staged, maxRowCount, scratch);
+      int start = 0;
+      for (SourceRows segment : segments) {
+        columns.add(encoder.encodeForCache(start, start + segment.getRowCount()));
+        start += segment.getRowCount();
+      }
+    }
+    budget.reserve(columns.stream().mapToLong(EncodedColumn::getRetainedBytes).sum());
+    return columns;
+  }
+
+  private RowCollector collectRows(
+      List<SegmentKey> keys, @Nullable TenantDirectory directory, MemoryBudget scratch) {
+    Map<SegmentKey, Integer> slots = new HashMap<>();
+    keys.forEach(key -> slots.put(key, slots.size()));
+    try (SourceReader reader = data.createReader(scratch)) {
+      RowCollector collector =
+          new RowCollector(reader, index, tenant -> findSlot(tenant, slots, directory), scratch);
+      if (directory != null) {
+        int rowCount = keys.stream().mapToInt(directory::getRowCount).sum();
+        collector.ensureCapacity(rowCount + ColumnCursor.MAX_ROW_COUNT);
+      }
+      findRowGroups(index, keys).stream()
+          .forEach(rowGroup ->
+              collector.collectRows(index.getFirstRow(rowGroup), index.getFirstRow(rowGroup + 1)));
+      return collector;
+    }
+  }
+
+  private static int findSlot(
+      Value tenant, Map<SegmentKey, Integer> slots, @Nullable TenantDirectory directory) {
+    Integer slot = slots.get(new SegmentKey.Tenant(tenant));
+    if (slot == null && directory != null) {
+      slot = slots.get(directory.findKey(tenant));
+    }
+    return slot == null ? -1 : slot;
+  }
+
+  /** Returns the row groups that may hold rows of {@code keys}. */
+  public static BitSet findRowGroups(RowGroupIndex index, Collection<SegmentKey> keys) {
+    BitSet rowGroups = new BitSet();
+    for (SegmentKey key : keys) {
+      if (!(key instanceof SegmentKey.Tenant(Value tenant))) {
+        rowGroups.set(0, index.getRowGroupCount());
+      } else {
+        FlatVector tenants = index.getTenantBounds().getMins().getLayout().createVector();
+        tenants.appendValue(tenant);
+        index.findTenantRowGroups(tenants, 0, rowGroups::set);
+      }
+      if (rowGroups.nextClearBit(0) == index.getRowGroupCount()) {
+        break;
+      }
+    }
+    return rowGroups;
+  }
+
+  /** Returns the rows ordered by slot and time, and sets the offset of each slot among them. */
+  private int[] groupAndSortRows(RowCollector collector, int[] offsets, MemoryBudget scratch) {
+    int rowCount = collector.getRowCount();
+    int[] sourceRows = collector.getRows();
+    int[] destinations = collector.getSlots();
+    for (int position = 0; position < rowCount; position++) {
+      offsets[destinations[position] + 1]++;
+    }
+    for (int slot = 1; slot < offsets.length; slot++) {
+      offsets[slot] += offsets[slot - 1];
+    }
+    int[] nextOffsets = offsets.clone();
+    scratch.reserve((long) Integer.BYTES * rowCount);
+    int[] rows = new int[rowCount];
+    for (int position = 0; position < rowCount; position++) {
+      destinations[position] = nextOffsets[destinations[position]]++;
+      rows[destinations[position]] = sourceRows[position];
+    }
+    if (layout.timeColumnIndex() >= 0) {
+      RowPlacement grouped = new RowPlacement(sourceRows, destinations, rowCount);
+      StagedColumn staged = stageColumn(layout.timeColumnIndex(), grouped, scratch);
+      long[] times = ((Int64Vector) staged.getEntries()).getValues();
+      for (int slot = 0; slot + 1 < offsets.length; slot++) {
+        TimeSorter.sortRows(times, rows, offsets[slot], offsets[slot + 1], scratch);
+      }
+    }
+    return rows;
+  }
+
+  private StagedColumn stageColumn(int columnIndex, RowPlacement rows, MemoryBudget scratch) {
+    try (SourceReader reader = data.createReader(scratch)) {
+      SetCursor cursor = new SetCursor(reader, index, columnIndex);
+      return new StagedColumn(layout.getType(columnIndex), cursor, rows, scratch);
+    }
+  }
+}

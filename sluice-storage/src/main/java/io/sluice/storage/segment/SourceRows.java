@@ -1,0 +1,59 @@
+package io.sluice.storage.segment;
+
+import java.util.Arrays;
+
+/**
+ * The source row of each row of a segment, which lets columns be loaded one at a time. Rows from
+ * sorted files form a few runs and take almost no memory.
+ */
+public final class SourceRows {
+  private final int rowCount;
+
+  /** Pairs of a first row and a length if shorter than the row count, else the rows themselves. */
+  private final int[] entries;
+
+  /** Copies {@code rows[start, end)}. */
+  SourceRows(int[] rows, int start, int end) {
+    this.rowCount = end - start;
+    int runCount = Math.min(1, rowCount);
+    for (int index = start + 1; index < end; index++) {
+      runCount += rows[index] == rows[index - 1] + 1 ? 0 : 1;
+    }
+    if (2L * runCount >= rowCount) {
+      this.entries = Arrays.copyOfRange(rows, start, end);
+      return;
+    }
+    this.entries = new int[2 * runCount];
+    for (int run = 0, index = start; run < entries.length; run += 2) {
+      int runStart = index++;
+      while (index < end && rows[index] == rows[index - 1] + 1) {
+        index++;
+      }
+      entries[run] = rows[runStart];
+      entries[run + 1] = index - runStart;
+    }
+  }
+
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  public long getRetainedBytes() {
+    return (long) Integer.BYTES * entries.length;
+  }
+
+  void expandInto(int[] target, int offset) {
+    if (entries.length == rowCount) {
+      System.arraycopy(entries, 0, target, offset, rowCount);
+      return;
+    }
+    for (int run = 0; run < entries.length; run += 2) {
+      int firstRow = entries[run];
+      int length = entries[run + 1];
+      for (int index = 0; index < length; index++) {
+        target[offset + index] = firstRow + index;
+      }
+      offset += length;
+    }
+  }
+}

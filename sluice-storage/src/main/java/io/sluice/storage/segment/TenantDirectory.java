@@ -1,0 +1,119 @@
+package io.sluice.storage.segment;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.ValueOrder;
+import io.sluice.storage.source.RowGroupIndex;
+import io.sluice.storage.source.SourceData;
+import io.sluice.storage.source.SourceReader;
+import io.sluice.storage.source.TableLayout;
+import io.sluice.storage.source.TenantBuckets;
+import io.sluice.storage.store.MemoryBudget;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The division of a source set's rows into segments, found by reading its tenant column. Its size
+ * is bounded however many tenants there are, because small ones share a segment for each bucket.
+ */
+public final class TenantDirectory {
+  /** Below this size, the fixed memory and scan cost of a segment would exceed that of its rows. */
+  private static final int MIN_TENANT_ROW_COUNT = 256;
+
+  private static final int BYTES_PER_SEGMENT = 160;
+
+  /** The segments of tenants in the order of their values, and then the remainders. */
+  private final Map<SegmentKey, Entry> entries = new LinkedHashMap<>();
+
+  /** One non-empty segment. */
+  public record Entry(SegmentKey key, int bucket, int rowCount) {}
+
+  private TenantDirectory() {}
+
+  /** Reads the tenant column of every row group whose statistics do not determine it. Blocks. */
+  public static TenantDirectory readDirectory(SourceData data, MemoryBudget budget) {
+    RowGroupIndex index = data.getIndex();
+    try (SourceReader reader = data.createReader(budget)) {
+      TenantCursor cursor = new TenantCursor(reader, index, budget);
+      int[] rowCounts = {};
+      for (int row = 0; row < index.getRowCount(); ) {
+        int count = cursor.readCodes(row, index.getFirstRow(index.findRowGroup(row) + 1) - row);
+        if (cursor.getTenants().getRowCount() > rowCounts.length) {
+          rowCounts = Arrays.copyOf(rowCounts, 2 * cursor.getTenants().getRowCount());
+        }
+        countCodes(cursor.getCodes(), count, rowCounts);
+        row += count;
+      }
+      TableLayout layout = index.getLayout();
+      return createDirectory(
+          layout.getType(layout.tenantColumnIndex()), cursor.getTenants(), rowCounts);
+    }
+  }
+
+  /** Returns the non-empty segments, with neighboring tenants next to each other. */
+  public Collection<Entry> listEntries() {
+    return entries.values();
+  }
+
+  /** Returns the key of the segment that holds the rows of {@code tenant}, if it has any. */
+  public SegmentKey findKey(Value tenant) {
+    SegmentKey key = new SegmentKey.Tenant(tenant);
+    return entries.containsKey(key)
+        ? key
+        : new SegmentKey.Remainder(TenantBuckets.getBucket(tenant));
+  }
+
+  public int getRowCount(SegmentKey key) {
+    Entry entry = entries.get(key);
+    return entry == null ? 0 : entry.rowCount();
+  }
+
+  public long estimateRetainedBytes() {
+    return (long) BYTES_PER_SEGMENT * entries.size();
+  }
+
+  /** Counts runs rather than rows, because repeated increments of one counter are serialized. */
+  private static void countCodes(int[] codes, int count, int[] rowCounts) {
+    for (int start = 0, end = 1; start < count; start = end++) {
+      while (end < count && codes[end] == codes[start]) {
+        end++;
+      }
+      rowCounts[codes[start]] += end - start;
+    }
+  }
+
+  private static TenantDirectory createDirectory(
+      DataType type, FlatVector tenants, int[] rowCounts) {
+    List<Integer> largeCodes = new ArrayList<>();
+    int[] remainderRowCounts = new int[TenantBuckets.COUNT];
+    for (int code = 0; code < tenants.getRowCount(); code++) {
+      if (rowCounts[code] >= MIN_TENANT_ROW_COUNT) {
+        largeCodes.add(code);
+      } else {
+        remainderRowCounts[TenantBuckets.getBucket(tenants.getValue(code))] += rowCounts[code];
+      }
+    }
+    largeCodes.sort((left, right) -> ValueOrder.compareRows(type, tenants, left, tenants, right));
+    TenantDirectory directory = new TenantDirectory();
+    for (int code : largeCodes) {
+      Value tenant = tenants.getValue(code);
+      directory.addEntry(
+          new SegmentKey.Tenant(tenant), TenantBuckets.getBucket(tenant), rowCounts[code]);
+    }
+    for (int bucket = 0; bucket < remainderRowCounts.length; bucket++) {
+      if (remainderRowCounts[bucket] > 0) {
+        directory.addEntry(new SegmentKey.Remainder(bucket), bucket, remainderRowCounts[bucket]);
+      }
+    }
+    return directory;
+  }
+
+  private void addEntry(SegmentKey key, int bucket, int rowCount) {
+    entries.put(key, new Entry(key, bucket, rowCount));
+  }
+}

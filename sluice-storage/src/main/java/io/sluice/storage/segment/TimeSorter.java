@@ -1,0 +1,68 @@
+package io.sluice.storage.segment;
+
+import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.ScopedBudget;
+import java.util.Arrays;
+
+/** Sorts the rows of a segment by time, stably, so that equal times keep their source order. */
+final class TimeSorter {
+  private static final int DIGIT_BITS = 8;
+  private static final int DIGIT_COUNT = 1 << DIGIT_BITS;
+
+  private TimeSorter() {}
+
+  /** Sorts {@code rows[start, end)} by {@code times[start, end)}, which it may overwrite. */
+  static void sortRows(long[] times, int[] rows, int start, int end, MemoryBudget parentBudget) {
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    boolean isSorted = true;
+    for (int index = start; index < end; index++) {
+      isSorted &= times[index] >= max;
+      min = Math.min(min, times[index]);
+      max = Math.max(max, times[index]);
+    }
+    if (isSorted) {
+      return;
+    }
+    try (ScopedBudget budget = new ScopedBudget(parentBudget)) {
+      int count = end - start;
+      budget.reserve(2L * (Long.BYTES + Integer.BYTES) * count);
+      long[] keys = Arrays.copyOfRange(times, start, end);
+      int[] values = Arrays.copyOfRange(rows, start, end);
+      long[] nextKeys = new long[count];
+      int[] nextValues = new int[count];
+      int bitCount = Long.SIZE - Long.numberOfLeadingZeros(max - min);
+      for (int shift = 0; shift < bitCount; shift += DIGIT_BITS) {
+        distributeByDigit(keys, values, min, shift, nextKeys, nextValues);
+        long[] spareKeys = keys;
+        int[] spareValues = values;
+        keys = nextKeys;
+        values = nextValues;
+        nextKeys = spareKeys;
+        nextValues = spareValues;
+      }
+      System.arraycopy(values, 0, rows, start, count);
+    }
+  }
+
+  /** One pass of a least-significant-digit radix sort on the unsigned {@code key - min}. */
+  private static void distributeByDigit(
+      long[] keys, int[] values, long min, int shift, long[] targetKeys, int[] targetValues) {
+    int[] offsets = new int[DIGIT_COUNT + 1];
+    for (long key : keys) {
+      offsets[getDigit(key - min, shift) + 1]++;
+    }
+    for (int digit = 1; digit < DIGIT_COUNT; digit++) {
+      offsets[digit] += offsets[digit - 1];
+    }
+    for (int index = 0; index < keys.length; index++) {
+      int target = offsets[getDigit(keys[index] - min, shift)]++;
+      targetKeys[target] = keys[index];
+      targetValues[target] = values[index];
+    }
+  }
+
+  private static int getDigit(long key, int shift) {
+    return (int) (key >>> shift) & (DIGIT_COUNT - 1);
+  }
+}

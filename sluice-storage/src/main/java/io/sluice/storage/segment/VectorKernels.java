@@ -1,0 +1,142 @@
+package io.sluice.storage.segment;
+
+import static jdk.incubator.vector.VectorOperators.I2D;
+import static jdk.incubator.vector.VectorOperators.I2L;
+import static jdk.incubator.vector.VectorOperators.ULE;
+import static jdk.incubator.vector.VectorOperators.ZERO_EXTEND_B2I;
+import static jdk.incubator.vector.VectorOperators.ZERO_EXTEND_S2I;
+
+import java.util.stream.IntStream;
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShape;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * The scan loops that C2 does not vectorize by itself. Below 256 bits the hardware lacks the
+ * required shapes or a compress operation, so only the scalar tail of each loop runs.
+ */
+final class VectorKernels {
+  private static final boolean IS_ENABLED = IntVector.SPECIES_PREFERRED.vectorBitSize() >= 256;
+  private static final int BITS = IntVector.SPECIES_PREFERRED.vectorBitSize() >= 512 ? 512 : 256;
+  private static final int LANES = BITS / Integer.SIZE;
+  private static final int WIDE_LANES = BITS / Long.SIZE;
+  private static final VectorSpecies<Integer> INTS = createSpecies(int.class, BITS);
+  private static final VectorSpecies<Integer> HALF_INTS = createSpecies(int.class, BITS / 2);
+  private static final VectorSpecies<Short> SHORTS = createSpecies(short.class, BITS / 2);
+  private static final VectorSpecies<Byte> BYTES = createSpecies(byte.class, BITS / 4);
+  private static final VectorSpecies<Long> LONGS = createSpecies(long.class, BITS);
+  private static final VectorSpecies<Double> DOUBLES = createSpecies(double.class, BITS);
+  private static final int[] LANE_INDEXES = IntStream.range(0, LANES).toArray();
+
+  private VectorKernels() {}
+
+  static void widenBytes(byte[] source, int start, int count, int[] target) {
+    int index = 0;
+    for (; IS_ENABLED && index <= count - LANES; index += LANES) {
+      ByteVector bytes = ByteVector.fromArray(BYTES, source, start + index);
+      ((IntVector) bytes.convertShape(ZERO_EXTEND_B2I, INTS, 0)).intoArray(target, index);
+    }
+    for (; index < count; index++) {
+      target[index] = source[start + index] & 0xFF;
+    }
+  }
+
+  static void widenShorts(short[] source, int start, int count, int[] target) {
+    int index = 0;
+    for (; IS_ENABLED && index <= count - LANES; index += LANES) {
+      ShortVector shorts = ShortVector.fromArray(SHORTS, source, start + index);
+      ((IntVector) shorts.convertShape(ZERO_EXTEND_S2I, INTS, 0)).intoArray(target, index);
+    }
+    for (; index < count; index++) {
+      target[index] = source[start + index] & 0xFFFF;
+    }
+  }
+
+  /** Writes {@code base + code * step} for each code. */
+  static void decodeIntegers(int[] codes, int count, long base, long step, long[] target) {
+    int index = 0;
+    for (; IS_ENABLED && index <= count - WIDE_LANES; index += WIDE_LANES) {
+      IntVector narrow = IntVector.fromArray(HALF_INTS, codes, index);
+      ((LongVector) narrow.convertShape(I2L, LONGS, 0))
+          .mul(step)
+          .add(base)
+          .intoArray(target, index);
+    }
+    for (; index < count; index++) {
+      target[index] = base + codes[index] * step;
+    }
+  }
+
+  /** Writes the bits of {@code (base + code) / divisor} for each code. */
+  static void decodeDoubles(int[] codes, int count, double base, double divisor, long[] target) {
+    int index = 0;
+    for (; IS_ENABLED && index <= count - WIDE_LANES; index += WIDE_LANES) {
+      IntVector narrow = IntVector.fromArray(HALF_INTS, codes, index);
+      DoubleVector digits = ((DoubleVector) narrow.convertShape(I2D, DOUBLES, 0)).add(base);
+      digits.div(divisor).reinterpretAsLongs().intoArray(target, index);
+    }
+    for (; index < count; index++) {
+      target[index] = Double.doubleToRawLongBits((base + codes[index]) / divisor);
+    }
+  }
+
+  /** Writes {@code start + index} for each code in {@code [low, high]} and returns their count. */
+  static int selectRange(int[] codes, int count, int low, int high, int start, int[] rows) {
+    int selectedCount = 0;
+    int index = 0;
+    for (; IS_ENABLED && index <= count - LANES; index += LANES) {
+      VectorMask<Integer> matches =
+          IntVector.fromArray(INTS, codes, index).sub(low).compare(ULE, high - low);
+      IntVector candidates = IntVector.fromArray(INTS, LANE_INDEXES, 0).add(start + index);
+      candidates.compress(matches).intoArray(rows, selectedCount);
+      selectedCount += matches.trueCount();
+    }
+    for (; index < count; index++) {
+      rows[selectedCount] = start + index;
+      selectedCount += ~((codes[index] - low) | (high - codes[index])) >>> 31;
+    }
+    return selectedCount;
+  }
+
+  /** Keeps each row whose code is in {@code [low, high]} and returns their count. */
+  static int retainRange(int[] codes, int count, int low, int high, int[] rows) {
+    int selectedCount = 0;
+    int index = 0;
+    for (; IS_ENABLED && index <= count - LANES; index += LANES) {
+      VectorMask<Integer> matches =
+          IntVector.fromArray(INTS, codes, index).sub(low).compare(ULE, high - low);
+      IntVector.fromArray(INTS, rows, index).compress(matches).intoArray(rows, selectedCount);
+      selectedCount += matches.trueCount();
+    }
+    for (; index < count; index++) {
+      rows[selectedCount] = rows[index];
+      selectedCount += ~((codes[index] - low) | (high - codes[index])) >>> 31;
+    }
+    return selectedCount;
+  }
+
+  /** Replaces each code, which is below 32, with that bit of {@code bits}. */
+  static void lookUpBits(int[] codes, int count, int bits) {
+    int index = 0;
+    for (; IS_ENABLED && index <= count - LANES; index += LANES) {
+      IntVector shifts = IntVector.fromArray(INTS, codes, index);
+      IntVector.broadcast(INTS, bits)
+          .lanewise(VectorOperators.LSHR, shifts)
+          .and(1)
+          .intoArray(codes, index);
+    }
+    for (; index < count; index++) {
+      codes[index] = (bits >>> codes[index]) & 1;
+    }
+  }
+
+  private static <E> VectorSpecies<E> createSpecies(Class<E> elementType, int bits) {
+    return VectorSpecies.of(elementType, VectorShape.forBitSize(bits));
+  }
+}

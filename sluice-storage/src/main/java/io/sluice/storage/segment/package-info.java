@@ -1,0 +1,8 @@
+/**
+ * The in-memory format that scans read, and its construction from source sets.
+ *
+ * <p>A segment holds one tenant's rows of one source set, sorted by time. Each column is encoded on
+ * its own, as narrow codes of integers or of dictionary entries, or else as plain values. Filters
+ * run on the codes, and only selected rows are decoded.
+ */
+package io.sluice.storage.segment;
