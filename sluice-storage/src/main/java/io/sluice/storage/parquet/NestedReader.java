@@ -14,7 +14,6 @@ import io.sluice.storage.store.ScopedBudget;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Assembles a list, map or struct column from the levels of its leaves. Lists become arrays; maps
@@ -24,8 +23,8 @@ final class NestedReader implements ColumnReader {
   private final ParquetField root;
   private final int firstLeafIndex;
   private final LeafCursor[] leaves;
-  private final Map<ParquetField, LeafCursor[]> leavesByField = new IdentityHashMap<>();
-  private final Map<ParquetField, FlatVector> elementBuffers = new IdentityHashMap<>();
+  private final IdentityHashMap<ParquetField, LeafCursor[]> leavesByField = new IdentityHashMap<>();
+  private final IdentityHashMap<ParquetField, FlatVector> elementBuffers = new IdentityHashMap<>();
   private final BytesVector output = new BytesVector();
   private final JsonValueWriter json = new JsonValueWriter();
   private final ScopedBudget outputBudget;

@@ -121,7 +121,12 @@ final class PageDecompressor {
       try {
         outputBytes +=
             decompressor.decompress(
-                input.array(), input.position(), compressedBytes, output, outputBytes, blockBytes);
+                input.array(),
+                input.arrayOffset() + input.position(),
+                compressedBytes,
+                output,
+                outputBytes,
+                blockBytes);
       } catch (MalformedInputException | IllegalArgumentException _) {
         return -1;
       }
