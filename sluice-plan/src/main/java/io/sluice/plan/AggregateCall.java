@@ -2,6 +2,7 @@ package io.sluice.plan;
 
 import io.sluice.columnar.DataType;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,19 @@ public record AggregateCall(
     Expression.@Nullable ColumnReference filter,
     List<SortKey> orderKeys,
     DataType type) {
+
+  /** Returns this call with {@code mapper}, which maps columns to columns, on each expression. */
+  public AggregateCall mapExpressions(UnaryOperator<Expression> mapper) {
+    return new AggregateCall(
+        name,
+        arguments.stream().map(mapper).toList(),
+        distinct,
+        filter == null ? null : (Expression.ColumnReference) mapper.apply(filter),
+        orderKeys.stream()
+            .map(key -> key.withColumn((Expression.ColumnReference) mapper.apply(key.column())))
+            .toList(),
+        type);
+  }
 
   /** Creates a call without DISTINCT, FILTER or ORDER BY. */
   public static AggregateCall createPlain(String name, DataType type, Expression... arguments) {

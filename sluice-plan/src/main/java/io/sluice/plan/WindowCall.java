@@ -2,6 +2,7 @@ package io.sluice.plan;
 
 import io.sluice.columnar.DataType;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,22 @@ public record WindowCall(
     Expression.@Nullable ColumnReference filter,
     Frame frame,
     DataType type) {
+
+  /** Returns this call with {@code mapper}, which maps columns to columns, on each expression. */
+  public WindowCall mapExpressions(UnaryOperator<Expression> mapper) {
+    return new WindowCall(
+        name,
+        arguments.stream().map(mapper).toList(),
+        filter == null ? null : (Expression.ColumnReference) mapper.apply(filter),
+        new Frame(frame.unit(), mapBound(frame.start(), mapper), mapBound(frame.end(), mapper)),
+        type);
+  }
+
+  private static FrameBound mapBound(FrameBound bound, UnaryOperator<Expression> mapper) {
+    return bound.offset() == null
+        ? bound
+        : new FrameBound(bound.kind(), mapper.apply(bound.offset()));
+  }
 
   /** The rows of the partition that the function sees for each row. */
   public record Frame(FrameUnit unit, FrameBound start, FrameBound end) {

@@ -1,0 +1,11 @@
+package io.sluice.sql;
+
+import io.sluice.plan.QueryPlan;
+
+/**
+ * The two forms of a query's plan, which have the same scans and give the same result.
+ *
+ * @param singleStagePlan one stage with one partition, for a query that reads few rows
+ * @param distributedPlan parallel stages joined by exchanges
+ */
+public record OptimizedQuery(QueryPlan singleStagePlan, QueryPlan distributedPlan) {}

@@ -1,0 +1,45 @@
+package io.sluice.sql;
+
+import io.sluice.columnar.Column;
+import io.sluice.columnar.Value;
+import io.sluice.plan.PlanValidator;
+import io.sluice.plan.QueryPlan;
+import io.sluice.sql.logical.BoundQuery;
+import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.optimizer.CardinalityEstimator;
+import io.sluice.sql.optimizer.LogicalOptimizer;
+import io.sluice.sql.stage.StagePlanner;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Turns a bound query into executable plans. */
+public final class QueryOptimizer {
+  private QueryOptimizer() {}
+
+  /**
+   * Returns plans that are valid for any parameter values.
+   *
+   * @param sampleParameters the values of one execution, by which selectivities are estimated
+   */
+  public static OptimizedQuery planQuery(
+      BoundQuery query, CatalogSnapshot catalog, List<Value> sampleParameters) {
+    CardinalityEstimator estimator = new CardinalityEstimator(catalog, sampleParameters);
+    LogicalPlan root = LogicalOptimizer.optimizePlan(query.root(), query.allocator(), estimator);
+    return new OptimizedQuery(
+        planStages(query, root, estimator, false), planStages(query, root, estimator, true));
+  }
+
+  private static QueryPlan planStages(
+      BoundQuery query, LogicalPlan root, CardinalityEstimator estimator, boolean distributed) {
+    List<Column> columns =
+        IntStream.range(0, query.outputs().size())
+            .mapToObj(index ->
+                new Column(query.outputNames().get(index), query.outputs().get(index).type()))
+            .toList();
+    QueryPlan plan =
+        new StagePlanner(query.allocator(), estimator, distributed)
+            .planStages(root, query.outputs(), columns);
+    PlanValidator.validatePlan(plan);
+    return plan;
+  }
+}

@@ -1,0 +1,2 @@
+/** The text of EXPLAIN. */
+package io.sluice.sql.explain;

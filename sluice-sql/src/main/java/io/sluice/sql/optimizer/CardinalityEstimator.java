@@ -1,0 +1,260 @@
+package io.sluice.sql.optimizer;
+
+import static io.sluice.plan.Expressions.collectColumns;
+import static io.sluice.plan.Expressions.combineConjuncts;
+import static io.sluice.plan.Expressions.isCall;
+import static io.sluice.plan.Expressions.splitConjuncts;
+
+import io.sluice.columnar.Column;
+import io.sluice.columnar.Value;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expression.Constant;
+import io.sluice.plan.FunctionNames;
+import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.logical.LogicalPlan.Aggregate;
+import io.sluice.sql.logical.LogicalPlan.DependentJoin;
+import io.sluice.sql.logical.LogicalPlan.Expand;
+import io.sluice.sql.logical.LogicalPlan.Filter;
+import io.sluice.sql.logical.LogicalPlan.Join;
+import io.sluice.sql.logical.LogicalPlan.Limit;
+import io.sluice.sql.logical.LogicalPlan.Project;
+import io.sluice.sql.logical.LogicalPlan.Scan;
+import io.sluice.sql.logical.LogicalPlan.TableFunction;
+import io.sluice.sql.logical.LogicalPlan.Union;
+import io.sluice.sql.logical.LogicalPlan.ValuesList;
+import io.sluice.sql.logical.LogicalPlan.VirtualScan;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Estimates row counts from file statistics.
+ *
+ * <p>Parquet footers give only upper bounds of distinct counts. A join therefore divides by the
+ * smaller bound of its two key columns, which is exact when one of them is a primary key. A filter
+ * on the tenant column selects a smaller database of the same shape: it scales key domains too.
+ */
+public final class CardinalityEstimator {
+  private static final double VIRTUAL_TABLE_ROW_COUNT = 100;
+  private static final double TABLE_FUNCTION_ROW_COUNT = 20;
+  private static final double MIN_ANTI_JOIN_SELECTIVITY = 0.1;
+
+  private final CatalogSnapshot catalog;
+  private final SelectivityEstimator selectivities;
+  private final Map<ColumnReference, ColumnDomain> domains = new HashMap<>();
+  private final IdentityHashMap<LogicalPlan, Estimate> estimates = new IdentityHashMap<>();
+
+  /**
+   * @param baseRowCount the row count without filters, which bounds the combinations of any columns
+   */
+  record Estimate(double rowCount, double baseRowCount) {
+    Estimate withRowCount(double rowCount) {
+      return new Estimate(Math.max(1, rowCount), baseRowCount);
+    }
+  }
+
+  public CardinalityEstimator(CatalogSnapshot catalog, List<Value> sampleParameters) {
+    this.catalog = catalog;
+    this.selectivities = new SelectivityEstimator(this::getDomain, sampleParameters);
+  }
+
+  public double estimateRowCount(LogicalPlan plan) {
+    return estimatePlan(plan).rowCount();
+  }
+
+  /** Estimates the distinct combinations of {@code keys} among the rows of {@code plan}. */
+  public double estimateGroupCount(LogicalPlan plan, List<? extends Expression> keys) {
+    return Math.min(estimateRowCount(plan), multiplyDistinctCounts(keys));
+  }
+
+  /**
+   * Estimates the share of the left rows of {@code join} that {@code equality} finds a match for.
+   */
+  public double estimateMatchShare(Join join, Equality equality) {
+    return Math.min(1, estimateRowCount(join.right()) / getKeyDivisor(join, List.of(equality)));
+  }
+
+  /** Returns the rows that the scans under {@code plan} read. */
+  double estimateScannedRowCount(LogicalPlan plan) {
+    return plan instanceof Scan || plan instanceof Filter(Scan _, _)
+        ? estimatePlan(plan).baseRowCount()
+        : plan.getInputs().stream().mapToDouble(this::estimateScannedRowCount).sum();
+  }
+
+  double estimateSelectivity(Expression predicate) {
+    return selectivities.estimateSelectivity(predicate);
+  }
+
+  /** Valid once a plan that defines the columns of {@code expression} has been estimated. */
+  ColumnDomain getDomain(Expression expression) {
+    if (expression instanceof ColumnReference column) {
+      return domains.getOrDefault(column, ColumnDomain.UNKNOWN);
+    }
+    return ColumnDomain.createWithCount(multiplyDistinctCounts(collectColumns(expression)));
+  }
+
+  Estimate estimatePlan(LogicalPlan plan) {
+    Estimate estimate = estimates.get(plan);
+    if (estimate == null) {
+      plan.getInputs().forEach(this::estimatePlan);
+      estimate = computeEstimate(plan);
+      estimates.put(plan, estimate);
+    }
+    return estimate;
+  }
+
+  private Estimate computeEstimate(LogicalPlan plan) {
+    return switch (plan) {
+      case Scan scan -> estimateScan(scan);
+      case VirtualScan _ -> createEstimate(VIRTUAL_TABLE_ROW_COUNT);
+      case ValuesList values -> createEstimate(values.rows().size());
+      case Filter filter -> estimateFilter(filter);
+      case Project project -> {
+        project.assignments().forEach(each -> domains.put(each.column(), getDomain(each.value())));
+        yield estimatePlan(project.input());
+      }
+      case Expand expand -> {
+        for (int index = 0; index < expand.added().size(); index++) {
+          domains.put(expand.added().get(index), getDomain(expand.rows().getFirst().get(index)));
+        }
+        yield createEstimate(estimateRowCount(expand.input()) * expand.rows().size());
+      }
+      case TableFunction function ->
+          createEstimate(estimateRowCount(function.input()) * TABLE_FUNCTION_ROW_COUNT);
+      case Aggregate(LogicalPlan input, List<ColumnReference> keys, _) ->
+          new Estimate(
+              estimateGroupCount(input, keys),
+              Math.min(estimatePlan(input).baseRowCount(), multiplyDistinctCounts(keys)));
+      case Limit(LogicalPlan input, _, Constant(Value.Int64(long count), _)) ->
+          estimatePlan(input).withRowCount(Math.min(estimateRowCount(input), (double) count));
+      case LogicalPlan.Unary unary -> estimatePlan(unary.input());
+      case Union union -> estimateUnion(union);
+      case Join join -> estimateJoin(join);
+      case DependentJoin _ -> throw new IllegalStateException("plan is not decorrelated");
+    };
+  }
+
+  private Estimate estimateScan(Scan scan) {
+    TableSnapshot table = getTable(scan);
+    for (int index = 0; index < scan.columns().size(); index++) {
+      Column column = scan.columns().get(index);
+      ColumnStatistics statistics = table.getStatistics(table.getColumns().indexOf(column));
+      domains.put(
+          scan.outputs().get(index),
+          new ColumnDomain(
+              Math.max(1, (double) statistics.distinctCount()),
+              ColumnDomain.convertToNumber(column.type(), statistics.minimum()),
+              ColumnDomain.convertToNumber(column.type(), statistics.maximum()),
+              statistics.nullFraction()));
+    }
+    return createEstimate((double) table.getRowCount());
+  }
+
+  private Estimate estimateFilter(Filter filter) {
+    Estimate input = estimatePlan(filter.input());
+    double rowCount = input.rowCount() * estimateSelectivity(filter.predicate());
+    if (filter.input() instanceof Scan scan
+        && findTenantTest(scan, filter) instanceof ColumnTest test) {
+      double tenantRowCount =
+          Math.max(1, input.rowCount() / getDomain(test.column()).distinctCount());
+      scan.outputs()
+          .forEach(
+              column -> domains.put(column, getDomain(column).limitDistinctCount(tenantRowCount)));
+      return createEstimate(tenantRowCount).withRowCount(rowCount);
+    }
+    return input.withRowCount(rowCount);
+  }
+
+  private @Nullable ColumnTest findTenantTest(Scan scan, Filter filter) {
+    TableSnapshot table = getTable(scan);
+    for (Expression conjunct : splitConjuncts(filter.predicate())) {
+      if (isCall(conjunct, FunctionNames.EQUAL)
+          && ColumnTest.matchConjunct(conjunct) instanceof ColumnTest test) {
+        Column column = scan.columns().get(scan.outputs().indexOf(test.column()));
+        if (table.getColumns().indexOf(column) == table.getTenantColumnIndex()) {
+          return test;
+        }
+      }
+    }
+    return null;
+  }
+
+  private Estimate estimateUnion(Union union) {
+    for (int index = 0; index < union.outputs().size(); index++) {
+      double distinctCount = 0;
+      for (List<ColumnReference> columns : union.inputColumns()) {
+        distinctCount = Math.max(distinctCount, getDomain(columns.get(index)).distinctCount());
+      }
+      domains.put(union.outputs().get(index), ColumnDomain.createWithCount(distinctCount));
+    }
+    List<Estimate> inputs = union.inputs().stream().map(this::estimatePlan).toList();
+    return new Estimate(
+        inputs.stream().mapToDouble(Estimate::rowCount).sum(),
+        inputs.stream().mapToDouble(Estimate::baseRowCount).sum());
+  }
+
+  private Estimate estimateJoin(Join join) {
+    Estimate left = estimatePlan(join.left());
+    Estimate right = estimatePlan(join.right());
+    List<Expression> residual = Equality.listResidualConjuncts(join);
+    double pairCount =
+        left.rowCount()
+            * right.rowCount()
+            * estimateSelectivity(combineConjuncts(residual))
+            / getKeyDivisor(join, Equality.listEqualities(join));
+    Estimate both =
+        new Estimate(1, Math.max(pairCount, Math.max(left.baseRowCount(), right.baseRowCount())));
+    return switch (join.type()) {
+      case INNER -> both.withRowCount(pairCount);
+      case LEFT -> both.withRowCount(Math.max(pairCount, left.rowCount()));
+      case RIGHT -> both.withRowCount(Math.max(pairCount, right.rowCount()));
+      case FULL -> both.withRowCount(Math.max(pairCount, left.rowCount() + right.rowCount()));
+      case MARK, SINGLE -> left;
+      case SEMI -> left.withRowCount(Math.min(pairCount, left.rowCount()));
+      case RIGHT_SEMI -> right.withRowCount(Math.min(pairCount, right.rowCount()));
+      case ANTI -> subtractMatches(left, pairCount);
+      case RIGHT_ANTI -> subtractMatches(right, pairCount);
+    };
+  }
+
+  private static Estimate subtractMatches(Estimate input, double pairCount) {
+    return input.withRowCount(
+        Math.max(input.rowCount() - pairCount, input.rowCount() * MIN_ANTI_JOIN_SELECTIVITY));
+  }
+
+  /** Returns the number of key combinations over which the rows of both inputs are spread. */
+  private double getKeyDivisor(Join join, List<Equality> equalities) {
+    double limit =
+        Math.min(
+            estimatePlan(join.left()).baseRowCount(), estimatePlan(join.right()).baseRowCount());
+    double divisor = 1;
+    for (Equality equality : equalities) {
+      divisor *=
+          Math.min(
+              getDomain(equality.left()).distinctCount(),
+              getDomain(equality.right()).distinctCount());
+    }
+    return Math.min(divisor, limit);
+  }
+
+  private double multiplyDistinctCounts(Collection<? extends Expression> expressions) {
+    double product = 1;
+    for (Expression expression : expressions) {
+      product *= getDomain(expression).distinctCount();
+    }
+    return product;
+  }
+
+  private TableSnapshot getTable(Scan scan) {
+    return Objects.requireNonNull(catalog.findTable(scan.tableName()));
+  }
+
+  private static Estimate createEstimate(double rowCount) {
+    return new Estimate(Math.max(1, rowCount), Math.max(1, rowCount));
+  }
+}

@@ -1,0 +1,255 @@
+package io.sluice.sql.optimizer;
+
+import static io.sluice.plan.Expressions.combineConjuncts;
+import static io.sluice.plan.Expressions.createBigint;
+import static io.sluice.plan.Expressions.createNull;
+import static io.sluice.plan.Expressions.createPredicate;
+import static io.sluice.plan.Expressions.splitConjuncts;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.plan.AggregateCall;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expression.Constant;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import io.sluice.plan.JoinType;
+import io.sluice.sql.logical.Assignment;
+import io.sluice.sql.logical.ColumnAllocator;
+import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.logical.LogicalPlan.Aggregate;
+import io.sluice.sql.logical.LogicalPlan.DependentJoin;
+import io.sluice.sql.logical.LogicalPlan.Expand;
+import io.sluice.sql.logical.LogicalPlan.Filter;
+import io.sluice.sql.logical.LogicalPlan.Join;
+import io.sluice.sql.logical.LogicalPlan.Limit;
+import io.sluice.sql.logical.LogicalPlan.Project;
+import io.sluice.sql.logical.LogicalPlan.Sort;
+import io.sluice.sql.logical.LogicalPlan.TableFunction;
+import io.sluice.sql.logical.LogicalPlan.ValuesList;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces every {@link DependentJoin} with ordinary joins, innermost first.
+ *
+ * <p>Correlated filters near the top of a subquery become the join condition. Any other correlation
+ * goes to {@link DomainPushdown}, which handles every plan at the cost of a second evaluation of
+ * the outer input.
+ */
+final class Decorrelator {
+  private final ColumnAllocator allocator;
+
+  /** ANY results that a filter only tests for TRUE, so that NULL need not differ from FALSE. */
+  private final Set<Expression> testedForTrue = new HashSet<>();
+
+  /** ANY results that a filter only tests for FALSE, so that NULL need not differ from TRUE. */
+  private final Set<Expression> testedForFalse = new HashSet<>();
+
+  Decorrelator(ColumnAllocator allocator) {
+    this.allocator = allocator;
+  }
+
+  LogicalPlan decorrelatePlan(LogicalPlan plan) {
+    if (plan instanceof Filter filter) {
+      recordMarkTests(filter);
+    }
+    LogicalPlan rewritten = PlanRewriter.mapInputs(plan, this::decorrelatePlan);
+    if (!(rewritten instanceof DependentJoin join)) {
+      return rewritten;
+    }
+    LogicalPlan left = join.left();
+    LogicalPlan right = join.right();
+    return switch (join.kind()) {
+      case SCALAR ->
+          Plans.hasExactlyOneRow(right)
+              ? joinLateral(left, right)
+              : joinSubquery(JoinType.SINGLE, left, right, Expressions.TRUE, null);
+      case EXISTS ->
+          joinSubquery(
+              JoinType.MARK, left, removeUnobservable(right), Expressions.TRUE, join.mark());
+      case ANY -> joinAny(left, right, join.condition(), Objects.requireNonNull(join.mark()));
+      case INNER_LATERAL ->
+          Plans.addFilter(joinLateral(left, right), splitConjuncts(join.condition()));
+      case LEFT_LATERAL -> joinSubquery(JoinType.LEFT, left, right, join.condition(), null);
+    };
+  }
+
+  /**
+   * Records the marks directly below {@code filter} that are whole conjuncts of it. A row that
+   * passes the filter has the mark's exact value, so other uses of the mark are unaffected.
+   */
+  private void recordMarkTests(Filter filter) {
+    List<Expression> conjuncts = PredicatePushdown.simplifyConjuncts(filter.predicate());
+    for (LogicalPlan input = filter.input();
+        input instanceof DependentJoin join;
+        input = join.left()) {
+      ColumnReference mark = join.mark();
+      if (mark != null && conjuncts.contains(mark)) {
+        testedForTrue.add(mark);
+      } else if (mark != null && conjuncts.contains(createPredicate(FunctionNames.NOT, mark))) {
+        testedForFalse.add(mark);
+      }
+    }
+  }
+
+  /** Removes the nodes at the top of an EXISTS subquery that cannot change whether it has a row. */
+  private static LogicalPlan removeUnobservable(LogicalPlan subquery) {
+    return switch (subquery) {
+      case Project project -> removeUnobservable(project.input());
+      case Sort sort -> removeUnobservable(sort.input());
+      case Limit(LogicalPlan input, var offset, Constant(Value.Int64(long count), _))
+          when offset == null && count > 0 ->
+          removeUnobservable(input);
+      default -> subquery;
+    };
+  }
+
+  /** Joins each row of {@code left} with the rows of {@code right}, lifting operators above. */
+  private LogicalPlan joinLateral(LogicalPlan left, LogicalPlan right) {
+    List<ColumnReference> outerColumns = getOuterColumns(left, right);
+    return switch (right) {
+      case ValuesList values when values.rows().size() == 1 && values.outputs().isEmpty() -> left;
+      case LogicalPlan _ when outerColumns.isEmpty() ->
+          new Join(JoinType.INNER, left, right, Expressions.TRUE);
+      case ValuesList values -> new Expand(left, values.rows(), values.outputs());
+      case Project _, Filter _, TableFunction _, Expand _ -> {
+        LogicalPlan.Unary unary = (LogicalPlan.Unary) right;
+        yield Plans.replaceInput(unary, joinLateral(left, unary.input()));
+      }
+      case Sort sort -> joinLateral(left, sort.input());
+      case Aggregate aggregate when aggregate.keys().isEmpty() ->
+          new DomainPushdown(left, outerColumns, allocator).joinGlobalAggregate(aggregate);
+      default -> joinSubquery(JoinType.INNER, left, right, Expressions.TRUE, null);
+    };
+  }
+
+  private LogicalPlan joinSubquery(
+      JoinType type,
+      LogicalPlan left,
+      LogicalPlan right,
+      Expression condition,
+      @Nullable ColumnReference mark) {
+    List<Expression> conjuncts = new ArrayList<>();
+    LogicalPlan independent = liftCorrelatedFilters(right, Plans.getOutputSet(left), conjuncts);
+    if (!getOuterColumns(left, independent).isEmpty()) {
+      DomainPushdown.Result result =
+          new DomainPushdown(left, getOuterColumns(left, right), allocator).pushDomain(right);
+      independent = result.plan();
+      conjuncts = result.matchOuterColumns();
+    }
+    conjuncts.addAll(splitConjuncts(condition));
+    Join join = new Join(type, left, independent, combineConjuncts(conjuncts), mark);
+    return type == JoinType.SINGLE && hasAtMostOneMatch(join)
+        ? new Join(JoinType.LEFT, left, independent, join.condition())
+        : join;
+  }
+
+  private static boolean hasAtMostOneMatch(Join join) {
+    List<ColumnReference> keys = new ArrayList<>();
+    for (Equality equality : Equality.listEqualities(join)) {
+      if (equality.right() instanceof ColumnReference key) {
+        keys.add(key);
+      }
+    }
+    return Plans.isUniqueOn(join.right(), keys);
+  }
+
+  /** Removes from {@code plan} the correlated conjuncts that can move to its top. */
+  private static LogicalPlan liftCorrelatedFilters(
+      LogicalPlan plan, Set<ColumnReference> outerColumns, List<Expression> lifted) {
+    return switch (plan) {
+      case Filter(LogicalPlan input, Expression predicate) ->
+          Plans.addFilter(
+              liftCorrelatedFilters(input, outerColumns, lifted),
+              liftConjuncts(predicate, outerColumns, lifted));
+      case Project _, Sort _ ->
+          PlanRewriter.mapInputs(plan, input -> liftCorrelatedFilters(input, outerColumns, lifted));
+      case Join join when join.type() == JoinType.INNER ->
+          new Join(
+              JoinType.INNER,
+              liftCorrelatedFilters(join.left(), outerColumns, lifted),
+              liftCorrelatedFilters(join.right(), outerColumns, lifted),
+              combineConjuncts(liftConjuncts(join.condition(), outerColumns, lifted)));
+      default -> plan;
+    };
+  }
+
+  private static List<Expression> liftConjuncts(
+      Expression predicate, Set<ColumnReference> outerColumns, List<Expression> lifted) {
+    List<Expression> local = new ArrayList<>();
+    for (Expression conjunct : PredicatePushdown.simplifyConjuncts(predicate)) {
+      (Plans.readsAny(conjunct, outerColumns) ? lifted : local).add(conjunct);
+    }
+    return local;
+  }
+
+  /** ANY is TRUE if the condition is TRUE for some row, else NULL if it is NULL for some row. */
+  private LogicalPlan joinAny(
+      LogicalPlan left, LogicalPlan right, Expression condition, ColumnReference mark) {
+    if (testedForTrue.contains(mark)) {
+      return joinSubquery(JoinType.MARK, left, right, condition, mark);
+    }
+    ColumnReference hasMatch = allocator.allocateColumn(DataType.BOOLEAN);
+    ColumnReference hasUnknown = allocator.allocateColumn(DataType.BOOLEAN);
+    LogicalPlan matched = joinSubquery(JoinType.MARK, left, right, condition, hasMatch);
+    PlanCopy copy = PlanCopy.createCopy(right, allocator);
+    LogicalPlan joined =
+        addUnknownTest(matched, copy.plan(), copy.translateExpression(condition), hasUnknown);
+    Expression value =
+        testedForFalse.contains(mark)
+            ? createPredicate(FunctionNames.OR, hasMatch, hasUnknown)
+            : createPredicate(
+                FunctionNames.CASE,
+                hasMatch,
+                Expressions.TRUE,
+                hasUnknown,
+                createNull(DataType.BOOLEAN),
+                Expressions.FALSE);
+    return Plans.addColumn(joined, mark, value);
+  }
+
+  /** Adds {@code result}: whether {@code condition} is NULL for some row of {@code right}. */
+  private LogicalPlan addUnknownTest(
+      LogicalPlan left, LogicalPlan right, Expression condition, ColumnReference result) {
+    Equality equality =
+        Equality.matchSides(condition, Plans.getOutputSet(left), Plans.getOutputSet(right));
+    if (equality == null || equality.nullsMatch()) {
+      Expression isUnknown = createPredicate(FunctionNames.IS_NULL, condition);
+      return joinSubquery(JoinType.MARK, left, right, isUnknown, result);
+    }
+    // An equality is NULL only if an operand is, which two counts decide without a nested loop.
+    ColumnReference value = allocator.allocateColumn(equality.right().type());
+    ColumnReference rowCount = allocator.allocateColumn(DataType.BIGINT);
+    ColumnReference valueCount = allocator.allocateColumn(DataType.BIGINT);
+    Aggregate counts =
+        new Aggregate(
+            Plans.addColumn(right, value, equality.right()),
+            List.of(),
+            List.of(
+                new Assignment<>(rowCount, AggregateCall.createPlain("count", DataType.BIGINT)),
+                new Assignment<>(
+                    valueCount, AggregateCall.createPlain("count", DataType.BIGINT, value))));
+    Expression hasUnknown =
+        createPredicate(
+            FunctionNames.OR,
+            createPredicate(FunctionNames.LESS, valueCount, rowCount),
+            createPredicate(
+                FunctionNames.AND,
+                createPredicate(FunctionNames.IS_NULL, equality.left()),
+                createPredicate(FunctionNames.GREATER, rowCount, createBigint(0))));
+    return Plans.addColumn(joinLateral(left, counts), result, hasUnknown);
+  }
+
+  /** Returns the columns of {@code left} that {@code right} reads. */
+  private static List<ColumnReference> getOuterColumns(LogicalPlan left, LogicalPlan right) {
+    Set<ColumnReference> columns = Plans.collectReadColumns(right);
+    columns.retainAll(Plans.getOutputSet(left));
+    return List.copyOf(columns);
+  }
+}

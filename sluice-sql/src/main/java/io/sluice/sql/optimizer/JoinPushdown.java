@@ -1,0 +1,170 @@
+package io.sluice.sql.optimizer;
+
+import static io.sluice.plan.Expressions.collectColumns;
+import static io.sluice.plan.Expressions.combineConjuncts;
+import static io.sluice.plan.Expressions.createPredicate;
+import static io.sluice.plan.Expressions.isCall;
+import static io.sluice.plan.Expressions.isVolatile;
+import static io.sluice.plan.Expressions.replaceColumns;
+import static io.sluice.plan.Expressions.splitConjuncts;
+import static io.sluice.sql.optimizer.PredicatePushdown.pushConjuncts;
+
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import io.sluice.plan.JoinType;
+import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.logical.LogicalPlan.Join;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Predicate push-down at one join: it narrows the join type, distributes the conjuncts between the
+ * inputs and the condition, and copies column tests across equalities.
+ */
+final class JoinPushdown {
+  private final Join join;
+  private final JoinType type;
+  private final Set<ColumnReference> leftColumns;
+  private final Set<ColumnReference> rightColumns;
+  private final Set<Expression> leftConjuncts = new LinkedHashSet<>();
+  private final Set<Expression> rightConjuncts = new LinkedHashSet<>();
+  private final Set<Expression> condition = new LinkedHashSet<>();
+  private final Set<Expression> remaining = new LinkedHashSet<>();
+
+  private JoinPushdown(Join join, Collection<Expression> conjuncts) {
+    this.join = join;
+    this.leftColumns = Plans.getOutputSet(join.left());
+    this.rightColumns = Plans.getOutputSet(join.right());
+    this.type = narrowOuterJoin(combineConjuncts(conjuncts));
+  }
+
+  static LogicalPlan pushIntoJoin(Join join, Collection<Expression> conjuncts) {
+    ColumnReference mark = join.mark();
+    if (mark != null) {
+      List<Expression> others = new ArrayList<>(conjuncts);
+      if (others.remove(mark)) {
+        return replaceMarkJoin(join, JoinType.SEMI, mark, Expressions.TRUE, others);
+      }
+      if (others.remove(createPredicate(FunctionNames.NOT, mark))) {
+        return replaceMarkJoin(join, JoinType.ANTI, mark, Expressions.FALSE, others);
+      }
+    }
+    return new JoinPushdown(join, conjuncts).rebuildJoin(conjuncts);
+  }
+
+  private static LogicalPlan replaceMarkJoin(
+      Join join, JoinType type, ColumnReference mark, Expression value, List<Expression> others) {
+    Join filtering = new Join(type, join.left(), join.right(), join.condition());
+    return pushConjuncts(Plans.addColumn(filtering, mark, value), others);
+  }
+
+  /** Drops the NULL-extended sides whose rows {@code predicate} would remove anyway. */
+  private JoinType narrowOuterJoin(Expression predicate) {
+    JoinType original = join.type();
+    if (original != JoinType.LEFT && original != JoinType.RIGHT && original != JoinType.FULL) {
+      return original;
+    }
+    boolean keepsLeft =
+        original.keepsUnmatchedLeftRows() && !Predicates.rejectsNulls(predicate, rightColumns);
+    boolean keepsRight =
+        original.keepsUnmatchedRightRows() && !Predicates.rejectsNulls(predicate, leftColumns);
+    if (keepsLeft) {
+      return keepsRight ? JoinType.FULL : JoinType.LEFT;
+    }
+    return keepsRight ? JoinType.RIGHT : JoinType.INNER;
+  }
+
+  private LogicalPlan rebuildJoin(Collection<Expression> conjuncts) {
+    PredicatePushdown.simplifyConjuncts(join.condition()).forEach(this::assignConditionConjunct);
+    conjuncts.forEach(type == JoinType.INNER ? this::assignConditionConjunct : this::assignFilter);
+
+    LogicalPlan left = pushConjuncts(join.left(), leftConjuncts);
+    Set<Expression> leftTests = Predicates.collectKnownTests(left);
+    if (!type.keepsUnmatchedRightRows()) {
+      rightConjuncts.addAll(copyTests(leftTests, leftColumns, rightColumns));
+    }
+    LogicalPlan right = pushConjuncts(join.right(), rightConjuncts);
+    Set<Expression> rightTests = Predicates.collectKnownTests(right);
+    if (!type.keepsUnmatchedLeftRows()) {
+      Set<Expression> copied = copyTests(rightTests, rightColumns, leftColumns);
+      copied.removeAll(leftTests);
+      left = copied.isEmpty() ? left : pushConjuncts(left, copied);
+      leftTests.addAll(copied);
+    }
+    condition.removeIf(conjunct -> isImplied(conjunct, leftTests, rightTests));
+    return Plans.addFilter(
+        new Join(type, left, right, combineConjuncts(condition), join.mark()), remaining);
+  }
+
+  /** A conjunct of the condition may filter an input whose unmatched rows the join drops. */
+  private void assignConditionConjunct(Expression conjunct) {
+    if (isVolatile(conjunct)
+        || !tryPush(conjunct, !type.keepsUnmatchedLeftRows(), !type.keepsUnmatchedRightRows())) {
+      condition.add(conjunct);
+    }
+  }
+
+  /** A conjunct above the join may filter an input that the join does not extend with NULLs. */
+  private void assignFilter(Expression conjunct) {
+    boolean intoLeft = type.outputsLeftColumns() && !type.keepsUnmatchedRightRows();
+    boolean intoRight = type.outputsRightColumns() && !type.keepsUnmatchedLeftRows();
+    if (!tryPush(conjunct, intoLeft, intoRight)) {
+      remaining.add(conjunct);
+    }
+  }
+
+  /** Pushes {@code conjunct} and returns true, or pushes only what it implies for each input. */
+  private boolean tryPush(Expression conjunct, boolean intoLeft, boolean intoRight) {
+    if (intoLeft && Plans.readsOnly(conjunct, leftColumns)) {
+      leftConjuncts.add(conjunct);
+      return true;
+    }
+    if (intoRight && Plans.readsOnly(conjunct, rightColumns)) {
+      rightConjuncts.add(conjunct);
+      return true;
+    }
+    if (intoLeft) {
+      leftConjuncts.addAll(splitConjuncts(Predicates.projectDisjunction(conjunct, leftColumns)));
+    }
+    if (intoRight) {
+      rightConjuncts.addAll(splitConjuncts(Predicates.projectDisjunction(conjunct, rightColumns)));
+    }
+    return false;
+  }
+
+  /** Restates {@code tests} on the columns of the other input that the condition equates. */
+  private Set<Expression> copyTests(
+      Set<Expression> tests, Set<ColumnReference> sources, Set<ColumnReference> targets) {
+    Set<Expression> copies = new LinkedHashSet<>();
+    for (Expression conjunct : condition) {
+      if (Equality.matchSides(conjunct, sources, targets)
+          instanceof Equality(ColumnReference source, ColumnReference target, _)) {
+        for (Expression test : tests) {
+          boolean acceptsType =
+              source.type().equals(target.type()) || !isCall(test, FunctionNames.IN);
+          if (acceptsType && collectColumns(test).contains(source)) {
+            copies.add(replaceColumns(test, _ -> target));
+          }
+        }
+      }
+    }
+    return copies;
+  }
+
+  /** Returns whether both sides of an equality are known to equal the same fixed value. */
+  private boolean isImplied(
+      Expression conjunct, Set<Expression> leftTests, Set<Expression> rightTests) {
+    return Equality.matchSides(conjunct, leftColumns, rightColumns)
+            instanceof Equality(ColumnReference left, ColumnReference right, _)
+        && leftTests.stream()
+            .anyMatch(test ->
+                isCall(test, FunctionNames.EQUAL)
+                    && collectColumns(test).contains(left)
+                    && rightTests.contains(replaceColumns(test, _ -> right)));
+  }
+}

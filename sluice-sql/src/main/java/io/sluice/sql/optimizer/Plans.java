@@ -1,0 +1,177 @@
+package io.sluice.sql.optimizer;
+
+import static io.sluice.plan.Expressions.collectColumns;
+import static io.sluice.plan.Expressions.combineConjuncts;
+import static io.sluice.plan.Expressions.replaceColumns;
+
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.sql.logical.Assignment;
+import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.logical.LogicalPlan.Aggregate;
+import io.sluice.sql.logical.LogicalPlan.Filter;
+import io.sluice.sql.logical.LogicalPlan.Join;
+import io.sluice.sql.logical.LogicalPlan.Limit;
+import io.sluice.sql.logical.LogicalPlan.Project;
+import io.sluice.sql.logical.LogicalPlan.Sort;
+import io.sluice.sql.logical.LogicalPlan.ValuesList;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Constructors and structural properties of logical plans. */
+public final class Plans {
+  private Plans() {}
+
+  /** Returns the elements of {@code first} followed by those of {@code second}. */
+  public static <T> List<T> concatenateLists(
+      Collection<? extends T> first, Collection<? extends T> second) {
+    List<T> elements = new ArrayList<>(first);
+    elements.addAll(second);
+    return elements;
+  }
+
+  public static Set<ColumnReference> getOutputSet(LogicalPlan plan) {
+    return new HashSet<>(plan.getOutputs());
+  }
+
+  /** Returns whether {@code expression} reads no column outside {@code columns}. */
+  public static boolean readsOnly(Expression expression, Collection<ColumnReference> columns) {
+    return columns.containsAll(collectColumns(expression));
+  }
+
+  static boolean readsAny(Expression expression, Collection<ColumnReference> columns) {
+    return !Collections.disjoint(collectColumns(expression), columns);
+  }
+
+  static LogicalPlan addFilter(LogicalPlan input, Collection<Expression> conjuncts) {
+    return conjuncts.isEmpty() ? input : new Filter(input, combineConjuncts(conjuncts));
+  }
+
+  static LogicalPlan addProject(LogicalPlan input, List<Assignment<Expression>> assignments) {
+    return assignments.isEmpty() ? input : new Project(input, assignments);
+  }
+
+  static LogicalPlan addColumn(LogicalPlan input, ColumnReference column, Expression value) {
+    return new Project(input, List.of(new Assignment<>(column, value)));
+  }
+
+  static LogicalPlan replaceInput(LogicalPlan.Unary plan, LogicalPlan input) {
+    return PlanRewriter.mapInputs(plan, _ -> input);
+  }
+
+  /** Returns the expressions by column that {@code project} defines. */
+  static Map<ColumnReference, Expression> getDefinitions(Project project) {
+    Map<ColumnReference, Expression> definitions = new HashMap<>();
+    project.assignments().forEach(each -> definitions.put(each.column(), each.value()));
+    return definitions;
+  }
+
+  static Expression substituteColumns(
+      Expression expression, Map<ColumnReference, ? extends Expression> replacements) {
+    return replaceColumns(
+        expression,
+        column -> Objects.<Expression>requireNonNullElse(replacements.get(column), column));
+  }
+
+  static Set<ColumnReference> collectDefinedColumns(LogicalPlan plan) {
+    Set<ColumnReference> columns = new HashSet<>();
+    visitNodes(plan, node -> columns.addAll(node.getOutputs()));
+    return columns;
+  }
+
+  /** Returns the columns that expressions anywhere in {@code plan} read, in a fixed order. */
+  static Set<ColumnReference> collectReadColumns(LogicalPlan plan) {
+    Set<ColumnReference> columns = new LinkedHashSet<>();
+    visitNodes(
+        plan, node -> PlanRewriter.visitExpressions(node, each -> collectColumns(each, columns)));
+    return columns;
+  }
+
+  /** Returns whether a second evaluation of {@code plan} could return other rows. */
+  static boolean isNondeterministic(LogicalPlan plan) {
+    List<Expression> expressions = new ArrayList<>();
+    PlanRewriter.visitExpressions(plan, expressions::add);
+    return expressions.stream().anyMatch(Expressions::isVolatile)
+        || (plan instanceof Limit limit && findOrder(limit.input()) == null)
+        || plan.getInputs().stream().anyMatch(Plans::isNondeterministic);
+  }
+
+  /** Returns the sort that determines the order of the rows of {@code plan}, if there is one. */
+  static @Nullable Sort findOrder(LogicalPlan plan) {
+    return switch (plan) {
+      case Sort sort -> sort;
+      case Project project -> findOrder(project.input());
+      case Filter filter -> findOrder(filter.input());
+      case Limit limit -> findOrder(limit.input());
+      default -> null;
+    };
+  }
+
+  static boolean hasExactlyOneRow(LogicalPlan plan) {
+    return switch (plan) {
+      case ValuesList values -> values.rows().size() == 1;
+      case Aggregate aggregate -> aggregate.keys().isEmpty();
+      case Project project -> hasExactlyOneRow(project.input());
+      case Sort sort -> hasExactlyOneRow(sort.input());
+      default -> false;
+    };
+  }
+
+  /** Returns true only if no two rows of {@code plan} agree on all of {@code columns}. */
+  static boolean isUniqueOn(LogicalPlan plan, Collection<ColumnReference> columns) {
+    return switch (plan) {
+      case Aggregate aggregate -> columns.containsAll(aggregate.keys());
+      case Project project -> isUniqueOn(project.input(), columns);
+      case Filter filter -> isUniqueOn(filter.input(), columns);
+      default -> hasExactlyOneRow(plan);
+    };
+  }
+
+  /**
+   * Returns the deepest plan under {@code plan} in which every combination of values of {@code
+   * columns} also occurs. It does not descend below a node that {@code isFinal} accepts.
+   */
+  static LogicalPlan findSource(
+      LogicalPlan plan, Collection<ColumnReference> columns, Predicate<LogicalPlan> isFinal) {
+    List<LogicalPlan> candidates =
+        switch (plan) {
+          case LogicalPlan _ when isFinal.test(plan) -> List.of();
+          case LogicalPlan.Unary unary -> List.of(unary.input());
+          case Join join -> getSidesWithoutNullExtension(join);
+          default -> List.of();
+        };
+    for (LogicalPlan candidate : candidates) {
+      if (candidate.getOutputs().containsAll(columns)) {
+        return findSource(candidate, columns, isFinal);
+      }
+    }
+    return plan;
+  }
+
+  /** Returns the inputs of {@code join} whose columns it never fills with NULLs. */
+  static List<LogicalPlan> getSidesWithoutNullExtension(Join join) {
+    return switch (join.type()) {
+      case INNER -> List.of(join.left(), join.right());
+      case LEFT, SEMI, ANTI, MARK, SINGLE -> List.of(join.left());
+      case RIGHT, RIGHT_SEMI, RIGHT_ANTI -> List.of(join.right());
+      case FULL -> List.of();
+    };
+  }
+
+  private static void visitNodes(LogicalPlan plan, Consumer<LogicalPlan> visitor) {
+    visitor.accept(plan);
+    plan.getInputs().forEach(input -> visitNodes(input, visitor));
+  }
+}

@@ -1,0 +1,132 @@
+package io.sluice.sql.optimizer;
+
+import static io.sluice.plan.Expressions.isVolatile;
+import static io.sluice.plan.Expressions.replaceColumns;
+import static io.sluice.plan.Expressions.splitConjuncts;
+
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.Call;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.logical.LogicalPlan.Aggregate;
+import io.sluice.sql.logical.LogicalPlan.Expand;
+import io.sluice.sql.logical.LogicalPlan.Filter;
+import io.sluice.sql.logical.LogicalPlan.Join;
+import io.sluice.sql.logical.LogicalPlan.Project;
+import io.sluice.sql.logical.LogicalPlan.Sort;
+import io.sluice.sql.logical.LogicalPlan.TableFunction;
+import io.sluice.sql.logical.LogicalPlan.Union;
+import io.sluice.sql.logical.LogicalPlan.Window;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Moves each conjunct as close to the scans as it can go. Conjuncts keep their order of evaluation,
+ * inner ones first, so that one that guards another against an error still does.
+ */
+final class PredicatePushdown {
+  /** Bounds the growth of a predicate that passes through nested projections. */
+  private static final int MAX_INLINED_CALL_COUNT = 200;
+
+  private PredicatePushdown() {}
+
+  static LogicalPlan pushPredicates(LogicalPlan plan) {
+    return pushConjuncts(plan, List.of());
+  }
+
+  /**
+   * Returns {@code plan} restricted to the rows that satisfy the non-volatile {@code conjuncts}.
+   */
+  static LogicalPlan pushConjuncts(LogicalPlan plan, Collection<Expression> conjuncts) {
+    return switch (plan) {
+      case Filter filter -> pushThroughFilter(filter, conjuncts);
+      case Project project -> pushThroughProject(project, conjuncts);
+      case Join join -> JoinPushdown.pushIntoJoin(join, conjuncts);
+      case Union union -> pushIntoUnion(union, conjuncts);
+      case Aggregate aggregate when !aggregate.keys().isEmpty() ->
+          pushOnColumns(aggregate, conjuncts, getBitwiseColumns(aggregate.keys()));
+      case Window window ->
+          pushOnColumns(window, conjuncts, getBitwiseColumns(window.partitionKeys()));
+      case Sort _, Expand _, TableFunction _ ->
+          pushOnColumns(
+              (LogicalPlan.Unary) plan, conjuncts, Plans.getOutputSet(plan.getInputs().getFirst()));
+      default ->
+          Plans.addFilter(
+              PlanRewriter.mapInputs(plan, PredicatePushdown::pushPredicates),
+              new LinkedHashSet<>(conjuncts));
+    };
+  }
+
+  static List<Expression> simplifyConjuncts(Expression predicate) {
+    return splitConjuncts(ExpressionSimplifier.simplifyExpression(predicate));
+  }
+
+  private static LogicalPlan pushThroughFilter(Filter filter, Collection<Expression> conjuncts) {
+    List<Expression> stable = new ArrayList<>();
+    List<Expression> volatileConjuncts = new ArrayList<>();
+    for (Expression conjunct : simplifyConjuncts(filter.predicate())) {
+      (isVolatile(conjunct) ? volatileConjuncts : stable).add(conjunct);
+    }
+    stable.addAll(conjuncts);
+    return Plans.addFilter(pushConjuncts(filter.input(), stable), volatileConjuncts);
+  }
+
+  private static LogicalPlan pushThroughProject(Project project, Collection<Expression> conjuncts) {
+    Map<ColumnReference, Expression> definitions = Plans.getDefinitions(project);
+    List<Expression> pushed = new ArrayList<>();
+    List<Expression> kept = new ArrayList<>();
+    for (Expression conjunct : conjuncts) {
+      Expression inlined = Plans.substituteColumns(conjunct, definitions);
+      if (isVolatile(inlined)
+          || (!inlined.equals(conjunct) && countCalls(inlined) > MAX_INLINED_CALL_COUNT)) {
+        kept.add(conjunct);
+      } else {
+        pushed.addAll(simplifyConjuncts(inlined));
+      }
+    }
+    return Plans.addFilter(
+        new Project(pushConjuncts(project.input(), pushed), project.assignments()), kept);
+  }
+
+  private static LogicalPlan pushIntoUnion(Union union, Collection<Expression> conjuncts) {
+    List<LogicalPlan> inputs = new ArrayList<>();
+    for (int index = 0; index < union.inputs().size(); index++) {
+      List<ColumnReference> sources = union.inputColumns().get(index);
+      List<Expression> translated =
+          conjuncts.stream()
+              .map(each ->
+                  replaceColumns(each, column -> sources.get(union.outputs().indexOf(column))))
+              .toList();
+      inputs.add(pushConjuncts(union.inputs().get(index), translated));
+    }
+    return new Union(inputs, union.inputColumns(), union.outputs());
+  }
+
+  /** Pushes below {@code plan} the conjuncts that read only {@code columns}. */
+  private static LogicalPlan pushOnColumns(
+      LogicalPlan.Unary plan, Collection<Expression> conjuncts, Set<ColumnReference> columns) {
+    List<Expression> pushed = new ArrayList<>();
+    Set<Expression> kept = new LinkedHashSet<>();
+    for (Expression conjunct : conjuncts) {
+      boolean isGuarded = !kept.isEmpty() && !Predicates.cannotFail(conjunct);
+      (Plans.readsOnly(conjunct, columns) && !isGuarded ? pushed : kept).add(conjunct);
+    }
+    return Plans.addFilter(Plans.replaceInput(plan, pushConjuncts(plan.input(), pushed)), kept);
+  }
+
+  /** Returns the keys on which no predicate can tell two rows of one group apart. */
+  private static Set<ColumnReference> getBitwiseColumns(List<ColumnReference> keys) {
+    return keys.stream().filter(key -> key.type().hasBitwiseEquality()).collect(Collectors.toSet());
+  }
+
+  private static int countCalls(Expression expression) {
+    return expression instanceof Call call
+        ? 1 + call.arguments().stream().mapToInt(PredicatePushdown::countCalls).sum()
+        : 0;
+  }
+}

@@ -1,0 +1,133 @@
+package io.sluice.sql.optimizer;
+
+import static io.sluice.plan.Expressions.combineConjuncts;
+import static io.sluice.plan.Expressions.combineDisjuncts;
+import static io.sluice.plan.Expressions.isCall;
+import static io.sluice.plan.Expressions.isRowIndependent;
+import static io.sluice.plan.Expressions.splitConjuncts;
+import static io.sluice.plan.Expressions.splitDisjuncts;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.TypeKind;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.Call;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.logical.LogicalPlan.Filter;
+import io.sluice.sql.logical.LogicalPlan.Join;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** What can be concluded from a predicate without evaluating it. */
+final class Predicates {
+  /** Besides comparisons, the calls that are NULL when any argument is. */
+  private static final Set<String> STRICT_FUNCTIONS =
+      Set.of("+", "-", "*", "/", "%", FunctionNames.CAST, FunctionNames.NOT, FunctionNames.LIKE);
+
+  /** Besides comparisons, the calls that never raise an error that depends on the row. */
+  private static final Set<String> TOTAL_FUNCTIONS =
+      Set.of(
+          FunctionNames.AND,
+          FunctionNames.OR,
+          FunctionNames.NOT,
+          FunctionNames.IN,
+          FunctionNames.IS_NULL,
+          FunctionNames.IS_NOT_NULL,
+          FunctionNames.IS_NOT_DISTINCT_FROM,
+          FunctionNames.COALESCE,
+          FunctionNames.CASE);
+
+  private Predicates() {}
+
+  /** Returns true only if {@code predicate} is not TRUE when all of {@code columns} are NULL. */
+  static boolean rejectsNulls(Expression predicate, Set<ColumnReference> columns) {
+    if (predicate instanceof Call(String name, List<Expression> arguments, _)) {
+      if (name.equals(FunctionNames.AND)) {
+        return arguments.stream().anyMatch(operand -> rejectsNulls(operand, columns));
+      }
+      if (name.equals(FunctionNames.OR)) {
+        return arguments.stream().allMatch(operand -> rejectsNulls(operand, columns));
+      }
+      if (name.equals(FunctionNames.IS_NOT_NULL)) {
+        return propagatesNulls(arguments.getFirst(), columns);
+      }
+    }
+    return propagatesNulls(predicate, columns);
+  }
+
+  /** Returns true only if no row makes {@code expression} raise an error. */
+  static boolean cannotFail(Expression expression) {
+    if (!(expression instanceof Call call) || isRowIndependent(call)) {
+      return true;
+    }
+    boolean total =
+        TOTAL_FUNCTIONS.contains(call.name())
+            || ExpressionSimplifier.isComparison(call.name())
+            || isDecimalWidening(call);
+    return total && call.arguments().stream().allMatch(Predicates::cannotFail);
+  }
+
+  /**
+   * Returns a predicate over {@code columns} alone that the disjunction {@code predicate} implies,
+   * or TRUE. From {@code (a = 1 AND x = 2) OR (a = 3 AND x = 4)} follows {@code a = 1 OR a = 3}.
+   */
+  static Expression projectDisjunction(Expression predicate, Set<ColumnReference> columns) {
+    if (!isCall(predicate, FunctionNames.OR)) {
+      return Expressions.TRUE;
+    }
+    Set<Expression> projections = new LinkedHashSet<>();
+    for (Expression disjunct : splitDisjuncts(predicate)) {
+      List<Expression> conjuncts = splitConjuncts(disjunct);
+      conjuncts.removeIf(conjunct -> !Plans.readsOnly(conjunct, columns) || !cannotFail(conjunct));
+      if (conjuncts.isEmpty()) {
+        return Expressions.TRUE;
+      }
+      projections.add(combineConjuncts(conjuncts));
+    }
+    return combineDisjuncts(projections);
+  }
+
+  /** Returns the {@link ColumnTest} conjuncts that hold for every row of {@code plan}. */
+  static Set<Expression> collectKnownTests(LogicalPlan plan) {
+    Set<Expression> tests = new LinkedHashSet<>();
+    List<LogicalPlan> sources =
+        switch (plan) {
+          case LogicalPlan.Unary unary -> List.of(unary.input());
+          case Join join -> Plans.getSidesWithoutNullExtension(join);
+          default -> List.of();
+        };
+    sources.forEach(source -> tests.addAll(collectKnownTests(source)));
+    if (plan instanceof Filter filter) {
+      splitConjuncts(filter.predicate()).stream()
+          .filter(conjunct -> ColumnTest.matchConjunct(conjunct) != null)
+          .forEach(tests::add);
+    }
+    return tests;
+  }
+
+  private static boolean propagatesNulls(Expression expression, Set<ColumnReference> columns) {
+    if (!(expression instanceof Call(String name, List<Expression> arguments, _))) {
+      return expression instanceof ColumnReference column && columns.contains(column);
+    }
+    if (name.equals(FunctionNames.IN)) {
+      return propagatesNulls(arguments.getFirst(), columns);
+    }
+    return (STRICT_FUNCTIONS.contains(name) || ExpressionSimplifier.isComparison(name))
+        && arguments.stream().anyMatch(argument -> propagatesNulls(argument, columns));
+  }
+
+  private static boolean isDecimalWidening(Call call) {
+    if (!call.name().equals(FunctionNames.CAST)) {
+      return false;
+    }
+    DataType source = call.getArgument(0).type();
+    DataType target = call.type();
+    return source.kind() == TypeKind.DECIMAL
+        && target.kind() == TypeKind.DECIMAL
+        && target.scale() >= source.scale()
+        && target.precision() - target.scale() >= source.precision() - source.scale();
+  }
+}

@@ -1,0 +1,162 @@
+package io.sluice.sql.stage;
+
+import static io.sluice.plan.Expressions.collectColumns;
+
+import io.sluice.columnar.TypeKind;
+import io.sluice.execution.aggregate.AggregateCatalog;
+import io.sluice.plan.AggregateCall;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.PlanNode;
+import io.sluice.plan.PlanNode.AggregateStep;
+import io.sluice.sql.logical.Assignment;
+import io.sluice.sql.logical.LogicalPlan.Aggregate;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Plans one aggregation in one step, or as a partial and a final step around an exchange. */
+final class AggregatePlanner {
+  /** With fewer groups, partitioning raw rows by the keys would leave partitions idle or skewed. */
+  private static final double MIN_GROUP_COUNT_TO_PARTITION = 4096;
+
+  private final StagePlanner planner;
+  private final Aggregate aggregate;
+  private final KeyColumns keyColumns;
+  private final Set<ColumnReference> inputColumns = new HashSet<>();
+  private final List<ColumnReference> keys = new ArrayList<>();
+  private final List<AggregateCall> calls = new ArrayList<>();
+
+  /** The logical column of each key and then of each call. */
+  private final List<ColumnReference> outputs = new ArrayList<>();
+
+  AggregatePlanner(StagePlanner planner, Aggregate aggregate, Set<ColumnReference> required) {
+    this.planner = planner;
+    this.aggregate = aggregate;
+    this.keyColumns = new KeyColumns(planner.getAllocator());
+    List<Assignment<AggregateCall>> results =
+        new ArrayList<>(StagePlanner.selectRequired(aggregate.calls(), required));
+    for (ColumnReference key : new LinkedHashSet<>(aggregate.keys())) {
+      inputColumns.add(key);
+      keys.add(keyColumns.addKey(key));
+      if (key.type().kind() == TypeKind.INTERVAL) {
+        // A normalized interval prints differently, so one of the group's values represents it.
+        outputs.add(keys.getLast());
+        results.add(new Assignment<>(key, AggregateCall.createPlain("min", key.type(), key)));
+      } else {
+        outputs.add(key);
+      }
+    }
+    for (Assignment<AggregateCall> result : results) {
+      inputColumns.addAll(getReadColumns(List.of(result.value())));
+      calls.add(normalizeDistinct(result.value()));
+      outputs.add(result.column());
+    }
+  }
+
+  Fragment planAggregate() {
+    StageList stages = planner.getStages();
+    Set<ColumnReference> used = StagePlanner.addRequired(getReadColumns(calls), keys);
+    Fragment input = keyColumns.computeKeys(planner.planInput(aggregate.input(), inputColumns));
+    if (input.partitioning().colocates(keys)) {
+      return addResultStep(input, AggregateStep.SINGLE, resolveCalls(input));
+    }
+    Set<List<Expression>> distinctArguments =
+        calls.stream()
+            .filter(AggregateCall::distinct)
+            .map(AggregateCall::arguments)
+            .collect(Collectors.toSet());
+    boolean decomposable = calls.stream().allMatch(AggregateCatalog::isDecomposable);
+    if (decomposable && distinctArguments.isEmpty()) {
+      return addTwoSteps(input);
+    }
+    input = removeDuplicates(input.retainColumns(used));
+    if (decomposable
+        && distinctArguments.size() == 1
+        && distinctArguments.iterator().next() instanceof List<Expression> arguments
+        && arguments.size() == 1
+        && arguments.getFirst() instanceof ColumnReference argument
+        && hasFewGroups()) {
+      return addTwoSteps(stages.colocateRows(input, List.of(argument)));
+    }
+    input = stages.colocateRows(input, keys);
+    return addResultStep(input, AggregateStep.SINGLE, resolveCalls(input));
+  }
+
+  private boolean hasFewGroups() {
+    return planner.getEstimator().estimateGroupCount(aggregate.input(), aggregate.keys())
+        < MIN_GROUP_COUNT_TO_PARTITION;
+  }
+
+  /** If every call is DISTINCT, duplicate rows need not cross the exchange. */
+  private Fragment removeDuplicates(Fragment input) {
+    if (!calls.stream().allMatch(AggregateCall::distinct)
+        || !input.columns().stream().allMatch(column -> column.type().hasBitwiseEquality())
+        || input.columns().isEmpty()) {
+      return input;
+    }
+    return input.withNode(
+        new PlanNode.Aggregate(
+            input.node(),
+            AggregateStep.PARTIAL,
+            input.getIndexes(input.columns()),
+            List.of(),
+            Expressions.getTypes(input.columns())));
+  }
+
+  private Fragment addTwoSteps(Fragment input) {
+    List<AggregateCall> resolved = resolveCalls(input);
+    List<ColumnReference> columns = new ArrayList<>(keys);
+    for (AggregateCall call : resolved) {
+      AggregateCatalog.getStateTypes(call)
+          .forEach(type -> columns.add(planner.getAllocator().allocateColumn(type)));
+    }
+    PlanNode node =
+        new PlanNode.Aggregate(
+            input.node(),
+            AggregateStep.PARTIAL,
+            input.getIndexes(keys),
+            resolved,
+            Expressions.getTypes(columns));
+    Fragment states =
+        planner.getStages().colocateRows(new Fragment(node, columns, Partitioning.ARBITRARY), keys);
+    return addResultStep(states, AggregateStep.FINAL, resolved);
+  }
+
+  private Fragment addResultStep(Fragment input, AggregateStep step, List<AggregateCall> resolved) {
+    PlanNode node =
+        new PlanNode.Aggregate(
+            input.node(), step, input.getIndexes(keys), resolved, Expressions.getTypes(outputs));
+    return new Fragment(node, outputs, input.partitioning());
+  }
+
+  private AggregateCall normalizeDistinct(AggregateCall call) {
+    if (!call.distinct() || !(call.arguments().getFirst() instanceof ColumnReference argument)) {
+      return call;
+    }
+    List<Expression> arguments = new ArrayList<>(call.arguments());
+    arguments.set(0, keyColumns.addKey(argument));
+    return new AggregateCall(
+        call.name(), arguments, true, call.filter(), call.orderKeys(), call.type());
+  }
+
+  private List<AggregateCall> resolveCalls(Fragment input) {
+    return calls.stream().map(call -> call.mapExpressions(input::resolveExpression)).toList();
+  }
+
+  private static Set<ColumnReference> getReadColumns(List<AggregateCall> calls) {
+    Set<ColumnReference> columns = new HashSet<>();
+    for (AggregateCall call : calls) {
+      call.arguments().forEach(argument -> collectColumns(argument, columns));
+      call.orderKeys().forEach(key -> columns.add(key.column()));
+      if (call.filter() != null) {
+        columns.add(call.filter());
+      }
+    }
+    return columns;
+  }
+}

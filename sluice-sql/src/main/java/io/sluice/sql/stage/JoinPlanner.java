@@ -1,0 +1,177 @@
+package io.sluice.sql.stage;
+
+import static io.sluice.plan.Expressions.combineConjuncts;
+
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.JoinKey;
+import io.sluice.plan.JoinType;
+import io.sluice.plan.PlanNode;
+import io.sluice.plan.RuntimeFilter;
+import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.logical.LogicalPlan.Join;
+import io.sluice.sql.optimizer.Equality;
+import io.sluice.sql.optimizer.Plans;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Plans joins: their keys, how their inputs meet, and their runtime filters. */
+final class JoinPlanner {
+  /** A broadcast sends the build input to every node; plans assume this many. */
+  private static final double ASSUMED_NODE_COUNT = 4;
+
+  private static final double ALWAYS_BROADCAST_ROW_COUNT = 10_000;
+  private static final double MAX_BROADCAST_ROW_COUNT = 20_000_000;
+
+  /** A runtime filter that keeps more of the probe input than this costs more than it saves. */
+  private static final double MAX_FILTER_SHARE = 0.6;
+
+  private final StagePlanner planner;
+
+  /** One input of a join and its key columns. */
+  private record Side(Fragment fragment, List<ColumnReference> keys) {
+    Side withFragment(Fragment other) {
+      return new Side(other, keys);
+    }
+
+    /** Returns the positions in {@code keys} of the columns that partition the input, if any do. */
+    @Nullable List<Integer> findPartitionKeys() {
+      return fragment.partitioning().hashKeys().stream()
+          .filter(keys::containsAll)
+          .findFirst()
+          .map(columns -> columns.stream().map(keys::indexOf).toList())
+          .orElse(null);
+    }
+  }
+
+  JoinPlanner(StagePlanner planner) {
+    this.planner = planner;
+  }
+
+  Fragment planJoin(Join join, Set<ColumnReference> required) {
+    List<Equality> equalities = Equality.listEqualities(join);
+    List<Expression> residual = Equality.listResidualConjuncts(join);
+    Set<ColumnReference> kept = StagePlanner.addRequired(required, residual);
+    Side left = planSide(join.left(), equalities.stream().map(Equality::left).toList(), kept);
+    Side right = planSide(join.right(), equalities.stream().map(Equality::right).toList(), kept);
+
+    StageList stages = planner.getStages();
+    boolean broadcast = isBroadcast(join, left, right);
+    if (broadcast) {
+      right = right.withFragment(stages.broadcastRows(right.fragment()));
+    } else if (equalities.isEmpty() || runsInOnePartition(join, left, right)) {
+      left = left.withFragment(stages.gatherRows(left.fragment()));
+      right = right.withFragment(stages.gatherRows(right.fragment()));
+    } else {
+      List<Integer> positions = choosePartitionKeys(left, right);
+      left = partitionSide(left, positions);
+      right = partitionSide(right, positions);
+    }
+
+    List<JoinKey> keys = new ArrayList<>();
+    List<RuntimeFilter> filters = new ArrayList<>();
+    PlanNode probe = left.fragment().node();
+    for (int index = 0; index < equalities.size(); index++) {
+      Equality equality = equalities.get(index);
+      int leftIndex = left.fragment().getIndex(left.keys().get(index));
+      int rightIndex = right.fragment().getIndex(right.keys().get(index));
+      keys.add(new JoinKey(leftIndex, rightIndex, equality.nullsMatch()));
+      int filterId = planner.allocateRuntimeFilterId();
+      if (isWorthFiltering(join, equality)
+          && RuntimeFilters.attachFilter(probe, leftIndex, filterId) instanceof PlanNode filtered) {
+        probe = filtered;
+        filters.add(new RuntimeFilter(filterId, index));
+      }
+    }
+
+    List<ColumnReference> leftColumns = left.fragment().columns();
+    List<ColumnReference> both = Plans.concatenateLists(leftColumns, right.fragment().columns());
+    List<ColumnReference> layout =
+        join.mark() == null ? both : Plans.concatenateLists(leftColumns, List.of(join.mark()));
+    List<ColumnReference> outputs = join.getOutputs().stream().filter(required::contains).toList();
+    PlanNode node =
+        new PlanNode.Join(
+            join.type(),
+            probe,
+            right.fragment().node(),
+            keys,
+            residual.isEmpty()
+                ? null
+                : Fragment.resolveExpression(combineConjuncts(residual), both),
+            outputs.stream().map(column -> Fragment.getIndex(layout, column)).toList(),
+            broadcast,
+            filters);
+    return new Fragment(node, outputs, derivePartitioning(join.type(), left, right));
+  }
+
+  private Side planSide(LogicalPlan plan, List<Expression> keyValues, Set<ColumnReference> kept) {
+    KeyColumns keyColumns = new KeyColumns(planner.getAllocator());
+    List<ColumnReference> keys = keyColumns.addKeys(keyValues);
+    Fragment input = planner.planInput(plan, StagePlanner.addRequired(kept, keyValues));
+    return new Side(
+        keyColumns.computeKeys(input).retainColumns(StagePlanner.addRequired(kept, keys)), keys);
+  }
+
+  private boolean isBroadcast(Join join, Side left, Side right) {
+    if (!left.fragment().isParallel() || join.type().tracksRightMatches()) {
+      return false;
+    }
+    double buildRowCount = estimateRowCount(join.right());
+    if (left.keys().isEmpty() || buildRowCount <= ALWAYS_BROADCAST_ROW_COUNT) {
+      return true;
+    }
+    double partitionedRowCount =
+        (left.findPartitionKeys() == null ? estimateRowCount(join.left()) : 0)
+            + (right.findPartitionKeys() == null ? buildRowCount : 0);
+    return buildRowCount <= MAX_BROADCAST_ROW_COUNT
+        && buildRowCount * ASSUMED_NODE_COUNT < partitionedRowCount;
+  }
+
+  private boolean runsInOnePartition(Join join, Side left, Side right) {
+    return !left.fragment().isParallel()
+        && (!right.fragment().isParallel()
+            || estimateRowCount(join.right()) <= ALWAYS_BROADCAST_ROW_COUNT);
+  }
+
+  /** Prefers keys by which an input is already partitioned, so that its rows need not move. */
+  private static List<Integer> choosePartitionKeys(Side left, Side right) {
+    return Stream.of(left.findPartitionKeys(), right.findPartitionKeys())
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElseGet(() -> IntStream.range(0, left.keys().size()).boxed().toList());
+  }
+
+  private Side partitionSide(Side side, List<Integer> positions) {
+    List<ColumnReference> keys = positions.stream().map(side.keys()::get).toList();
+    return side.fragment().partitioning().hashKeys().contains(keys)
+        ? side
+        : side.withFragment(planner.getStages().partitionRows(side.fragment(), keys));
+  }
+
+  /** An input's hash keys still hold unless the join fills them with NULLs. */
+  private static Partitioning derivePartitioning(JoinType type, Side left, Side right) {
+    List<List<ColumnReference>> hashKeys = new ArrayList<>();
+    if (type.outputsLeftColumns() && !type.keepsUnmatchedRightRows()) {
+      hashKeys.addAll(left.fragment().partitioning().hashKeys());
+    }
+    if (type.outputsRightColumns() && !type.keepsUnmatchedLeftRows()) {
+      hashKeys.addAll(right.fragment().partitioning().hashKeys());
+    }
+    return new Partitioning(left.fragment().isParallel(), hashKeys);
+  }
+
+  private boolean isWorthFiltering(Join join, Equality equality) {
+    return !join.type().keepsUnmatchedLeftRows()
+        && !equality.nullsMatch()
+        && planner.getEstimator().estimateMatchShare(join, equality) <= MAX_FILTER_SHARE;
+  }
+
+  private double estimateRowCount(LogicalPlan plan) {
+    return planner.getEstimator().estimateRowCount(plan);
+  }
+}

@@ -1,0 +1,146 @@
+package io.sluice.sql.stage;
+
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.PlanNode;
+import io.sluice.plan.SortKey;
+import io.sluice.plan.WindowCall;
+import io.sluice.sql.logical.Assignment;
+import io.sluice.sql.logical.LogicalPlan.Limit;
+import io.sluice.sql.logical.LogicalPlan.Project;
+import io.sluice.sql.logical.LogicalPlan.Sort;
+import io.sluice.sql.logical.LogicalPlan.Window;
+import io.sluice.sql.optimizer.Plans;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans sorts, limits and windows. Every sort gets all its columns as keys, in an order that does
+ * not depend on the form of the plan, so its result does not depend on partitioning or arrival.
+ */
+final class OrderPlanner {
+  private final StagePlanner planner;
+  private final StageList stages;
+
+  OrderPlanner(StagePlanner planner) {
+    this.planner = planner;
+    this.stages = planner.getStages();
+  }
+
+  Fragment planLimit(Limit limit, Set<ColumnReference> required) {
+    if (limit.input() instanceof Project project) {
+      Limit lowered = new Limit(project.input(), limit.offset(), limit.limit());
+      return planner.planNode(new Project(lowered, project.assignments()), required, true);
+    }
+    Fragment input =
+        limit.input() instanceof Sort sort
+            ? planSort(sort, required, limit)
+            : planner.planNode(limit.input(), required, true);
+    if (input.isParallel()) {
+      input = input.retainColumns(required);
+      if (limit.offset() == null) {
+        input = input.withNode(new PlanNode.Limit(input.node(), null, limit.limit()));
+      }
+      input = stages.gatherRows(input);
+    }
+    return input.withNode(new PlanNode.Limit(input.node(), limit.offset(), limit.limit()));
+  }
+
+  /** Returns one partition with the sorted rows, or with those that {@code limit} needs. */
+  Fragment planSort(Sort sort, Set<ColumnReference> required, @Nullable Limit limit) {
+    Set<ColumnReference> columns = StagePlanner.addRequired(required, getColumns(sort.keys()));
+    if (limit != null) {
+      // Which rows survive must not depend on the columns that an enclosing query reads.
+      columns.addAll(sort.tieBreakers());
+    }
+    Fragment input = planner.planInput(sort.input(), columns).retainColumns(columns);
+    List<SortKey> keys = completeOrder(sort.keys(), sort.tieBreakers(), input);
+    Fragment sorted = addSort(input, keys, limit);
+    if (!sorted.isParallel()) {
+      return sorted;
+    }
+    return limit != null && limit.limit() != null
+        ? addSort(stages.gatherRows(sorted), keys, limit)
+        : stages.mergeRows(sorted, keys);
+  }
+
+  Fragment planWindow(Window window, Set<ColumnReference> required) {
+    List<Assignment<WindowCall>> calls = StagePlanner.selectRequired(window.calls(), required);
+    if (calls.isEmpty()) {
+      return planner.planInput(window.input(), required);
+    }
+    List<Expression> read = new ArrayList<>(window.partitionKeys());
+    read.addAll(getColumns(window.orderKeys()));
+    calls.forEach(call -> read.addAll(listExpressions(call.value())));
+    Set<ColumnReference> columns = StagePlanner.addRequired(required, read);
+    KeyColumns keyColumns = new KeyColumns(planner.getAllocator());
+    List<ColumnReference> partitionKeys = keyColumns.addKeys(window.partitionKeys());
+    Fragment input =
+        keyColumns.computeKeys(planner.planInput(window.input(), columns).retainColumns(columns));
+
+    List<SortKey> order =
+        Plans.concatenateLists(
+            partitionKeys.stream().map(SortKey::createAscending).toList(), window.orderKeys());
+    List<SortKey> keys = completeOrder(order, List.of(), input);
+    Fragment sorted =
+        partitionKeys.isEmpty() && !keys.isEmpty()
+            ? stages.mergeRows(addSort(input, keys, null), keys)
+            : addSort(stages.colocateRows(input, partitionKeys), keys, null);
+    PlanNode node =
+        new PlanNode.Window(
+            sorted.node(),
+            sorted.getIndexes(partitionKeys),
+            sorted.resolveSortKeys(window.orderKeys()),
+            calls.stream()
+                .map(call -> call.value().mapExpressions(sorted::resolveExpression))
+                .toList());
+    return new Fragment(
+        node,
+        Plans.concatenateLists(sorted.columns(), StagePlanner.getColumns(calls)),
+        sorted.partitioning());
+  }
+
+  private static Fragment addSort(Fragment input, List<SortKey> keys, @Nullable Limit limit) {
+    if (keys.isEmpty()) {
+      return input;
+    }
+    boolean isLimited = limit != null && limit.limit() != null;
+    return input.withNode(
+        new PlanNode.Sort(
+            input.node(),
+            input.resolveSortKeys(keys),
+            limit != null && isLimited ? limit.offset() : null,
+            limit != null ? limit.limit() : null));
+  }
+
+  /** Extends {@code keys} with {@code preferred} and then with the other columns of the input. */
+  private static List<SortKey> completeOrder(
+      List<SortKey> keys, List<ColumnReference> preferred, Fragment input) {
+    Map<ColumnReference, SortKey> order = new LinkedHashMap<>();
+    keys.forEach(key -> order.putIfAbsent(key.column(), key));
+    Stream.concat(
+            preferred.stream().filter(input.columns()::contains),
+            input.columns().stream().sorted(Comparator.comparingInt(ColumnReference::index)))
+        .forEach(column -> order.putIfAbsent(column, SortKey.createAscending(column)));
+    return List.copyOf(order.values());
+  }
+
+  private static List<ColumnReference> getColumns(List<SortKey> keys) {
+    return keys.stream().map(SortKey::column).toList();
+  }
+
+  private static List<Expression> listExpressions(WindowCall call) {
+    List<Expression> expressions = new ArrayList<>(call.arguments());
+    Stream.of(call.filter(), call.frame().start().offset(), call.frame().end().offset())
+        .filter(Objects::nonNull)
+        .forEach(expressions::add);
+    return expressions;
+  }
+}

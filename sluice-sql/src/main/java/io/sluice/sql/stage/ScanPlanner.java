@@ -1,0 +1,64 @@
+package io.sluice.sql.stage;
+
+import static io.sluice.plan.Expressions.collectColumns;
+import static io.sluice.plan.Expressions.combineConjuncts;
+import static io.sluice.plan.Expressions.splitConjuncts;
+
+import io.sluice.columnar.TypeKind;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.PlanNode;
+import io.sluice.plan.ScanPredicate;
+import io.sluice.sql.logical.LogicalPlan.Scan;
+import io.sluice.sql.optimizer.ColumnTest;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Plans scans, and separates the conjuncts that storage can enforce from the others. */
+final class ScanPlanner {
+  private final Partitioning partitioning;
+  private int scanCount;
+
+  ScanPlanner(Partitioning partitioning) {
+    this.partitioning = partitioning;
+  }
+
+  Fragment planScan(Scan scan, Expression predicate, Set<ColumnReference> required) {
+    List<ColumnReference> outputs = scan.outputs().stream().filter(required::contains).toList();
+    Set<ColumnReference> read = new LinkedHashSet<>(outputs);
+    collectColumns(predicate, read);
+    List<ColumnReference> layout = List.copyOf(read);
+
+    List<ScanPredicate> predicates = new ArrayList<>();
+    List<Expression> residual = new ArrayList<>();
+    for (Expression conjunct : splitConjuncts(predicate)) {
+      ColumnTest test = ColumnTest.matchConjunct(conjunct);
+      if (test != null && isEnforceable(test)) {
+        predicates.add(
+            new ScanPredicate(layout.indexOf(test.column()), test.comparison(), test.operands()));
+      } else {
+        residual.add(Fragment.resolveExpression(conjunct, layout));
+      }
+    }
+    PlanNode node =
+        new PlanNode.Scan(
+            scanCount++,
+            scan.tableName(),
+            layout.stream()
+                .map(column -> scan.columns().get(scan.outputs().indexOf(column)))
+                .toList(),
+            outputs.size(),
+            predicates,
+            residual.isEmpty() ? null : combineConjuncts(residual),
+            List.of());
+    return new Fragment(node, outputs, partitioning);
+  }
+
+  /** Storage orders values by their representation, which excludes intervals and arrays. */
+  private static boolean isEnforceable(ColumnTest test) {
+    TypeKind kind = test.column().type().kind();
+    return kind != TypeKind.INTERVAL && kind != TypeKind.ARRAY;
+  }
+}

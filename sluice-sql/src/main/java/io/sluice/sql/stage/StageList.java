@@ -1,0 +1,67 @@
+package io.sluice.sql.stage;
+
+import io.sluice.columnar.Column;
+import io.sluice.plan.Distribution;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.PlanNode;
+import io.sluice.plan.QueryPlan;
+import io.sluice.plan.SortKey;
+import io.sluice.plan.Stage;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The finished stages of a plan. Each method ends a stage and returns the start of its consumer.
+ */
+final class StageList {
+  private final List<Stage> stages = new ArrayList<>();
+
+  /** Brings rows that agree on {@code keys} to one partition; without keys, all rows. */
+  Fragment colocateRows(Fragment input, List<ColumnReference> keys) {
+    if (input.partitioning().colocates(keys)) {
+      return input;
+    }
+    return keys.isEmpty() ? gatherRows(input) : partitionRows(input, keys);
+  }
+
+  Fragment partitionRows(Fragment input, List<ColumnReference> keys) {
+    return addExchange(
+        input, new Distribution.Hash(input.getIndexes(keys)), Partitioning.createHashed(keys));
+  }
+
+  Fragment broadcastRows(Fragment input) {
+    return addExchange(input, new Distribution.Broadcast(), Partitioning.ARBITRARY);
+  }
+
+  Fragment gatherRows(Fragment input) {
+    return input.isParallel()
+        ? addExchange(input, new Distribution.Gather(), Partitioning.SINGLE)
+        : input;
+  }
+
+  /** Merges the partitions of {@code input}, each of which is sorted by {@code keys}. */
+  Fragment mergeRows(Fragment input, List<SortKey> keys) {
+    return input.isParallel()
+        ? addExchange(
+            input, new Distribution.Merge(input.resolveSortKeys(keys)), Partitioning.SINGLE)
+        : input;
+  }
+
+  QueryPlan finishPlan(Fragment result, List<Column> columns) {
+    addStage(gatherRows(result), new Distribution.Result());
+    return new QueryPlan(List.copyOf(stages), columns);
+  }
+
+  private Fragment addExchange(Fragment input, Distribution output, Partitioning partitioning) {
+    PlanNode source =
+        new PlanNode.ExchangeSource(addStage(input, output), Expressions.getTypes(input.columns()));
+    return new Fragment(source, input.columns(), partitioning);
+  }
+
+  private int addStage(Fragment input, Distribution output) {
+    int stageId = stages.size();
+    stages.add(new Stage(stageId, input.node(), input.isParallel(), output));
+    return stageId;
+  }
+}
