@@ -1,5 +1,7 @@
 package io.sluice.columnar;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,8 +9,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -37,7 +37,9 @@ class FlatVectorTest {
         }
         default -> {
           vector.appendRows(source, rows, start, count);
-          Arrays.stream(rows, start, start + count).mapToObj(source::getValue).forEach(expected::add);
+          Arrays.stream(rows, start, start + count)
+              .mapToObj(source::getValue)
+              .forEach(expected::add);
         }
       }
       assertThat(listValues(vector)).isEqualTo(expected);
@@ -52,7 +54,8 @@ class FlatVectorTest {
       Batch batch = new Batch(rowCount, new ColumnVector[] {source, source});
       ByteBuffer buffer = ByteBuffer.allocate(BatchCodec.getEncodedBytes(batch));
       BatchCodec.encodeBatch(batch, buffer);
-      Batch decoded = BatchCodec.decodeBatch(buffer.flip(), List.of(getType(layout), getType(layout)));
+      Batch decoded =
+          BatchCodec.decodeBatch(buffer.flip(), List.of(getType(layout), getType(layout)));
       assertThat(listValues(decoded.getColumn(1))).isEqualTo(listValues(source));
       assertThat(buffer.hasRemaining()).isFalse();
     }
@@ -97,7 +100,8 @@ class FlatVectorTest {
       return flat;
     }
     DictionaryVector encoded = new DictionaryVector();
-    Arrays.setAll(encoded.resetRows(new Dictionary(flat, false), rowCount), _ -> random.nextInt(rowCount));
+    Arrays.setAll(
+        encoded.resetRows(new Dictionary(flat, false), rowCount), _ -> random.nextInt(rowCount));
     return encoded;
   }
 

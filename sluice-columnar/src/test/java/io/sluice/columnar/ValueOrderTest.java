@@ -1,12 +1,12 @@
 package io.sluice.columnar;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.math.BigInteger;
 
 class ValueOrderTest {
   @Test
@@ -23,7 +23,8 @@ class ValueOrderTest {
 
   @Test
   void equatesSignedZerosAndEqualSpans() {
-    assertThat(ValueOrder.compareValues(DataType.DOUBLE, Value.fromDouble(-0.0), Value.fromDouble(0)))
+    assertThat(
+            ValueOrder.compareValues(DataType.DOUBLE, Value.fromDouble(-0.0), Value.fromDouble(0)))
         .isZero();
     Value month = new Value.Int128(Intervals.packHighWord(1, -1), 0);
     Value hours = new Value.Int128(0, 29 * Intervals.MICROS_PER_DAY);
@@ -37,7 +38,8 @@ class ValueOrderTest {
         Stream.of("-18446744073709551616", "-1", "0", "9223372036854775808", "18446744073709551616")
             .map(BigInteger::new)
             .toList();
-    Value[] values = numbers.stream().map(number -> Value.fromUnscaled(number, type)).toArray(Value[]::new);
+    Value[] values =
+        numbers.stream().map(number -> Value.fromUnscaled(number, type)).toArray(Value[]::new);
     assertAscending(type, values);
     assertThat(Arrays.stream(values).map(Value::toUnscaled)).isEqualTo(numbers);
   }
@@ -45,11 +47,17 @@ class ValueOrderTest {
   @Test
   void ordersArraysByElements() {
     assertAscending(
-        DataType.createArray(DataType.BIGINT), createArray(), createArray(-1, 5), createArray(2), createArray(2, 0), createArray(256));
+        DataType.createArray(DataType.BIGINT),
+        createArray(),
+        createArray(-1, 5),
+        createArray(2),
+        createArray(2, 0),
+        createArray(256));
   }
 
   private static Value createArray(long... elements) {
-    return ArrayCodec.encodeArray(DataType.BIGINT, Arrays.stream(elements).mapToObj(Value::fromLong).toList());
+    return ArrayCodec.encodeArray(
+        DataType.BIGINT, Arrays.stream(elements).mapToObj(Value::fromLong).toList());
   }
 
   private static void assertAscending(DataType type, Value... values) {

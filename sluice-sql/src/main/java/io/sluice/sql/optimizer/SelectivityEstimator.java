@@ -3,6 +3,7 @@ package io.sluice.sql.optimizer;
 import static io.sluice.plan.Expressions.splitConjuncts;
 
 import io.sluice.columnar.Value;
+import io.sluice.execution.expression.ConstantEvaluator;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
