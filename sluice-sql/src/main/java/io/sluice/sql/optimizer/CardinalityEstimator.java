@@ -148,8 +148,8 @@ public final class CardinalityEstimator {
           scan.outputs().get(index),
           new ColumnDomain(
               Math.max(1, (double) statistics.distinctCount()),
-              ColumnDomain.convertToNumber(column.type(), statistics.minimum()),
-              ColumnDomain.convertToNumber(column.type(), statistics.maximum()),
+              ColumnDomain.convertToNumber(column.type(), statistics.min()),
+              ColumnDomain.convertToNumber(column.type(), statistics.max()),
               statistics.nullFraction()));
     }
     return createEstimate((double) table.getRowCount());
