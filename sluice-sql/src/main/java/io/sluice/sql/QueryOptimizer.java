@@ -9,6 +9,7 @@ import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.optimizer.CardinalityEstimator;
 import io.sluice.sql.optimizer.LogicalOptimizer;
 import io.sluice.sql.stage.StagePlanner;
+import io.sluice.storage.catalog.CatalogSnapshot;
 import java.util.List;
 import java.util.stream.IntStream;
 
