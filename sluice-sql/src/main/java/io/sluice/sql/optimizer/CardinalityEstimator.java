@@ -161,11 +161,12 @@ public final class CardinalityEstimator {
   private Estimate estimateFilter(Filter filter) {
     Estimate input = estimatePlan(filter.input());
     double rowCount = input.rowCount() * estimateSelectivity(filter.predicate());
-    if (filter.input() instanceof Scan scan
-        && findTenantTest(scan, filter) instanceof ColumnTest test) {
+    ColumnTest test = filter.input() instanceof Scan scan ? findTenantTest(scan, filter) : null;
+    if (test != null) {
       double tenantRowCount =
           Math.max(1, input.rowCount() / getDomain(test.column()).distinctCount());
-      scan.outputs()
+      filter
+          .getOutputs()
           .forEach(
               column -> domains.put(column, getDomain(column).limitDistinctCount(tenantRowCount)));
       return createEstimate(tenantRowCount).withRowCount(rowCount);
@@ -176,8 +177,8 @@ public final class CardinalityEstimator {
   private @Nullable ColumnTest findTenantTest(Scan scan, Filter filter) {
     TableSnapshot table = getTable(scan);
     for (Expression conjunct : splitConjuncts(filter.predicate())) {
-      if (isCall(conjunct, FunctionNames.EQUAL)
-          && ColumnTest.matchConjunct(conjunct) instanceof ColumnTest test) {
+      ColumnTest test = ColumnTest.matchConjunct(conjunct);
+      if (test != null && isCall(conjunct, FunctionNames.EQUAL)) {
         Column column = scan.columns().get(scan.outputs().indexOf(test.column()));
         if (table.getColumns().indexOf(column) == table.getTenantColumnIndex()) {
           return test;
