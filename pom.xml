@@ -26,8 +26,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Disabled checks: arrays in records and identity comparisons are deliberate in vectors, enum
-         ordinals are wire codes, and Netty reports failed writes through the channel. -->
-    <errorprone.options>-XepExcludedPaths:.*/target/generated-sources/.* -Xep:ArrayRecordComponent:OFF -Xep:ReferenceEquality:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:StringSplitter:OFF -Xep:MissingSummary:OFF -Xep:AddressSelection:OFF -XepOpt:NullAway:AnnotatedPackages=io.sluice</errorprone.options>
+         ordinals are wire codes, type patterns serve as null checks, and Netty reports failed writes through the channel. -->
+    <errorprone.options>-XepExcludedPaths:.*/target/generated-sources/.* -Xep:ArrayRecordComponent:OFF -Xep:ReferenceEquality:OFF -Xep:EnumOrdinal:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:StringSplitter:OFF -Xep:MissingSummary:OFF -Xep:AddressSelection:OFF -Xep:BadInstanceof:OFF -XepOpt:NullAway:AnnotatedPackages=io.sluice</errorprone.options>
   </properties>
 
   <dependencyManagement>
