@@ -7,6 +7,7 @@ import io.sluice.execution.operator.OperatorFactory;
 import io.sluice.execution.operator.OperatorTree;
 import io.sluice.execution.operator.UnionOperator;
 import io.sluice.execution.operator.VirtualTableRows;
+import io.sluice.execution.scan.ScanOperatorFactory;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.Stage;
 import io.sluice.runtime.error.QueryException;
@@ -22,7 +23,7 @@ public final class StageCompiler {
 
   public static OperatorFactory compileNode(PlanNode node) {
     return switch (node) {
-      case PlanNode.Scan _ -> throw QueryException.createUnsupported("scan");
+      case PlanNode.Scan scan -> new ScanOperatorFactory(scan);
 
       case PlanNode.VirtualScan scan ->
           context ->

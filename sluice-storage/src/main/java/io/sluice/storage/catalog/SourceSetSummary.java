@@ -3,6 +3,7 @@ package io.sluice.storage.catalog;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.Values;
 import io.sluice.storage.source.ColumnBounds;
 import io.sluice.storage.source.Int64Range;
 import io.sluice.storage.source.RowGroupIndex;
@@ -35,6 +36,14 @@ final class SourceSetSummary {
 
   RowGroupIndex getIndex() {
     return index;
+  }
+
+  /** Returns the set's latest time, or 0 if it is unknown. Splits list sets in this order. */
+  long getMaxTime() {
+    int timeColumn = index.getLayout().timeColumnIndex();
+    Value max =
+        timeColumn < 0 ? Values.NULL : index.getSummary(timeColumn).bounds().getMaxes().getValue(0);
+    return max.isNull() ? 0 : max.toLong();
   }
 
   float getBucketRowCount(int bucket) {

@@ -6,6 +6,7 @@ import io.sluice.storage.source.FileSlice;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.SourceSet;
 import io.sluice.storage.source.TableLayout;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +50,11 @@ final class TableAssembler {
           summary != null ? summary : new SourceSetSummary(set, set.openData(footers).getIndex()));
     }
     setsById = sets;
-    return new TableSnapshot(name, layout, tenantColumnIndex, List.copyOf(sets.values()), null);
+    List<SourceSetSummary> byTime =
+        sets.values().stream()
+            .sorted(Comparator.comparingLong(SourceSetSummary::getMaxTime))
+            .toList();
+    return new TableSnapshot(name, layout, tenantColumnIndex, byTime, null);
   }
 
   /** Builds a snapshot whose scans fail with {@code failure}. */

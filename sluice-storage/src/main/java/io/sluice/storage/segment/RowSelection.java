@@ -67,22 +67,24 @@ public final class RowSelection {
     rowCount = count;
   }
 
-  /** Moves the first {@code count} rows of {@code source}, which all follow these, to the end. */
-  public void moveRowsFrom(RowSelection source, int count) {
-    if (rowCount == 0 && source.isRange) {
-      resetToRange(source.firstRow, count);
-    } else {
-      convertToList(rowCount + count);
+  /** Moves all rows of {@code source}, which follow these, to the end. */
+  public void moveRowsFrom(RowSelection source) {
+    if (rowCount == 0) {
+      int[] spareRows = rows;
+      rows = source.rows;
+      source.rows = spareRows;
+      isRange = source.isRange;
+      firstRow = source.firstRow;
+    } else if (source.rowCount > 0) {
+      convertToList(rowCount + source.rowCount);
       source.convertToList(source.rowCount);
-      System.arraycopy(source.rows, 0, rows, rowCount, count);
-      System.arraycopy(source.rows, count, source.rows, 0, source.rowCount - count);
-      rowCount += count;
+      System.arraycopy(source.rows, 0, rows, rowCount, source.rowCount);
     }
-    source.firstRow += count;
-    source.rowCount -= count;
+    rowCount += source.rowCount;
+    source.clear();
   }
 
-  boolean isRange() {
+  public boolean isRange() {
     return isRange;
   }
 

@@ -43,7 +43,7 @@ public final class SegmentBuilder {
   /**
    * Finds the source rows of each of the distinct {@code keys}, in the order of their time.
    *
-   * @param directory required if a key is a remainder
+   * @param directory required if a key is a remainder, in which case all keys are from it
    */
   public List<SourceRows> locateSegments(
       List<SegmentKey> keys, @Nullable TenantDirectory directory) {
@@ -109,11 +109,8 @@ public final class SegmentBuilder {
 
   private static int findSlot(
       Value tenant, Map<SegmentKey, Integer> slots, @Nullable TenantDirectory directory) {
-    Integer slot = slots.get(new SegmentKey.Tenant(tenant));
-    if (slot == null && directory != null) {
-      slot = slots.get(directory.findKey(tenant));
-    }
-    return slot == null ? -1 : slot;
+    Integer slot = directory == null ? null : slots.get(directory.findKey(tenant));
+    return slot != null ? slot : slots.getOrDefault(new SegmentKey.Tenant(tenant), -1);
   }
 
   /** Returns the row groups that may hold rows of {@code keys}. */

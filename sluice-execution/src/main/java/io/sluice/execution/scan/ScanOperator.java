@@ -1,0 +1,208 @@
+package io.sluice.execution.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sluice.columnar.Batch;
+import io.sluice.execution.operator.Operator;
+import io.sluice.execution.operator.OperatorContext;
+import io.sluice.execution.operator.OperatorStatus;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.operator.ScanFilter;
+import io.sluice.plan.PlanNode;
+import io.sluice.plan.RuntimeFilter;
+import io.sluice.runtime.memory.MemoryAccount;
+import io.sluice.runtime.scheduler.WaitReason;
+import io.sluice.storage.scan.MorselCursor;
+import io.sluice.storage.scan.RowRun;
+import io.sluice.storage.scan.TableScan;
+import io.sluice.storage.segment.RowFilter;
+import io.sluice.storage.segment.RowSelection;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads morsels block by block. Filters narrow each block's selection, the survivors of several
+ * blocks are collected, and only then are the output columns decoded.
+ */
+final class ScanOperator implements Operator {
+  /** Fewer surviving rows wait for those of the morsel's next block. */
+  private static final int MIN_BATCH_ROW_COUNT = Batch.MAX_ROW_COUNT / 2;
+
+  /** One call filters at most this many blocks. */
+  private static final int MAX_BLOCKS_PER_CALL = 8;
+
+  private final ScanOperatorFactory factory;
+  private final OperatorContext context;
+  private @Nullable Reader reader;
+
+  ScanOperator(ScanOperatorFactory factory, OperatorContext context) {
+    this.factory = factory;
+    this.context = context;
+  }
+
+  @Override
+  public OperatorStatus advance() {
+    if (reader == null) {
+      reader = new Reader(factory, context);
+    }
+    return reader.advance();
+  }
+
+  @Override
+  public Batch getOutput() {
+    return requireNonNull(reader).output;
+  }
+
+  @Override
+  public void close() {
+    if (reader != null) {
+      reader.close();
+    }
+  }
+
+  /** The state of a started scan. It is created late, once filters have been published. */
+  private static final class Reader {
+    private final OperatorContext context;
+    private final ScanInputs inputs;
+    private final ColumnDecoder decoder;
+    private final List<PublishedFilter> publishedFilters = new ArrayList<>();
+    private final @Nullable ResidualFilter residualFilter;
+    private final boolean isDescending;
+    private final TableScan scan;
+    private final MorselCursor cursor;
+    private final MemoryAccount memory;
+    private final Batch output;
+    private final List<RowFilter> filters = new ArrayList<>();
+    private final RowSelection blockRows = new RowSelection();
+    private final RowSelection outputRows = new RowSelection();
+    private @Nullable RowRun run;
+    private int nextRow;
+    private int endRow;
+
+    Reader(ScanOperatorFactory factory, OperatorContext context) {
+      PlanNode.Scan node = factory.getScan();
+      QueryContext query = context.getQuery();
+      this.context = context;
+      this.inputs = query.getService(ScanInputs.class);
+      this.decoder = new ColumnDecoder(node.columns());
+      for (RuntimeFilter link : node.runtimeFilters()) {
+        addPublishedFilter(node, context.getScanFilter(link.filterId()), link.index());
+      }
+      ScanFilter topRows = context.getScanFilter(ScanFilter.getTopRowsId(node.scanId()));
+      addPublishedFilter(node, topRows, topRows == null ? -1 : topRows.getColumnIndex());
+      this.residualFilter = factory.createResidualFilter(query, decoder);
+      this.scan =
+          factory.getTableScan(
+              query,
+              inputs,
+              topRows != null
+                  && topRows.getPreferredOrder() == ScanFilter.PreferredOrder.DESCENDING);
+      this.isDescending = scan.isDescending();
+      this.memory = context.createMemoryAccount();
+      this.output = new Batch(node.outputColumnCount());
+      this.cursor = scan.openCursor(context.getWaker());
+    }
+
+    OperatorStatus advance() {
+      for (int blockCount = 0; blockCount < MAX_BLOCKS_PER_CALL; blockCount++) {
+        if (blockRows.getRowCount() == 0 && nextRow == endRow) {
+          TableScan.Status status = scan.advanceCursor(cursor);
+          if (status != TableScan.Status.HAS_MORSEL) {
+            return status == TableScan.Status.BLOCKED
+                ? context.blockOn(WaitReason.STORAGE_READ)
+                : OperatorStatus.FINISHED;
+          }
+          startMorsel();
+        }
+        if (blockRows.getRowCount() == 0 && nextRow < endRow) {
+          filterNextBlock();
+        }
+        if (collectRows()) {
+          decodeOutput();
+          return OperatorStatus.HAS_OUTPUT;
+        }
+      }
+      return OperatorStatus.IN_PROGRESS;
+    }
+
+    void close() {
+      scan.closeCursor(cursor);
+      memory.releaseAll();
+    }
+
+    private void addPublishedFilter(PlanNode.Scan node, @Nullable ScanFilter filter, int position) {
+      if (filter != null) {
+        publishedFilters.add(
+            new PublishedFilter(filter, position, node.columns().get(position).type(), decoder));
+      }
+    }
+
+    private void startMorsel() {
+      nextRow = cursor.getStartRow();
+      endRow = cursor.getEndRow();
+      if (run != cursor.getRun()) {
+        run = cursor.getRun();
+        decoder.setColumns(run.getColumns());
+        filters.clear();
+        scan.getConditions().collectFilters(run, filters);
+        filters.addAll(publishedFilters);
+        if (residualFilter != null) {
+          filters.add(residualFilter);
+        }
+      }
+      boolean isRunExcluded = !filters.isEmpty() && filters.getFirst() == RowFilter.NONE;
+      for (int index = 0; index < publishedFilters.size(); index++) {
+        isRunExcluded |=
+            publishedFilters.get(index).excludesRestOfRun(nextRow, endRow - 1, isDescending);
+      }
+      if (isRunExcluded) {
+        scan.skipRun(cursor);
+        nextRow = endRow;
+        return;
+      }
+      inputs.addScannedRows(endRow - nextRow);
+      long missingBytes = decoder.estimateBufferBytes(endRow - nextRow) - memory.getReservedBytes();
+      if (missingBytes > 0) {
+        memory.reserve(missingBytes);
+      }
+    }
+
+    private void filterNextBlock() {
+      int firstRow = nextRow;
+      nextRow = Math.min(endRow, (firstRow | (decoder.getBatchRowLimit() - 1)) + 1);
+      for (int index = 0; index < publishedFilters.size(); index++) {
+        if (publishedFilters.get(index).excludesRows(firstRow, nextRow - 1)) {
+          return;
+        }
+      }
+      blockRows.resetToRange(firstRow, nextRow - firstRow);
+      for (int index = 0; index < filters.size() && blockRows.getRowCount() > 0; index++) {
+        filters.get(index).narrowSelection(blockRows);
+      }
+    }
+
+    /** Moves the block's rows to the output, and returns whether that is due to be emitted. */
+    private boolean collectRows() {
+      int rowLimit = decoder.getBatchRowLimit();
+      int rowCount = blockRows.getRowCount();
+      if (rowCount > rowLimit - outputRows.getRowCount()) {
+        return true;
+      }
+      // A range is decoded without gathering, so it is never merged with other rows.
+      boolean isRange = rowCount > 0 && outputRows.getRowCount() == 0 && blockRows.isRange();
+      outputRows.moveRowsFrom(blockRows);
+      return isRange
+          || outputRows.getRowCount() >= Math.min(MIN_BATCH_ROW_COUNT, rowLimit)
+          || (outputRows.getRowCount() > 0 && nextRow == endRow);
+    }
+
+    private void decodeOutput() {
+      output.setRowCount(outputRows.getRowCount());
+      for (int position = 0; position < output.getColumnCount(); position++) {
+        output.setColumn(position, decoder.readColumn(position, outputRows));
+      }
+      outputRows.clear();
+    }
+  }
+}

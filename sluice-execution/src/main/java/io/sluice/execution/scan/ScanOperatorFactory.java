@@ -1,0 +1,69 @@
+package io.sluice.execution.scan;
+
+import io.sluice.execution.expression.CompiledExpression;
+import io.sluice.execution.expression.ExpressionCompiler;
+import io.sluice.execution.operator.Operator;
+import io.sluice.execution.operator.OperatorContext;
+import io.sluice.execution.operator.OperatorFactory;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.PlanNode;
+import io.sluice.storage.scan.ScanConditions;
+import io.sluice.storage.scan.TableScan;
+import org.jspecify.annotations.Nullable;
+
+/** A compiled {@link PlanNode.Scan}. */
+public final class ScanOperatorFactory implements OperatorFactory {
+  private final PlanNode.Scan scan;
+  private final ScanConstraints constraints;
+  private final @Nullable CompiledExpression residualFilter;
+  private final int[] residualColumns;
+
+  public ScanOperatorFactory(PlanNode.Scan scan) {
+    Expression filter = scan.filter();
+    this.scan = scan;
+    this.constraints = ScanConstraints.compile(scan);
+    this.residualFilter = filter == null ? null : ExpressionCompiler.compile(filter);
+    this.residualColumns =
+        filter == null
+            ? new int[0]
+            : Expressions.collectColumns(filter).stream()
+                .mapToInt(Expression.ColumnReference::index)
+                .toArray();
+  }
+
+  @Override
+  public Operator createOperator(OperatorContext context) {
+    return new ScanOperator(this, context);
+  }
+
+  PlanNode.Scan getScan() {
+    return scan;
+  }
+
+  /** Returns the scan that this node's instances share; the first of them sets its direction. */
+  TableScan getTableScan(QueryContext query, ScanInputs inputs, boolean isDescending) {
+    return query.getSharedState(
+        this,
+        TableScan.class,
+        () ->
+            new TableScan(
+                inputs.getCache(),
+                inputs.getSplits(scan.scanId()),
+                new ScanConditions(
+                    scan.columns(),
+                    constraints.bindConstraints(query.getParameters(), query.getTimeZone())),
+                isDescending,
+                query.getMemory(),
+                query.getIoExecutor(),
+                query.getTaskGroup()));
+  }
+
+  @Nullable ResidualFilter createResidualFilter(QueryContext query, ColumnDecoder decoder) {
+    return residualFilter == null
+        ? null
+        : new ResidualFilter(
+            residualFilter.createEvaluator(query), residualColumns, scan.columns().size(), decoder);
+  }
+}

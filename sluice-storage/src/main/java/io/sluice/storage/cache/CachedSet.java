@@ -1,0 +1,58 @@
+package io.sluice.storage.cache;
+
+import io.sluice.storage.segment.SegmentKey;
+import io.sluice.storage.segment.TenantDirectory;
+import io.sluice.storage.source.RowGroupIndex;
+import io.sluice.storage.source.SourceData;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** An opened source set and its cached segments, each of which pins it. Thread-safe. */
+public final class CachedSet extends CacheItem {
+  final Map<SegmentKey, Segment> segments = new ConcurrentHashMap<>();
+  volatile @Nullable TenantDirectory directory;
+
+  private final SourceData data;
+  private final Consumer<CachedSet> onEviction;
+  private final AtomicIntegerArray missCounts;
+
+  CachedSet(SourceData data, Consumer<CachedSet> onEviction) {
+    this.data = data;
+    this.onEviction = onEviction;
+    this.missCounts = new AtomicIntegerArray(data.getIndex().getLayout().columns().size());
+  }
+
+  public SourceData getData() {
+    return data;
+  }
+
+  public RowGroupIndex getIndex() {
+    return data.getIndex();
+  }
+
+  /** Returns the tenant directory, or null if no load has needed it yet. */
+  public @Nullable TenantDirectory findDirectory() {
+    return directory;
+  }
+
+  /** Pins and returns the segment of {@code key} if it is cached with all the given columns. */
+  public @Nullable Segment tryPinSegment(SegmentKey key, int[] columnIndexes) {
+    Segment segment = segments.get(key);
+    return segment != null && segment.hasColumns(columnIndexes) && segment.tryPin()
+        ? segment
+        : null;
+  }
+
+  /** Counts one tenant's miss that involved a column, and returns the count so far. */
+  public int recordMiss(int columnIndex) {
+    return missCounts.incrementAndGet(columnIndex);
+  }
+
+  @Override
+  void removeFromOwner() {
+    onEviction.accept(this);
+  }
+}

@@ -1,0 +1,57 @@
+package io.sluice.storage.cache;
+
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.store.MemoryBudget;
+
+/** The cache memory of one load. What the load does not hand to cache items returns on close. */
+final class LoadBudget implements MemoryBudget, AutoCloseable {
+  /** Memory is taken from the pool in steps of this size, so that small buffers take no lock. */
+  private static final long STEP_BYTES = 256 * 1024;
+
+  private final EvictionQueue queue;
+  private final boolean mayEvict;
+  private long grantedBytes;
+  private long usedBytes;
+
+  LoadBudget(EvictionQueue queue, boolean mayEvict) {
+    this.queue = queue;
+    this.mayEvict = mayEvict;
+  }
+
+  /** Returns whether {@code failure} is a budget's refusal, after which a scan streams instead. */
+  static boolean isRefusal(QueryException failure) {
+    return failure.getSqlState() == SqlState.OUT_OF_MEMORY
+        || failure.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED;
+  }
+
+  @Override
+  public void reserve(long bytes) {
+    if (usedBytes + bytes > grantedBytes) {
+      long missingBytes = Math.max(STEP_BYTES, usedBytes + bytes - grantedBytes);
+      if (!queue.tryReserve(missingBytes, mayEvict)) {
+        throw new QueryException(
+            SqlState.OUT_OF_MEMORY, "segment cache cannot reserve byte_count=" + missingBytes);
+      }
+      grantedBytes += missingBytes;
+    }
+    usedBytes += bytes;
+  }
+
+  @Override
+  public void release(long bytes) {
+    usedBytes -= bytes;
+  }
+
+  /** Makes the pinned {@code item} the owner of {@code bytes} of this budget's reservation. */
+  void transferBytes(long bytes, CacheItem item) {
+    usedBytes -= bytes;
+    grantedBytes -= bytes;
+    item.addReservedBytes(bytes);
+  }
+
+  @Override
+  public void close() {
+    queue.release(grantedBytes);
+  }
+}

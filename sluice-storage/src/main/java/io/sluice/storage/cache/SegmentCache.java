@@ -1,0 +1,186 @@
+package io.sluice.storage.cache;
+
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.io.Clock;
+import io.sluice.runtime.io.IoExecutor;
+import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.storage.segment.TenantDirectory;
+import io.sluice.storage.source.FooterCache;
+import io.sluice.storage.source.SourceSet;
+import io.sluice.storage.source.TenantBuckets;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The segments in one worker's memory. Thread-safe. Methods that block say so. */
+public final class SegmentCache {
+  /** All running loads together use at most one part in this many of the pool. */
+  private static final int LOAD_CAPACITY_DIVISOR = 4;
+
+  private static final System.Logger LOGGER = System.getLogger(SegmentCache.class.getName());
+
+  private final FooterCache footers;
+  private final Clock clock;
+  private final IoExecutor ioExecutor;
+  private final long capacityBytes;
+  private final EvictionQueue queue;
+  private final SegmentLoader loader;
+  private final Map<Long, CachedSet> sets = new ConcurrentHashMap<>();
+  private volatile LongPredicate ownership = _ -> true;
+
+  /** Creates a cache whose background fills run on {@code ioExecutor}. */
+  public SegmentCache(FooterCache footers, MemoryPool pool, Clock clock, IoExecutor ioExecutor) {
+    this.footers = footers;
+    this.clock = clock;
+    this.ioExecutor = ioExecutor;
+    this.capacityBytes = pool.getCapacityBytes();
+    this.queue = new EvictionQueue(pool, clock);
+    this.loader = new SegmentLoader(queue, capacityBytes / LOAD_CAPACITY_DIVISOR);
+  }
+
+  /**
+   * Limits the tenants that are loaded ahead of their queries to those whose placement key passes
+   * {@code ownership}. It does not limit what a scan may read.
+   */
+  public void setOwnership(LongPredicate ownership) {
+    this.ownership = ownership;
+  }
+
+  public long getReservedBytes() {
+    return queue.getReservedBytes();
+  }
+
+  /** Returns the size of the memory pool, which the cache shares with queries. */
+  public long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  public Clock getClock() {
+    return clock;
+  }
+
+  /** Returns whether {@code bytes} fit without displacing anything that is in use. */
+  public boolean hasFreeBytes(long bytes) {
+    return queue.hasFreeBytes(bytes);
+  }
+
+  public @Nullable CachedSet findSet(SourceSet sourceSet) {
+    return sets.get(sourceSet.id());
+  }
+
+  /** Opens a source set. If it does not fit, the result can be streamed but not loaded. Blocks. */
+  public CachedSet openSet(SourceSet sourceSet) {
+    CachedSet known = findSet(sourceSet);
+    if (known != null) {
+      return known;
+    }
+    long id = sourceSet.id();
+    CachedSet set = new CachedSet(sourceSet.openData(footers), evicted -> sets.remove(id, evicted));
+    long byteCount = set.getData().estimateRetainedBytes();
+    if (!queue.tryReserve(byteCount, true)) {
+      set.releasePin();
+      set.tryEvict();
+      return set;
+    }
+    known = sets.putIfAbsent(id, set);
+    if (known != null) {
+      queue.release(byteCount);
+      return known;
+    }
+    set.addReservedBytes(byteCount);
+    set.recordUse(clock.getNanos(), true);
+    queue.addItem(set);
+    set.releasePin();
+    return set;
+  }
+
+  /** Returns the tenant directory of {@code set}, or null if it does not fit. Blocks. */
+  public @Nullable TenantDirectory loadDirectory(CachedSet set) {
+    synchronized (set) {
+      if (set.directory == null && set.tryPin()) {
+        try (LoadBudget budget = new LoadBudget(queue, true)) {
+          TenantDirectory directory = TenantDirectory.readDirectory(set.getData(), budget);
+          budget.reserve(directory.estimateRetainedBytes());
+          budget.transferBytes(directory.estimateRetainedBytes(), set);
+          set.directory = directory;
+        } catch (QueryException failure) {
+          if (!LoadBudget.isRefusal(failure)) {
+            throw failure;
+          }
+        } finally {
+          set.releasePin();
+        }
+      }
+      return set.directory;
+    }
+  }
+
+  /** Divides the segments of {@code directory} that pass {@code filter} into loadable groups. */
+  public List<SegmentGroup> planGroups(
+      CachedSet set,
+      TenantDirectory directory,
+      Predicate<TenantDirectory.Entry> filter,
+      int[] columnIndexes) {
+    return SegmentGroup.divideEntries(
+        set,
+        directory.listEntries().stream().filter(filter).toList(),
+        columnIndexes,
+        capacityBytes / LOAD_CAPACITY_DIVISOR);
+  }
+
+  /** Returns whether queries for the tenants of {@code entry} are placed on this worker. */
+  public boolean isOwned(TenantDirectory.Entry entry) {
+    return ownership.test(TenantBuckets.getPlacementKey(entry.bucket()));
+  }
+
+  /**
+   * Loads what is missing of {@code group}. Blocks.
+   *
+   * @param retryAction runs later, on another load's thread, if the outcome is deferred
+   */
+  public LoadOutcome loadGroup(SegmentGroup group, boolean mayEvict, Runnable retryAction) {
+    return loader.loadGroup(group, mayEvict, retryAction);
+  }
+
+  /** Starts loading columns of all owned tenants of {@code set} into free memory. */
+  public void startFill(CachedSet set, int[] columnIndexes) {
+    runInBackground(() -> {
+      TenantDirectory directory = loadDirectory(set);
+      if (directory != null) {
+        fillGroups(new ArrayDeque<>(planGroups(set, directory, this::isOwned, columnIndexes)));
+      }
+    });
+  }
+
+  /** Loads one group per I/O operation, so that reads for queries can run between them. */
+  private void fillGroups(Deque<SegmentGroup> groups) {
+    SegmentGroup group = groups.peek();
+    if (group == null || !hasFreeBytes(group.estimatePeakBytes())) {
+      return;
+    }
+    Runnable resume = () -> runInBackground(() -> fillGroups(groups));
+    if (loadGroup(group, false, resume) instanceof LoadOutcome.Loaded(var segments)) {
+      segments.values().forEach(Segment::releasePin);
+      groups.remove();
+      resume.run();
+    }
+  }
+
+  private void runInBackground(Runnable operation) {
+    ioExecutor.execute(
+        null,
+        () -> {
+          try {
+            operation.run();
+          } catch (QueryException failure) {
+            // A query that needs the same data reports the failure to its client.
+            LOGGER.log(System.Logger.Level.WARNING, "cache fill failed: " + failure.getMessage());
+          }
+        });
+  }
+}

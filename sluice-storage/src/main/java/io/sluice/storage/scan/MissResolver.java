@@ -1,0 +1,243 @@
+package io.sluice.storage.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sluice.columnar.Value;
+import io.sluice.storage.cache.CachedSet;
+import io.sluice.storage.cache.LoadOutcome;
+import io.sluice.storage.cache.Segment;
+import io.sluice.storage.cache.SegmentCache;
+import io.sluice.storage.cache.SegmentGroup;
+import io.sluice.storage.segment.RowGroupStream;
+import io.sluice.storage.segment.SegmentBuilder;
+import io.sluice.storage.segment.SegmentKey;
+import io.sluice.storage.segment.TenantDirectory;
+import io.sluice.storage.source.RowGroupIndex;
+import io.sluice.storage.source.TenantBuckets;
+import io.sluice.storage.store.MemoryBudget;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides how a scan gets the rows of one source set that are not cached: by loading them, alone or
+ * with their neighbors, or by streaming them past the cache. Runs on the I/O executor.
+ */
+final class MissResolver {
+  /** After this many tenants have missed a column of a clustered set, all others are loaded. */
+  private static final int MISSES_BEFORE_FILL = 4;
+
+  /** An unclustered set up to this size is loaded on the first miss. */
+  private static final int MAX_EAGER_ROW_COUNT = 256 * 1024;
+
+  /** Each group of an unclustered set decodes all of it, so more groups are not worth loading. */
+  private static final int MAX_UNCLUSTERED_GROUP_COUNT = 8;
+
+  private final Context context;
+  private final SegmentCache cache;
+  private final CachedSet set;
+  private final RowGroupIndex index;
+  private final int[] columnIndexes;
+
+  /**
+   * What the resolvers of one scan share.
+   *
+   * @param estimatedRowCount of the whole scan on this worker
+   * @param streamCount the number of streams that may read a set at once
+   */
+  record Context(
+      SegmentCache cache,
+      ScanConditions conditions,
+      MemoryBudget streamBudget,
+      boolean isSelective,
+      long estimatedRowCount,
+      int streamCount) {}
+
+  MissResolver(Context context, CachedSet set) {
+    this.context = context;
+    this.cache = context.cache();
+    this.set = set;
+    this.index = set.getIndex();
+    this.columnIndexes = context.conditions().resolveColumns(index.getLayout());
+  }
+
+  /** Returns the tasks that deliver {@code missing}, or all of {@code selection} if it is null. */
+  List<ColdTask> planTasks(SetSelection selection, @Nullable List<SegmentRequest> missing) {
+    set.recordUse(cache.getClock().getNanos(), true);
+    BitSet buckets = selection.getBuckets();
+    if (buckets != null) {
+      return planBuckets(selection, buckets, missing);
+    }
+    List<SegmentRequest> requests =
+        requireNonNull(missing != null ? missing : selection.listRequests(null));
+    if (!selection.listsTenants()) {
+      SegmentGroup group =
+          new SegmentGroup(set, listKeys(requests), columnIndexes, index.getRowCount());
+      return isAdmissible(List.of(group))
+          ? List.of(createLoad(group, requests))
+          : planStreams(requests);
+    }
+    return index.isClustered() ? planClusteredTenants(requests) : planUnclusteredTenants(requests);
+  }
+
+  private List<ColdTask> planBuckets(
+      SetSelection selection, BitSet buckets, @Nullable List<SegmentRequest> missing) {
+    TenantDirectory directory = fitsInPool() ? cache.loadDirectory(set) : set.findDirectory();
+    List<SegmentRequest> requests = missing != null ? missing : selection.listRequests(directory);
+    if (requests == null || directory == null) {
+      BitSet rowGroups = new BitSet();
+      rowGroups.set(0, index.getRowGroupCount());
+      boolean hasAllBuckets = buckets.cardinality() == TenantBuckets.COUNT;
+      return createStreams(
+          rowGroups, hasAllBuckets ? null : tenant -> buckets.get(TenantBuckets.getBucket(tenant)));
+    }
+    Set<SegmentKey> keys = Set.copyOf(listKeys(requests));
+    List<SegmentGroup> groups =
+        cache.planGroups(set, directory, entry -> keys.contains(entry.key()), columnIndexes);
+    return isAdmissible(groups) ? createLoads(groups, requests) : planStreams(requests);
+  }
+
+  /** Reads only the tenants' row groups, and fills the column for all once misses recur. */
+  private List<ColdTask> planClusteredTenants(List<SegmentRequest> requests) {
+    int[] filledColumns =
+        Arrays.stream(columnIndexes)
+            .filter(column -> set.recordMiss(column) == MISSES_BEFORE_FILL)
+            .toArray();
+    if (filledColumns.length > 0) {
+      cache.startFill(set, filledColumns);
+    }
+    List<SegmentKey> keys = listKeys(requests);
+    long rowCount =
+        SegmentBuilder.findRowGroups(index, keys).stream().map(index::getRowCount).sum();
+    return List.of(createLoad(new SegmentGroup(set, keys, columnIndexes, rowCount), requests));
+  }
+
+  /**
+   * Loading any tenant decodes the whole set. So the first miss of a column streams, which can
+   * prune by time, and a later one loads as many owned tenants from that one pass as fit.
+   */
+  private List<ColdTask> planUnclusteredTenants(List<SegmentRequest> requests) {
+    int missCount = Arrays.stream(columnIndexes).map(set::recordMiss).min().orElse(0);
+    boolean isLoaded = missCount > 1 || index.getRowCount() <= MAX_EAGER_ROW_COUNT;
+    TenantDirectory directory = isLoaded ? cache.loadDirectory(set) : null;
+    if (directory == null) {
+      return planStreams(requests);
+    }
+    List<SegmentRequest> located =
+        requests.stream().map(request -> request.relocate(directory)).toList();
+    Set<SegmentKey> keys = Set.copyOf(listKeys(located));
+    Predicate<TenantDirectory.Entry> isRequested = entry -> keys.contains(entry.key());
+    List<SegmentGroup> groups =
+        cache.planGroups(set, directory, isRequested.or(cache::isOwned), columnIndexes).stream()
+            .filter(group -> !Collections.disjoint(keys, group.keys()))
+            .toList();
+    if (!cache.hasFreeBytes(estimateResultBytes(groups))) {
+      groups = cache.planGroups(set, directory, isRequested, columnIndexes);
+    }
+    return createLoads(groups, located);
+  }
+
+  /** A scan larger than the pool would only evict its own segments before their next use. */
+  private boolean fitsInPool() {
+    return context.estimatedRowCount() * index.estimateRowBytes(columnIndexes)
+        <= cache.getCapacityBytes();
+  }
+
+  private boolean isAdmissible(List<SegmentGroup> groups) {
+    return (index.isClustered() || groups.size() <= MAX_UNCLUSTERED_GROUP_COUNT)
+        && fitsInPool()
+        && (context.isSelective() || cache.hasFreeBytes(estimateResultBytes(groups)));
+  }
+
+  private List<ColdTask> createLoads(List<SegmentGroup> groups, List<SegmentRequest> requests) {
+    Map<SegmentKey, List<SegmentRequest>> requestsByKey =
+        requests.stream().collect(Collectors.groupingBy(SegmentRequest::key));
+    List<ColdTask> tasks = new ArrayList<>();
+    for (SegmentGroup group : groups) {
+      List<SegmentRequest> groupRequests = new ArrayList<>();
+      group.keys().forEach(key -> groupRequests.addAll(requestsByKey.getOrDefault(key, List.of())));
+      tasks.add(createLoad(group, groupRequests));
+    }
+    return tasks;
+  }
+
+  private ColdTask createLoad(SegmentGroup group, List<SegmentRequest> requests) {
+    return output -> {
+      Consumer<Boolean> resume = output.holdTask(createLoad(group, requests));
+      LoadOutcome outcome =
+          cache.loadGroup(group, context.isSelective(), () -> resume.accept(true));
+      switch (outcome) {
+        case LoadOutcome.Loaded(var segments) -> deliverSegments(segments, requests, output);
+        case LoadOutcome.Refused _ -> output.addTasks(planStreams(requests));
+        case LoadOutcome.Deferred _ -> {
+          return;
+        }
+      }
+      resume.accept(false);
+    };
+  }
+
+  private void deliverSegments(
+      Map<SegmentKey, Segment> segments, List<SegmentRequest> requests, ColdTask.Output output) {
+    long nanos = cache.getClock().getNanos();
+    for (SegmentRequest request : requests) {
+      // The load's own pin guarantees that a second one succeeds.
+      Segment segment = requireNonNull(set.tryPinSegment(request.key(), columnIndexes));
+      segment.recordUse(nanos, context.isSelective());
+      RowRun run = request.createRun(set, segment, columnIndexes);
+      if (run != null) {
+        output.addRun(run);
+      }
+    }
+    segments.values().forEach(Segment::releasePin);
+  }
+
+  private List<ColdTask> planStreams(List<SegmentRequest> requests) {
+    Set<SegmentKey> keys = new HashSet<>();
+    for (SegmentRequest request : requests) {
+      keys.add(request.tenant() == null ? request.key() : new SegmentKey.Tenant(request.tenant()));
+    }
+    BitSet rowGroups = SegmentBuilder.findRowGroups(index, keys);
+    if (keys.contains(new SegmentKey.Whole())) {
+      return createStreams(rowGroups, null);
+    }
+    TenantDirectory directory = set.findDirectory();
+    return createStreams(
+        rowGroups,
+        tenant ->
+            keys.contains(new SegmentKey.Tenant(tenant))
+                || (directory != null && keys.contains(directory.findKey(tenant))));
+  }
+
+  private List<ColdTask> createStreams(BitSet rowGroups, @Nullable Predicate<Value> tenantFilter) {
+    context.conditions().pruneRowGroups(index, rowGroups);
+    Queue<Integer> queue = new ConcurrentLinkedQueue<>(rowGroups.stream().boxed().toList());
+    MemoryBudget budget = context.streamBudget();
+    List<ColdTask> tasks = new ArrayList<>();
+    while (tasks.size() < Math.min(context.streamCount(), rowGroups.cardinality())) {
+      RowGroupStream stream =
+          new RowGroupStream(set.getData(), columnIndexes, tenantFilter, budget);
+      tasks.add(new StreamTask(stream, queue, budget));
+    }
+    return tasks;
+  }
+
+  private static List<SegmentKey> listKeys(List<SegmentRequest> requests) {
+    return requests.stream().map(SegmentRequest::key).distinct().toList();
+  }
+
+  private static long estimateResultBytes(List<SegmentGroup> groups) {
+    return groups.stream().mapToLong(SegmentGroup::estimateResultBytes).sum();
+  }
+}

@@ -1,0 +1,32 @@
+package io.sluice.storage.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sluice.runtime.scheduler.Waker;
+import org.jspecify.annotations.Nullable;
+
+/** One instance's position in a {@link TableScan}: the run that it owns, and its current morsel. */
+public final class MorselCursor {
+  final Waker waker;
+  @Nullable RowRun run;
+  int startRow;
+  int endRow;
+  boolean isWaiting;
+
+  MorselCursor(Waker waker) {
+    this.waker = waker;
+  }
+
+  /** Returns the run of the current morsel. */
+  public RowRun getRun() {
+    return requireNonNull(run, "cursor has no morsel");
+  }
+
+  public int getStartRow() {
+    return startRow;
+  }
+
+  public int getEndRow() {
+    return endRow;
+  }
+}

@@ -1,0 +1,113 @@
+package io.sluice.storage.scan;
+
+import io.sluice.columnar.Column;
+import io.sluice.storage.segment.EncodedColumn;
+import io.sluice.storage.segment.RowFilter;
+import io.sluice.storage.source.ColumnBounds;
+import io.sluice.storage.source.ColumnConstraint;
+import io.sluice.storage.source.Int64Range;
+import io.sluice.storage.source.RowGroupIndex;
+import io.sluice.storage.source.TableLayout;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The constraints of one scan, in the form in which segments evaluate them. Immutable. */
+public final class ScanConditions {
+  private final List<Column> columns;
+  private final List<ColumnConstraint> constraints;
+
+  /** By scan column, the intersection of all constraints that are integer ranges. */
+  private final @Nullable Int64Range[] ranges;
+
+  private final List<ColumnConstraint> otherConstraints = new ArrayList<>(0);
+
+  /** Creates the conditions of a scan of {@code columns}, which include all constrained ones. */
+  public ScanConditions(List<Column> columns, List<ColumnConstraint> constraints) {
+    this.columns = columns;
+    this.constraints = constraints;
+    this.ranges = new Int64Range[columns.size()];
+    for (ColumnConstraint constraint : constraints) {
+      Int64Range range = Int64Range.fromConstraint(constraint);
+      if (range == null) {
+        otherConstraints.add(constraint);
+      } else {
+        int position = findPosition(constraint.getColumn());
+        Int64Range known = ranges[position];
+        ranges[position] = known == null ? range : known.intersectRange(range);
+      }
+    }
+  }
+
+  /**
+   * Adds to {@code filters} what remains to be tested in the rows of {@code run}, cheapest first.
+   */
+  public void collectFilters(RowRun run, List<RowFilter> filters) {
+    EncodedColumn[] encoded = run.getColumns();
+    for (int position = 0; position < ranges.length; position++) {
+      Int64Range range = ranges[position];
+      if (range != null && !encoded[position].isSorted()) {
+        addFilter(encoded[position].createFilter(range), filters);
+      }
+    }
+    for (ColumnConstraint constraint : otherConstraints) {
+      addFilter(encoded[findPosition(constraint.getColumn())].createFilter(constraint), filters);
+    }
+    ColumnConstraint tenant = run.getTenantConstraint();
+    if (tenant != null) {
+      addFilter(encoded[findPosition(tenant.getColumn())].createFilter(tenant), filters);
+    }
+  }
+
+  /** Enforces the ranges on the sorted columns of {@code run} by binary search. */
+  void narrowRun(RowRun run) {
+    for (int position = 0; position < ranges.length; position++) {
+      Int64Range range = ranges[position];
+      EncodedColumn column = run.getColumns()[position];
+      if (range != null && column.isSorted()) {
+        if (range.low() > Long.MIN_VALUE) {
+          run.startRow = column.findFirstRowAbove(range.low() - 1, run.startRow, run.endRow);
+        }
+        run.endRow = column.findFirstRowAbove(range.high(), run.startRow, run.endRow);
+      }
+    }
+  }
+
+  /** Returns the position in {@code layout} of each of the scan's columns. */
+  int[] resolveColumns(TableLayout layout) {
+    int[] columnIndexes = new int[columns.size()];
+    for (int position = 0; position < columnIndexes.length; position++) {
+      columnIndexes[position] = layout.getColumnIndex(columns.get(position));
+    }
+    return columnIndexes;
+  }
+
+  /** Clears the row groups whose statistics rule out every row. */
+  void pruneRowGroups(RowGroupIndex index, BitSet rowGroups) {
+    for (ColumnConstraint constraint : constraints) {
+      ColumnBounds bounds =
+          index.getBounds(index.getLayout().getColumnIndex(constraint.getColumn()));
+      for (int rowGroup = 0; rowGroup < index.getRowGroupCount(); rowGroup++) {
+        if (rowGroups.get(rowGroup) && !constraint.mayMatchRun(bounds, rowGroup)) {
+          rowGroups.clear(rowGroup);
+        }
+      }
+    }
+  }
+
+  private int findPosition(Column column) {
+    for (int position = 0; position < columns.size(); position++) {
+      if (columns.get(position).name().equals(column.name())) {
+        return position;
+      }
+    }
+    throw new IllegalArgumentException("scan does not read column " + column.name());
+  }
+
+  private static void addFilter(RowFilter filter, List<RowFilter> filters) {
+    if (filter != RowFilter.ALL) {
+      filters.add(filter == RowFilter.NONE ? 0 : filters.size(), filter);
+    }
+  }
+}

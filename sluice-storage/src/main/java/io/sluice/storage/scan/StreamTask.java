@@ -1,0 +1,50 @@
+package io.sluice.storage.scan;
+
+import io.sluice.runtime.error.QueryException;
+import io.sluice.storage.segment.RowGroupStream;
+import io.sluice.storage.store.MemoryBudget;
+import java.util.List;
+import java.util.Queue;
+
+/** Streams row groups from a queue that it shares with other tasks, one chunk in each run. */
+final class StreamTask implements ColdTask {
+  private final RowGroupStream stream;
+  private final Queue<Integer> rowGroups;
+  private final MemoryBudget budget;
+
+  /** Creates a task that takes from the thread-safe, ascending {@code rowGroups}. */
+  StreamTask(RowGroupStream stream, Queue<Integer> rowGroups, MemoryBudget budget) {
+    this.stream = stream;
+    this.rowGroups = rowGroups;
+    this.budget = budget;
+  }
+
+  @Override
+  public void run(Output output) {
+    if (!stream.hasRemainingRows()) {
+      Integer rowGroup = rowGroups.poll();
+      if (rowGroup == null) {
+        stream.close();
+        return;
+      }
+      stream.startRowGroup(rowGroup);
+    }
+    RowGroupStream.Chunk chunk = stream.readChunk();
+    if (chunk != null) {
+      long byteCount = chunk.getRetainedBytes();
+      budget.reserve(byteCount);
+      output.addRun(
+          new RowRun(chunk.columns(), chunk.rowCount(), null, () -> budget.release(byteCount)));
+    }
+    output.addTasks(List.of(this));
+  }
+
+  @Override
+  public void discard() {
+    try {
+      stream.close();
+    } catch (QueryException _) {
+      // The file changed while it was open, but no result depends on it any longer.
+    }
+  }
+}

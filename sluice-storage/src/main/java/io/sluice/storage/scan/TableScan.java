@@ -1,0 +1,338 @@
+package io.sluice.storage.scan;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.io.IoExecutor;
+import io.sluice.runtime.memory.QueryMemory;
+import io.sluice.runtime.scheduler.TaskGroup;
+import io.sluice.runtime.scheduler.Waker;
+import io.sluice.storage.cache.CachedSet;
+import io.sluice.storage.cache.SegmentCache;
+import io.sluice.storage.catalog.Split;
+import io.sluice.storage.segment.EncodedColumn;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The morsel queue that the instances of one scan share on a worker. Thread-safe.
+ *
+ * <p>An instance owns one run at a time and takes its morsels in order, so that it sees few
+ * dictionaries. Only when no run is left does it take half of another instance's. Missing data is
+ * read by cold tasks on the I/O executor. They start only while few runs are ready, so a consumer
+ * that stops also stops the reads. Wakers and the executor are called outside the lock.
+ *
+ * <p>The scan ends when its last cursor closes. An instance that closes early, as under a LIMIT,
+ * has made the remaining rows irrelevant.
+ */
+public final class TableScan {
+  private static final int MORSEL_ROW_COUNT = 16 * EncodedColumn.BLOCK_ROW_COUNT;
+
+  /** Morsels of a descending scan are small, because the rows within one still ascend. */
+  private static final int DESCENDING_MORSEL_ROW_COUNT = 4 * EncodedColumn.BLOCK_ROW_COUNT;
+
+  /** A scan of more rows is selective only if it lists tenants. */
+  private static final long MAX_SELECTIVE_ROW_COUNT = 1 << 20;
+
+  private static final int MIN_COLD_TASK_LIMIT = 4;
+  private static final long POOL_BYTES_PER_COLD_TASK = 96 << 20;
+
+  private final SegmentCache cache;
+  private final ScanConditions conditions;
+  private final IoExecutor ioExecutor;
+  private final TaskGroup taskGroup;
+  private final SharedBudget streamBudget;
+  private final boolean isDescending;
+  private final boolean isSelective;
+  private final long estimatedRowCount;
+
+  @GuardedBy("this")
+  private final CachedRunFinder finder;
+
+  @GuardedBy("this")
+  private final List<MorselCursor> cursors = new ArrayList<>(1);
+
+  @GuardedBy("this")
+  private final Deque<RowRun> readyRuns = new ArrayDeque<>(0);
+
+  @GuardedBy("this")
+  private final Deque<ColdTask> queuedTasks = new ArrayDeque<>(0);
+
+  @GuardedBy("this")
+  private int runningTaskCount;
+
+  @GuardedBy("this")
+  private int heldTaskCount;
+
+  @GuardedBy("this")
+  private @Nullable QueryException failure;
+
+  @GuardedBy("this")
+  private boolean isClosed;
+
+  /** The result of {@link #advanceCursor}. */
+  public enum Status {
+    HAS_MORSEL,
+    /** The cursor's waker is called when a retry may succeed. */
+    BLOCKED,
+    FINISHED
+  }
+
+  /**
+   * Creates the scan of {@code splits}, which one snapshot selected.
+   *
+   * @param isDescending whether to visit later times first
+   */
+  public TableScan(
+      SegmentCache cache,
+      List<Split> splits,
+      ScanConditions conditions,
+      boolean isDescending,
+      QueryMemory memory,
+      IoExecutor ioExecutor,
+      TaskGroup taskGroup) {
+    this.cache = cache;
+    this.conditions = conditions;
+    this.ioExecutor = ioExecutor;
+    this.taskGroup = taskGroup;
+    this.streamBudget = new SharedBudget(memory);
+    this.isDescending = isDescending;
+    long rowCount = 0;
+    for (Split split : splits) {
+      rowCount += split.estimatedRowCount();
+    }
+    this.estimatedRowCount = rowCount;
+    this.isSelective = rowCount <= MAX_SELECTIVE_ROW_COUNT || splits.getFirst().tenant() != null;
+    List<SetSelection> selections = SetSelection.mergeSplits(splits);
+    this.finder =
+        new CachedRunFinder(
+            cache,
+            conditions,
+            isDescending ? selections.reversed() : selections,
+            isSelective,
+            this::queueMiss);
+  }
+
+  public boolean isDescending() {
+    return isDescending;
+  }
+
+  public ScanConditions getConditions() {
+    return conditions;
+  }
+
+  /** Opens the cursor of one instance, which must close it. */
+  public synchronized MorselCursor openCursor(Waker waker) {
+    MorselCursor cursor = new MorselCursor(waker);
+    cursors.add(cursor);
+    return cursor;
+  }
+
+  /** Moves {@code cursor} to its next morsel. The columns of the previous one become invalid. */
+  public Status advanceCursor(MorselCursor cursor) {
+    Status status;
+    boolean hasQueuedTasks;
+    synchronized (this) {
+      status = assignMorsel(cursor);
+      hasQueuedTasks = !queuedTasks.isEmpty();
+    }
+    if (hasQueuedTasks) {
+      startTasks();
+    }
+    return status;
+  }
+
+  /** Drops the rows of the cursor's run that no morsel has covered yet. */
+  public synchronized void skipRun(MorselCursor cursor) {
+    cursor.getRun().endRow = cursor.getRun().startRow;
+  }
+
+  public void closeCursor(MorselCursor cursor) {
+    List<ColdTask> discardedTasks;
+    synchronized (this) {
+      releaseRun(cursor);
+      cursors.remove(cursor);
+      if (!cursors.isEmpty() || isClosed) {
+        return;
+      }
+      isClosed = true;
+      readyRuns.forEach(RowRun::release);
+      readyRuns.clear();
+      discardedTasks = queuedTasks.isEmpty() ? List.of() : List.copyOf(queuedTasks);
+      queuedTasks.clear();
+    }
+    streamBudget.close();
+    if (!discardedTasks.isEmpty()) {
+      ioExecutor.execute(taskGroup, () -> discardedTasks.forEach(ColdTask::discard));
+    }
+  }
+
+  @GuardedBy("this")
+  private Status assignMorsel(MorselCursor cursor) {
+    if (failure != null) {
+      throw failure;
+    }
+    RowRun run = cursor.run;
+    while (run == null || run.getRowCount() == 0) {
+      releaseRun(cursor);
+      run = isClosed ? null : takeRun();
+      if (run == null) {
+        cursor.isWaiting = !isClosed && runningTaskCount + heldTaskCount + queuedTasks.size() > 0;
+        return cursor.isWaiting ? Status.BLOCKED : Status.FINISHED;
+      }
+      cursor.run = run;
+    }
+    // Morsels end at multiples of their size, so that batches coincide with blocks.
+    if (isDescending) {
+      cursor.endRow = run.endRow;
+      cursor.startRow = Math.max(run.startRow, (run.endRow - 1) & -DESCENDING_MORSEL_ROW_COUNT);
+      run.endRow = cursor.startRow;
+    } else {
+      cursor.startRow = run.startRow;
+      cursor.endRow = Math.min(run.endRow, (run.startRow | (MORSEL_ROW_COUNT - 1)) + 1);
+      run.startRow = cursor.endRow;
+    }
+    return Status.HAS_MORSEL;
+  }
+
+  @GuardedBy("this")
+  private @Nullable RowRun takeRun() {
+    RowRun run = readyRuns.isEmpty() ? finder.findNextRun() : readyRuns.remove();
+    if (run != null) {
+      conditions.narrowRun(run);
+      return run;
+    }
+    for (MorselCursor other : cursors) {
+      if (other.run != null && (run == null || other.run.getRowCount() > run.getRowCount())) {
+        run = other.run;
+      }
+    }
+    return run == null || run.getRowCount() < MORSEL_ROW_COUNT ? null : run.splitInHalf();
+  }
+
+  private static void releaseRun(MorselCursor cursor) {
+    if (cursor.run != null) {
+      cursor.run.release();
+      cursor.run = null;
+    }
+  }
+
+  private synchronized void queueMiss(
+      SetSelection selection, @Nullable CachedSet set, @Nullable List<SegmentRequest> requests) {
+    queuedTasks.add(output -> {
+      var context =
+          new MissResolver.Context(
+              cache, conditions, streamBudget, isSelective, estimatedRowCount, getTaskLimit());
+      CachedSet openSet = set != null ? set : cache.openSet(selection.getSourceSet());
+      output.addTasks(new MissResolver(context, openSet).planTasks(selection, requests));
+    });
+  }
+
+  private synchronized int getTaskLimit() {
+    return Math.clamp(
+        cache.getCapacityBytes() / POOL_BYTES_PER_COLD_TASK,
+        1,
+        Math.max(MIN_COLD_TASK_LIMIT, cursors.size()));
+  }
+
+  private void startTasks() {
+    for (ColdTask next = pollStartableTask(); next != null; next = pollStartableTask()) {
+      ColdTask task = next;
+      ioExecutor.execute(taskGroup, () -> runTask(task));
+    }
+  }
+
+  private synchronized @Nullable ColdTask pollStartableTask() {
+    int activeCount = runningTaskCount + heldTaskCount;
+    int limit = getTaskLimit();
+    if (failure != null
+        || queuedTasks.isEmpty()
+        || activeCount >= limit
+        || readyRuns.size() > limit) {
+      return null;
+    }
+    runningTaskCount++;
+    return queuedTasks.remove();
+  }
+
+  private void runTask(ColdTask task) {
+    QueryException taskFailure = null;
+    try {
+      if (isOpen()) {
+        task.run(new TaskOutput());
+      } else {
+        task.discard();
+      }
+    } catch (Throwable throwable) {
+      taskFailure = QueryException.wrapFailure(throwable);
+      task.discard();
+    }
+    synchronized (this) {
+      runningTaskCount--;
+      failure = failure != null || isClosed ? failure : taskFailure;
+    }
+    resumeScan();
+  }
+
+  private synchronized boolean isOpen() {
+    return !isClosed;
+  }
+
+  /** Wakes one cursor for each ready run, or all of them if nothing more will come. */
+  private void resumeScan() {
+    List<Waker> wakers = new ArrayList<>();
+    synchronized (this) {
+      boolean hasEnded =
+          failure != null || runningTaskCount + heldTaskCount + queuedTasks.size() == 0;
+      for (MorselCursor cursor : cursors) {
+        if (cursor.isWaiting && (hasEnded || wakers.size() < readyRuns.size())) {
+          cursor.isWaiting = false;
+          wakers.add(cursor.waker);
+        }
+      }
+    }
+    wakers.forEach(Waker::wake);
+    startTasks();
+  }
+
+  private final class TaskOutput implements ColdTask.Output {
+    @Override
+    public void addRun(RowRun run) {
+      synchronized (TableScan.this) {
+        if (isClosed) {
+          run.release();
+        } else {
+          readyRuns.add(run);
+        }
+      }
+    }
+
+    @Override
+    public void addTasks(List<ColdTask> tasks) {
+      synchronized (TableScan.this) {
+        if (!isClosed) {
+          tasks.reversed().forEach(queuedTasks::addFirst);
+          return;
+        }
+      }
+      tasks.forEach(ColdTask::discard);
+    }
+
+    @Override
+    public Consumer<Boolean> holdTask(ColdTask task) {
+      synchronized (TableScan.this) {
+        heldTaskCount++;
+      }
+      return isScheduled -> {
+        addTasks(isScheduled ? List.of(task) : List.of());
+        synchronized (TableScan.this) {
+          heldTaskCount--;
+        }
+        resumeScan();
+      };
+    }
+  }
+}
