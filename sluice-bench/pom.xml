@@ -34,6 +34,11 @@
       <artifactId>tpch</artifactId>
       <version>1.4</version>
     </dependency>
+    <dependency>
+      <groupId>io.trino.tpcds</groupId>
+      <artifactId>tpcds</artifactId>
+      <version>1.7</version>
+    </dependency>
     <!-- Only the TPC query texts in this jar are used. -->
     <dependency>
       <groupId>org.apache.spark</groupId>

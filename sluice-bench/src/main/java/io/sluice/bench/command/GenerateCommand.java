@@ -2,6 +2,7 @@ package io.sluice.bench.command;
 
 import io.sluice.bench.duckdb.DuckDb;
 import io.sluice.bench.workload.ScriptGenerator;
+import io.sluice.bench.workload.TpcdsGenerator;
 import io.sluice.bench.workload.TpchGenerator;
 import io.sluice.bench.workload.Workload;
 import io.sluice.bench.workload.WorkloadDefinition;
@@ -23,10 +24,10 @@ final class GenerateCommand implements Callable<Integer> {
   @Option(names = "--output", required = true, description = "A new or empty directory.")
   Path outputDirectory;
 
-  @Option(names = "--rows", description = "Row count of the largest table; not for tpch.")
+  @Option(names = "--rows", description = "Row count of the largest table; not for tpch or tpcds.")
   long rowCount = 2_000_000;
 
-  @Option(names = "--scale-factor", description = "Scale factor of tpch.")
+  @Option(names = "--scale-factor", description = "Scale factor of tpch or tpcds.")
   double scaleFactor = 1;
 
   @Override
@@ -38,8 +39,10 @@ final class GenerateCommand implements Callable<Integer> {
         throw new IllegalArgumentException("--output=%s is not empty".formatted(outputDirectory));
       }
     }
-    if (workload.isTpch()) {
+    if (workload.name.equals("tpch")) {
       TpchGenerator.generateTables(duckDb.createLimits(), scaleFactor, outputDirectory);
+    } else if (workload.name.equals("tpcds")) {
+      TpcdsGenerator.generateTables(duckDb.createLimits(), scaleFactor, outputDirectory);
     } else {
       try (DuckDb database = DuckDb.openInMemory(duckDb.createLimits())) {
         ScriptGenerator.generateTables(

@@ -1,9 +1,6 @@
 package io.sluice.bench.workload;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,29 +18,14 @@ public final class TpchQueries {
   public static WorkloadDefinition loadDefinition() throws IOException {
     List<QueryTemplate> queries = new ArrayList<>();
     for (int number = 1; number <= QUERY_COUNT; number++) {
-      String resourceName = "/tpch/q%d.sql".formatted(number);
-      try (InputStream input = TpchQueries.class.getResourceAsStream(resourceName)) {
-        if (input == null) {
-          throw new IOException(
-              "Resource %s of the spark-sql tests jar is not on the class path"
-                  .formatted(resourceName));
-        }
-        queries.add(
-            new QueryTemplate(
-                "q%02d".formatted(number),
-                true,
-                1,
-                TextTemplate.parseText(adaptDialect(new String(input.readAllBytes(), UTF_8)))));
-      }
+      queries.add(SparkQueries.readQuery("tpch", number, "", TpchQueries::adaptDialect));
     }
     return new WorkloadDefinition(
         "tpch", List.copyOf(queries), TextTemplate.parseText(PARAMETERS_SQL));
   }
 
   private static String adaptDialect(String sql) {
-    return sql.replaceAll("--.*", "")
-        .replaceAll("\\byear\\((\\w+)\\)", "extract(year from $1)")
-        .replace("0.0001000000", "${fraction}")
-        .strip();
+    return sql.replaceAll("\\byear\\((\\w+)\\)", "extract(year from $1)")
+        .replace("0.0001000000", "${fraction}");
   }
 }

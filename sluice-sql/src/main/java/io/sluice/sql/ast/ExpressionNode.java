@@ -35,7 +35,7 @@ public sealed interface ExpressionNode {
 
   record Cast(ExpressionNode operand, TypeName type, int position) implements ExpressionNode {}
 
-  /** A prefix operator with one operand or an infix operator with two. */
+  /** A prefix or infix operator. The ESCAPE character of a pattern is a third operand. */
   record OperatorCall(String symbol, List<ExpressionNode> operands, int position)
       implements ExpressionNode {}
 

@@ -27,7 +27,15 @@ public sealed interface QueryBody
       @Nullable ExpressionNode having,
       Map<String, WindowNode> windows,
       int position)
-      implements QueryBody {}
+      implements QueryBody {
+    /** Creates {@code SELECT * FROM tables}. */
+    public static Select createSelectAll(List<TableNode> tables, int position) {
+      List<SelectItem> items =
+          List.of(new SelectItem(new ExpressionNode.Star(List.of(), position), null));
+      return new Select(
+          false, List.of(), items, tables, null, List.of(), false, null, Map.of(), position);
+    }
+  }
 
   record SelectItem(ExpressionNode expression, @Nullable String alias) {}
 

@@ -338,7 +338,7 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
   @Override
   public ExpressionNode visitPosition(PositionContext context) {
     return new FunctionCall(
-        "position", visitAll(context.operand().reversed()), findPosition(context));
+        "strpos", visitAll(context.operand().reversed()), findPosition(context));
   }
 
   @Override
@@ -443,16 +443,10 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
   private ExpressionNode buildPatternMatch(ExpressionNode left, PatternMatchContext context) {
     int position = findPosition(context);
     List<ExpressionNode> operands = visitAll(context.operand());
-    if (context.SIMILAR() != null) {
-      ExpressionNode pattern = new FunctionCall("similar_to_escape", operands, position);
-      return new OperatorCall("~", List.of(left, pattern), position);
-    }
-    ExpressionNode pattern =
-        operands.size() == 1
-            ? operands.getFirst()
-            : new FunctionCall("like_escape", operands, position);
-    return new OperatorCall(
-        context.LIKE() != null ? "~~" : "~~*", List.of(left, pattern), position);
+    operands.addFirst(left);
+    String symbol =
+        context.SIMILAR() != null ? "similar_to" : context.LIKE() != null ? "~~" : "~~*";
+    return new OperatorCall(symbol, operands, position);
   }
 
   private WindowNode.Frame buildFrame(FrameContext context) {

@@ -149,19 +149,9 @@ final class QueryBuilder {
 
   private static QueryBody buildTableQuery(TableQueryContext context) {
     int position = findPosition(context.qualifiedName());
-    return new QueryBody.Select(
-        false,
-        List.of(),
-        List.of(new SelectItem(new ExpressionNode.Star(List.of(), position), null)),
-        List.of(
-            new TableNode.NamedTable(
-                Identifiers.listParts(context.qualifiedName()), null, position)),
-        null,
-        List.of(),
-        false,
-        null,
-        Map.of(),
-        position);
+    TableNode table =
+        new TableNode.NamedTable(Identifiers.listParts(context.qualifiedName()), null, position);
+    return QueryBody.Select.createSelectAll(List.of(table), position);
   }
 
   private QueryBody buildSelect(SelectContext context) {

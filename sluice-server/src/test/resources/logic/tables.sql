@@ -1,0 +1,43 @@
+-- The tables of the SQL logic tests. DuckDB runs this script, and each table is written as two
+-- Parquet files. The script is also valid in PostgreSQL.
+
+CREATE TABLE people (
+  tenant_id INTEGER, person_id BIGINT, name TEXT, city TEXT, age INTEGER, manager_id BIGINT);
+INSERT INTO people VALUES
+  (1, 1, 'Ada', 'London', 36, NULL),
+  (1, 2, 'Brian', 'Toronto', 51, 1),
+  (1, 3, 'Chen', 'London', NULL, 1),
+  (1, 4, 'Dana', NULL, 28, 2),
+  (2, 5, 'Émile', 'Paris', 36, NULL),
+  (2, 6, 'Farid', 'Paris', 45, 5),
+  (3, 7, 'Grace', NULL, NULL, 9);
+
+CREATE TABLE purchases (
+  tenant_id INTEGER, purchase_id INTEGER, person_id BIGINT, product TEXT, amount DECIMAL(10, 2),
+  weight DOUBLE PRECISION, purchase_time TIMESTAMP, is_gift BOOLEAN);
+INSERT INTO purchases VALUES
+  (1, 1, 1, 'book', 12.50, 0.5, '2026-01-01 09:00:00', false),
+  (1, 2, 1, 'pen', 1.25, 0.125, '2026-01-01 17:30:00', true),
+  (1, 3, 2, 'book', 30.00, 1.5, '2026-01-02 10:15:00', NULL),
+  (1, 4, 2, 'lamp', NULL, 2, '2026-01-04 08:00:00', false),
+  (1, 5, NULL, 'pen', 1.25, NULL, '2026-01-04 08:00:00', false),
+  (2, 6, 5, 'desk', 250.00, 20, '2026-02-01 00:00:00', true),
+  (2, 7, 5, 'book', 12.50, 0.5, '2026-02-28 23:59:59', false),
+  (2, 8, 8, NULL, 7.00, 0.25, NULL, false);
+
+CREATE TABLE cities (city TEXT, country TEXT, "FoundingYear" INTEGER);
+INSERT INTO cities VALUES ('London', 'GB', 47), ('Paris', 'FR', NULL), ('Oslo', 'NO', 1040);
+
+CREATE TABLE left_values (x INTEGER, y TEXT);
+INSERT INTO left_values VALUES
+  (1, 'a'), (1, 'a'), (1, 'a'), (2, 'b'), (2, NULL), (3, 'c'), (NULL, NULL), (NULL, NULL);
+
+CREATE TABLE right_values (x BIGINT, y TEXT);
+INSERT INTO right_values VALUES (1, 'a'), (1, 'a'), (2, 'z'), (4, 'd'), (NULL, NULL);
+
+CREATE TABLE empty_values (x INTEGER, y TEXT);
+
+CREATE TABLE numbers AS
+SELECT CAST(n AS INTEGER) AS n, CAST(n % 7 AS INTEGER) AS remainder,
+       CASE WHEN n % 5 > 0 THEN 'label ' || CAST(n % 3 AS TEXT) END AS label
+FROM generate_series(1, 10000) AS series (n);

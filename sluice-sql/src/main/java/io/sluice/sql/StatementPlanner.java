@@ -1,0 +1,190 @@
+package io.sluice.sql;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.Column;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.ExplainMode;
+import io.sluice.sql.ast.ParsedQuery;
+import io.sluice.sql.binder.BoundStatement;
+import io.sluice.sql.binder.ExecutionInputs;
+import io.sluice.sql.cache.CachedPlan;
+import io.sluice.sql.cache.PlanCache;
+import io.sluice.sql.cache.StatementShape;
+import io.sluice.sql.catalog.CatalogRows;
+import io.sluice.sql.catalog.TenantRestriction;
+import io.sluice.sql.catalog.VirtualTables;
+import io.sluice.sql.catalog.VisibleCatalog;
+import io.sluice.sql.logical.BoundQuery;
+import io.sluice.sql.parser.SqlParsing;
+import io.sluice.storage.catalog.CatalogSnapshot;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the text of a query or EXPLAIN into a plan and its parameter values. Thread-safe. Every
+ * failure is a {@link QueryException}, whose position counts the characters of the text.
+ *
+ * @param <P> the caller's form of a plan
+ */
+public final class StatementPlanner<P> {
+  private static final int PLAN_BASE_BYTES = 4096;
+  private static final int BYTES_PER_EXPRESSION = 256;
+
+  private final Function<OptimizedQuery, P> planCompiler;
+  private final Set<String> sharedTables;
+  private final PlanCache<P> cache;
+
+  /**
+   * Creates a planner.
+   *
+   * @param sharedTables the tables without a tenant column that tenant-bound users may read
+   * @param cacheCapacityBytes the limit on the estimated memory of cached plans
+   * @param planCompiler derives what the caller keeps for each cached plan
+   */
+  public StatementPlanner(
+      Set<String> sharedTables, long cacheCapacityBytes, Function<OptimizedQuery, P> planCompiler) {
+    this.planCompiler = planCompiler;
+    this.sharedTables = Set.copyOf(sharedTables);
+    this.cache = new PlanCache<>(cacheCapacityBytes);
+  }
+
+  /** Returns the statement if its plan is cached, otherwise null. Suits a network thread. */
+  public @Nullable PlannedStatement<P> findCachedStatement(PlanRequest request) {
+    try {
+      StatementShape shape = StatementShape.scanShape(request.sql());
+      CachedPlan<P> plan = cache.findPlan(createKey(shape, request), shape.literals());
+      return plan == null ? null : instantiatePlan(plan, shape, request);
+    } catch (QueryException e) {
+      throw SqlParsing.convertErrorPosition(e, request.sql());
+    }
+  }
+
+  /** Returns the statement, parsing and optimizing it unless its plan is cached. */
+  public PlannedStatement<P> planStatement(PlanRequest request) {
+    return runCompiler(
+        request.sql(),
+        () -> {
+          StatementShape shape = StatementShape.scanShape(request.sql());
+          PlanCache.Key key = createKey(shape, request);
+          CachedPlan<P> plan = cache.findPlan(key, shape.literals());
+          return instantiatePlan(
+              plan != null
+                  ? plan
+                  : cache.storePlan(key, shape.literals(), compilePlan(shape, request)),
+              shape,
+              request);
+        });
+  }
+
+  /**
+   * Resolves the types of a statement without optimizing it.
+   *
+   * @param declaredTypes the types of the first placeholders, UNKNOWN for those to infer
+   */
+  public StatementTypes describeStatement(
+      String sql, List<DataType> declaredTypes, SessionContext session, CatalogSnapshot snapshot) {
+    return runCompiler(
+        sql,
+        () -> {
+          ParsedQuery parsed = SqlParsing.parseQuery(sql);
+          BoundStatement bound =
+              BoundStatement.bindQuery(
+                  parsed.query(),
+                  StatementShape.scanShape(sql).literals(),
+                  declaredTypes,
+                  createCatalog(session, snapshot));
+          BoundQuery query = bound.query();
+          List<Column> columns =
+              IntStream.range(0, query.outputs().size())
+                  .mapToObj(index ->
+                      new Column(query.outputNames().get(index), query.outputs().get(index).type()))
+                  .toList();
+          return new StatementTypes(
+              bound.placeholderTypes(),
+              parsed.explainMode() == ExplainMode.NONE
+                  ? columns
+                  : PlannedStatement.EXPLAIN_COLUMNS);
+        });
+  }
+
+  /**
+   * Returns the rows of a virtual table that describes the schema or the session. Tables of the
+   * cluster's state have no rows here; see {@link VirtualTables}.
+   */
+  public List<Batch> listCatalogRows(String qualifiedName, PlanRequest request) {
+    CatalogRows rows =
+        new CatalogRows(createCatalog(request.session(), request.snapshot()), request.session());
+    return VirtualTables.createBatches(qualifiedName, rows.listRows(qualifiedName));
+  }
+
+  private CachedPlan<P> compilePlan(StatementShape shape, PlanRequest request) {
+    ParsedQuery parsed = SqlParsing.parseQuery(request.sql());
+    BoundStatement bound =
+        BoundStatement.bindQuery(
+            parsed.query(),
+            shape.literals(),
+            request.placeholderTypes(),
+            createCatalog(request.session(), request.snapshot()));
+    if (bound.placeholderTypes().size() > request.placeholderValues().size()) {
+      throw new QueryException(
+          SqlState.UNDEFINED_PARAMETER,
+          "there is no parameter $" + bound.placeholderTypes().size());
+    }
+    List<Value> sampleParameters =
+        createInputs(shape, request).evaluateParameters(bound.parameterSources());
+    return new CachedPlan<>(
+        planCompiler.apply(
+            QueryOptimizer.planQuery(bound.query(), request.snapshot(), sampleParameters)),
+        parsed.explainMode(),
+        parsed.explainMode() == ExplainMode.NONE ? bound.signal() : null,
+        bound.parameterSources(),
+        bound.pinnedLiterals().stream().map(shape.literals()::get).toList(),
+        PLAN_BASE_BYTES + request.sql().length() + BYTES_PER_EXPRESSION * bound.expressionCount());
+  }
+
+  private VisibleCatalog createCatalog(SessionContext session, CatalogSnapshot snapshot) {
+    return new VisibleCatalog(snapshot, TenantRestriction.findRestriction(session), sharedTables);
+  }
+
+  private PlannedStatement<P> instantiatePlan(
+      CachedPlan<P> plan, StatementShape shape, PlanRequest request) {
+    List<Value> parameters =
+        createInputs(shape, request).evaluateParameters(plan.parameterSources());
+    return new PlannedStatement<>(
+        plan.plan(),
+        parameters,
+        plan.explainMode(),
+        plan.signal() == null ? null : plan.signal().evaluateSignal(parameters));
+  }
+
+  private static ExecutionInputs createInputs(StatementShape shape, PlanRequest request) {
+    return new ExecutionInputs(
+        shape.literals(), request.placeholderValues(), request.session(), request.nowMicros());
+  }
+
+  private static PlanCache.Key createKey(StatementShape shape, PlanRequest request) {
+    return new PlanCache.Key(
+        shape.key(),
+        List.copyOf(request.placeholderTypes()),
+        request.snapshot().getSchemaVersion(),
+        TenantRestriction.findRestriction(request.session()));
+  }
+
+  /** Long chains of joins or WITH queries can be deeper than the syntax's nesting limit. */
+  private static <T> T runCompiler(String sql, Supplier<T> compiler) {
+    try {
+      return compiler.get();
+    } catch (RuntimeException e) {
+      throw SqlParsing.convertErrorPosition(QueryException.wrapFailure(e), sql);
+    } catch (StackOverflowError e) {
+      throw new QueryException(SqlState.STATEMENT_TOO_COMPLEX, "stack depth limit exceeded", e);
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.sluice.sql.binder;
+
+import io.sluice.columnar.DataType;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.Call;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.catalog.VisibleCatalog;
+import io.sluice.sql.logical.ColumnAllocator;
+
+/**
+ * The state that all parts of one statement share. It also bounds the plan, which can be
+ * exponentially larger than the text because WITH queries and some operands are copied.
+ */
+final class BindContext {
+  private static final int MAX_RELATION_COUNT = 2_500;
+  private static final int MAX_EXPRESSION_COUNT = 400_000;
+
+  private final VisibleCatalog catalog;
+  private final ParameterTable parameters;
+  private final TypeResolver types;
+  private final ColumnAllocator allocator = new ColumnAllocator();
+  private int relationCount;
+  private int expressionCount;
+
+  BindContext(VisibleCatalog catalog, ParameterTable parameters) {
+    this.catalog = catalog;
+    this.parameters = parameters;
+    this.types = new TypeResolver(parameters);
+  }
+
+  VisibleCatalog getCatalog() {
+    return catalog;
+  }
+
+  ParameterTable getParameters() {
+    return parameters;
+  }
+
+  TypeResolver getTypes() {
+    return types;
+  }
+
+  ColumnAllocator getAllocator() {
+    return allocator;
+  }
+
+  ColumnReference allocateColumn(DataType type) {
+    countExpression();
+    return allocator.allocateColumn(type);
+  }
+
+  int getExpressionCount() {
+    return expressionCount;
+  }
+
+  void countRelation() {
+    checkCount(++relationCount, MAX_RELATION_COUNT, "table references");
+  }
+
+  void countExpression() {
+    checkCount(++expressionCount, MAX_EXPRESSION_COUNT, "expressions");
+  }
+
+  /** Counts one more use of {@code expression}, and returns it. */
+  Expression copyExpression(Expression expression) {
+    countExpression();
+    if (expression instanceof Call call) {
+      call.arguments().forEach(this::copyExpression);
+    }
+    return expression;
+  }
+
+  private static void checkCount(int count, int limit, String subject) {
+    if (count > limit) {
+      throw new QueryException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "statement expands to more than the limit of %d %s".formatted(limit, subject));
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package io.sluice.sql.binder;
+
+import io.sluice.columnar.DataType;
+import io.sluice.sql.ast.ExpressionNode.Literal;
+import io.sluice.sql.ast.QueryNode;
+import io.sluice.sql.catalog.VisibleCatalog;
+import io.sluice.sql.logical.BoundQuery;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bound query with what is needed to reuse it.
+ *
+ * @param parameterSources the source of each parameter of the plan, by index
+ * @param pinnedLiterals the indexes of the literals whose values the plan depends on
+ * @param placeholderTypes the declared or inferred types of {@code $1..$n}
+ * @param expressionCount the number of expressions and columns, as a measure of the plan's size
+ */
+public record BoundStatement(
+    BoundQuery query,
+    List<ParameterSource> parameterSources,
+    List<Integer> pinnedLiterals,
+    List<DataType> placeholderTypes,
+    int expressionCount,
+    @Nullable SignalStatement signal) {
+
+  /**
+   * Binds {@code query}.
+   *
+   * @param literals the number and string tokens of its text
+   * @param declaredTypes the types of the first placeholders, UNKNOWN for those to infer
+   */
+  public static BoundStatement bindQuery(
+      QueryNode query,
+      List<Literal> literals,
+      List<DataType> declaredTypes,
+      VisibleCatalog catalog) {
+    ParameterTable parameters = new ParameterTable(literals, declaredTypes);
+    BindContext context = new BindContext(catalog, parameters);
+    Environment environment = new Environment(context, null, null);
+    SignalStatement signal = SignalStatement.bindSignal(query, environment);
+    Relation relation =
+        signal != null
+            ? SignalStatement.createResult(query, context)
+            : new QueryBinder(environment).bindQuery(query);
+    return new BoundStatement(
+        new BoundQuery(
+            relation.plan(), relation.columns(), relation.names(), context.getAllocator()),
+        parameters.getSources(),
+        parameters.listPinnedLiterals(),
+        parameters.listPlaceholderTypes(),
+        context.getExpressionCount(),
+        signal);
+  }
+}

@@ -1,0 +1,189 @@
+package io.sluice.sql.binder;
+
+import io.sluice.columnar.ArrayCodec;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.Values;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.Constant;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.binder.ParameterSource.SessionValue;
+import io.sluice.sql.catalog.VisibleCatalog;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The system information functions that clients use with {@code pg_catalog}. A plan is valid for
+ * one schema and one visibility, so each is a constant or a lookup in constant arrays.
+ *
+ * <p>Object identifier types have no representation of their own: a cast of a name to {@code
+ * regclass} gives the OID, and a cast of an OID gives the name.
+ */
+final class CatalogFunctions {
+  private static final Set<String> OBJECT_IDENTIFIER_TYPES =
+      Set.of("regclass", "regtype", "regnamespace", "regproc", "regrole");
+
+  private final BindContext context;
+  private final VisibleCatalog catalog;
+  private final TypeResolver types;
+
+  CatalogFunctions(BindContext context) {
+    this.context = context;
+    this.catalog = context.getCatalog();
+    this.types = context.getTypes();
+  }
+
+  static boolean isObjectIdentifierType(String typeName) {
+    return OBJECT_IDENTIFIER_TYPES.contains(typeName);
+  }
+
+  /** Returns the value of the call, or null if it is not one of these functions. */
+  @Nullable Expression bindCall(String name, List<Expression> arguments) {
+    if (arguments.isEmpty()) {
+      return name.equals("pg_is_in_recovery")
+          ? Expressions.FALSE
+          : name.equals("pg_my_temp_schema") ? Expressions.createBigint(0) : null;
+    }
+    Expression first = arguments.getFirst();
+    return switch (name) {
+      case "format_type" -> formatType(first, arguments.getLast());
+      case "pg_typeof" ->
+          TypeResolver.createText(first.type().toString().replaceAll("\\(.*\\)", ""));
+      case "to_regclass", "to_regtype", "to_regnamespace" ->
+          findOid(types.requireType(first, DataType.TEXT, name), name.substring("to_".length()));
+      case "pg_get_userbyid" ->
+          context.getParameters().addParameter(SessionValue.USER, DataType.TEXT);
+      case "pg_encoding_to_char" -> TypeResolver.createText("UTF8");
+      case "pg_table_is_visible" ->
+          types.resolveCall(
+              "any =",
+              types.requireType(first, DataType.BIGINT, name),
+              createArray(DataType.BIGINT, catalog.listOidsOnSearchPath(), Value::fromLong));
+      case "pg_type_is_visible",
+          "pg_function_is_visible",
+          "pg_collation_is_visible",
+          "pg_has_role" ->
+          Expressions.TRUE;
+      case "pg_is_other_temp_schema", "pg_relation_is_publishable" -> Expressions.FALSE;
+      case "has_table_privilege",
+          "has_column_privilege",
+          "has_any_column_privilege",
+          "has_schema_privilege",
+          "has_database_privilege" ->
+          types.resolveCall(
+              "~*", arguments.getLast(), TypeResolver.createText("select|usage|connect"));
+      case "obj_description",
+          "col_description",
+          "shobj_description",
+          "pg_get_expr",
+          "pg_get_indexdef",
+          "pg_get_constraintdef",
+          "pg_get_viewdef",
+          "pg_get_ruledef",
+          "pg_get_triggerdef",
+          "pg_get_partkeydef",
+          "pg_get_serial_sequence",
+          "pg_get_statisticsobjdef_columns",
+          "pg_get_function_result",
+          "pg_get_function_arguments",
+          "pg_tablespace_location",
+          "pg_size_pretty" ->
+          Expressions.createNull(DataType.TEXT);
+      case "pg_table_size",
+          "pg_relation_size",
+          "pg_total_relation_size",
+          "pg_indexes_size",
+          "pg_database_size" ->
+          Expressions.createNull(DataType.BIGINT);
+      default -> null;
+    };
+  }
+
+  Expression castObjectIdentifier(Expression operand, String typeName) {
+    if (operand.type().isInteger()) {
+      Map<Long, String> names = catalog.mapOidsToNames(typeName);
+      return types.resolveCall(
+          FunctionNames.COALESCE,
+          findEntry(
+              types.convertType(operand, DataType.BIGINT),
+              createArray(DataType.BIGINT, names.keySet(), Value::fromLong),
+              createArray(DataType.TEXT, names.values(), Value::fromText)),
+          types.convertType(context.copyExpression(operand), DataType.TEXT));
+    }
+    Expression name = types.requireType(operand, DataType.TEXT, typeName);
+    if (typeName.equals("regproc") || typeName.equals("regrole")) {
+      return name;
+    }
+    Expression oid = findOid(name, typeName);
+    Value constantName = context.getParameters().readConstant(name);
+    if (constantName == null || constantName.isNull()) {
+      return oid;
+    }
+    if (constantName.toText().matches("\\d{1,10}")) {
+      return Expressions.createBigint(Long.parseLong(constantName.toText()));
+    }
+    if (Values.NULL.equals(context.getParameters().readConstant(oid))) {
+      throw new QueryException(
+          typeName.equals("regclass") ? SqlState.UNDEFINED_TABLE : SqlState.UNDEFINED_OBJECT,
+          "%s \"%s\" does not exist"
+              .formatted(
+                  typeName.equals("regclass") ? "relation" : typeName.substring("reg".length()),
+                  constantName.toText()));
+    }
+    return oid;
+  }
+
+  private Expression findOid(Expression name, String typeName) {
+    Map<String, Long> oids = catalog.mapNamesToOids(typeName);
+    Expression unquoted =
+        types.resolveCall(
+            "replace", name, TypeResolver.createText("\""), TypeResolver.createText(""));
+    return findEntry(
+        unquoted,
+        createArray(DataType.TEXT, oids.keySet(), Value::fromText),
+        createArray(DataType.BIGINT, oids.values(), Value::fromLong));
+  }
+
+  /** Only a decimal has a modifier, which packs its precision and scale. */
+  private Expression formatType(Expression oid, Expression modifier) {
+    Expression name =
+        castObjectIdentifier(types.requireType(oid, DataType.BIGINT, "format_type"), "regtype");
+    Expression digits =
+        types.resolveCall(
+            "-",
+            types.requireType(modifier, DataType.BIGINT, "format_type"),
+            TypeResolver.createInteger(Integer.BYTES));
+    Expression scaleRange = TypeResolver.createInteger(1 << Short.SIZE);
+    return Expressions.createCall(
+        FunctionNames.CASE,
+        DataType.TEXT,
+        types.resolveCall(
+            FunctionNames.GREATER_OR_EQUAL, context.copyExpression(digits), scaleRange),
+        types.resolveCall(
+            "concat",
+            TypeResolver.createText("numeric("),
+            types.resolveCall("/", context.copyExpression(digits), scaleRange),
+            TypeResolver.createText(","),
+            types.resolveCall("%", digits, scaleRange),
+            TypeResolver.createText(")")),
+        name);
+  }
+
+  private Expression findEntry(Expression key, Expression keys, Expression values) {
+    return types.resolveCall("subscript", values, types.resolveCall("array_position", keys, key));
+  }
+
+  private static <T> Expression createArray(
+      DataType elementType, Collection<T> elements, Function<T, Value> converter) {
+    return new Constant(
+        ArrayCodec.encodeArray(elementType, elements.stream().map(converter).toList()),
+        DataType.createArray(elementType));
+  }
+}

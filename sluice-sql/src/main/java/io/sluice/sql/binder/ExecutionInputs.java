@@ -1,0 +1,73 @@
+package io.sluice.sql.binder;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.Values;
+import io.sluice.columnar.text.TextParser;
+import io.sluice.execution.expression.ConstantEvaluator;
+import io.sluice.plan.Expression;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.SessionContext;
+import io.sluice.sql.ast.ExpressionNode.Literal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+
+/**
+ * What differs between the executions of one plan.
+ *
+ * @param literals the number and string tokens of the statement, in order
+ * @param placeholders the values of {@code $1..$n}
+ * @param nowMicros the value of {@code now()}, in microseconds since 1970
+ */
+public record ExecutionInputs(
+    List<Literal> literals, List<Value> placeholders, SessionContext session, long nowMicros) {
+
+  /** Returns the values of a plan's parameters, given their {@code sources}. */
+  public List<Value> evaluateParameters(List<ParameterSource> sources) {
+    List<Value> values = new ArrayList<>(sources.size());
+    for (ParameterSource source : sources) {
+      values.add(evaluateSource(source, values));
+    }
+    return values;
+  }
+
+  private Value evaluateSource(ParameterSource source, List<Value> earlierValues) {
+    return switch (source) {
+      case ParameterSource.LiteralToken(int index, DataType type) ->
+          parseLiteral(literals.get(index), type);
+      case ParameterSource.PlaceholderValue(int index, _) -> placeholders.get(index);
+      case ParameterSource.Tenant(DataType type) ->
+          TextParser.parseValue(type, Objects.requireNonNull(session.tenant()), session.timeZone());
+      case ParameterSource.SessionValue.NOW -> Value.fromLong(nowMicros);
+      case ParameterSource.SessionValue.USER -> Value.fromText(session.user());
+      case ParameterSource.SessionValue.PROCESS_ID -> Value.fromLong(session.processId());
+      case ParameterSource.Setting(Expression name, boolean optional) ->
+          readSetting(
+              ConstantEvaluator.evaluate(name, earlierValues, session.timeZone()), optional);
+    };
+  }
+
+  private Value parseLiteral(Literal literal, DataType type) {
+    try {
+      return TextParser.parseValue(type, literal.text(), session.timeZone());
+    } catch (QueryException e) {
+      throw e.withPosition(literal.position());
+    }
+  }
+
+  private Value readSetting(Value name, boolean optional) {
+    if (name.isNull()) {
+      return name;
+    }
+    String value = session.settings().get(name.toText().toLowerCase(Locale.ROOT));
+    if (value == null && !optional) {
+      throw new QueryException(
+          SqlState.UNDEFINED_OBJECT,
+          "unrecognized configuration parameter \"" + name.toText() + "\"");
+    }
+    return value == null ? Values.NULL : Value.fromText(value);
+  }
+}

@@ -1,0 +1,213 @@
+package io.sluice.sql.binder;
+
+import static io.sluice.sql.binder.BindErrors.runAtPosition;
+
+import io.sluice.columnar.DataType;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.Call;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.ExpressionNode;
+import io.sluice.sql.ast.ExpressionNode.ArrayConstructor;
+import io.sluice.sql.ast.ExpressionNode.Between;
+import io.sluice.sql.ast.ExpressionNode.BooleanLiteral;
+import io.sluice.sql.ast.ExpressionNode.BooleanTest;
+import io.sluice.sql.ast.ExpressionNode.Case;
+import io.sluice.sql.ast.ExpressionNode.Cast;
+import io.sluice.sql.ast.ExpressionNode.ColumnName;
+import io.sluice.sql.ast.ExpressionNode.DistinctTest;
+import io.sluice.sql.ast.ExpressionNode.FieldAccess;
+import io.sluice.sql.ast.ExpressionNode.FunctionCall;
+import io.sluice.sql.ast.ExpressionNode.InList;
+import io.sluice.sql.ast.ExpressionNode.Literal;
+import io.sluice.sql.ast.ExpressionNode.Logical;
+import io.sluice.sql.ast.ExpressionNode.NamedArgument;
+import io.sluice.sql.ast.ExpressionNode.Not;
+import io.sluice.sql.ast.ExpressionNode.NullLiteral;
+import io.sluice.sql.ast.ExpressionNode.NullTest;
+import io.sluice.sql.ast.ExpressionNode.OperatorCall;
+import io.sluice.sql.ast.ExpressionNode.Placeholder;
+import io.sluice.sql.ast.ExpressionNode.QuantifiedArray;
+import io.sluice.sql.ast.ExpressionNode.QuantifiedSubquery;
+import io.sluice.sql.ast.ExpressionNode.Row;
+import io.sluice.sql.ast.ExpressionNode.Slice;
+import io.sluice.sql.ast.ExpressionNode.Star;
+import io.sluice.sql.ast.ExpressionNode.Subquery;
+import io.sluice.sql.ast.ExpressionNode.Subscript;
+import io.sluice.sql.ast.ExpressionNode.WhenClause;
+import io.sluice.sql.ast.SortItem;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Binds the expressions of one clause. The result may still have type UNKNOWN. */
+final class ExpressionBinder {
+  private final QueryBlock block;
+  private final Clause clause;
+  private final BindContext context;
+  private final TypeResolver types;
+
+  ExpressionBinder(QueryBlock block, Clause clause) {
+    this.block = block;
+    this.clause = clause;
+    this.context = block.environment().context();
+    this.types = context.getTypes();
+  }
+
+  QueryBlock getBlock() {
+    return block;
+  }
+
+  Clause getClause() {
+    return clause;
+  }
+
+  BindContext getContext() {
+    return context;
+  }
+
+  Expression bindExpression(ExpressionNode node) {
+    context.countExpression();
+    try {
+      return bindNode(node);
+    } catch (QueryException e) {
+      throw e.withPosition(node.position());
+    }
+  }
+
+  List<Expression> bindAll(List<ExpressionNode> nodes) {
+    List<Expression> expressions = new ArrayList<>(nodes.size());
+    for (ExpressionNode node : nodes) {
+      expressions.add(bindExpression(node));
+    }
+    return expressions;
+  }
+
+  /** Binds {@code node}, as text if nothing determines its type. */
+  Expression bindTyped(ExpressionNode node) {
+    return types.resolveUntyped(bindExpression(node));
+  }
+
+  /** Binds the argument of {@code construct}, which must convert implicitly to {@code type}. */
+  Expression bindAsType(ExpressionNode node, DataType type, String construct) {
+    Expression expression = bindExpression(node);
+    return runAtPosition(node.position(), () -> types.requireType(expression, type, construct));
+  }
+
+  Expression bindCondition(ExpressionNode node, String construct) {
+    return bindAsType(node, DataType.BOOLEAN, construct);
+  }
+
+  List<BoundSortItem> bindSortItems(List<SortItem> items) {
+    return items.stream()
+        .map(item ->
+            new BoundSortItem(bindTyped(item.expression()), item.descending(), item.nullsFirst()))
+        .toList();
+  }
+
+  /** Binds an operand that the plan repeats, so that all its copies have the same value. */
+  Expression bindShared(ExpressionNode node) {
+    Expression expression = bindExpression(node);
+    if (!Expressions.isVolatile(expression)) {
+      return expression;
+    }
+    ColumnReference column = context.allocateColumn(expression.type());
+    block
+        .builder()
+        .deferColumn(
+            column,
+            new PlanBuilder.DeferredColumn(
+                List.of(expression),
+                builder -> builder.assignColumn(column, builder.prepareExpression(expression))));
+    return column;
+  }
+
+  private Expression bindNode(ExpressionNode node) {
+    return switch (node) {
+      case ColumnName name -> new ColumnResolver(this).resolveName(name);
+      case Literal literal -> context.getParameters().bindLiteral(literal);
+      case Placeholder placeholder -> context.getParameters().bindPlaceholder(placeholder.number());
+      case BooleanLiteral literal -> literal.value() ? Expressions.TRUE : Expressions.FALSE;
+      case NullLiteral _ -> Expressions.createNull(DataType.UNKNOWN);
+      case Cast cast -> new CastBinder(this).bindCast(cast);
+      case FunctionCall call -> new FunctionBinder(this).bindCall(call);
+      case Logical logical -> bindLogical(logical);
+      case Not not -> PredicateBinder.negatePredicate(bindCondition(not.operand(), "NOT"));
+      case OperatorCall call -> new PredicateBinder(this).bindOperator(call);
+      case NullTest test -> new PredicateBinder(this).bindNullTest(test);
+      case BooleanTest test -> new PredicateBinder(this).bindBooleanTest(test);
+      case DistinctTest test -> new PredicateBinder(this).bindDistinctTest(test);
+      case Between between -> new PredicateBinder(this).bindBetween(between);
+      case InList in -> new PredicateBinder(this).bindInList(in);
+      case QuantifiedArray quantified -> new PredicateBinder(this).bindQuantifiedArray(quantified);
+      case QuantifiedSubquery quantified -> new SubqueryBinder(this).bindQuantified(quantified);
+      case Subquery subquery -> new SubqueryBinder(this).bindSubquery(subquery);
+      case Case caseNode -> bindCase(caseNode);
+      case ArrayConstructor array -> bindArray(array);
+      case Subscript subscript ->
+          types.resolveCall(
+              "subscript", bindExpression(subscript.operand()), bindExpression(subscript.index()));
+      case Slice slice ->
+          types.resolveCall(
+              "slice",
+              bindExpression(slice.operand()),
+              slice.lower() == null ? TypeResolver.createInteger(1) : bindExpression(slice.lower()),
+              slice.upper() == null
+                  ? TypeResolver.createInteger(Integer.MAX_VALUE)
+                  : bindExpression(slice.upper()));
+      case FieldAccess access -> new ColumnResolver(this).resolveField(access);
+      case Star _ -> throw QueryException.createUnsupported("a whole-row reference");
+      case Row _ -> throw QueryException.createUnsupported("a row value outside a comparison");
+      case NamedArgument _ -> throw QueryException.createUnsupported("a named argument");
+    };
+  }
+
+  private Expression bindLogical(Logical logical) {
+    List<Expression> operands = new ArrayList<>();
+    for (ExpressionNode operand : logical.operands()) {
+      operands.add(bindCondition(operand, logical.conjunction() ? "AND" : "OR"));
+    }
+    return logical.conjunction()
+        ? Expressions.combineConjuncts(operands)
+        : Expressions.combineDisjuncts(operands);
+  }
+
+  private Expression bindCase(Case node) {
+    Expression subject =
+        node.subject() == null ? null : types.resolveUntyped(bindShared(node.subject()));
+    List<Expression> conditions = new ArrayList<>();
+    List<Expression> results = new ArrayList<>();
+    for (WhenClause when : node.clauses()) {
+      conditions.add(
+          subject == null
+              ? bindCondition(when.condition(), "CASE/WHEN")
+              : types.resolveCall(
+                  FunctionNames.EQUAL,
+                  context.copyExpression(subject),
+                  bindExpression(when.condition())));
+      results.add(bindExpression(when.result()));
+    }
+    results.add(
+        node.otherwise() == null
+            ? Expressions.createNull(DataType.UNKNOWN)
+            : bindExpression(node.otherwise()));
+    List<Expression> unified = types.unifyTypes("CASE", results);
+    List<Expression> arguments = new ArrayList<>();
+    for (int index = 0; index < conditions.size(); index++) {
+      arguments.add(conditions.get(index));
+      arguments.add(unified.get(index));
+    }
+    arguments.add(unified.getLast());
+    return new Call(FunctionNames.CASE, arguments, unified.getLast().type());
+  }
+
+  private Expression bindArray(ArrayConstructor array) {
+    if (array.elements().isEmpty()) {
+      throw new QueryException(
+          SqlState.INDETERMINATE_DATATYPE, "cannot determine type of empty array");
+    }
+    return types.resolveCall("array", types.unifyTypes("ARRAY", bindAll(array.elements())));
+  }
+}

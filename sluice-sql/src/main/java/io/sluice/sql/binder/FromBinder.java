@@ -1,0 +1,217 @@
+package io.sluice.sql.binder;
+
+import static io.sluice.sql.binder.BindErrors.runAtPosition;
+
+import io.sluice.columnar.Column;
+import io.sluice.columnar.DataType;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.Call;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.ExpressionNode.FunctionCall;
+import io.sluice.sql.ast.QueryNode.NamedQuery;
+import io.sluice.sql.ast.TableNode;
+import io.sluice.sql.ast.TableNode.Alias;
+import io.sluice.sql.ast.TableNode.AliasedJoin;
+import io.sluice.sql.ast.TableNode.DerivedTable;
+import io.sluice.sql.ast.TableNode.Join;
+import io.sluice.sql.ast.TableNode.JoinKind;
+import io.sluice.sql.ast.TableNode.NamedTable;
+import io.sluice.sql.catalog.CatalogTable;
+import io.sluice.sql.logical.Assignment;
+import io.sluice.sql.logical.LogicalPlan;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the items of a FROM clause. Every scan is created here, with its tenant restriction. */
+final class FromBinder {
+  private final Environment environment;
+  private final Environment lateralEnvironment;
+  private final BindContext context;
+
+  /** {@code lateralEnvironment} also has the items to the left, which LATERAL items may use. */
+  FromBinder(Environment environment, Environment lateralEnvironment) {
+    this.environment = environment;
+    this.lateralEnvironment = lateralEnvironment;
+    this.context = environment.context();
+  }
+
+  FromItem bindTables(List<TableNode> tables) {
+    if (tables.isEmpty()) {
+      return FromItem.SINGLE_ROW;
+    }
+    FromItem result = bindTable(tables.getFirst());
+    for (TableNode table : tables.subList(1, tables.size())) {
+      JoinBinder join = bindRightSide(JoinKind.INNER, result, table);
+      result = runAtPosition(table.position(), () -> join.joinOnColumns(List.of()));
+    }
+    return result;
+  }
+
+  private FromItem bindTable(TableNode table) {
+    context.countRelation();
+    try {
+      return switch (table) {
+        case NamedTable named -> bindNamedTable(named);
+        case DerivedTable derived ->
+            applyAlias(
+                new QueryBinder(derived.lateral() ? lateralEnvironment : environment)
+                    .bindQuery(derived.query()),
+                null,
+                derived.alias());
+        case TableNode.TableFunction function -> bindFunction(function);
+        case Join join ->
+            bindRightSide(join.kind(), bindTable(join.left()), join.right()).bindJoin(join);
+        case AliasedJoin aliased -> {
+          FromItem join = bindTable(aliased.join());
+          List<Scope.Field> fields = join.scope().listFields(null);
+          yield applyAlias(
+              new Relation(
+                  join.plan(),
+                  fields.stream().map(Scope.Field::column).toList(),
+                  fields.stream().map(Scope.Field::name).toList()),
+              null,
+              aliased.alias());
+        }
+      };
+    } catch (QueryException e) {
+      throw e.withPosition(table.position());
+    }
+  }
+
+  private JoinBinder bindRightSide(JoinKind kind, FromItem left, TableNode table) {
+    OuterScope leftScope =
+        new OuterScope(left.scope(), lateralEnvironment.outerScope(), UnaryOperator.identity());
+    FromItem right =
+        new FromBinder(environment, lateralEnvironment.withOuterScope(leftScope)).bindTable(table);
+    return new JoinBinder(
+        environment, kind, left, right, !leftScope.getCapturedColumns().isEmpty());
+  }
+
+  private FromItem bindNamedTable(NamedTable named) {
+    String name = named.parts().getLast();
+    Environment.WithItem item = named.parts().size() == 1 ? environment.findWithItem(name) : null;
+    if (item != null) {
+      return applyAlias(bindWithItem(item), name, named.alias());
+    }
+    CatalogTable table = context.getCatalog().findTable(named.parts());
+    if (table == null) {
+      throw new QueryException(
+          SqlState.UNDEFINED_TABLE,
+          "relation \"" + String.join(".", named.parts()) + "\" does not exist");
+    }
+    List<ColumnReference> columns =
+        table.columns().stream().map(column -> context.allocateColumn(column.type())).toList();
+    LogicalPlan plan =
+        table.isVirtual()
+            ? new LogicalPlan.VirtualScan(table.getQualifiedName(), table.columns(), columns)
+            : new LogicalPlan.Scan(table.name(), table.columns(), columns);
+    if (table.restrictedColumnIndex() >= 0) {
+      ColumnReference column = columns.get(table.restrictedColumnIndex());
+      Expression tenant =
+          context
+              .getParameters()
+              .addParameter(new ParameterSource.Tenant(column.type()), column.type());
+      plan =
+          new LogicalPlan.Filter(
+              plan, Expressions.createPredicate(FunctionNames.EQUAL, column, tenant));
+    }
+    return applyAlias(
+        new Relation(plan, columns, table.columns().stream().map(Column::name).toList()),
+        name,
+        named.alias());
+  }
+
+  private static Relation bindWithItem(Environment.WithItem item) {
+    if (item.beingDefined()) {
+      throw QueryException.createUnsupported("a recursive WITH query");
+    }
+    NamedQuery definition = item.definition();
+    Environment definitionEnvironment =
+        definition.recursive()
+            ? item.environment().addWithItem(definition, true)
+            : item.environment();
+    Relation relation = new QueryBinder(definitionEnvironment).bindQuery(definition.query());
+    List<String> names =
+        renameColumns(definition.name(), relation.names(), definition.columnNames());
+    return new Relation(relation.plan(), relation.columns(), names, relation.order(), Map.of());
+  }
+
+  private FromItem bindFunction(TableNode.TableFunction function) {
+    FunctionCall node = function.call();
+    QueryBlock block = QueryBlock.createWithoutInput(lateralEnvironment);
+    ExpressionBinder binder = block.createBinder(Clause.FROM_FUNCTION);
+    PlanBuilder builder = block.builder();
+    List<Assignment<Call>> calls = new ArrayList<>();
+    List<String> names = new ArrayList<>();
+    for (TableFunctions.OutputColumn output : TableFunctions.resolveColumns(binder, node)) {
+      Call call = (Call) builder.prepareExpression(output.call());
+      calls.add(new Assignment<>(context.allocateColumn(call.type()), call));
+      names.add(
+          output.name() != null
+              ? output.name()
+              : function.alias() != null ? function.alias().name() : node.name());
+    }
+    List<ColumnReference> columns =
+        new ArrayList<>(calls.stream().map(Assignment::column).toList());
+    ColumnReference ordinality =
+        function.withOrdinality() ? context.allocateColumn(DataType.BIGINT) : null;
+    if (!calls.isEmpty()) {
+      builder.addNode(input -> new LogicalPlan.TableFunction(input, calls, ordinality));
+    } else {
+      columns.add(builder.projectExpression(binder.bindTyped(node)));
+      names.add(function.alias() != null ? function.alias().name() : node.name());
+      if (ordinality != null) {
+        builder.assignColumn(ordinality, Expressions.createBigint(1));
+      }
+    }
+    if (ordinality != null) {
+      columns.add(ordinality);
+      names.add("ordinality");
+    }
+    return applyAlias(
+        new Relation(builder.buildPlan(), columns, names), node.name(), function.alias());
+  }
+
+  /** Names the table and its columns. A repeated column is copied, since grouping may omit one. */
+  private FromItem applyAlias(
+      Relation relation, @Nullable String defaultName, @Nullable Alias alias) {
+    PlanBuilder builder = new PlanBuilder(context, relation.plan());
+    Set<ColumnReference> columns = new LinkedHashSet<>();
+    for (ColumnReference column : relation.columns()) {
+      if (!columns.add(column)) {
+        ColumnReference copy = context.allocateColumn(column.type());
+        builder.assignColumn(copy, column);
+        columns.add(copy);
+      }
+    }
+    List<String> names =
+        alias == null
+            ? relation.names()
+            : renameColumns(alias.name(), relation.names(), alias.columnNames());
+    Scope scope =
+        Scope.createForTable(
+            alias == null ? defaultName : alias.name(), names, List.copyOf(columns));
+    return new FromItem(builder.buildPlan(), scope, relation.order());
+  }
+
+  private static List<String> renameColumns(
+      String tableName, List<String> names, List<String> aliases) {
+    if (aliases.size() > names.size()) {
+      throw new QueryException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "table \"%s\" has %d columns available but %d columns specified"
+              .formatted(tableName, names.size(), aliases.size()));
+    }
+    return Stream.concat(aliases.stream(), names.stream().skip(aliases.size())).toList();
+  }
+}

@@ -1,0 +1,239 @@
+package io.sluice.sql.binder;
+
+import static io.sluice.sql.binder.BindErrors.createError;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.PostgresType;
+import io.sluice.execution.aggregate.AggregateCatalog;
+import io.sluice.execution.aggregate.AggregateSignature;
+import io.sluice.execution.function.FunctionCatalog;
+import io.sluice.execution.window.WindowCatalog;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.Call;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.ExpressionNode;
+import io.sluice.sql.ast.ExpressionNode.CallModifiers;
+import io.sluice.sql.ast.ExpressionNode.Cast;
+import io.sluice.sql.ast.ExpressionNode.FunctionCall;
+import io.sluice.sql.ast.ExpressionNode.Literal;
+import io.sluice.sql.ast.ExpressionNode.NamedArgument;
+import io.sluice.sql.ast.ExpressionNode.Row;
+import io.sluice.sql.ast.ExpressionNode.Star;
+import io.sluice.sql.ast.TypeName;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Binds function calls of every kind. */
+final class FunctionBinder {
+  private static final List<String> INTERVAL_ARGUMENT_NAMES =
+      List.of("years", "months", "weeks", "days", "hours", "mins", "secs");
+
+  private final ExpressionBinder binder;
+  private final QueryBlock block;
+  private final BindContext context;
+  private final TypeResolver types;
+
+  FunctionBinder(ExpressionBinder binder) {
+    this.binder = binder;
+    this.block = binder.getBlock();
+    this.context = binder.getContext();
+    this.types = context.getTypes();
+  }
+
+  Expression bindCall(FunctionCall call) {
+    String name = call.name();
+    if (call.modifiers().window() != null) {
+      requireClause(
+          binder.getClause() == Clause.SELECT, SqlState.WINDOWING_ERROR, "window functions");
+      return block
+          .windowCalls()
+          .addCall(block.createBinder(Clause.WINDOW), call, call.modifiers().window());
+    }
+    if (AggregateCatalog.isAggregate(name)) {
+      return bindAggregate(call);
+    }
+    if (WindowCatalog.hasFunction(name)) {
+      throw new QueryException(
+          SqlState.WRONG_OBJECT_TYPE, "window function " + name + " requires an OVER clause");
+    }
+    if (!call.modifiers().equals(CallModifiers.NONE)) {
+      throw new QueryException(
+          FunctionCatalog.hasFunction(name)
+              ? SqlState.WRONG_OBJECT_TYPE
+              : SqlState.UNDEFINED_FUNCTION,
+          "aggregate function " + name + " does not exist");
+    }
+    if (SignalStatement.isSignalFunction(name)) {
+      throw QueryException.createUnsupported(name + " of a process id that is not constant");
+    }
+    if (name.equals("grouping")) {
+      requireClause(
+          binder.getClause().followsGrouping(), SqlState.GROUPING_ERROR, "grouping operations");
+      return block
+          .grouping()
+          .bindGroupingMask(call.arguments().stream().map(binder::bindTyped).toList());
+    }
+    if (call.arguments().size() == 1
+        && !FunctionCatalog.hasFunction(name)
+        && PostgresType.findByName(name) != null) {
+      TypeName type = new TypeName(name, List.of(), false, call.position());
+      return binder.bindExpression(new Cast(call.arguments().getFirst(), type, call.position()));
+    }
+    return bindScalar(
+        name,
+        binder.bindAll(
+            name.equals("make_interval") ? orderIntervalArguments(call) : call.arguments()));
+  }
+
+  /** Returns the arguments of an aggregate or window call: none for {@code count(*)}. */
+  static List<ExpressionNode> listArguments(FunctionCall call) {
+    boolean star =
+        call.arguments().size() == 1
+            && call.arguments().getFirst() instanceof Star(List<String> qualifier, _)
+            && qualifier.isEmpty();
+    return star ? List.of() : call.arguments();
+  }
+
+  private Expression bindScalar(String name, List<Expression> arguments) {
+    Expression result = new SessionFunctions(context).bindCall(name, arguments);
+    result = result != null ? result : new CatalogFunctions(context).bindCall(name, arguments);
+    if (result != null) {
+      return result;
+    }
+    Call call = types.resolveCall(name, arguments);
+    if (!FunctionCatalog.isSetReturning(name)) {
+      return call;
+    }
+    requireClause(
+        binder.getClause().allowsSetReturningCalls(),
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "set-returning functions");
+    return block.setReturningCalls().addCall(call);
+  }
+
+  private Expression bindAggregate(FunctionCall call) {
+    ExpressionBinder operandBinder = block.createBinder(Clause.AGGREGATE);
+    CallModifiers modifiers = call.modifiers();
+    List<Expression> arguments = bindAggregateArguments(operandBinder, call);
+    rejectOuterAggregate(arguments);
+    requireClause(
+        binder.getClause().followsGrouping(), SqlState.GROUPING_ERROR, "aggregate functions");
+    List<BoundSortItem> order = operandBinder.bindSortItems(modifiers.orderBy());
+    AggregateSignature signature =
+        AggregateCatalog.resolveSignature(
+            call.name(),
+            Expressions.getTypes(arguments),
+            modifiers.withinGroup()
+                ? order.stream().map(item -> item.expression().type()).toList()
+                : List.of());
+    arguments = types.convertAll(arguments, signature.argumentTypes());
+    if (modifiers.withinGroup()) {
+      if (!arguments.stream().allMatch(Expressions::isRowIndependent)) {
+        throw QueryException.createUnsupported(
+            "a direct argument of " + call.name() + " that is not constant");
+      }
+      BoundSortItem key = order.getFirst();
+      order =
+          List.of(
+              new BoundSortItem(
+                  types.convertType(key.expression(), signature.withinGroupTypes().getFirst()),
+                  key.descending(),
+                  key.nullsFirst()));
+    } else if (!AggregateCatalog.isOrderSensitive(call.name())) {
+      order = List.of();
+    } else if (order.isEmpty() && !modifiers.distinct()) {
+      order = block.inputOrder();
+    }
+    if (modifiers.distinct()
+        && !arguments.containsAll(order.stream().map(BoundSortItem::expression).toList())) {
+      throw new QueryException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
+    }
+    Expression filter =
+        modifiers.filter() == null
+            ? null
+            : operandBinder.bindCondition(modifiers.filter(), "FILTER");
+    return block
+        .grouping()
+        .addCall(
+            new Grouping.BoundCall(
+                call.name(),
+                arguments,
+                modifiers.distinct(),
+                filter,
+                order,
+                signature.resultType()));
+  }
+
+  /**
+   * Counting distinct rows needs only their equality, which an array of their fields' texts has.
+   */
+  private List<Expression> bindAggregateArguments(
+      ExpressionBinder operandBinder, FunctionCall call) {
+    if (call.name().equals("count")
+        && call.arguments().size() == 1
+        && call.arguments().getFirst() instanceof Row row
+        && !row.fields().isEmpty()) {
+      List<Expression> texts = new ArrayList<>();
+      for (ExpressionNode node : row.fields()) {
+        Expression field = operandBinder.bindTyped(node);
+        Expression key =
+            field.type().hasBitwiseEquality()
+                ? field
+                : Expressions.createCall(FunctionNames.NORMALIZE_KEY, field.type(), field);
+        texts.add(types.convertType(key, DataType.TEXT));
+      }
+      return List.of(types.resolveCall("array", texts));
+    }
+    return operandBinder.bindAll(listArguments(call));
+  }
+
+  /** An aggregate of only outer columns would belong to the outer query. */
+  private void rejectOuterAggregate(List<Expression> arguments) {
+    PlanBuilder builder = block.builder();
+    Set<ColumnReference> columns = new HashSet<>();
+    arguments.forEach(argument -> Expressions.collectColumns(argument, columns));
+    if (!columns.isEmpty()
+        && columns.stream()
+            .noneMatch(column -> builder.hasColumn(column) || builder.isDeferred(column))) {
+      throw QueryException.createUnsupported("an aggregate of only an outer query's columns");
+    }
+  }
+
+  private static List<ExpressionNode> orderIntervalArguments(FunctionCall call) {
+    List<ExpressionNode> arguments = new ArrayList<>();
+    for (ExpressionNode argument : call.arguments()) {
+      if (!(argument instanceof NamedArgument(String name, ExpressionNode value, int position))) {
+        arguments.add(argument);
+        continue;
+      }
+      int index = INTERVAL_ARGUMENT_NAMES.indexOf(name);
+      if (index < 0) {
+        throw createError(
+            SqlState.UNDEFINED_FUNCTION,
+            position,
+            "function make_interval has no argument \"%s\"",
+            name);
+      }
+      while (arguments.size() <= index) {
+        arguments.add(new Literal("0", true, Literal.SYNTHETIC, position));
+      }
+      arguments.set(index, value);
+    }
+    return arguments;
+  }
+
+  private void requireClause(boolean allowed, SqlState state, String subject) {
+    if (!allowed) {
+      throw new QueryException(
+          state, subject + " are not allowed in " + binder.getClause().getDescription());
+    }
+  }
+}

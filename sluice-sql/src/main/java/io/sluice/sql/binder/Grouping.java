@@ -1,0 +1,238 @@
+package io.sluice.sql.binder;
+
+import static io.sluice.sql.binder.BindErrors.createError;
+
+import io.sluice.columnar.DataType;
+import io.sluice.plan.AggregateCall;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.Call;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import io.sluice.plan.JoinType;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.ExpressionNode.ColumnName;
+import io.sluice.sql.logical.Assignment;
+import io.sluice.sql.logical.LogicalPlan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The GROUP BY clause and the aggregate calls of one query block. Several grouping sets become one
+ * aggregation over an Expand node, with the index of the set as a further key.
+ */
+final class Grouping {
+  private static final Set<String> COUNTING_FUNCTIONS =
+      Set.of("count", "approx_count_distinct", "regr_count");
+  private static final int MAX_GROUPING_ARGUMENT_COUNT = 31;
+
+  /** An aggregate call whose operands are not yet columns. */
+  record BoundCall(
+      String name,
+      List<Expression> arguments,
+      boolean distinct,
+      @Nullable Expression filter,
+      List<BoundSortItem> order,
+      DataType type) {}
+
+  private final BindContext context;
+  private final PlanBuilder builder;
+  private final Map<Expression, ColumnReference> keyColumns = new LinkedHashMap<>();
+  private final Map<BoundCall, ColumnReference> callColumns = new LinkedHashMap<>();
+  private final Map<ColumnReference, ColumnName> firstUses = new HashMap<>();
+  private List<Set<Expression>> sets = List.of();
+  private @Nullable ColumnReference setIndex;
+
+  Grouping(BindContext context, PlanBuilder builder) {
+    this.context = context;
+    this.builder = builder;
+  }
+
+  /** Projects the keys. Must precede the binding of the clauses that follow grouping. */
+  void defineSets(List<Set<Expression>> groupingSets) {
+    sets = groupingSets;
+    setIndex = sets.size() > 1 ? context.allocateColumn(DataType.INTEGER) : null;
+    for (Set<Expression> set : sets) {
+      for (Expression key : set) {
+        keyColumns.computeIfAbsent(
+            key,
+            _ ->
+                setIndex == null
+                    ? builder.projectExpression(key)
+                    : context.allocateColumn(key.type()));
+      }
+    }
+  }
+
+  boolean isGrouped() {
+    return !sets.isEmpty() || !callColumns.isEmpty();
+  }
+
+  ColumnReference addCall(BoundCall call) {
+    return callColumns.computeIfAbsent(call, _ -> context.allocateColumn(call.type()));
+  }
+
+  /** Notes where a clause that follows grouping names {@code column}, for error messages. */
+  void recordUse(ColumnReference column, ColumnName name) {
+    firstUses.putIfAbsent(column, name);
+  }
+
+  /** Returns the column that has the value of the input {@code column} after grouping. */
+  ColumnReference findKeyColumn(ColumnReference column) {
+    return keyColumns.getOrDefault(column, column);
+  }
+
+  /** Binds GROUPING: a bit for each argument, which is set if the row's set omits that key. */
+  Expression bindGroupingMask(List<Expression> keys) {
+    if (keys.isEmpty()
+        || keys.size() > MAX_GROUPING_ARGUMENT_COUNT
+        || !keyColumns.keySet().containsAll(keys)) {
+      throw new QueryException(
+          SqlState.GROUPING_ERROR,
+          "arguments to GROUPING must be 1 to %d grouping expressions of the associated query level"
+              .formatted(MAX_GROUPING_ARGUMENT_COUNT));
+    }
+    if (setIndex == null) {
+      return TypeResolver.createInteger(0);
+    }
+    List<Expression> arguments = new ArrayList<>();
+    for (int index = 0; index < sets.size(); index++) {
+      int mask = 0;
+      for (Expression key : keys) {
+        mask = (mask << 1) | (sets.get(index).contains(key) ? 0 : 1);
+      }
+      if (index < sets.size() - 1) {
+        arguments.add(
+            Expressions.createPredicate(
+                FunctionNames.EQUAL, setIndex, TypeResolver.createInteger(index)));
+      }
+      arguments.add(TypeResolver.createInteger(mask));
+    }
+    return context.copyExpression(new Call(FunctionNames.CASE, arguments, DataType.INTEGER));
+  }
+
+  /** Adds the aggregation, after which the builder accepts only grouped expressions. */
+  void addNodes() {
+    List<Assignment<AggregateCall>> calls = new ArrayList<>();
+    callColumns.forEach((call, column) -> calls.add(new Assignment<>(column, projectCall(call))));
+    keyColumns.keySet().forEach(builder::prepareExpression);
+    Set<ColumnReference> droppedColumns = new HashSet<>(builder.buildPlan().getOutputs());
+    List<ColumnReference> keys = keyColumns.values().stream().distinct().toList();
+    keys.forEach(droppedColumns::remove);
+    if (setIndex == null) {
+      builder.addNode(input -> new LogicalPlan.Aggregate(input, keys, calls));
+    } else {
+      addExpandedAggregate(setIndex, calls);
+    }
+    builder.setRewriter(expression ->
+        keyColumns.containsKey(expression)
+            ? keyColumns.get(expression)
+            : replaceKeys(expression, droppedColumns));
+  }
+
+  private AggregateCall projectCall(BoundCall call) {
+    return new AggregateCall(
+        call.name(),
+        call.arguments().stream().map(builder::projectArgument).toList(),
+        call.distinct(),
+        call.filter() == null ? null : builder.projectExpression(call.filter()),
+        builder.projectSortKeys(call.order()),
+        call.type());
+  }
+
+  private void addExpandedAggregate(
+      ColumnReference resultIndex, List<Assignment<AggregateCall>> calls) {
+    Map<Expression, ColumnReference> inputs = new HashMap<>();
+    keyColumns.keySet().forEach(key -> inputs.put(key, builder.projectExpression(key)));
+    List<List<Expression>> rows = new ArrayList<>();
+    List<List<Expression>> emptySetIndexes = new ArrayList<>();
+    for (Set<Expression> set : sets) {
+      List<Expression> row = new ArrayList<>();
+      for (Expression key : keyColumns.keySet()) {
+        context.countExpression();
+        row.add(set.contains(key) ? inputs.get(key) : Expressions.createNull(key.type()));
+      }
+      row.add(TypeResolver.createInteger(rows.size()));
+      rows.add(row);
+      if (set.isEmpty()) {
+        emptySetIndexes.add(List.of(row.getLast()));
+      }
+    }
+    ColumnReference index =
+        emptySetIndexes.isEmpty() ? resultIndex : context.allocateColumn(DataType.INTEGER);
+    List<ColumnReference> keys =
+        Stream.concat(keyColumns.values().stream(), Stream.of(index)).toList();
+    builder.addNode(input -> new LogicalPlan.Expand(input, rows, keys));
+    if (emptySetIndexes.isEmpty()) {
+      builder.addNode(input -> new LogicalPlan.Aggregate(input, keys, calls));
+    } else {
+      addAggregateWithEmptySets(keys, calls, emptySetIndexes, resultIndex);
+    }
+  }
+
+  /** An empty set has a row even without input, which a full join with its index provides. */
+  private void addAggregateWithEmptySets(
+      List<ColumnReference> keys,
+      List<Assignment<AggregateCall>> calls,
+      List<List<Expression>> emptySetIndexes,
+      ColumnReference resultIndex) {
+    ColumnReference emptyIndex = context.allocateColumn(DataType.INTEGER);
+    Map<ColumnReference, Expression> results = new LinkedHashMap<>();
+    results.put(
+        resultIndex,
+        Expressions.createCall(
+            FunctionNames.COALESCE, DataType.INTEGER, keys.getLast(), emptyIndex));
+    List<Assignment<AggregateCall>> nullableCalls = new ArrayList<>();
+    for (Assignment<AggregateCall> call : calls) {
+      ColumnReference column = call.column();
+      if (COUNTING_FUNCTIONS.contains(call.value().name())) {
+        column = context.allocateColumn(DataType.BIGINT);
+        results.put(
+            call.column(),
+            Expressions.createCall(
+                FunctionNames.COALESCE, DataType.BIGINT, column, Expressions.createBigint(0)));
+      }
+      nullableCalls.add(new Assignment<>(column, call.value()));
+    }
+    builder.addNode(input ->
+        new LogicalPlan.Join(
+            JoinType.FULL,
+            new LogicalPlan.Aggregate(input, keys, nullableCalls),
+            new LogicalPlan.ValuesList(emptySetIndexes, List.of(emptyIndex)),
+            Expressions.createPredicate(FunctionNames.EQUAL, keys.getLast(), emptyIndex)));
+    results.forEach(builder::assignColumn);
+  }
+
+  /** Replaces the outermost subexpressions that are keys, except constants. */
+  private Expression replaceKeys(Expression expression, Set<ColumnReference> droppedColumns) {
+    ColumnReference key = keyColumns.get(expression);
+    if (key != null && !Expressions.isRowIndependent(expression)) {
+      return key;
+    }
+    if (expression instanceof Call call) {
+      List<Expression> arguments = new ArrayList<>();
+      call.arguments().forEach(argument -> arguments.add(replaceKeys(argument, droppedColumns)));
+      return new Call(call.name(), arguments, call.type());
+    }
+    if (expression instanceof ColumnReference column && droppedColumns.contains(column)) {
+      ColumnName use = firstUses.get(column);
+      throw use == null
+          ? new QueryException(
+              SqlState.GROUPING_ERROR, "subquery uses an ungrouped column from the outer query")
+          : createError(
+              SqlState.GROUPING_ERROR,
+              use.position(),
+              "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function",
+              String.join(".", use.parts()));
+    }
+    return expression;
+  }
+}

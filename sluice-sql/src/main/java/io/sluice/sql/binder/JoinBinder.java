@@ -1,0 +1,176 @@
+package io.sluice.sql.binder;
+
+import static io.sluice.sql.binder.BindErrors.createUnsupported;
+
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.Call;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import io.sluice.plan.JoinType;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.ExpressionNode;
+import io.sluice.sql.ast.TableNode.Join;
+import io.sluice.sql.ast.TableNode.JoinKind;
+import io.sluice.sql.logical.LogicalPlan;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Joins two bound FROM items. */
+final class JoinBinder {
+  private final Environment environment;
+  private final BindContext context;
+  private final JoinKind kind;
+  private final FromItem left;
+  private final FromItem right;
+  private final boolean lateral;
+
+  /** {@code lateral} tells whether {@code right} refers to columns of {@code left}. */
+  JoinBinder(
+      Environment environment, JoinKind kind, FromItem left, FromItem right, boolean lateral) {
+    this.environment = environment;
+    this.context = environment.context();
+    this.kind = kind;
+    this.left = left;
+    this.right = right;
+    this.lateral = lateral;
+  }
+
+  FromItem bindJoin(Join join) {
+    if (join.condition() != null) {
+      return joinOnCondition(join.condition());
+    }
+    return joinOnColumns(join.natural() ? listCommonNames() : join.usingColumns());
+  }
+
+  private FromItem joinOnCondition(ExpressionNode node) {
+    Scope scope = left.scope().appendScope(right.scope());
+    FromItem product = new FromItem(createJoin(left.plan(), right.plan(), Expressions.TRUE), scope);
+    QueryBlock block = QueryBlock.createBlock(environment, product, Map.of());
+    Expression condition = block.createBinder(Clause.JOIN).bindCondition(node, "JOIN/ON");
+    PlanBuilder builder = block.builder();
+    List<ColumnReference> subqueries =
+        Expressions.collectColumns(condition).stream().filter(builder::isDeferred).toList();
+    if (!subqueries.isEmpty() && kind == JoinKind.INNER) {
+      builder.addFilter(condition);
+      return new FromItem(builder.buildPlan(), scope);
+    }
+    // A subquery in the condition of an outer join runs on the one side whose columns it reads.
+    PlanBuilder leftBuilder = builder.createSibling(left.plan());
+    PlanBuilder rightBuilder = builder.createSibling(right.plan());
+    for (ColumnReference subquery : subqueries) {
+      Set<ColumnReference> inputs = builder.collectInputColumns(subquery);
+      if (inputs.stream().noneMatch(rightBuilder::hasColumn)) {
+        leftBuilder.prepareExpression(subquery);
+      } else if (inputs.stream().noneMatch(leftBuilder::hasColumn)) {
+        rightBuilder.prepareExpression(subquery);
+      } else if (kind == JoinKind.LEFT) {
+        rightBuilder.addFilter(condition);
+        return new FromItem(
+            new LogicalPlan.DependentJoin(
+                LogicalPlan.SubqueryKind.LEFT_LATERAL,
+                leftBuilder.buildPlan(),
+                rightBuilder.buildPlan(),
+                Expressions.TRUE,
+                null),
+            scope);
+      } else {
+        throw createUnsupported("a subquery on both sides of a " + kind + " JOIN", node.position());
+      }
+    }
+    return new FromItem(
+        createJoin(leftBuilder.buildPlan(), rightBuilder.buildPlan(), condition), scope);
+  }
+
+  /** Joins on equal columns, each pair of which merges into one. No names give a cross join. */
+  FromItem joinOnColumns(List<String> names) {
+    if (Set.copyOf(names).size() < names.size()) {
+      throw new QueryException(
+          SqlState.DUPLICATE_COLUMN, "a column name appears more than once in USING clause");
+    }
+    Set<Scope.Field> hiddenFields = new HashSet<>();
+    List<Expression> equalities = new ArrayList<>();
+    List<Expression> mergedValues = new ArrayList<>();
+    for (String name : names) {
+      Scope.Field leftField = findUsingField(left.scope(), name, "left");
+      Scope.Field rightField = findUsingField(right.scope(), name, "right");
+      hiddenFields.addAll(List.of(leftField, rightField));
+      List<Expression> pair = List.of(leftField.column(), rightField.column());
+      List<Expression> unified = context.getTypes().unifyTypes("JOIN/USING", pair);
+      equalities.add(context.getTypes().resolveCall(FunctionNames.EQUAL, pair));
+      mergedValues.add(
+          switch (kind) {
+            case INNER, LEFT -> unified.getFirst();
+            case RIGHT -> unified.getLast();
+            case FULL -> new Call(FunctionNames.COALESCE, unified, unified.getFirst().type());
+          });
+    }
+    PlanBuilder builder =
+        new PlanBuilder(
+            context,
+            createJoin(left.plan(), right.plan(), Expressions.combineConjuncts(equalities)));
+    List<Scope.Field> fields =
+        new ArrayList<>(
+            Scope.createForTable(null, names, builder.projectExpressions(mergedValues)).fields());
+    Scope scope = left.scope().appendScope(right.scope());
+    for (Scope.Field field : scope.fields()) {
+      fields.add(
+          hiddenFields.contains(field)
+              ? new Scope.Field(field.tableName(), field.name(), field.column(), true)
+              : field);
+    }
+    return new FromItem(builder.buildPlan(), new Scope(fields, scope.tableNames()));
+  }
+
+  private LogicalPlan createJoin(
+      LogicalPlan leftPlan, LogicalPlan rightPlan, Expression condition) {
+    if (!lateral) {
+      return new LogicalPlan.Join(JoinType.valueOf(kind.name()), leftPlan, rightPlan, condition);
+    }
+    if (kind == JoinKind.RIGHT || kind == JoinKind.FULL) {
+      throw new QueryException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
+    }
+    if (kind == JoinKind.INNER
+        && rightPlan instanceof LogicalPlan.TableFunction function
+        && function.input() == PlanBuilder.SINGLE_ROW) {
+      LogicalPlan applied =
+          new LogicalPlan.TableFunction(leftPlan, function.calls(), function.ordinality());
+      return condition.equals(Expressions.TRUE)
+          ? applied
+          : new LogicalPlan.Filter(applied, condition);
+    }
+    return new LogicalPlan.DependentJoin(
+        kind == JoinKind.INNER
+            ? LogicalPlan.SubqueryKind.INNER_LATERAL
+            : LogicalPlan.SubqueryKind.LEFT_LATERAL,
+        leftPlan,
+        rightPlan,
+        condition,
+        null);
+  }
+
+  private List<String> listCommonNames() {
+    return left.scope().listFields(null).stream()
+        .map(Scope.Field::name)
+        .filter(name -> right.scope().findField(null, name, false) != null)
+        .toList();
+  }
+
+  private static Scope.Field findUsingField(Scope scope, String name, String side) {
+    Scope.Field field = scope.findField(null, name, false);
+    field = field != null ? field : scope.findField(null, name, true);
+    if (field == null) {
+      throw new QueryException(
+          SqlState.UNDEFINED_COLUMN,
+          "column \"%s\" specified in USING clause does not exist in %s table"
+              .formatted(name, side));
+    }
+    return field;
+  }
+}

@@ -1,0 +1,30 @@
+package io.sluice.sql.binder;
+
+import io.sluice.columnar.DataType;
+import io.sluice.plan.Expression;
+
+/** Where each execution gets the value of one of a plan's parameters. */
+public sealed interface ParameterSource {
+  /** The statement's literal at {@code index}, parsed as {@code type}. */
+  record LiteralToken(int index, DataType type) implements ParameterSource {}
+
+  /** The client's value for the placeholder at the zero-based {@code index}. */
+  record PlaceholderValue(int index, DataType type) implements ParameterSource {}
+
+  /** The session's tenant, parsed as {@code type}. */
+  record Tenant(DataType type) implements ParameterSource {}
+
+  /**
+   * A session setting.
+   *
+   * @param name an expression over parameters with lower indexes
+   * @param optional whether an unknown name gives NULL instead of an error
+   */
+  record Setting(Expression name, boolean optional) implements ParameterSource {}
+
+  enum SessionValue implements ParameterSource {
+    NOW,
+    USER,
+    PROCESS_ID
+  }
+}

@@ -1,0 +1,197 @@
+package io.sluice.sql.binder;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.PostgresType;
+import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.text.TextParser;
+import io.sluice.execution.expression.ConstantEvaluator;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.Call;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expression.Constant;
+import io.sluice.plan.Expression.Parameter;
+import io.sluice.plan.Expressions;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.ExpressionNode.Literal;
+import io.sluice.sql.binder.ParameterSource.LiteralToken;
+import io.sluice.sql.binder.ParameterSource.PlaceholderValue;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Allocates the parameters of one statement. Equal literals of one type share a parameter.
+ *
+ * <p>A string literal or undeclared placeholder is first an <em>untyped</em> parameter, with type
+ * UNKNOWN and a negative index, until {@link #assignType} replaces it.
+ *
+ * <p>Invariant: the plan is valid for any values of the literals that are not pinned. A literal is
+ * pinned unless it was bound through {@link #bindLiteral} and its value was never read here, so a
+ * literal that the binder or parser consumed in any other way is pinned by default.
+ */
+final class ParameterTable {
+  private static final int MAX_PLACEHOLDER_COUNT = 65_535;
+
+  private record LiteralKey(String text, boolean numeric) {}
+
+  private final List<Literal> literals;
+  private final List<DataType> placeholderTypes;
+  private final Map<LiteralKey, Integer> representativeIndexes = new HashMap<>();
+  private final BitSet boundLiterals = new BitSet();
+  private final BitSet readLiterals = new BitSet();
+  private final List<ParameterSource> sources = new ArrayList<>();
+  private final List<ParameterSource> untypedSources = new ArrayList<>();
+  private final Map<ParameterSource, Parameter> parameters = new HashMap<>();
+
+  ParameterTable(List<Literal> literals, List<DataType> declaredTypes) {
+    this.literals = literals;
+    this.placeholderTypes = new ArrayList<>(declaredTypes);
+  }
+
+  Expression bindLiteral(Literal literal) {
+    DataType type =
+        literal.numeric() ? NumericLiterals.inferType(literal.text()) : DataType.UNKNOWN;
+    if (literal.index() == Literal.SYNTHETIC) {
+      return literal.numeric()
+          ? parseConstant(literal.text(), type)
+          : new Constant(Value.fromText(literal.text()), type);
+    }
+    boundLiterals.set(literal.index());
+    int index =
+        representativeIndexes.computeIfAbsent(
+            new LiteralKey(literal.text(), literal.numeric()), _ -> literal.index());
+    return addParameter(new LiteralToken(index, type), type);
+  }
+
+  /** Pins {@code literal}, which may also be bound as an expression, and returns its text. */
+  String readLiteral(Literal literal) {
+    if (literal.index() != Literal.SYNTHETIC) {
+      readLiterals.set(literal.index());
+    }
+    return literal.text();
+  }
+
+  Expression bindPlaceholder(int number) {
+    if (number < 1 || number > MAX_PLACEHOLDER_COUNT) {
+      throw new QueryException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + number);
+    }
+    while (placeholderTypes.size() < number) {
+      placeholderTypes.add(DataType.UNKNOWN);
+    }
+    DataType type = placeholderTypes.get(number - 1);
+    return addParameter(new PlaceholderValue(number - 1, type), type);
+  }
+
+  Parameter addParameter(ParameterSource source, DataType type) {
+    return parameters.computeIfAbsent(
+        source,
+        _ -> {
+          boolean untyped = type.kind() == TypeKind.UNKNOWN;
+          (untyped ? untypedSources : sources).add(source);
+          return new Parameter(untyped ? -untypedSources.size() : sources.size() - 1, type);
+        });
+  }
+
+  /**
+   * Gives {@code type} to an expression of type UNKNOWN. A placeholder keeps the first type that it
+   * gets, so the result may have another type.
+   */
+  Expression assignType(Expression untyped, DataType type) {
+    if (untyped instanceof Constant(Value value, _)) {
+      return value.isNull() ? Expressions.createNull(type) : parseConstant(value.toText(), type);
+    }
+    if (findSource(untyped) instanceof PlaceholderValue(int index, _)) {
+      if (placeholderTypes.get(index).kind() == TypeKind.UNKNOWN) {
+        placeholderTypes.set(
+            index, type.kind() == TypeKind.DECIMAL ? PostgresType.NUMERIC.getDataType() : type);
+      }
+      return bindPlaceholder(index + 1);
+    }
+    return Objects.requireNonNull(reparseLiteral(untyped, type));
+  }
+
+  /** Returns the literal {@code expression} parsed as {@code type}, or null for anything else. */
+  @Nullable Expression reparseLiteral(Expression expression, DataType type) {
+    return findSource(expression) instanceof LiteralToken(int index, _)
+        ? addParameter(new LiteralToken(index, type), type)
+        : null;
+  }
+
+  /** Pins and returns the text of the literal {@code expression}, or null for anything else. */
+  @Nullable String readText(Expression expression) {
+    return findSource(expression) instanceof LiteralToken(int index, _)
+        ? readLiteral(literals.get(index))
+        : null;
+  }
+
+  /**
+   * Evaluates {@code expression} in UTC and pins its literals. Returns null if it depends on
+   * anything but literals. An untyped literal is text.
+   */
+  @Nullable Value readConstant(Expression expression) {
+    if (!dependsOnlyOnLiterals(expression)) {
+      return null;
+    }
+    Expression constant =
+        Expressions.rewriteBottomUp(
+            expression,
+            node -> {
+              String text = readText(node);
+              boolean untyped = node.type().kind() == TypeKind.UNKNOWN;
+              return text == null
+                  ? node
+                  : parseConstant(text, untyped ? DataType.TEXT : node.type());
+            });
+    return constant instanceof Constant(Value value, _)
+        ? value
+        : ConstantEvaluator.evaluate(constant, List.of(), ZoneOffset.UTC);
+  }
+
+  List<ParameterSource> getSources() {
+    return List.copyOf(sources);
+  }
+
+  List<Integer> listPinnedLiterals() {
+    return IntStream.range(0, literals.size())
+        .filter(index -> !boundLiterals.get(index) || readLiterals.get(index))
+        .boxed()
+        .toList();
+  }
+
+  /** Returns the placeholders' types; one that nothing constrains is text. */
+  List<DataType> listPlaceholderTypes() {
+    return placeholderTypes.stream()
+        .map(type -> type.kind() == TypeKind.UNKNOWN ? DataType.TEXT : type)
+        .toList();
+  }
+
+  private boolean dependsOnlyOnLiterals(Expression expression) {
+    return switch (expression) {
+      case Constant _ -> true;
+      case ColumnReference _ -> false;
+      case Parameter _ -> findSource(expression) instanceof LiteralToken;
+      case Call call ->
+          !Expressions.isVolatile(call)
+              && call.arguments().stream().allMatch(this::dependsOnlyOnLiterals);
+    };
+  }
+
+  private @Nullable ParameterSource findSource(Expression expression) {
+    if (expression instanceof Parameter(int index, _)) {
+      return index < 0 ? untypedSources.get(-index - 1) : sources.get(index);
+    }
+    return null;
+  }
+
+  private static Expression parseConstant(String text, DataType type) {
+    return new Constant(TextParser.parseValue(type, text, ZoneOffset.UTC), type);
+  }
+}

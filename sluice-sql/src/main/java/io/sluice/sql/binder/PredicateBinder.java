@@ -1,0 +1,265 @@
+package io.sluice.sql.binder;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.PostgresType;
+import io.sluice.columnar.TypeKind;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.Call;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.ExpressionNode;
+import io.sluice.sql.ast.ExpressionNode.Between;
+import io.sluice.sql.ast.ExpressionNode.BooleanTest;
+import io.sluice.sql.ast.ExpressionNode.DistinctTest;
+import io.sluice.sql.ast.ExpressionNode.InList;
+import io.sluice.sql.ast.ExpressionNode.NullTest;
+import io.sluice.sql.ast.ExpressionNode.OperatorCall;
+import io.sluice.sql.ast.ExpressionNode.QuantifiedArray;
+import io.sluice.sql.ast.ExpressionNode.Row;
+import io.sluice.sql.ast.ExpressionNode.Subquery;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Binds operators and predicates. Those on rows are expanded to predicates on their fields. */
+final class PredicateBinder {
+  private static final Map<String, String> PATTERN_FUNCTIONS =
+      Map.of("~~", FunctionNames.LIKE, "~~*", "ilike");
+
+  private final ExpressionBinder binder;
+  private final BindContext context;
+  private final TypeResolver types;
+
+  PredicateBinder(ExpressionBinder binder) {
+    this.binder = binder;
+    this.context = binder.getContext();
+    this.types = context.getTypes();
+  }
+
+  static Expression negatePredicate(Expression predicate) {
+    return Expressions.isCall(predicate, FunctionNames.NOT)
+        ? ((Call) predicate).getArgument(0)
+        : Expressions.createPredicate(FunctionNames.NOT, predicate);
+  }
+
+  Expression bindOperator(OperatorCall call) {
+    List<ExpressionNode> operands = call.operands();
+    if (call.symbol().equals("overlaps")) {
+      return bindOverlaps(bindFields(operands.getFirst()), bindFields(operands.getLast()));
+    }
+    if (operands.size() == 2 && operands.getFirst() instanceof Row) {
+      return operands.getLast() instanceof Subquery subquery
+              && subquery.kind() == ExpressionNode.SubqueryKind.SCALAR
+          ? compareRows(
+              call.symbol(),
+              bindFields(operands.getFirst()),
+              new SubqueryBinder(binder).bindRow(subquery.query()))
+          : compareRows(
+              call.symbol(), bindFields(operands.getFirst()), bindFields(operands.getLast()));
+    }
+    return applyOperator(call.symbol(), binder.bindAll(operands));
+  }
+
+  Expression bindNullTest(NullTest test) {
+    String name = test.negated() ? FunctionNames.IS_NOT_NULL : FunctionNames.IS_NULL;
+    List<Expression> tests = new ArrayList<>();
+    for (Expression field : bindFields(test.operand())) {
+      tests.add(Expressions.createPredicate(name, types.resolveUntyped(field)));
+    }
+    return Expressions.combineConjuncts(tests);
+  }
+
+  Expression bindBooleanTest(BooleanTest test) {
+    Expression operand = binder.bindCondition(test.operand(), "IS TRUE, FALSE or UNKNOWN");
+    return test.value() == null
+        ? Expressions.createPredicate(FunctionNames.IS_NULL, operand)
+        : Expressions.createPredicate(
+            FunctionNames.COALESCE,
+            test.value() ? operand : negatePredicate(operand),
+            Expressions.FALSE);
+  }
+
+  Expression bindDistinctTest(DistinctTest test) {
+    return negatePredicate(
+        Expressions.combineConjuncts(
+            compareFields(
+                FunctionNames.IS_NOT_DISTINCT_FROM,
+                bindFields(test.left()),
+                bindFields(test.right()))));
+  }
+
+  Expression bindBetween(Between between) {
+    List<Expression> operand = bindFields(between.operand());
+    List<Expression> lower = bindFields(between.lower());
+    List<Expression> upper = bindFields(between.upper());
+    Expression range = testRange(operand, lower, upper);
+    return between.symmetric()
+        ? Expressions.createPredicate(FunctionNames.OR, range, testRange(operand, upper, lower))
+        : range;
+  }
+
+  Expression bindInList(InList in) {
+    List<Expression> fields = bindFields(in.operand());
+    if (!(in.operand() instanceof Row)) {
+      return combineComparisons(
+          fields.getFirst(), FunctionNames.EQUAL, false, binder.bindAll(in.values()));
+    }
+    return Expressions.combineDisjuncts(
+        in.values().stream()
+            .map(value -> compareRows(FunctionNames.EQUAL, fields, bindFields(value)))
+            .toList());
+  }
+
+  Expression bindQuantifiedArray(QuantifiedArray quantified) {
+    String symbol = quantified.symbol();
+    Expression left = binder.bindShared(quantified.left());
+    Expression array = binder.bindExpression(quantified.array());
+    if (TypeResolver.isUntyped(array)) {
+      array =
+          types.convertType(
+              array, DataType.createArray(findElementType(types.resolveUntyped(left).type())));
+    }
+    if (array instanceof Call call
+        && call.name().equals("array")
+        && array.type().getElementType().kind() != TypeKind.ARRAY) {
+      return combineComparisons(left, symbol, quantified.all(), call.arguments());
+    }
+    boolean negated = symbol.startsWith("!~");
+    String operator = negated ? symbol.substring(1) : symbol;
+    String quantifier = quantified.all() == negated ? "any " : "all ";
+    Expression test =
+        types.resolveCall(
+            quantifier + PATTERN_FUNCTIONS.getOrDefault(operator, operator), left, array);
+    return negated ? negatePredicate(test) : test;
+  }
+
+  /** Binds the fields of a row, or any other expression as one field, for repeated use. */
+  List<Expression> bindFields(ExpressionNode node) {
+    List<Expression> fields = new ArrayList<>();
+    for (ExpressionNode field : node instanceof Row row ? row.fields() : List.of(node)) {
+      fields.add(binder.bindShared(field));
+    }
+    return fields;
+  }
+
+  /** Compares two rows; those of more than one field compare lexicographically. */
+  Expression compareRows(
+      String symbol, List<? extends Expression> left, List<? extends Expression> right) {
+    if (left.size() == 1 || symbol.equals(FunctionNames.EQUAL)) {
+      return Expressions.combineConjuncts(compareFields(symbol, left, right));
+    }
+    if (symbol.equals(FunctionNames.NOT_EQUAL)) {
+      return Expressions.combineDisjuncts(compareFields(symbol, left, right));
+    }
+    if (!symbol.matches("[<>]=?")) {
+      throw QueryException.createUnsupported("the row operator " + symbol);
+    }
+    List<Expression> strict = compareFields(symbol.substring(0, 1), left, right);
+    List<Expression> equal = compareFields(FunctionNames.EQUAL, left, right);
+    Expression result = compareFields(symbol, left, right).getLast();
+    for (int index = left.size() - 2; index >= 0; index--) {
+      result =
+          Expressions.createPredicate(
+              FunctionNames.OR,
+              strict.get(index),
+              Expressions.createPredicate(FunctionNames.AND, equal.get(index), result));
+    }
+    return result;
+  }
+
+  private Expression combineComparisons(
+      Expression operand, String symbol, boolean all, List<Expression> values) {
+    if (values.size() > 1 && symbol.equals(all ? FunctionNames.NOT_EQUAL : FunctionNames.EQUAL)) {
+      Expression in =
+          types.resolveCall(
+              FunctionNames.IN, Stream.concat(Stream.of(operand), values.stream()).toList());
+      return all ? negatePredicate(in) : in;
+    }
+    List<Expression> tests =
+        compareFields(symbol, Collections.nCopies(values.size(), operand), values);
+    return all ? Expressions.combineConjuncts(tests) : Expressions.combineDisjuncts(tests);
+  }
+
+  private List<Expression> compareFields(
+      String symbol, List<? extends Expression> left, List<? extends Expression> right) {
+    if (left.size() != right.size() || left.isEmpty()) {
+      throw new QueryException(
+          SqlState.SYNTAX_ERROR,
+          "cannot compare rows of %d and %d entries".formatted(left.size(), right.size()));
+    }
+    List<Expression> tests = new ArrayList<>();
+    for (int index = 0; index < left.size(); index++) {
+      List<Expression> operands =
+          List.of(
+              context.copyExpression(left.get(index)), context.copyExpression(right.get(index)));
+      tests.add(
+          types.requireType(applyOperator(symbol, operands), DataType.BOOLEAN, "a comparison"));
+    }
+    return tests;
+  }
+
+  private Expression testRange(
+      List<Expression> operand, List<Expression> lower, List<Expression> upper) {
+    return Expressions.createPredicate(
+        FunctionNames.AND,
+        compareRows(FunctionNames.GREATER_OR_EQUAL, operand, lower),
+        compareRows(FunctionNames.LESS_OR_EQUAL, operand, upper));
+  }
+
+  /** Two half-open periods overlap if they start together, or each starts before the other ends. */
+  private Expression bindOverlaps(List<Expression> left, List<Expression> right) {
+    if (left.size() != 2 || right.size() != 2) {
+      throw new QueryException(
+          SqlState.SYNTAX_ERROR, "each side of OVERLAPS must have two entries");
+    }
+    List<Expression> first = orderPeriod(left);
+    List<Expression> second = orderPeriod(right);
+    return Expressions.createPredicate(
+        FunctionNames.OR,
+        compareRows(FunctionNames.EQUAL, first.subList(0, 1), second.subList(0, 1)),
+        Expressions.combineConjuncts(
+            compareFields(
+                FunctionNames.LESS,
+                List.of(first.getFirst(), second.getFirst()),
+                List.of(second.getLast(), first.getLast()))));
+  }
+
+  /** Returns the start and end of a period. If one endpoint is NULL, the other is the start. */
+  private List<Expression> orderPeriod(List<Expression> period) {
+    Expression start = period.getFirst();
+    Expression end =
+        period.getLast().type().kind() == TypeKind.INTERVAL
+            ? types.resolveCall("+", start, period.getLast())
+            : period.getLast();
+    List<Expression> endpoints = types.unifyTypes("OVERLAPS", List.of(start, end));
+    DataType type = endpoints.getFirst().type();
+    return List.of(
+        types.resolveCall("least", endpoints),
+        Expressions.createCall(
+            FunctionNames.CASE,
+            type,
+            types.resolveCall(FunctionNames.LESS_OR_EQUAL, endpoints),
+            endpoints.getLast(),
+            types.resolveCall(FunctionNames.GREATER, endpoints),
+            endpoints.getFirst(),
+            Expressions.createNull(type)));
+  }
+
+  private Expression applyOperator(String symbol, List<Expression> operands) {
+    if (symbol.startsWith("!~~")) {
+      return negatePredicate(applyOperator(symbol.substring(1), operands));
+    }
+    return types.resolveCall(PATTERN_FUNCTIONS.getOrDefault(symbol, symbol), operands);
+  }
+
+  /** The elements of an untyped array must not be rounded to the scale of the operand. */
+  private static DataType findElementType(DataType operandType) {
+    return operandType.kind() == TypeKind.DECIMAL
+        ? PostgresType.NUMERIC.getDataType()
+        : operandType;
+  }
+}

@@ -1,0 +1,120 @@
+package io.sluice.sql.binder;
+
+import static io.sluice.sql.binder.BindErrors.createError;
+import static io.sluice.sql.binder.BindErrors.runAtPosition;
+
+import io.sluice.columnar.DataType;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.ExpressionNode;
+import io.sluice.sql.ast.QueryBody;
+import io.sluice.sql.ast.QueryNode;
+import io.sluice.sql.ast.QueryNode.NamedQuery;
+import io.sluice.sql.logical.LogicalPlan;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Binds a query with its WITH clause. A WITH query is bound afresh for each reference. */
+final class QueryBinder {
+  private static final String VALUES_COLUMN_PREFIX = "column";
+
+  private final Environment environment;
+
+  QueryBinder(Environment environment) {
+    this.environment = environment;
+  }
+
+  Relation bindQuery(QueryNode query) {
+    environment.context().countRelation();
+    Environment inner = environment;
+    Set<String> names = new HashSet<>();
+    for (NamedQuery named : query.namedQueries()) {
+      if (!names.add(named.name())) {
+        throw createError(
+            SqlState.DUPLICATE_ALIAS,
+            named.position(),
+            "WITH query name \"%s\" specified more than once",
+            named.name());
+      }
+      inner = inner.addWithItem(named, false);
+    }
+    if (query.body() instanceof QueryBody.Select select) {
+      return SelectBinder.bindSelect(inner, select, query);
+    }
+    Relation body = new QueryBinder(inner).bindBody(query.body());
+    boolean hasClauses =
+        !query.orderBy().isEmpty() || query.limit() != null || query.offset() != null;
+    return hasClauses ? SelectBinder.applyClauses(inner, body, query) : body;
+  }
+
+  Relation bindBody(QueryBody body) {
+    return switch (body) {
+      case QueryNode query -> bindQuery(query);
+      case QueryBody.Select select ->
+          bindQuery(
+              new QueryNode(List.of(), select, List.of(), null, null, false, select.position()));
+      case QueryBody.Values values -> runAtPosition(values.position(), () -> bindValues(values));
+      case QueryBody.SetOperation operation -> {
+        List<Relation> operands = new ArrayList<>();
+        operation.operands().forEach(operand -> operands.add(bindBody(operand)));
+        yield runAtPosition(
+            operation.position(),
+            () ->
+                new SetOperations(environment.context())
+                    .combineRelations(operation.operator(), operation.all(), operands));
+      }
+    };
+  }
+
+  private Relation bindValues(QueryBody.Values values) {
+    BindContext context = environment.context();
+    QueryBlock block = QueryBlock.createWithoutInput(environment);
+    ExpressionBinder binder = block.createBinder(Clause.VALUES);
+    int columnCount = values.rows().getFirst().size();
+    List<List<Expression>> rows = new ArrayList<>();
+    for (List<ExpressionNode> row : values.rows()) {
+      if (row.size() != columnCount) {
+        throw createError(
+            SqlState.SYNTAX_ERROR,
+            row.getFirst().position(),
+            "VALUES lists must all be the same length");
+      }
+      rows.add(binder.bindAll(row));
+    }
+    List<DataType> types =
+        IntStream.range(0, columnCount)
+            .mapToObj(index ->
+                context
+                    .getTypes()
+                    .findCommonType("VALUES", rows.stream().map(row -> row.get(index)).toList()))
+            .toList();
+    rows.replaceAll(row -> context.getTypes().convertAll(row, types));
+    List<ColumnReference> columns = types.stream().map(context::allocateColumn).toList();
+    List<String> names =
+        IntStream.rangeClosed(1, columnCount)
+            .mapToObj(number -> VALUES_COLUMN_PREFIX + number)
+            .toList();
+    if (rows.stream()
+        .flatMap(List::stream)
+        .allMatch(value -> Expressions.collectColumns(value).isEmpty())) {
+      return new Relation(new LogicalPlan.ValuesList(rows, columns), columns, names);
+    }
+    // Rows with subqueries or outer columns are each a projection.
+    List<LogicalPlan> inputs = new ArrayList<>();
+    List<List<ColumnReference>> inputColumns = new ArrayList<>();
+    for (List<Expression> row : rows) {
+      context.countRelation();
+      PlanBuilder builder = block.builder().createSibling(PlanBuilder.SINGLE_ROW);
+      inputColumns.add(builder.projectExpressions(row));
+      inputs.add(builder.buildPlan());
+    }
+    return inputs.size() == 1
+        ? new Relation(inputs.getFirst(), inputColumns.getFirst(), names)
+        : new Relation(new LogicalPlan.Union(inputs, inputColumns, columns), columns, names);
+  }
+}

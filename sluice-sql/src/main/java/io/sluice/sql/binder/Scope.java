@@ -1,0 +1,71 @@
+package io.sluice.sql.binder;
+
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.parser.Identifiers;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The columns that a FROM clause or a part of it makes visible, in the order of {@code *}. */
+record Scope(List<Field> fields, Set<String> tableNames) {
+  static final Scope EMPTY = new Scope(List.of(), Set.of());
+
+  /**
+   * A visible column.
+   *
+   * @param tableName null for the merged column of a USING clause
+   * @param qualifiedOnly whether a merged column hides this one from unqualified names
+   */
+  record Field(
+      @Nullable String tableName, String name, ColumnReference column, boolean qualifiedOnly) {}
+
+  static Scope createForTable(
+      @Nullable String tableName, List<String> names, List<ColumnReference> columns) {
+    List<Field> fields = new ArrayList<>();
+    for (int index = 0; index < names.size(); index++) {
+      fields.add(new Field(tableName, names.get(index), columns.get(index), false));
+    }
+    return new Scope(fields, tableName == null ? Set.of() : Set.of(tableName));
+  }
+
+  Scope appendScope(Scope other) {
+    Set<String> names = new HashSet<>(tableNames);
+    for (String name : other.tableNames) {
+      if (!names.add(name)) {
+        throw new QueryException(
+            SqlState.DUPLICATE_ALIAS, "table name \"" + name + "\" specified more than once");
+      }
+    }
+    return new Scope(Stream.concat(fields.stream(), other.fields.stream()).toList(), names);
+  }
+
+  /** Returns the fields of {@code tableName.*}, or of {@code *} if {@code tableName} is null. */
+  List<Field> listFields(@Nullable String tableName) {
+    return fields.stream().filter(field -> isVisible(field, tableName)).toList();
+  }
+
+  /** Returns the only field with the given names, or null if there is none. */
+  @Nullable Field findField(@Nullable String tableName, String name, boolean ignoreCase) {
+    Field match = null;
+    for (Field field : fields) {
+      boolean nameMatches = name.equals(ignoreCase ? Identifiers.foldCase(field.name) : field.name);
+      if (nameMatches && isVisible(field, tableName)) {
+        if (match != null) {
+          throw new QueryException(
+              SqlState.AMBIGUOUS_COLUMN, "column reference \"" + name + "\" is ambiguous");
+        }
+        match = field;
+      }
+    }
+    return match;
+  }
+
+  private static boolean isVisible(Field field, @Nullable String tableName) {
+    return tableName == null ? !field.qualifiedOnly : tableName.equals(field.tableName);
+  }
+}

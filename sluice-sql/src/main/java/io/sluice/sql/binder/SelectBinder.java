@@ -1,0 +1,239 @@
+package io.sluice.sql.binder;
+
+import static io.sluice.sql.binder.BindErrors.createError;
+import static io.sluice.sql.binder.BindErrors.createUnsupported;
+import static io.sluice.sql.binder.BindErrors.runAtPosition;
+
+import io.sluice.columnar.DataType;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import io.sluice.plan.SortKey;
+import io.sluice.plan.WindowCall;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.ExpressionNode;
+import io.sluice.sql.ast.QueryBody.Select;
+import io.sluice.sql.ast.QueryBody.SelectItem;
+import io.sluice.sql.ast.QueryNode;
+import io.sluice.sql.ast.SortItem;
+import io.sluice.sql.logical.Assignment;
+import io.sluice.sql.logical.LogicalPlan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds one SELECT with its ORDER BY and row limit. Nodes are added in the order of evaluation:
+ * WHERE, grouping, HAVING, windows, set-returning functions, DISTINCT, ORDER BY, LIMIT.
+ */
+final class SelectBinder {
+  private final QueryBlock block;
+  private final QueryNode query;
+  private final SelectList selectList;
+  private final BindContext context;
+  private final PlanBuilder builder;
+
+  private SelectBinder(QueryBlock block, QueryNode query, List<SelectItem> items) {
+    this.block = block;
+    this.query = query;
+    this.selectList = new SelectList(block, items);
+    this.context = block.environment().context();
+    this.builder = block.builder();
+  }
+
+  static Relation bindSelect(Environment environment, Select select, QueryNode query) {
+    FromItem input = new FromBinder(environment, environment).bindTables(select.from());
+    return new SelectBinder(
+            QueryBlock.createBlock(environment, input, select.windows()), query, select.items())
+        .bindClauses(select);
+  }
+
+  /** Applies the ORDER BY and row limit of {@code query} to its bound {@code body}. */
+  static Relation applyClauses(Environment environment, Relation body, QueryNode query) {
+    FromItem input =
+        new FromItem(
+            body.plan(), Scope.createForTable(null, body.names(), body.columns()), body.order());
+    Select select = Select.createSelectAll(List.of(), query.position());
+    return new SelectBinder(
+            QueryBlock.createBlock(environment, input, Map.of()), query, select.items())
+        .bindClauses(select);
+  }
+
+  private Relation bindClauses(Select select) {
+    if (select.where() != null) {
+      builder.addFilter(block.createBinder(Clause.WHERE).bindCondition(select.where(), "WHERE"));
+    }
+    bindGroupingSets(select);
+    List<Expression> items = selectList.bindItems();
+    List<Expression> outputs = items.stream().map(context.getTypes()::resolveUntyped).toList();
+    Expression having =
+        select.having() == null
+            ? null
+            : block.createBinder(Clause.HAVING).bindCondition(select.having(), "HAVING");
+    List<BoundSortItem> order = bindOrder();
+    List<Expression> distinctOn =
+        select.distinctOn().stream()
+            .map(key -> selectList.bindKey(key, Clause.SELECT, "DISTINCT ON"))
+            .toList();
+
+    boolean grouped = block.grouping().isGrouped() || having != null;
+    if (grouped) {
+      block.grouping().addNodes();
+    }
+    if (having != null) {
+      builder.addFilter(having);
+    }
+    if (order.isEmpty() && !grouped && !select.distinct()) {
+      order = block.inputOrder();
+    }
+    block.windowCalls().addNodes(grouped ? List.of() : block.inputOrder());
+    block.setReturningCalls().addNodes();
+
+    List<ColumnReference> columns = builder.projectExpressions(outputs);
+    List<SortKey> sortKeys = projectOrder(order, outputs, columns, select.distinct());
+    if (select.distinct() && !columns.isEmpty()) {
+      builder.addNode(input ->
+          new LogicalPlan.Aggregate(input, columns.stream().distinct().toList(), List.of()));
+    } else if (!distinctOn.isEmpty()) {
+      addDistinctOn(
+          builder.projectExpressions(distinctOn),
+          sortKeys,
+          select.distinctOn().getFirst().position());
+    }
+    addSortAndLimit(sortKeys, columns);
+
+    Map<Integer, Expression> untypedValues = new HashMap<>();
+    for (int index = 0; index < items.size(); index++) {
+      if (TypeResolver.isUntyped(items.get(index)) && select.groupingSets().size() <= 1) {
+        untypedValues.put(index, items.get(index));
+      }
+    }
+    return new Relation(
+        builder.buildPlan(), columns, selectList.getNames(), sortKeys, untypedValues);
+  }
+
+  private void bindGroupingSets(Select select) {
+    IdentityHashMap<ExpressionNode, Expression> keys = new IdentityHashMap<>();
+    List<Set<Expression>> sets = new ArrayList<>();
+    for (List<ExpressionNode> nodes : select.groupingSets()) {
+      Set<Expression> set = new LinkedHashSet<>();
+      for (ExpressionNode node : nodes) {
+        set.add(
+            keys.computeIfAbsent(
+                node, _ -> runAtPosition(node.position(), () -> selectList.bindGroupingKey(node))));
+      }
+      sets.add(set);
+    }
+    block.setReturningCalls().addNodes();
+    block.grouping().defineSets(select.distinctSets() ? sets.stream().distinct().toList() : sets);
+  }
+
+  private List<BoundSortItem> bindOrder() {
+    List<BoundSortItem> order = new ArrayList<>();
+    for (SortItem item : query.orderBy()) {
+      order.add(
+          new BoundSortItem(
+              selectList.bindKey(item.expression(), Clause.SELECT, "ORDER BY"),
+              item.descending(),
+              item.nullsFirst()));
+    }
+    return order;
+  }
+
+  /** A sort key that equals an output reads that output's column, even if it is volatile. */
+  private List<SortKey> projectOrder(
+      List<BoundSortItem> order,
+      List<Expression> outputs,
+      List<ColumnReference> columns,
+      boolean distinct) {
+    List<BoundSortItem> keys = new ArrayList<>();
+    for (BoundSortItem item : order) {
+      int index = outputs.indexOf(item.expression());
+      if (index < 0 && distinct) {
+        throw createError(
+            SqlState.INVALID_COLUMN_REFERENCE,
+            query.orderBy().get(keys.size()).expression().position(),
+            "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+      }
+      keys.add(
+          index < 0
+              ? item
+              : new BoundSortItem(columns.get(index), item.descending(), item.nullsFirst()));
+    }
+    return builder.projectSortKeys(keys);
+  }
+
+  private void addDistinctOn(List<ColumnReference> keys, List<SortKey> sortKeys, int position) {
+    List<ColumnReference> distinctKeys = keys.stream().distinct().toList();
+    boolean orderMatches =
+        sortKeys.stream().limit(distinctKeys.size()).allMatch(key -> keys.contains(key.column()));
+    if (!orderMatches && !query.orderBy().isEmpty()) {
+      throw createError(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          position,
+          "SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+    }
+    List<SortKey> remainingKeys =
+        sortKeys.stream().filter(key -> !keys.contains(key.column())).toList();
+    ColumnReference rowNumber = addRanking("row_number", distinctKeys, remainingKeys);
+    builder.addFilter(
+        Expressions.createPredicate(FunctionNames.EQUAL, rowNumber, Expressions.createBigint(1)));
+  }
+
+  private void addSortAndLimit(List<SortKey> sortKeys, List<ColumnReference> columns) {
+    Expression offset = bindRowCount(query.offset(), "OFFSET");
+    Expression limit = bindRowCount(query.limit(), "LIMIT");
+    if (query.withTies() && limit != null) {
+      if (query.orderBy().isEmpty()) {
+        throw createError(
+            SqlState.SYNTAX_ERROR,
+            query.position(),
+            "WITH TIES cannot be specified without ORDER BY clause");
+      }
+      Expression lastRank =
+          offset == null ? limit : context.getTypes().resolveCall("+", offset, limit);
+      builder.addFilter(
+          Expressions.createPredicate(
+              FunctionNames.LESS_OR_EQUAL, addRanking("rank", List.of(), sortKeys), lastRank));
+    }
+    if (!sortKeys.isEmpty()) {
+      builder.addNode(input -> new LogicalPlan.Sort(input, sortKeys, columns));
+    }
+    Expression rowLimit = query.withTies() ? null : limit;
+    if (offset != null || rowLimit != null) {
+      builder.addNode(input -> new LogicalPlan.Limit(input, offset, rowLimit));
+    }
+  }
+
+  private ColumnReference addRanking(
+      String name, List<ColumnReference> partitionKeys, List<SortKey> orderKeys) {
+    ColumnReference column = context.allocateColumn(DataType.BIGINT);
+    WindowCall call =
+        new WindowCall(name, List.of(), null, WindowCall.Frame.DEFAULT, DataType.BIGINT);
+    builder.addNode(input ->
+        new LogicalPlan.Window(
+            input, partitionKeys, orderKeys, List.of(new Assignment<>(column, call))));
+    return column;
+  }
+
+  private @Nullable Expression bindRowCount(@Nullable ExpressionNode node, String construct) {
+    if (node == null) {
+      return null;
+    }
+    Expression count = block.createBinder(Clause.LIMIT).bindExpression(node);
+    if (!Expressions.isRowIndependent(count)) {
+      throw createUnsupported("a column or subquery in " + construct, node.position());
+    }
+    return count.type().isNumeric()
+        ? context.getTypes().convertType(count, DataType.BIGINT)
+        : runAtPosition(
+            node.position(),
+            () -> context.getTypes().requireType(count, DataType.BIGINT, construct));
+  }
+}

@@ -1,0 +1,142 @@
+package io.sluice.sql.binder;
+
+import static io.sluice.sql.binder.BindErrors.createError;
+
+import io.sluice.columnar.DataType;
+import io.sluice.plan.Expression;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.ExpressionNode;
+import io.sluice.sql.ast.ExpressionNode.ColumnName;
+import io.sluice.sql.ast.ExpressionNode.Literal;
+import io.sluice.sql.ast.ExpressionNode.Star;
+import io.sluice.sql.ast.QueryBody.SelectItem;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The select list of one query block, with stars expanded. GROUP BY may refer to an item, so each
+ * item is bound on first use.
+ */
+final class SelectList {
+  private static final int MAX_COLUMN_COUNT = 1664;
+
+  private final QueryBlock block;
+  private final List<String> names = new ArrayList<>();
+  private final List<ExpressionNode> nodes = new ArrayList<>();
+  private final Map<Integer, Expression> expressions = new HashMap<>();
+
+  SelectList(QueryBlock block, List<SelectItem> items) {
+    this.block = block;
+    for (SelectItem item : items) {
+      if (item.expression() instanceof Star star) {
+        expandStar(star);
+      } else {
+        names.add(ColumnNames.deriveName(item));
+        nodes.add(item.expression());
+      }
+      if (names.size() > MAX_COLUMN_COUNT) {
+        throw new QueryException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "select list has more entries than the limit of " + MAX_COLUMN_COUNT);
+      }
+    }
+  }
+
+  List<String> getNames() {
+    return names;
+  }
+
+  /** Returns all items, of which some may be untyped. */
+  List<Expression> bindItems() {
+    return IntStream.range(0, names.size())
+        .mapToObj(index -> bindItem(index, Clause.SELECT))
+        .toList();
+  }
+
+  /** Binds a GROUP BY key, in which a name prefers an input column to an item. */
+  Expression bindGroupingKey(ExpressionNode node) {
+    boolean namesInput =
+        node instanceof ColumnName name
+            && block.scope().findField(null, name.parts().getFirst(), false) != null;
+    return namesInput
+        ? block.createBinder(Clause.GROUP_BY).bindTyped(node)
+        : bindKey(node, Clause.GROUP_BY, "GROUP BY");
+  }
+
+  /** Binds an ordinal, the name of an item, or otherwise an expression over the input. */
+  Expression bindKey(ExpressionNode node, Clause clause, String construct) {
+    Expression item = null;
+    if (node instanceof Literal literal) {
+      item = bindItem(readOrdinal(literal, construct) - 1, clause);
+    } else if (node instanceof ColumnName name && name.parts().size() == 1) {
+      item = findItem(name, clause, construct);
+    }
+    return item == null
+        ? block.createBinder(clause).bindTyped(node)
+        : block.environment().context().getTypes().resolveUntyped(item);
+  }
+
+  private void expandStar(Star star) {
+    String tableName = star.qualifier().isEmpty() ? null : star.qualifier().getLast();
+    if (tableName != null && !block.scope().tableNames().contains(tableName)) {
+      throw ColumnResolver.createMissingTableError(tableName).withPosition(star.position());
+    }
+    if (block.scope() == Scope.EMPTY) {
+      throw createError(
+          SqlState.SYNTAX_ERROR, star.position(), "SELECT * with no tables specified is not valid");
+    }
+    for (Scope.Field field : block.scope().listFields(tableName)) {
+      ColumnName name = new ColumnName(List.of(field.name()), star.position());
+      block.grouping().recordUse(field.column(), name);
+      expressions.put(names.size(), field.column());
+      names.add(field.name());
+      nodes.add(name);
+    }
+  }
+
+  private Expression bindItem(int index, Clause clause) {
+    return expressions.computeIfAbsent(
+        index, _ -> block.createBinder(clause).bindExpression(nodes.get(index)));
+  }
+
+  private @Nullable Expression findItem(ColumnName name, Clause clause, String construct) {
+    Expression match = null;
+    for (int index = 0; index < names.size(); index++) {
+      if (names.get(index).equals(name.parts().getFirst())) {
+        if (match != null && !match.equals(bindItem(index, clause))) {
+          throw createError(
+              SqlState.AMBIGUOUS_COLUMN,
+              name.position(),
+              "%s \"%s\" is ambiguous",
+              construct,
+              names.get(index));
+        }
+        match = bindItem(index, clause);
+      }
+    }
+    return match;
+  }
+
+  private int readOrdinal(Literal literal, String construct) {
+    String text = block.environment().context().getParameters().readLiteral(literal);
+    if (!literal.numeric() || !NumericLiterals.inferType(text).equals(DataType.INTEGER)) {
+      throw createError(
+          SqlState.SYNTAX_ERROR, literal.position(), "non-integer constant in %s", construct);
+    }
+    int ordinal = Integer.parseInt(text);
+    if (ordinal < 1 || ordinal > names.size()) {
+      throw createError(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          literal.position(),
+          "%s position %d is not in select list",
+          construct,
+          ordinal);
+    }
+    return ordinal;
+  }
+}

@@ -1,0 +1,101 @@
+package io.sluice.sql.binder;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.Values;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.binder.ParameterSource.SessionValue;
+import io.sluice.sql.catalog.VisibleCatalog;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Functions of the session and of the statement's start time. They become parameters. */
+final class SessionFunctions {
+  private final ParameterTable parameters;
+  private final TypeResolver types;
+
+  SessionFunctions(BindContext context) {
+    this.parameters = context.getParameters();
+    this.types = context.getTypes();
+  }
+
+  /** Returns the value of the call, or null if it is not one of these functions. */
+  @Nullable Expression bindCall(String name, List<Expression> arguments) {
+    return switch (name + "/" + arguments.size()) {
+      case "now/0", "current_timestamp/0", "transaction_timestamp/0", "statement_timestamp/0" ->
+          bindNow(DataType.TIMESTAMPTZ);
+      case "localtimestamp/0" -> bindNow(DataType.TIMESTAMP);
+      case "current_date/0" -> bindNow(DataType.DATE);
+      case "localtime/0", "current_time/0" -> bindNow(DataType.TIME);
+      case "current_timestamp/1" -> bindRoundedNow(DataType.TIMESTAMPTZ, arguments.getFirst());
+      case "localtimestamp/1" -> bindRoundedNow(DataType.TIMESTAMP, arguments.getFirst());
+      case "age/1" ->
+          types.resolveCall(
+              "age",
+              types.convertType(bindNow(DataType.DATE), DataType.TIMESTAMP),
+              arguments.getFirst());
+      case "current_user/0", "session_user/0", "current_role/0", "user/0" ->
+          parameters.addParameter(SessionValue.USER, DataType.TEXT);
+      case "pg_backend_pid/0" -> parameters.addParameter(SessionValue.PROCESS_ID, DataType.INTEGER);
+      case "current_database/0", "current_catalog/0" ->
+          TypeResolver.createText(VisibleCatalog.DATABASE_NAME);
+      case "current_schema/0" -> TypeResolver.createText(VisibleCatalog.DATA_SCHEMA);
+      case "current_schemas/1" ->
+          bindSchemas(types.requireType(arguments.getFirst(), DataType.BOOLEAN, name));
+      case "version/0" ->
+          types.resolveCall(
+              "concat",
+              TypeResolver.createText("PostgreSQL "),
+              bindSetting(TypeResolver.createText("server_version"), false),
+              TypeResolver.createText(" on Sluice"));
+      case "current_setting/1" -> bindSetting(arguments.getFirst(), false);
+      case "current_setting/2" ->
+          bindSetting(
+              arguments.getFirst(),
+              Values.TRUE.equals(
+                  parameters.readConstant(
+                      types.requireType(arguments.getLast(), DataType.BOOLEAN, name))));
+      case "set_config/3" -> throw QueryException.createUnsupported("set_config (use SET)");
+      default -> null;
+    };
+  }
+
+  private Expression bindNow(DataType type) {
+    return types.convertType(parameters.addParameter(SessionValue.NOW, DataType.TIMESTAMPTZ), type);
+  }
+
+  private Expression bindRoundedNow(DataType type, Expression precision) {
+    Value digitCount =
+        parameters.readConstant(types.requireType(precision, DataType.INTEGER, "a precision"));
+    if (digitCount == null || digitCount.isNull() || digitCount.toLong() < 0) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE, "precision must be a constant of at least 0");
+    }
+    return CastBinder.roundTimestamp(types, bindNow(type), digitCount.toLong());
+  }
+
+  private Expression bindSchemas(Expression includeImplicit) {
+    Expression dataSchema = TypeResolver.createText(VisibleCatalog.DATA_SCHEMA);
+    Expression all =
+        types.resolveCall(
+            "array", TypeResolver.createText(VisibleCatalog.SYSTEM_SCHEMA), dataSchema);
+    return Expressions.createCall(
+        FunctionNames.CASE,
+        all.type(),
+        includeImplicit,
+        all,
+        types.resolveCall("array", dataSchema));
+  }
+
+  private Expression bindSetting(Expression name, boolean optional) {
+    if (!Expressions.isRowIndependent(name)) {
+      throw QueryException.createUnsupported("current_setting of a column (use pg_settings)");
+    }
+    Expression text = types.requireType(name, DataType.TEXT, "current_setting");
+    return parameters.addParameter(new ParameterSource.Setting(text, optional), DataType.TEXT);
+  }
+}

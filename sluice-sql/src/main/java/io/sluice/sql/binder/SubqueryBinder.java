@@ -1,0 +1,147 @@
+package io.sluice.sql.binder;
+
+import io.sluice.columnar.ArrayCodec;
+import io.sluice.columnar.DataType;
+import io.sluice.plan.AggregateCall;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expression.Constant;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.ExpressionNode;
+import io.sluice.sql.ast.ExpressionNode.QuantifiedSubquery;
+import io.sluice.sql.ast.ExpressionNode.Subquery;
+import io.sluice.sql.ast.QueryNode;
+import io.sluice.sql.logical.Assignment;
+import io.sluice.sql.logical.LogicalPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Binds a subquery in an expression to the deferred columns of a dependent join. */
+final class SubqueryBinder {
+  private final ExpressionBinder binder;
+  private final QueryBlock block;
+  private final BindContext context;
+  private final OuterScope outerScope;
+
+  SubqueryBinder(ExpressionBinder binder) {
+    this.binder = binder;
+    this.block = binder.getBlock();
+    this.context = binder.getContext();
+    this.outerScope =
+        new OuterScope(
+            block.scope(),
+            block.environment().outerScope(),
+            binder.getClause().followsGrouping()
+                ? block.grouping()::findKeyColumn
+                : UnaryOperator.identity());
+  }
+
+  Expression bindSubquery(Subquery subquery) {
+    Relation relation = bindQuery(subquery.query());
+    if (subquery.kind() == ExpressionNode.SubqueryKind.EXISTS) {
+      return deferMark(LogicalPlan.SubqueryKind.EXISTS, relation.plan(), Expressions.TRUE);
+    }
+    if (relation.columns().size() != 1) {
+      throw new QueryException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
+    }
+    return subquery.kind() == ExpressionNode.SubqueryKind.SCALAR
+        ? deferScalar(relation.plan(), relation.columns()).getFirst()
+        : collectArray(relation);
+  }
+
+  /** Binds a subquery of at most one row, and returns its columns. */
+  List<ColumnReference> bindRow(QueryNode query) {
+    Relation relation = bindQuery(query);
+    return deferScalar(relation.plan(), relation.columns());
+  }
+
+  Expression bindQuantified(QuantifiedSubquery quantified) {
+    PredicateBinder predicates = new PredicateBinder(binder);
+    List<Expression> left = predicates.bindFields(quantified.left());
+    Relation relation = bindQuery(quantified.query());
+    if (left.size() != relation.columns().size()) {
+      throw new QueryException(
+          SqlState.SYNTAX_ERROR,
+          "subquery has too "
+              + (left.size() < relation.columns().size() ? "many" : "few")
+              + " columns");
+    }
+    boolean notIn = quantified.all() && quantified.symbol().equals(FunctionNames.NOT_EQUAL);
+    Expression condition =
+        predicates.compareRows(
+            notIn ? FunctionNames.EQUAL : quantified.symbol(), left, relation.columns());
+    if (quantified.all() && !notIn) {
+      condition = PredicateBinder.negatePredicate(condition);
+    }
+    Expression mark = deferMark(LogicalPlan.SubqueryKind.ANY, relation.plan(), condition);
+    return quantified.all() ? PredicateBinder.negatePredicate(mark) : mark;
+  }
+
+  private Relation bindQuery(QueryNode query) {
+    return new QueryBinder(block.environment().withOuterScope(outerScope)).bindQuery(query);
+  }
+
+  private Expression collectArray(Relation relation) {
+    ColumnReference element = relation.columns().getFirst();
+    ColumnReference array = context.allocateColumn(DataType.createArray(element.type()));
+    AggregateCall call =
+        new AggregateCall(
+            "array_agg", List.of(element), false, null, relation.order(), array.type());
+    deferScalar(
+        new LogicalPlan.Aggregate(
+            relation.plan(), List.of(), List.of(new Assignment<>(array, call))),
+        List.of(array));
+    Expression empty =
+        new Constant(ArrayCodec.encodeArray(element.type(), List.of()), array.type());
+    return Expressions.createCall(FunctionNames.COALESCE, array.type(), array, empty);
+  }
+
+  private List<ColumnReference> deferScalar(LogicalPlan subquery, List<ColumnReference> columns) {
+    PlanBuilder.DeferredColumn join =
+        createJoin(LogicalPlan.SubqueryKind.SCALAR, subquery, Expressions.TRUE, null);
+    for (ColumnReference column : columns) {
+      block
+          .builder()
+          .deferColumn(
+              column,
+              new PlanBuilder.DeferredColumn(
+                  join.inputs(),
+                  builder -> {
+                    if (!builder.hasColumn(column)) {
+                      join.definer().accept(builder);
+                    }
+                  }));
+    }
+    return columns;
+  }
+
+  private ColumnReference deferMark(
+      LogicalPlan.SubqueryKind kind, LogicalPlan subquery, Expression condition) {
+    ColumnReference mark = context.allocateColumn(DataType.BOOLEAN);
+    block.builder().deferColumn(mark, createJoin(kind, subquery, condition, mark));
+    return mark;
+  }
+
+  private PlanBuilder.DeferredColumn createJoin(
+      LogicalPlan.SubqueryKind kind,
+      LogicalPlan subquery,
+      Expression condition,
+      @Nullable ColumnReference mark) {
+    List<Expression> inputs = new ArrayList<>(outerScope.getCapturedColumns());
+    inputs.add(condition);
+    return new PlanBuilder.DeferredColumn(
+        inputs,
+        builder -> {
+          // Preparing a captured column checks that grouping has kept it.
+          outerScope.getCapturedColumns().forEach(builder::prepareExpression);
+          Expression prepared = builder.prepareExpression(condition);
+          builder.addNode(
+              input -> new LogicalPlan.DependentJoin(kind, input, subquery, prepared, mark));
+        });
+  }
+}

@@ -1,0 +1,133 @@
+package io.sluice.sql.binder;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.Value;
+import io.sluice.execution.function.FunctionCatalog;
+import io.sluice.execution.function.ResolvedFunction;
+import io.sluice.execution.function.TypeCoercion;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.Call;
+import io.sluice.plan.Expression.Constant;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Resolves overloads and inserts the conversions that they need. */
+final class TypeResolver {
+  private final ParameterTable parameters;
+
+  TypeResolver(ParameterTable parameters) {
+    this.parameters = parameters;
+  }
+
+  static boolean isUntyped(Expression expression) {
+    return expression.type().kind() == TypeKind.UNKNOWN;
+  }
+
+  static Expression createText(String text) {
+    return new Constant(Value.fromText(text), DataType.TEXT);
+  }
+
+  static Expression createInteger(int value) {
+    return new Constant(Value.fromLong(value), DataType.INTEGER);
+  }
+
+  Call resolveCall(String name, Expression... arguments) {
+    return resolveCall(name, List.of(arguments));
+  }
+
+  /** Resolves a scalar or set-returning function or an operator. */
+  Call resolveCall(String name, List<Expression> arguments) {
+    ResolvedFunction function =
+        FunctionCatalog.resolveCall(
+            name,
+            Expressions.getTypes(arguments),
+            index -> parameters.readConstant(arguments.get(index)));
+    List<Expression> typed = assignDecimalTypes(arguments, function.argumentTypes());
+    return typed.equals(arguments)
+        ? new Call(
+            function.name(), convertAll(arguments, function.argumentTypes()), function.resultType())
+        : resolveCall(name, typed);
+  }
+
+  /** Returns the common type of the branches of {@code construct}, such as CASE. */
+  DataType findCommonType(String construct, List<Expression> branches) {
+    DataType type = TypeCoercion.findCommonType(construct, Expressions.getTypes(branches));
+    List<Expression> typed =
+        assignDecimalTypes(branches, Collections.nCopies(branches.size(), type));
+    return typed.equals(branches) ? type : findCommonType(construct, typed);
+  }
+
+  /** Converts the branches of {@code construct} to their common type. */
+  List<Expression> unifyTypes(String construct, List<Expression> branches) {
+    return convertAll(
+        branches, Collections.nCopies(branches.size(), findCommonType(construct, branches)));
+  }
+
+  List<Expression> convertAll(List<Expression> expressions, List<DataType> types) {
+    List<Expression> converted = new ArrayList<>(expressions.size());
+    for (int index = 0; index < expressions.size(); index++) {
+      converted.add(convertType(expressions.get(index), types.get(index)));
+    }
+    return converted;
+  }
+
+  /** Converts {@code expression} to {@code type}; the caller has checked that a cast exists. */
+  Expression convertType(Expression expression, DataType type) {
+    if (expression.type().equals(type)) {
+      return expression;
+    }
+    if (isUntyped(expression)) {
+      return convertType(parameters.assignType(expression, type), type);
+    }
+    boolean widensNumber =
+        expression.type().isNumeric()
+            && type.isNumeric()
+            && TypeCoercion.canCastImplicitly(expression.type(), type);
+    Expression literal = widensNumber ? parameters.reparseLiteral(expression, type) : null;
+    return literal != null ? literal : Expressions.createCall(FunctionNames.CAST, type, expression);
+  }
+
+  /** Makes an expression of type UNKNOWN text. */
+  Expression resolveUntyped(Expression expression) {
+    return isUntyped(expression) ? convertType(expression, DataType.TEXT) : expression;
+  }
+
+  /** Converts the argument of {@code construct} to {@code type} by an implicit cast. */
+  Expression requireType(Expression expression, DataType type, String construct) {
+    if (!isUntyped(expression) && !TypeCoercion.canCastImplicitly(expression.type(), type)) {
+      throw new QueryException(
+          SqlState.DATATYPE_MISMATCH,
+          "argument of %s must be type %s, not type %s"
+              .formatted(construct, type, expression.type()));
+    }
+    return convertType(expression, type);
+  }
+
+  /** Gives a string literal the numeric type that holds all its digits, which pins it. */
+  Expression assignDecimalType(Expression untyped) {
+    String text = parameters.readText(untyped);
+    if (text == null) {
+      return untyped;
+    }
+    DataType type = NumericLiterals.inferType(text.strip());
+    return convertType(
+        untyped, type.isInteger() ? TypeCoercion.getUnconstrainedDecimal(type) : type);
+  }
+
+  /** A string literal that meets a decimal must not be rounded to that decimal's scale. */
+  private List<Expression> assignDecimalTypes(List<Expression> expressions, List<DataType> types) {
+    List<Expression> typed = new ArrayList<>(expressions);
+    for (int index = 0; index < typed.size(); index++) {
+      if (isUntyped(typed.get(index)) && types.get(index).kind() == TypeKind.DECIMAL) {
+        typed.set(index, assignDecimalType(typed.get(index)));
+      }
+    }
+    return typed;
+  }
+}

@@ -1,0 +1,164 @@
+package io.sluice.sql.catalog;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.PostgresType;
+import io.sluice.columnar.TypeKind;
+import io.sluice.sql.SessionContext;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/**
+ * The rows of the virtual tables that describe the schema and the session. A table, column or type
+ * is one row with the values for all tables that list it; each table picks its own columns. The
+ * session's user appears as the only role and owns everything.
+ */
+public final class CatalogRows {
+  private final VisibleCatalog catalog;
+  private final SessionContext session;
+
+  public CatalogRows(VisibleCatalog catalog, SessionContext session) {
+    this.catalog = catalog;
+    this.session = session;
+  }
+
+  /** Returns rows for {@link VirtualTables#createBatches}; none for objects that Sluice lacks. */
+  public List<Map<String, Object>> listRows(String qualifiedName) {
+    List<Map<String, Object>> rows = new ArrayList<>();
+    switch (qualifiedName.substring(qualifiedName.indexOf('.') + 1)) {
+      case "pg_namespace", "schemata" ->
+          VisibleCatalog.SCHEMA_OIDS.forEach((name, oid) ->
+              rows.add(
+                  Map.of(
+                      "oid",
+                      oid,
+                      "nspname",
+                      name,
+                      "schema_name",
+                      name,
+                      "schema_owner",
+                      session.user())));
+      case "pg_class", "tables" ->
+          catalog.assignOids().forEach((oid, table) -> rows.add(describeTable(oid, table)));
+      case "pg_tables", "pg_stat_user_tables", "table_privileges" ->
+          catalog
+              .assignOids()
+              .forEach((oid, table) -> {
+                if (!table.isVirtual()) {
+                  rows.add(describeTable(oid, table));
+                }
+              });
+      case "pg_attribute", "columns" ->
+          catalog
+              .assignOids()
+              .forEach((oid, table) ->
+                  IntStream.range(0, table.columns().size())
+                      .forEach(index -> rows.add(describeColumn(oid, table, index))));
+      case "pg_type" -> {
+        for (PostgresType type : PostgresType.values()) {
+          rows.add(describeType(type));
+          if (type.getArrayOid() != 0) {
+            rows.add(describeArrayType(type));
+          }
+        }
+      }
+      case "pg_roles", "pg_user" ->
+          rows.add(Map.of("rolname", session.user(), "usename", session.user()));
+      case "pg_database", "pg_am", "pg_collation", "pg_tablespace" -> rows.add(Map.of());
+      case "pg_settings" ->
+          session
+              .settings()
+              .forEach((name, value) -> rows.add(Map.of("name", name, "setting", value)));
+      default -> {}
+    }
+    return rows;
+  }
+
+  private Map<String, Object> describeTable(long oid, CatalogTable table) {
+    Map<String, Object> row = new HashMap<>();
+    putAll(row, oid, "oid", "relid", "attrelid");
+    putAll(row, table.name(), "relname", "tablename", "table_name");
+    putAll(row, table.schemaName(), "schemaname", "table_schema");
+    putAll(row, session.user(), "tableowner", "grantor", "grantee");
+    row.put(
+        "relnamespace", Objects.requireNonNull(VisibleCatalog.SCHEMA_OIDS.get(table.schemaName())));
+    row.put("relnatts", table.columns().size());
+    row.put("relkind", table.isOnSearchPath() ? "r" : "v");
+    row.put("table_type", table.isOnSearchPath() ? "BASE TABLE" : "VIEW");
+    return row;
+  }
+
+  private Map<String, Object> describeColumn(long tableOid, CatalogTable table, int index) {
+    Map<String, Object> row = describeTable(tableOid, table);
+    DataType type = table.columns().get(index).type();
+    PostgresType scalarType = PostgresType.findBaseType(type);
+    boolean array = type.kind() == TypeKind.ARRAY;
+    putAll(row, table.columns().get(index).name(), "attname", "column_name");
+    putAll(row, index + 1, "attnum", "ordinal_position", "dtd_identifier");
+    row.put("atttypid", PostgresType.findOid(type));
+    row.put("attlen", PostgresType.findLength(type));
+    row.put("atttypmod", PostgresType.findModifier(type));
+    row.put("attndims", array ? 1 : 0);
+    row.put("data_type", array ? "ARRAY" : scalarType.getSqlName());
+    row.put("udt_name", (array ? "_" : "") + scalarType.getTypeName());
+    int bitCount = scalarType.getLength() * Byte.SIZE;
+    row.putAll(
+        switch (type.kind()) {
+          case SMALLINT, INTEGER, BIGINT ->
+              Map.of(
+                  "numeric_precision", bitCount, "numeric_precision_radix", 2, "numeric_scale", 0);
+          case REAL -> Map.of("numeric_precision", Float.PRECISION, "numeric_precision_radix", 2);
+          case DOUBLE ->
+              Map.of("numeric_precision", Double.PRECISION, "numeric_precision_radix", 2);
+          case DECIMAL ->
+              Map.of(
+                  "numeric_precision",
+                  type.precision(),
+                  "numeric_precision_radix",
+                  10,
+                  "numeric_scale",
+                  type.scale());
+          case DATE -> Map.of("datetime_precision", 0);
+          case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> Map.of("datetime_precision", 6);
+          default -> Map.of();
+        });
+    return row;
+  }
+
+  private static Map<String, Object> describeType(PostgresType type) {
+    return Map.of(
+        "oid", type.getOid(),
+        "typname", type.getTypeName(),
+        "typlen", type.getLength(),
+        "typbyval", type.getLength() > 0 && type.getLength() <= Long.BYTES,
+        "typcategory", type.getCategory(),
+        "typarray", type.getArrayOid(),
+        "typinput", type.getTypeName() + "in",
+        "typreceive", type.getTypeName() + "recv");
+  }
+
+  private static Map<String, Object> describeArrayType(PostgresType element) {
+    return Map.of(
+        "oid",
+        element.getArrayOid(),
+        "typname",
+        "_" + element.getTypeName(),
+        "typcategory",
+        "A",
+        "typelem",
+        element.getOid(),
+        "typinput",
+        "array_in",
+        "typreceive",
+        "array_recv");
+  }
+
+  private static void putAll(Map<String, Object> row, Object value, String... columnNames) {
+    for (String columnName : columnNames) {
+      row.put(columnName, value);
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package io.sluice.sql.catalog;
+
+import io.sluice.columnar.PostgresType;
+import io.sluice.sql.parser.Identifiers;
+import io.sluice.storage.catalog.CatalogSnapshot;
+import io.sluice.storage.catalog.TableSnapshot;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The tables of one snapshot that a session may see, and the virtual tables. */
+public final class VisibleCatalog {
+  public static final String DATABASE_NAME = "sluice";
+  public static final String DATA_SCHEMA = "public";
+  public static final String SYSTEM_SCHEMA = "pg_catalog";
+
+  static final Map<String, Long> SCHEMA_OIDS =
+      Collections.unmodifiableMap(
+          new TreeMap<>(
+              Map.of(
+                  SYSTEM_SCHEMA,
+                  11L,
+                  DATA_SCHEMA,
+                  2200L,
+                  "information_schema",
+                  13_000L,
+                  "system",
+                  13_001L)));
+
+  private static final long FIRST_USER_OID = 16_384;
+
+  private final CatalogSnapshot snapshot;
+  private final Map<String, CatalogTable> dataTables = new TreeMap<>();
+
+  public VisibleCatalog(
+      CatalogSnapshot snapshot, TenantRestriction restriction, Set<String> sharedTables) {
+    this.snapshot = snapshot;
+    for (TableSnapshot table : snapshot.listTables()) {
+      int tenantColumnIndex = table.getTenantColumnIndex();
+      if (restriction != TenantRestriction.ROWS_AND_TABLES
+          || tenantColumnIndex >= 0
+          || sharedTables.contains(table.getName())) {
+        dataTables.put(
+            table.getName(),
+            new CatalogTable(
+                DATA_SCHEMA,
+                table.getName(),
+                table.getColumns(),
+                restriction == TenantRestriction.NONE ? -1 : tenantColumnIndex));
+      }
+    }
+  }
+
+  public static boolean hasSchema(String name) {
+    return SCHEMA_OIDS.containsKey(name);
+  }
+
+  /** Resolves {@code [[database.]schema.]table}, or returns null. */
+  public @Nullable CatalogTable findTable(List<String> parts) {
+    String name = parts.getLast();
+    if (parts.size() == 1) {
+      CatalogTable systemTable = VirtualTables.findTable(SYSTEM_SCHEMA + "." + name);
+      return systemTable != null ? systemTable : findDataTable(name);
+    }
+    if (parts.size() > 3 || (parts.size() == 3 && !parts.getFirst().equals(DATABASE_NAME))) {
+      return null;
+    }
+    String schemaName = parts.get(parts.size() - 2);
+    return schemaName.equals(DATA_SCHEMA)
+        ? findDataTable(name)
+        : VirtualTables.findTable(schemaName + "." + name);
+  }
+
+  /** Returns the OIDs of the tables whose names need no schema. */
+  public List<Long> listOidsOnSearchPath() {
+    return assignOids().entrySet().stream()
+        .filter(entry -> entry.getValue().isOnSearchPath())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Returns the display name of each object of an identifier type such as {@code regclass}. */
+  public Map<Long, String> mapOidsToNames(String identifierType) {
+    Map<Long, String> names = new LinkedHashMap<>();
+    mapNamesToOids(identifierType).forEach((name, oid) -> names.putIfAbsent(oid, name));
+    return names;
+  }
+
+  /** Returns the OID for each unquoted spelling of an object's name, the preferred one first. */
+  public Map<String, Long> mapNamesToOids(String identifierType) {
+    Map<String, Long> oids = new LinkedHashMap<>();
+    switch (identifierType) {
+      case "regclass" ->
+          assignOids()
+              .forEach((oid, table) -> {
+                if (table.isOnSearchPath()) {
+                  oids.putIfAbsent(table.name(), oid);
+                }
+                oids.put(table.getQualifiedName(), oid);
+              });
+      case "regtype" -> {
+        for (PostgresType type : PostgresType.values()) {
+          for (String name :
+              List.of(
+                  type.getSqlName(),
+                  type.getTypeName(),
+                  SYSTEM_SCHEMA + "." + type.getTypeName())) {
+            oids.put(name, (long) type.getOid());
+            oids.put(name + "[]", (long) type.getArrayOid());
+          }
+        }
+      }
+      case "regnamespace" -> oids.putAll(SCHEMA_OIDS);
+      default -> {}
+    }
+    return oids;
+  }
+
+  /**
+   * Returns all tables by OID. A data table's OID derives from its name, so that it is the same on
+   * every coordinator and survives the addition of other tables.
+   */
+  Map<Long, CatalogTable> assignOids() {
+    Map<Long, CatalogTable> tables = new LinkedHashMap<>();
+    VirtualTables.listTables()
+        .forEach(table -> tables.put(FIRST_USER_OID - 1 - tables.size(), table));
+    for (CatalogTable table : dataTables.values()) {
+      long oid = FIRST_USER_OID + (table.name().hashCode() >>> 2);
+      while (tables.putIfAbsent(oid, table) != null) {
+        oid++;
+      }
+    }
+    return tables;
+  }
+
+  /** A name that matches no table exactly may match the only one whose name folds to it. */
+  private @Nullable CatalogTable findDataTable(String name) {
+    CatalogTable table = dataTables.get(name);
+    if (table != null) {
+      // Fails with the cause if none of the table's files gives it a schema.
+      snapshot.findTable(name);
+      return table;
+    }
+    List<CatalogTable> matches =
+        dataTables.values().stream()
+            .filter(other -> Identifiers.foldCase(other.name()).equals(name))
+            .toList();
+    return matches.size() == 1 ? matches.getFirst() : null;
+  }
+}
