@@ -1,0 +1,39 @@
+# Optimizer: plans for shapes, from footer statistics
+
+## Problem
+
+Dashboards repeat a few statements with new literals, and the whole fixed cost of a query has to stay near 60 microseconds, so no
+optimization can run for each execution. Yet one shape covers a few hundred rows for one tenant and millions for another.
+
+## Decisions
+
+**Two plans for each shape.** The optimizer emits a single-stage plan and a distributed one, and the coordinator picks after pruning.
+The alternative, one distributed plan run with one partition, would give a small query an exchange and a second hash table for each
+aggregate.
+
+**Rewrites never read a literal.** They hold for all parameter values; the first execution's values only steer estimates. This
+shaped the cast rules: `date_column < timestamp` cannot be decided by looking at whether the timestamp is a midnight, so it becomes
+`date_column <= (timestamp - 1 microsecond)::date`. Equal literals share a parameter, which lets push-down see that both inputs of a
+join are fixed to one tenant and drop that key.
+
+**The smaller distinct count divides a join.** The textbook formula uses the larger. Footers give only upper bounds, such as
+`max - min + 1`, and for TPC-H's sparse order keys that bound is 60 million on `lineitem` at scale factor 10 against the true 15 million.
+The larger bound would estimate `lineitem` joined to `orders` at a quarter of its size; the smaller is exact whenever one side is a primary key.
+A composite key is capped by the row count of its table, since otherwise `lineitem` joined to `partsupp` is estimated at 2,400 rows
+instead of 60 million.
+
+**Decorrelation has a general case.** Correlated filters that can be lifted become join conditions. Everything else goes through
+Neumann and Kemper's domain join. Plans are trees, so the domain is computed from a copy of the outer input; the copy is the deepest
+subplan that has the outer columns, because any superset of the domain is correct. Copying the whole outer input would double the plan
+for each subquery in a select list.
+
+**No null-aware join.** `NOT IN` is an anti join and a test on two counts of the subquery. A null-aware hash join would need every partition
+to learn whether any other saw a NULL. The price is a second evaluation of the subquery.
+
+**DISTINCT aggregates partition by the argument when groups are few.** Each partition then counts its own values, and plain states are
+merged. With many groups the raw rows are partitioned by the keys, which needs one exchange instead of two.
+
+## Mistake avoided late
+
+A sort under `LIMIT` first broke ties only by the columns that the enclosing query reads. Two references to one CTE could then keep
+different rows. It now keeps the subquery's whole select list as tie-breakers.
