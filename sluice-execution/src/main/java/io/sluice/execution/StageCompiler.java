@@ -1,5 +1,6 @@
 package io.sluice.execution;
 
+import io.sluice.execution.aggregate.AggregationPlan;
 import io.sluice.execution.exchange.ExchangePlan;
 import io.sluice.execution.expression.ExpressionOperators;
 import io.sluice.execution.operator.BatchListSource;
@@ -37,7 +38,7 @@ public final class StageCompiler {
 
       case PlanNode.Union union -> _ -> new UnionOperator(union.inputs().size());
 
-      case PlanNode.Aggregate _ -> throw QueryException.createUnsupported("aggregate");
+      case PlanNode.Aggregate aggregate -> AggregationPlan.compileAggregate(aggregate);
 
       case PlanNode.Join _, PlanNode.Sort _, PlanNode.Limit _, PlanNode.Window _ ->
           throw QueryException.createUnsupported("join");

@@ -4,6 +4,7 @@ import static io.sluice.columnar.DataType.BIGINT;
 import static io.sluice.columnar.DataType.DOUBLE;
 import static io.sluice.columnar.DataType.MAX_DECIMAL_PRECISION;
 import static io.sluice.columnar.DataType.TEXT;
+import static io.sluice.columnar.decimal.DecimalTypes.QUOTIENT_SCALE;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Layout;
@@ -20,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The names, types and planning properties of the aggregate functions. */
 public final class AggregateCatalog {
-  private static final int AVERAGE_SCALE = 16;
-
   private AggregateCatalog() {}
 
   public static boolean isAggregate(String name) {
@@ -103,9 +102,13 @@ public final class AggregateCatalog {
       return List.of(BIGINT, DataType.BYTEA);
     }
     if (argument.kind() == TypeKind.INTERVAL) {
-      return Collections.nCopies(9, BIGINT);
+      return Collections.nCopies(IntervalSumAccumulator.STATE_COLUMN_COUNT, BIGINT);
     }
-    return Collections.nCopies(argument.getLayout() == Layout.INT64 ? 3 : 4, BIGINT);
+    return Collections.nCopies(
+        argument.getLayout() == Layout.INT64
+            ? IntegerSums.NARROW_STATE_COLUMN_COUNT
+            : IntegerSums.WIDE_STATE_COLUMN_COUNT,
+        BIGINT);
   }
 
   private static @Nullable AggregateSignature resolveUnary(
@@ -143,7 +146,7 @@ public final class AggregateCatalog {
       case DOUBLE, INTERVAL -> createSignature(type, type);
       case DECIMAL ->
           createSignature(
-              createWideDecimal(average ? Math.max(AVERAGE_SCALE, type.scale()) : type.scale()),
+              createWideDecimal(average ? Math.max(QUOTIENT_SCALE, type.scale()) : type.scale()),
               type);
       default -> null;
     };

@@ -19,6 +19,7 @@ final class BytesKeyColumn implements KeyColumn {
   private BytesVector inputValues = output;
   private int[] inputIndexes = VectorRows.getIdentity();
   private long[] candidateAddresses = {};
+  private int maxKeyBytes;
 
   BytesKeyColumn(StateArena arena) {
     this.arena = arena;
@@ -42,6 +43,7 @@ final class BytesKeyColumn implements KeyColumn {
     BytesVector values = inputValues;
     for (int index = 0; index < count; index++) {
       int source = inputIndexes[rows[index]];
+      maxKeyBytes = Math.max(maxKeyBytes, values.getLength(source));
       addresses.setLong(
           firstId + index,
           values.isNull(source)
@@ -84,6 +86,11 @@ final class BytesKeyColumn implements KeyColumn {
       }
     }
     return output;
+  }
+
+  @Override
+  public int getMaxKeyBytes() {
+    return maxKeyBytes;
   }
 
   private boolean matchesAddress(int row, long address) {

@@ -62,6 +62,14 @@ final class HashedKeys {
     }
   }
 
+  long getMaxKeyBytes() {
+    long byteCount = 0;
+    for (KeyColumn column : columns) {
+      byteCount += column.getMaxKeyBytes();
+    }
+    return byteCount;
+  }
+
   private void loadRows(ColumnVector[] keys, int rowCount) {
     fullHashes = arena.ensureBuffer(fullHashes, rowCount);
     hashes = arena.ensureBuffer(hashes, rowCount);

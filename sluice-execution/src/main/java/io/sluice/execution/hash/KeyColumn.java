@@ -19,6 +19,9 @@ sealed interface KeyColumn permits WordKeyColumn, BytesKeyColumn {
   /** Returns the keys with the listed ids. The result is valid until the next call. */
   FlatVector readKeys(int[] ids, int count);
 
+  /** Returns the size of the largest stored key. */
+  int getMaxKeyBytes();
+
   /** Mixes {@code word} into {@code hash}. The high bits of the result are the best. */
   static long mixWord(long hash, long word) {
     long mixed = (hash ^ word) * 0xD6E8FEB86659FD93L;

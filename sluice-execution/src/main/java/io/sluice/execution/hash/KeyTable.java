@@ -83,6 +83,11 @@ public final class KeyTable {
     cache.decodeSlots(listedSlots, count, target);
   }
 
+  /** Returns a bound on the bytes that {@link #readKeys} copies for one key. */
+  public long getMaxKeyBytes() {
+    return hashedKeys == null ? (long) Long.BYTES * layouts.length : hashedKeys.getMaxKeyBytes();
+  }
+
   private boolean prepareCache(ColumnVector[] keys, int rowCount) {
     if (!resetPending && cache.coverBatch(keys, rowCount)) {
       batchCovered = true;

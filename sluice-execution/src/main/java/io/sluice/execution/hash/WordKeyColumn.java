@@ -136,6 +136,11 @@ final class WordKeyColumn implements KeyColumn {
     return output;
   }
 
+  @Override
+  public int getMaxKeyBytes() {
+    return Long.BYTES * words.length;
+  }
+
   private boolean matchesNullFlag(int row, int id) {
     return inputWords[0][row] != NULL_WORD || input.isNull(row) == isNullKey(id);
   }

@@ -1,0 +1,214 @@
+package io.sluice.execution.aggregate;
+
+import io.sluice.columnar.Batch;
+import io.sluice.execution.operator.Operator;
+import io.sluice.execution.operator.OperatorContext;
+import io.sluice.execution.operator.OperatorStatus;
+import io.sluice.execution.state.StateArena;
+import io.sluice.runtime.memory.MemoryAccount;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An aggregation that emits each group once, after all input.
+ *
+ * <p>When memory runs short, in any phase, the table is spilled and a new one starts. After the
+ * input, the spilled DISTINCT pairs are deduplicated and folded into states, and then all spilled
+ * states are merged one partition at a time.
+ */
+final class AggregateOperator implements Operator {
+  private enum Phase {
+    READING_INPUT,
+    FOLDING_PAIRS,
+    EMITTING_TABLE,
+    MERGING_STATES
+  }
+
+  /** Spilling needs buffers of about this size, so a smaller table stays in memory. */
+  private static final long MIN_SPILL_BYTES = 1 << 20;
+
+  /** Partitions that are still too large at this level consist of single huge groups. */
+  private static final int MAX_SPILL_LEVEL = 8;
+
+  private final AggregationPlan plan;
+  private final OperatorContext context;
+  private final int level;
+  private final MemoryAccount memory;
+  private final StateArena arena;
+  private Phase phase = Phase.READING_INPUT;
+  private @Nullable AggregationTable table;
+  private @Nullable AggregationSpill spill;
+  private @Nullable SpillReplay replay;
+  private @Nullable Batch input;
+  private @Nullable Batch output;
+  private boolean spilling;
+  private int distinctInputIndex;
+  private int emittedGroupCount;
+
+  /** Creates an operator whose input has been partitioned {@code level} times by spilling. */
+  AggregateOperator(AggregationPlan plan, OperatorContext context, int level) {
+    this.plan = plan;
+    this.context = context;
+    this.level = level;
+    this.memory = context.createMemoryAccount();
+    this.arena = new StateArena(memory, context.getQuery().getMemory().getPool().getPagePool());
+  }
+
+  @Override
+  public OperatorStatus advance() {
+    if (input != null) {
+      boolean added =
+          phase == Phase.READING_INPUT
+              ? getTable().addBatch(input)
+              : getTable().addDistinctPairs(distinctInputIndex, input);
+      if (!added) {
+        return OperatorStatus.IN_PROGRESS;
+      }
+      input = null;
+    }
+    if (!spilling && shouldSpill()) {
+      startSpill(phase == Phase.EMITTING_TABLE ? Phase.MERGING_STATES : phase);
+    }
+    if (spilling) {
+      return continueSpill();
+    }
+    return switch (phase) {
+      case READING_INPUT -> OperatorStatus.NEEDS_INPUT;
+      case FOLDING_PAIRS -> foldPairs();
+      case EMITTING_TABLE -> emitTable();
+      case MERGING_STATES -> mergeStates();
+    };
+  }
+
+  @Override
+  public void addInput(Batch batch) {
+    input = batch;
+  }
+
+  @Override
+  public void finishInput() {
+    if (spill == null) {
+      phase = Phase.EMITTING_TABLE;
+    } else {
+      startSpill(Phase.FOLDING_PAIRS);
+    }
+  }
+
+  @Override
+  public Batch getOutput() {
+    return Objects.requireNonNull(output);
+  }
+
+  @Override
+  public void close() {
+    releaseTable();
+    closeReplay();
+    if (spill != null) {
+      spill.close();
+    }
+  }
+
+  private boolean shouldSpill() {
+    if (table == null || arena.getReservedBytes() < MIN_SPILL_BYTES || level == MAX_SPILL_LEVEL) {
+      return false;
+    }
+    boolean divisible =
+        table.getGroupCount() - emittedGroupCount > 1
+            || (phase == Phase.READING_INPUT && plan.distinctInputs.length > 0);
+    if (divisible) {
+      memory.markSpillable(context.getWaker());
+    } else {
+      memory.markUnspillable();
+    }
+    return divisible && (arena.isExhausted() || table.isFull());
+  }
+
+  private void startSpill(Phase nextPhase) {
+    if (spill == null) {
+      spill = new AggregationSpill(plan, context, level);
+    }
+    spill.startTable(emittedGroupCount, phase == Phase.READING_INPUT);
+    spilling = true;
+    phase = nextPhase;
+  }
+
+  private OperatorStatus continueSpill() {
+    OperatorStatus status = getSpill().writeTable(getTable());
+    if (status != OperatorStatus.FINISHED) {
+      return status;
+    }
+    releaseTable();
+    spilling = false;
+    return OperatorStatus.IN_PROGRESS;
+  }
+
+  private OperatorStatus foldPairs() {
+    if (distinctInputIndex == plan.distinctInputs.length) {
+      startSpill(Phase.MERGING_STATES);
+      return OperatorStatus.IN_PROGRESS;
+    }
+    if (replay == null) {
+      replay = getSpill().replayPairs(distinctInputIndex);
+    }
+    OperatorStatus status = replay.advance();
+    if (status == OperatorStatus.HAS_OUTPUT) {
+      input = replay.getOutput();
+    } else if (status == OperatorStatus.FINISHED) {
+      closeReplay();
+      distinctInputIndex++;
+    } else {
+      return status;
+    }
+    return OperatorStatus.IN_PROGRESS;
+  }
+
+  private OperatorStatus emitTable() {
+    AggregationTable groups = getTable();
+    if (emittedGroupCount == groups.getGroupCount()) {
+      return OperatorStatus.FINISHED;
+    }
+    output =
+        plan.writesStates
+            ? groups.readStates(emittedGroupCount, false)
+            : groups.readResults(emittedGroupCount);
+    if (output == null) {
+      return OperatorStatus.IN_PROGRESS;
+    }
+    emittedGroupCount += output.getRowCount();
+    return OperatorStatus.HAS_OUTPUT;
+  }
+
+  private OperatorStatus mergeStates() {
+    if (replay == null) {
+      replay = getSpill().replayStates();
+    }
+    OperatorStatus status = replay.advance();
+    output = status == OperatorStatus.HAS_OUTPUT ? replay.getOutput() : null;
+    return status;
+  }
+
+  private AggregationTable getTable() {
+    if (table == null) {
+      table = new AggregationTable(plan, context.getQuery(), arena);
+    }
+    return table;
+  }
+
+  private AggregationSpill getSpill() {
+    return Objects.requireNonNull(spill);
+  }
+
+  private void releaseTable() {
+    table = null;
+    output = null;
+    arena.releaseAll();
+    memory.releaseAll();
+  }
+
+  private void closeReplay() {
+    if (replay != null) {
+      replay.close();
+      replay = null;
+    }
+  }
+}

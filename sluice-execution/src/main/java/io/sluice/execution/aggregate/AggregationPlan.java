@@ -1,0 +1,177 @@
+package io.sluice.execution.aggregate;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Layout;
+import io.sluice.execution.operator.OperatorFactory;
+import io.sluice.plan.AggregateCall;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.PlanNode;
+import io.sluice.plan.PlanNode.AggregateStep;
+import io.sluice.plan.SortKey;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A compiled {@link PlanNode.Aggregate}. Immutable. */
+public final class AggregationPlan {
+  /**
+   * The columns and the FILTER that some DISTINCT calls share. Those calls are compiled to read a
+   * batch of only these columns.
+   */
+  record DistinctInput(
+      int[] columnIndexes,
+      List<DataType> types,
+      Layout[] layouts,
+      @Nullable ColumnReference filter,
+      int[] callIndexes) {}
+
+  private record DistinctKey(List<ColumnReference> columns, @Nullable ColumnReference filter) {}
+
+  final int[] keyIndexes;
+  final List<DataType> keyTypes;
+  final Layout[] keyLayouts;
+  final AggregateSpec[] specs;
+  final DistinctInput[] distinctInputs;
+
+  /** Whether each call reads one of {@link #distinctInputs}. */
+  final boolean[] distinctCalls;
+
+  /** Whether the input is keys and states rather than rows. */
+  final boolean readsStates;
+
+  /** Whether the output is keys and states rather than keys and results. */
+  final boolean writesStates;
+
+  final List<DataType> resultTypes;
+
+  /** The keys followed by the state columns of all calls. */
+  final List<DataType> stateRowTypes;
+
+  private final List<AggregateCall> calls;
+
+  private AggregationPlan(
+      List<Integer> keyIndexes,
+      List<DataType> keyTypes,
+      List<AggregateCall> calls,
+      boolean readsStates,
+      boolean writesStates) {
+    this.keyIndexes = keyIndexes.stream().mapToInt(Integer::intValue).toArray();
+    this.keyTypes = keyTypes;
+    this.keyLayouts = getLayouts(keyTypes);
+    this.calls = calls;
+    this.readsStates = readsStates;
+    this.writesStates = writesStates;
+    this.resultTypes = calls.stream().map(AggregateCall::type).toList();
+    this.specs = new AggregateSpec[calls.size()];
+    this.distinctCalls = new boolean[calls.size()];
+    Map<DistinctKey, List<Integer>> distinctCallIndexes = new LinkedHashMap<>();
+    List<DataType> stateTypes = new ArrayList<>(keyTypes);
+    for (int index = 0; index < specs.length; index++) {
+      AggregateCall call = calls.get(index);
+      distinctCalls[index] = !readsStates && call.distinct() && dependsOnDuplicates(call);
+      if (distinctCalls[index]) {
+        DistinctKey key = new DistinctKey(listColumns(call), call.filter());
+        distinctCallIndexes.computeIfAbsent(key, _ -> new ArrayList<>()).add(index);
+        call = renumberColumns(call, key.columns());
+      }
+      specs[index] = AggregateSpec.compile(call);
+      stateTypes.addAll(specs[index].stateTypes);
+    }
+    this.stateRowTypes = List.copyOf(stateTypes);
+    this.distinctInputs =
+        distinctCallIndexes.entrySet().stream()
+            .map(entry -> createDistinctInput(entry.getKey(), entry.getValue()))
+            .toArray(DistinctInput[]::new);
+  }
+
+  public static OperatorFactory compileAggregate(PlanNode.Aggregate node) {
+    int keyCount = node.keyIndexes().size();
+    boolean readsStates = node.step() == AggregateStep.FINAL;
+    AggregationPlan plan =
+        new AggregationPlan(
+            readsStates ? listPositions(keyCount) : node.keyIndexes(),
+            node.types().subList(0, keyCount),
+            node.calls(),
+            readsStates,
+            node.step() == AggregateStep.PARTIAL);
+    return plan.writesStates && plan.distinctInputs.length == 0
+        ? context -> new PartialAggregateOperator(plan, context)
+        : context -> new AggregateOperator(plan, context, 0);
+  }
+
+  /** Returns the plan that turns this one's spilled states into its output. */
+  AggregationPlan createMergePlan() {
+    return readsStates
+        ? this
+        : new AggregationPlan(listPositions(keyTypes.size()), keyTypes, calls, true, writesStates);
+  }
+
+  /** Returns the plan that removes duplicates from the spilled pairs of a DISTINCT input. */
+  AggregationPlan createDeduplicationPlan(int inputIndex) {
+    List<DataType> types = getPairTypes(inputIndex);
+    return new AggregationPlan(listPositions(types.size()), types, List.of(), true, false);
+  }
+
+  /** Returns the types of the keys followed by those of a DISTINCT input. */
+  List<DataType> getPairTypes(int inputIndex) {
+    return Stream.concat(keyTypes.stream(), distinctInputs[inputIndex].types().stream()).toList();
+  }
+
+  private static boolean dependsOnDuplicates(AggregateCall call) {
+    return switch (AggregateFunction.getFunction(call.name()).getFamily()) {
+      case EXTREMUM, BOOLEAN, CARDINALITY -> false;
+      default -> true;
+    };
+  }
+
+  private static List<ColumnReference> listColumns(AggregateCall call) {
+    return Stream.concat(call.arguments().stream(), call.orderKeys().stream().map(SortKey::column))
+        .filter(ColumnReference.class::isInstance)
+        .map(ColumnReference.class::cast)
+        .distinct()
+        .toList();
+  }
+
+  private static AggregateCall renumberColumns(AggregateCall call, List<ColumnReference> columns) {
+    List<Expression> arguments =
+        call.arguments().stream()
+            .map(argument ->
+                argument instanceof ColumnReference column
+                    ? renumberColumn(column, columns)
+                    : argument)
+            .toList();
+    List<SortKey> orderKeys =
+        call.orderKeys().stream()
+            .map(key -> key.withColumn(renumberColumn(key.column(), columns)))
+            .toList();
+    return new AggregateCall(call.name(), arguments, false, null, orderKeys, call.type());
+  }
+
+  private static ColumnReference renumberColumn(
+      ColumnReference column, List<ColumnReference> columns) {
+    return new ColumnReference(columns.indexOf(column), column.type());
+  }
+
+  private static DistinctInput createDistinctInput(DistinctKey key, List<Integer> callIndexes) {
+    List<DataType> types = key.columns().stream().map(ColumnReference::type).toList();
+    return new DistinctInput(
+        key.columns().stream().mapToInt(ColumnReference::index).toArray(),
+        types,
+        getLayouts(types),
+        key.filter(),
+        callIndexes.stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  private static Layout[] getLayouts(List<DataType> types) {
+    return types.stream().map(DataType::getLayout).toArray(Layout[]::new);
+  }
+
+  private static List<Integer> listPositions(int count) {
+    return IntStream.range(0, count).boxed().toList();
+  }
+}

@@ -1,0 +1,146 @@
+package io.sluice.execution.aggregate;
+
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.LittleEndian;
+import io.sluice.columnar.TypeKind;
+import io.sluice.execution.hash.VectorRows;
+import io.sluice.execution.state.PagedLongs;
+import io.sluice.execution.state.PagedObjects;
+import io.sluice.execution.state.StateArena;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * {@code min} and {@code max} of byte strings.
+ *
+ * <p>Each group has a prefix word: the first seven bytes, big-endian, and then the length capped at
+ * eight. Prefixes order like their strings, and a string of up to seven bytes needs nothing else.
+ */
+final class BytesExtremumAccumulator extends ResultStateAccumulator {
+  private static final int LONG_STRING = Long.BYTES;
+  private static final int ARRAY_HEADER_BYTES = 24;
+
+  /** The key of no string, since the length byte is at most eight. */
+  private static final long EMPTY_KEY = Long.MIN_VALUE;
+
+  private final DataType type;
+  private final boolean maximum;
+
+  /** Turns a prefix plus one into a key, which is greater for the string that is to be kept. */
+  private final long keyMask;
+
+  private final PagedLongs keys;
+  private final PagedObjects<byte[]> longStrings;
+  private int maxStringBytes;
+
+  BytesExtremumAccumulator(boolean maximum, DataType type, StateArena arena) {
+    super(arena);
+    this.type = type;
+    this.maximum = maximum;
+    this.keyMask = maximum ? Long.MIN_VALUE : Long.MAX_VALUE;
+    this.keys = new PagedLongs(arena, EMPTY_KEY);
+    this.longStrings = new PagedObjects<>(arena);
+  }
+
+  @Override
+  void ensureGroupCount(int groupCount) {
+    keys.ensureLength(groupCount);
+  }
+
+  @Override
+  void clearGroups(int groupCount) {
+    keys.resetPrefix(groupCount);
+    for (int group = 0; maxStringBytes > 0 && group < groupCount; group++) {
+      releaseString(group);
+    }
+  }
+
+  @Override
+  void addRows(ColumnVector[] inputs, GroupAssignment groups) {
+    BytesVector strings = (BytesVector) VectorRows.getValues(inputs[0]);
+    int[] indexes = VectorRows.getIndexes(inputs[0]);
+    byte[] data = strings.getData();
+    int[] offsets = strings.getOffsets();
+    int[] ids = groups.getGroupIds();
+    // Arrays do not order like their bytes, so they all get the same prefix.
+    boolean hasPrefixes = type.kind() != TypeKind.ARRAY;
+    for (int row = 0, rowCount = groups.getRowCount(); row < rowCount; row++) {
+      int start = offsets[indexes[row]];
+      int end = offsets[indexes[row] + 1];
+      long prefix = hasPrefixes ? readPrefix(data, start, end - start) : LONG_STRING;
+      long key = (prefix + 1) ^ keyMask;
+      long currentKey = keys.getLong(ids[row]);
+      keys.setLong(ids[row], Math.max(key, currentKey));
+      if ((byte) prefix == LONG_STRING
+          && key >= currentKey
+          && (key > currentKey || supersedesString(ids[row], data, start, end))) {
+        storeString(ids[row], data, start, end);
+      }
+    }
+  }
+
+  @Override
+  int limitGroupCount(int startGroup, int count) {
+    return limitRowCount(count, maxStringBytes);
+  }
+
+  @Override
+  void appendResults(int startGroup, int count, FlatVector target) {
+    BytesVector strings = (BytesVector) target;
+    for (int group = startGroup; group < startGroup + count; group++) {
+      long key = keys.getLong(group);
+      long prefix = (key ^ keyMask) - 1;
+      if (key == EMPTY_KEY) {
+        strings.appendNull();
+      } else if ((byte) prefix == LONG_STRING) {
+        byte[] string = Objects.requireNonNull(longStrings.getElement(group));
+        strings.appendBytes(string, 0, string.length);
+      } else {
+        byte[] data = strings.reserveData(Long.BYTES);
+        LittleEndian.writeLong(data, strings.getDataLength(), Long.reverseBytes(prefix));
+        strings.appendReserved((byte) prefix);
+      }
+    }
+  }
+
+  private static long readPrefix(byte[] data, int start, int length) {
+    long word = 0;
+    if (start + Long.BYTES <= data.length) {
+      word = LittleEndian.readLong(data, start);
+    } else {
+      for (int index = 0; index < length; index++) {
+        word |= (data[start + index] & 0xFFL) << (Byte.SIZE * index);
+      }
+    }
+    long mask = (1L << (Byte.SIZE * Math.min(length, LONG_STRING - 1))) - 1;
+    return Long.reverseBytes(word & mask) | Math.min(length, LONG_STRING);
+  }
+
+  private boolean supersedesString(int group, byte[] data, int start, int end) {
+    byte[] current = Objects.requireNonNull(longStrings.getElement(group));
+    int order = TotalOrder.compareBytes(type, data, start, end, current);
+    return maximum ? order > 0 : order < 0;
+  }
+
+  private void storeString(int group, byte[] data, int start, int end) {
+    byte[] current = longStrings.getElement(group);
+    if (current != null && current.length == end - start) {
+      System.arraycopy(data, start, current, 0, current.length);
+      return;
+    }
+    arena.reserveBytes(end - start + (current == null ? ARRAY_HEADER_BYTES : -current.length));
+    longStrings.setElement(group, Arrays.copyOfRange(data, start, end));
+    maxStringBytes = Math.max(maxStringBytes, end - start);
+  }
+
+  private void releaseString(int group) {
+    byte[] string = longStrings.getElement(group);
+    if (string != null) {
+      arena.reserveBytes(-(string.length + ARRAY_HEADER_BYTES));
+      longStrings.setElement(group, null);
+    }
+  }
+}

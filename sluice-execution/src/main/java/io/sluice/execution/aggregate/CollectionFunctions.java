@@ -1,0 +1,175 @@
+package io.sluice.execution.aggregate;
+
+import io.sluice.columnar.ArrayCodec;
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.text.JsonTree;
+import io.sluice.columnar.text.TextBuffer;
+import io.sluice.execution.aggregate.AggregateSpec.AccumulatorFactory;
+import io.sluice.execution.aggregate.HolisticAccumulator.Finisher;
+import io.sluice.execution.expression.CompiledExpression;
+import io.sluice.execution.expression.Evaluator;
+import io.sluice.execution.expression.ExpressionCompiler;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.sort.SortOrder;
+import io.sluice.plan.AggregateCall;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.SortKey;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * {@code string_agg}, {@code array_agg} and the JSON aggregates. A row holds the arguments and then
+ * the ORDER BY keys. The arguments order the rows that those keys leave tied, so that the result is
+ * the same in every arrival order.
+ */
+final class CollectionFunctions {
+  private CollectionFunctions() {}
+
+  static AccumulatorFactory createFactory(AggregateFunction function, AggregateCall call) {
+    List<DataType> types = new ArrayList<>(Expressions.getTypes(call.arguments()));
+    List<SortKey> keys = new ArrayList<>();
+    for (SortKey key : call.orderKeys()) {
+      keys.add(key.withColumn(new ColumnReference(types.size(), key.column().type())));
+      types.add(key.column().type());
+    }
+    for (int index = 0; index < call.arguments().size(); index++) {
+      keys.add(SortKey.createAscending(new ColumnReference(index, types.get(index))));
+    }
+    SortOrder order = new SortOrder(types, keys);
+    Function<QueryContext, Finisher> finisher =
+        switch (function) {
+          case STRING_AGG -> _ -> new StringJoiner();
+          case ARRAY_AGG -> _ -> new ArrayBuilder(types.getFirst().createVector());
+          default -> compileJsonBuilder(call);
+        };
+    return (query, arena) ->
+        new HolisticAccumulator(new RowElements(order, arena), finisher.apply(query), arena);
+  }
+
+  private static Function<QueryContext, Finisher> compileJsonBuilder(AggregateCall call) {
+    DataType valueType = call.arguments().getLast().type();
+    CompiledExpression conversion =
+        ExpressionCompiler.compile(
+            new Expression.Call(
+                "to_json", List.of(new ColumnReference(0, valueType)), DataType.JSON));
+    return query ->
+        new JsonBuilder(
+            call.arguments().size() == 2,
+            call.type().equals(DataType.JSONB),
+            valueType.createVector(),
+            conversion.createEvaluator(query));
+  }
+
+  private static void appendRowBytes(BytesVector source, int row, TextBuffer target) {
+    target.appendBytes(source.getData(), source.getOffset(row), source.getLength(row));
+  }
+
+  private static final class StringJoiner implements Finisher {
+    private final BytesVector parts = new BytesVector();
+
+    @Override
+    public void appendResult(ElementStore store, long[] elements, int count, FlatVector target) {
+      BytesVector strings = (BytesVector) target;
+      int length = 0;
+      for (int index = 0; index < count; index++) {
+        parts.clear();
+        if (index > 0) {
+          store.appendValue(elements[index], 1, parts);
+          if (parts.isNull(0)) {
+            parts.clear();
+          }
+        }
+        store.appendValue(elements[index], 0, parts);
+        byte[] data = strings.reserveData((long) length + parts.getDataLength());
+        System.arraycopy(
+            parts.getData(), 0, data, strings.getDataLength() + length, parts.getDataLength());
+        length += parts.getDataLength();
+      }
+      strings.appendReserved(length);
+    }
+  }
+
+  private record ArrayBuilder(FlatVector values) implements Finisher {
+    @Override
+    public void appendResult(ElementStore store, long[] elements, int count, FlatVector target) {
+      values.clear();
+      for (int index = 0; index < count; index++) {
+        store.appendValue(elements[index], 0, values);
+      }
+      ArrayCodec.appendArray(values, 0, count, (BytesVector) target);
+    }
+  }
+
+  /** Writes PostgreSQL's spacing for json, and converts that text for jsonb. */
+  private static final class JsonBuilder implements Finisher {
+    private final boolean object;
+    private final boolean canonical;
+    private final FlatVector values;
+    private final Evaluator conversion;
+    private final BytesVector key = new BytesVector();
+    private final TextBuffer text = new TextBuffer();
+
+    JsonBuilder(boolean object, boolean canonical, FlatVector values, Evaluator conversion) {
+      this.object = object;
+      this.canonical = canonical;
+      this.values = values;
+      this.conversion = conversion;
+    }
+
+    @Override
+    public void appendResult(ElementStore store, long[] elements, int count, FlatVector target) {
+      text.clear();
+      text.appendText(object ? "{ " : "[");
+      for (int start = 0; start < count; start += Batch.MAX_ROW_COUNT) {
+        appendMembers(store, elements, start, Math.min(count - start, Batch.MAX_ROW_COUNT));
+      }
+      text.appendText(object ? " }" : "]");
+      if (canonical) {
+        Object document = JsonTree.parseJson(text.getBytes(), 0, text.getLength());
+        text.clear();
+        JsonTree.appendJsonb(document, text);
+      }
+      ((BytesVector) target).appendBytes(text.getBytes(), 0, text.getLength());
+    }
+
+    private void appendMembers(ElementStore store, long[] elements, int start, int count) {
+      values.clear();
+      for (int row = 0; row < count; row++) {
+        store.appendValue(elements[start + row], object ? 1 : 0, values);
+      }
+      BytesVector members =
+          (BytesVector) conversion.evaluateFlat(new Batch(count, new ColumnVector[] {values}));
+      for (int row = 0; row < count; row++) {
+        text.appendText(start + row == 0 ? "" : ", ");
+        if (object) {
+          appendKey(store, elements[start + row]);
+        }
+        if (members.isNull(row)) {
+          text.appendText("null");
+        } else {
+          appendRowBytes(members, row, text);
+        }
+      }
+    }
+
+    private void appendKey(ElementStore store, long element) {
+      key.clear();
+      store.appendValue(element, 0, key);
+      if (key.isNull(0)) {
+        throw new QueryException(
+            SqlState.NULL_VALUE_NOT_ALLOWED, "null value not allowed for object key");
+      }
+      JsonTree.appendString(key.getData(), 0, key.getDataLength(), text);
+      text.appendText(" : ");
+    }
+  }
+}

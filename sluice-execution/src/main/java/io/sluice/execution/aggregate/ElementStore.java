@@ -1,0 +1,26 @@
+package io.sluice.execution.aggregate;
+
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import java.util.List;
+
+/** Represents each input row of a {@link HolisticAccumulator} by one long, its element. */
+sealed interface ElementStore permits WordElements, RowElements {
+  List<DataType> getColumnTypes();
+
+  /** Writes the element of each row to {@code elements}. */
+  void encodeRows(ColumnVector[] columns, int rowCount, long[] elements);
+
+  /** Compares in the order of the call. Only the elements of identical rows tie. */
+  int compareElements(long left, long right);
+
+  /** Returns whether the first columns of two elements are equal in SQL. */
+  boolean matchesValue(long left, long right);
+
+  /** Appends one column of an element to {@code target}. */
+  void appendValue(long element, int column, FlatVector target);
+
+  /** Returns the mean size of a row. */
+  long getMeanRowBytes();
+}

@@ -1,0 +1,102 @@
+package io.sluice.execution.aggregate;
+
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.execution.hash.VectorRows;
+import io.sluice.execution.state.StateArena;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+
+/** A function of a row count and of some exact floating-point sums. */
+abstract class FloatAccumulator extends Accumulator {
+  final CountAccumulator counts;
+  final FloatSums[] sums;
+
+  FloatAccumulator(int sumCount, StateArena arena) {
+    super(arena);
+    this.counts = new CountAccumulator(arena);
+    this.sums = new FloatSums[sumCount];
+    for (int index = 0; index < sumCount; index++) {
+      sums[index] = new FloatSums(arena);
+    }
+  }
+
+  /** Appends the result of a group that has {@code rowCount} rows, which is not 0. */
+  abstract void appendResult(int group, long rowCount, Int64Vector target);
+
+  @Override
+  final void ensureGroupCount(int groupCount) {
+    counts.ensureGroupCount(groupCount);
+    for (FloatSums sum : sums) {
+      sum.ensureGroupCount(groupCount);
+    }
+  }
+
+  @Override
+  final void clearGroups(int groupCount) {
+    counts.clearGroups(groupCount);
+    for (FloatSums sum : sums) {
+      sum.clearGroups(groupCount);
+    }
+  }
+
+  @Override
+  final void mergeStates(ColumnVector[] states, GroupAssignment groups) {
+    counts.mergeStates(states, groups);
+    BytesVector encodedSums = (BytesVector) VectorRows.getValues(states[1]);
+    int[] indexes = VectorRows.getIndexes(states[1]);
+    int[] ids = groups.getGroupIds();
+    for (int row = 0; row < groups.getRowCount(); row++) {
+      int offset = encodedSums.getOffset(indexes[row]);
+      for (FloatSums sum : sums) {
+        offset = sum.addEncodedSum(ids[row], encodedSums.getData(), offset);
+      }
+    }
+  }
+
+  @Override
+  final void appendStates(int startGroup, int count, FlatVector[] targets) {
+    counts.appendStates(startGroup, count, targets);
+    BytesVector target = (BytesVector) targets[1];
+    for (int group = startGroup; group < startGroup + count; group++) {
+      int byteCount = 0;
+      for (FloatSums sum : sums) {
+        byteCount += sum.getEncodedBytes(group);
+      }
+      byte[] data = target.reserveData(byteCount);
+      int offset = target.getDataLength();
+      for (FloatSums sum : sums) {
+        offset = sum.encodeSum(group, data, offset);
+      }
+      target.appendReserved(byteCount);
+    }
+  }
+
+  @Override
+  void appendResults(int startGroup, int count, FlatVector target) {
+    for (int group = startGroup; group < startGroup + count; group++) {
+      long rowCount = counts.getCount(group);
+      if (rowCount == 0) {
+        target.appendNull();
+      } else {
+        appendResult(group, rowCount, (Int64Vector) target);
+      }
+    }
+  }
+
+  /** Returns {@code sum} of the group divided by {@code divisor}. */
+  static double computeQuotient(FloatSums sum, int group, long divisor) {
+    double nonFiniteSum = sum.getNonFiniteSum(group);
+    return nonFiniteSum != 0 ? nonFiniteSum : checkFinite(sum.roundFiniteSum(group)) / divisor;
+  }
+
+  /** Returns {@code result}, which was computed from finite values. */
+  static double checkFinite(double result) {
+    if (!Double.isFinite(result)) {
+      throw new QueryException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value out of range: overflow");
+    }
+    return result;
+  }
+}

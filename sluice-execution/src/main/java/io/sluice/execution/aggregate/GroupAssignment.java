@@ -1,0 +1,120 @@
+package io.sluice.execution.aggregate;
+
+import java.util.Arrays;
+
+/**
+ * The group of each row of a batch, either as one id per row or as runs of consecutive rows. Runs
+ * let an accumulator reduce a range in registers.
+ */
+public final class GroupAssignment {
+  private static final int[] EMPTY = {};
+
+  private int rowCount;
+  private int runCount;
+  private int[] runEnds = new int[1];
+  private int[] runGroups = new int[1];
+  private int[] ownedIds = EMPTY;
+
+  /** The id of each row, or empty while the runs are not expanded. */
+  private int[] groupIds = EMPTY;
+
+  /** Assigns each row the group in {@code groupIds}, which is kept by reference. */
+  public void setGroupIds(int[] groupIds, int rowCount) {
+    this.groupIds = groupIds;
+    this.rowCount = rowCount;
+    this.runCount = 0;
+  }
+
+  public void setSingleGroup(int group, int rowCount) {
+    resetRuns(1, rowCount);
+    runEnds[0] = rowCount;
+    runGroups[0] = group;
+  }
+
+  /** Assigns {@code groups[i]} to the rows from {@code starts[i]} up to the next start. */
+  void setRuns(int[] starts, int[] groups, int count, int rowCount) {
+    resetRuns(count, rowCount);
+    System.arraycopy(starts, 1, runEnds, 0, count - 1);
+    runEnds[count - 1] = rowCount;
+    System.arraycopy(groups, 0, runGroups, 0, count);
+  }
+
+  /** Becomes the assignment of the ascending {@code rows} of {@code source}. */
+  void selectRows(GroupAssignment source, int[] rows, int count) {
+    if (!source.hasRuns()) {
+      int[] sourceIds = source.groupIds;
+      int[] ids = getOwnedIds(count);
+      for (int index = 0; index < count; index++) {
+        ids[index] = sourceIds[rows[index]];
+      }
+      setGroupIds(ids, count);
+      return;
+    }
+    resetRuns(source.runCount, count);
+    runCount = 0;
+    for (int run = 0, start = 0; start < count; run++) {
+      int end =
+          source.runEnds[run] > rows[count - 1]
+              ? count
+              : Arrays.binarySearch(rows, start, count, source.runEnds[run]);
+      end = end < 0 ? ~end : end;
+      if (end > start) {
+        runEnds[runCount] = end;
+        runGroups[runCount++] = source.runGroups[run];
+        start = end;
+      }
+    }
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  boolean hasRuns() {
+    return runCount > 0;
+  }
+
+  int getRunCount() {
+    return runCount;
+  }
+
+  int getRunStart(int run) {
+    return run == 0 ? 0 : runEnds[run - 1];
+  }
+
+  int getRunEnd(int run) {
+    return runEnds[run];
+  }
+
+  int getRunGroup(int run) {
+    return runGroups[run];
+  }
+
+  /** Returns the group of each row, expanding any runs. */
+  int[] getGroupIds() {
+    if (groupIds == EMPTY) {
+      groupIds = getOwnedIds(rowCount);
+      for (int run = 0; run < runCount; run++) {
+        Arrays.fill(groupIds, getRunStart(run), runEnds[run], runGroups[run]);
+      }
+    }
+    return groupIds;
+  }
+
+  private void resetRuns(int count, int newRowCount) {
+    if (runEnds.length < count) {
+      runEnds = new int[2 * count];
+      runGroups = new int[2 * count];
+    }
+    runCount = count;
+    rowCount = newRowCount;
+    groupIds = EMPTY;
+  }
+
+  private int[] getOwnedIds(int count) {
+    if (ownedIds.length < count) {
+      ownedIds = new int[count + count / 4];
+    }
+    return ownedIds;
+  }
+}

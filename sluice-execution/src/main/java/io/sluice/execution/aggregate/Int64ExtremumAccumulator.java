@@ -1,0 +1,122 @@
+package io.sluice.execution.aggregate;
+
+import static io.sluice.execution.state.PagedLongs.PAGE_MASK;
+import static io.sluice.execution.state.PagedLongs.PAGE_SHIFT;
+
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.execution.state.PagedLongs;
+import io.sluice.execution.state.StateArena;
+
+/**
+ * {@code min} and {@code max} of 64-bit values. The state is the greatest key, where a key is the
+ * value for {@code max} and its complement for {@code min}. The least key also marks a group
+ * without rows; the rare groups in which it really occurs are recorded separately.
+ */
+final class Int64ExtremumAccumulator extends ResultStateAccumulator {
+  private static final long LEAST_KEY = Long.MIN_VALUE;
+
+  private final long complement;
+  private final boolean floatingPoint;
+  private final PagedLongs keys;
+  private final PagedLongs leastKeyFlags;
+  private long[] encodedDoubles = {};
+
+  Int64ExtremumAccumulator(boolean maximum, DataType type, StateArena arena) {
+    super(arena);
+    this.complement = maximum ? 0 : -1;
+    this.floatingPoint = type.isFloatingPoint();
+    this.keys = new PagedLongs(arena, LEAST_KEY);
+    this.leastKeyFlags = new PagedLongs(arena, 0);
+  }
+
+  @Override
+  void ensureGroupCount(int groupCount) {
+    keys.ensureLength(groupCount);
+  }
+
+  @Override
+  void clearGroups(int groupCount) {
+    keys.resetPrefix(groupCount);
+    leastKeyFlags.resetPrefix(groupCount);
+  }
+
+  @Override
+  void addRows(ColumnVector[] inputs, GroupAssignment groups) {
+    int rowCount = groups.getRowCount();
+    long[] values = decodeWords(inputs[0]);
+    if (floatingPoint) {
+      encodedDoubles = arena.ensureBuffer(encodedDoubles, rowCount);
+      for (int row = 0; row < rowCount; row++) {
+        encodedDoubles[row] = TotalOrder.encodeDouble(values[row]);
+      }
+      values = encodedDoubles;
+    }
+    if (groups.hasRuns() ? addRuns(values, groups) : addScattered(values, groups)) {
+      recordLeastKeys(values, groups);
+    }
+  }
+
+  @Override
+  void appendResults(int startGroup, int count, FlatVector target) {
+    int firstRow = target.extendRows(count);
+    long[] values = ((Int64Vector) target).getValues();
+    keys.copyRange(startGroup, count, values, firstRow);
+    boolean[] nulls = target.mayHaveNulls() ? target.getNulls() : null;
+    for (int index = 0; index < count; index++) {
+      long key = values[firstRow + index];
+      if (key == LEAST_KEY && !leastKeyFlags.isModified(startGroup + index)) {
+        nulls = nulls == null ? target.getWritableNulls() : nulls;
+        nulls[firstRow + index] = true;
+      }
+      long value = key ^ complement;
+      values[firstRow + index] = floatingPoint ? TotalOrder.decodeDouble(value) : value;
+    }
+  }
+
+  /** Returns whether the least key may have occurred. */
+  private boolean addRuns(long[] values, GroupAssignment groups) {
+    long mask = complement;
+    boolean hasLeastKey = false;
+    for (int run = 0; run < groups.getRunCount(); run++) {
+      long greatest = LEAST_KEY;
+      for (int row = groups.getRunStart(run), end = groups.getRunEnd(run); row < end; row++) {
+        greatest = Math.max(greatest, values[row] ^ mask);
+      }
+      int group = groups.getRunGroup(run);
+      keys.setLong(group, Math.max(keys.getLong(group), greatest));
+      hasLeastKey |= greatest == LEAST_KEY;
+    }
+    return hasLeastKey;
+  }
+
+  /** Returns whether the least key may have occurred. */
+  private boolean addScattered(long[] values, GroupAssignment groups) {
+    long[][] pages = keys.getPages();
+    int[] ids = groups.getGroupIds();
+    long mask = complement;
+    boolean hasLeastKey = false;
+    for (int row = 0, rowCount = groups.getRowCount(); row < rowCount; row++) {
+      long[] page = pages[ids[row] >>> PAGE_SHIFT];
+      int offset = ids[row] & PAGE_MASK;
+      long key = values[row] ^ mask;
+      page[offset] = Math.max(page[offset], key);
+      if (key == LEAST_KEY) {
+        hasLeastKey = true;
+      }
+    }
+    return hasLeastKey;
+  }
+
+  private void recordLeastKeys(long[] values, GroupAssignment groups) {
+    int[] ids = groups.getGroupIds();
+    for (int row = 0; row < groups.getRowCount(); row++) {
+      if ((values[row] ^ complement) == LEAST_KEY) {
+        leastKeyFlags.ensureLength(ids[row] + 1);
+        leastKeyFlags.setLong(ids[row], 1);
+      }
+    }
+  }
+}

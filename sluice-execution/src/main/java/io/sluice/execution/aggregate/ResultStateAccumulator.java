@@ -1,0 +1,22 @@
+package io.sluice.execution.aggregate;
+
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.execution.state.StateArena;
+
+/** A function whose state is its result, so that states merge as if they were input values. */
+abstract class ResultStateAccumulator extends Accumulator {
+  ResultStateAccumulator(StateArena arena) {
+    super(arena);
+  }
+
+  @Override
+  final void mergeStates(ColumnVector[] states, GroupAssignment groups) {
+    addRows(states, groups);
+  }
+
+  @Override
+  final void appendStates(int startGroup, int count, FlatVector[] targets) {
+    appendResults(startGroup, count, targets[0]);
+  }
+}

@@ -1,0 +1,84 @@
+package io.sluice.execution.aggregate;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.BatchBuilder;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.ValueOrder;
+import io.sluice.execution.sort.SortOrder;
+import io.sluice.execution.state.StateArena;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Copies of rows of any types. An element is the number of a chunk and of a row in it. */
+final class RowElements implements ElementStore {
+  private static final int CHUNK_BYTES = 32 << 10;
+
+  private final SortOrder order;
+  private final StateArena arena;
+  private final BatchBuilder builder;
+
+  /** The last chunk is a view of {@link #builder}. */
+  private final List<Batch> chunks = new ArrayList<>();
+
+  private long totalRowCount;
+  private long totalBytes;
+
+  RowElements(SortOrder order, StateArena arena) {
+    this.order = order;
+    this.arena = arena;
+    this.builder = new BatchBuilder(order.getTypes());
+    chunks.add(builder.viewBatch());
+  }
+
+  @Override
+  public List<DataType> getColumnTypes() {
+    return order.getTypes();
+  }
+
+  @Override
+  public void encodeRows(ColumnVector[] columns, int rowCount, long[] elements) {
+    if (builder.getUsedBytes() >= CHUNK_BYTES) {
+      chunks.set(chunks.size() - 1, builder.takeBatch());
+      chunks.add(builder.viewBatch());
+    }
+    long firstElement = (long) (chunks.size() - 1) << 32 | builder.getRowCount();
+    long retainedBytes = builder.getRetainedBytes();
+    builder.appendBatch(new Batch(rowCount, columns));
+    long addedBytes = builder.getRetainedBytes() - retainedBytes;
+    arena.reserveBytes(addedBytes);
+    totalBytes += addedBytes;
+    totalRowCount += rowCount;
+    for (int row = 0; row < rowCount; row++) {
+      elements[row] = firstElement + row;
+    }
+  }
+
+  @Override
+  public int compareElements(long left, long right) {
+    return order.compareRows(getChunk(left), (int) left, getChunk(right), (int) right);
+  }
+
+  @Override
+  public boolean matchesValue(long left, long right) {
+    DataType type = order.getTypes().getFirst();
+    FlatVector leftValues = (FlatVector) getChunk(left).getColumn(0);
+    FlatVector rightValues = (FlatVector) getChunk(right).getColumn(0);
+    return ValueOrder.compareRows(type, leftValues, (int) left, rightValues, (int) right) == 0;
+  }
+
+  @Override
+  public void appendValue(long element, int column, FlatVector target) {
+    target.appendRow(getChunk(element).getColumn(column), (int) element);
+  }
+
+  @Override
+  public long getMeanRowBytes() {
+    return totalBytes / Math.max(totalRowCount, 1);
+  }
+
+  private Batch getChunk(long element) {
+    return chunks.get((int) (element >>> 32));
+  }
+}
