@@ -8,7 +8,7 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +92,7 @@ public final class Aggregator {
       return batch.getColumn(column.index());
     }
     if (constants == null) {
-      constants = new IdentityHashMap<>(inputs.length);
+      constants = new HashMap<>();
     }
     DictionaryVector constant = constants.computeIfAbsent(input, this::createConstant);
     // Nothing writes the codes, so they are all 0.

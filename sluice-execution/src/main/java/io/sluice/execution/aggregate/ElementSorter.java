@@ -123,7 +123,7 @@ final class ElementSorter {
 
   private long drawElement() {
     long random = VectorHasher.hashLong(++pivotCount) >>> 32;
-    return elements[start + (int) (random * (end - start) >>> 32)];
+    return elements[start + (int) ((random * (end - start)) >>> 32)];
   }
 
   /** Lomuto's scheme with an unconditional swap, which has no branch to mispredict. */

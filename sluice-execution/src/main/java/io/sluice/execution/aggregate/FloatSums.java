@@ -212,7 +212,7 @@ final class FloatSums {
               | doubleToRawLongBits(rest - (lowPart - low)) << 1;
     }
     if (errors == 0) {
-      long count = endRow - startRow;
+      int count = endRow - startRow;
       addLimbs(group, highSum - count * highBits, lowSum - count * doubleToRawLongBits(low));
     }
     return errors == 0;
