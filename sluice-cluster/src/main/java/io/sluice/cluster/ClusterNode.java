@@ -1,0 +1,187 @@
+package io.sluice.cluster;
+
+import io.sluice.cluster.api.NodeMonitor;
+import io.sluice.cluster.api.QueryService;
+import io.sluice.cluster.config.NodeRuntime;
+import io.sluice.cluster.config.WorkerRuntime;
+import io.sluice.execution.exchange.ExchangeService;
+import io.sluice.execution.spill.SpillSpace;
+import io.sluice.runtime.io.Clock;
+import io.sluice.runtime.io.DiskTemporaryStorage;
+import io.sluice.runtime.io.EventLoop;
+import io.sluice.runtime.io.TemporaryStorage;
+import io.sluice.runtime.io.ThreadPoolIoExecutor;
+import io.sluice.runtime.io.Timer;
+import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.runtime.scheduler.ThreadPoolScheduler;
+import io.sluice.runtime.stream.StreamService;
+import io.sluice.runtime.transport.EventLoops;
+import io.sluice.runtime.transport.NettyTransport;
+import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.storage.Storage;
+import io.sluice.storage.catalog.Catalog;
+import io.sluice.storage.catalog.DirectoryCatalog;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** A {@link Node} with its threads, sockets and directories. All threads start with it. */
+public final class ClusterNode implements AutoCloseable {
+  private static final int COMPUTE_THREADS_PER_NETWORK_THREAD = 4;
+  private static final int MAX_PLANNER_THREAD_COUNT = 4;
+  private static final long PLANNER_STACK_BYTES = 8 << 20;
+
+  /** The time for the coordinators to learn of a drain, and for the last messages to leave. */
+  private static final Duration DRAIN_QUIET_PERIOD = Duration.ofMillis(100);
+
+  private final ClusterNodeConfig config;
+  private final MemoryPool pool;
+  private final EventLoops eventLoops;
+  private final ThreadPoolIoExecutor ioExecutor;
+  private final NettyTransport transport;
+  private final Node node;
+
+  /** Stops what has started, in reverse order. */
+  private final ArrayDeque<Runnable> closeActions;
+
+  private ClusterNode(ClusterNodeConfig config, ArrayDeque<Runnable> closeActions)
+      throws IOException {
+    this.config = config;
+    this.closeActions = closeActions;
+    pool = new MemoryPool(config.poolBytes());
+    int threadCount = config.threadCount();
+    eventLoops =
+        new EventLoops(
+            config.role().isWorker()
+                ? Math.ceilDiv(threadCount, COMPUTE_THREADS_PER_NETWORK_THREAD)
+                : threadCount);
+    closeActions.push(eventLoops::close);
+    ioExecutor = new ThreadPoolIoExecutor(config.role().isWorker() ? Math.max(2, threadCount) : 2);
+    closeActions.push(ioExecutor::close);
+    transport = new NettyTransport(eventLoops, config.transport());
+    closeActions.push(transport::close);
+
+    EventLoop eventLoop = eventLoops.chooseEventLoop();
+    Storage storage = new Storage(config.dataLocation(), pool, Clock.SYSTEM, ioExecutor);
+    Executor backgroundExecutor = action -> ioExecutor.execute(null, action);
+    NodeRuntime runtime =
+        new NodeRuntime(
+            Clock.SYSTEM,
+            eventLoop,
+            transport,
+            pool,
+            config.role().isCoordinator() ? startPlanners() : backgroundExecutor,
+            new CoordinatorResolver(config.coordinatorAddresses(), backgroundExecutor)
+                ::getAddresses,
+            new SecureRandom().nextLong());
+    node =
+        new Node(
+            config.settings(),
+            runtime,
+            config.role().isCoordinator() ? openCatalog(storage, eventLoop) : null,
+            config.role().isWorker() ? startWorkerRuntime(storage, eventLoop) : null);
+    closeActions.push(node::stopNode);
+    transport.acceptConnections();
+  }
+
+  /**
+   * Starts a node. On a coordinator, this blocks until the tables are listed.
+   *
+   * @throws IOException if the internal port cannot be bound
+   */
+  public static ClusterNode start(ClusterNodeConfig config) throws IOException {
+    ArrayDeque<Runnable> closeActions = new ArrayDeque<>();
+    try {
+      return new ClusterNode(config, closeActions);
+    } catch (IOException | RuntimeException failure) {
+      closeActions.forEach(Runnable::run);
+      throw failure;
+    }
+  }
+
+  /** Returns the service of a node that is a coordinator. */
+  public QueryService getQueryService() {
+    return node.getQueryService();
+  }
+
+  public NodeMonitor getMonitor() {
+    return node;
+  }
+
+  /** Returns the network threads, which client sockets share. */
+  public EventLoops getEventLoops() {
+    return eventLoops;
+  }
+
+  public NodeAddress getInternalAddress() {
+    return transport.getLocalAddress();
+  }
+
+  /** Stops taking new work, and blocks until the node is idle or {@code timeout} has passed. */
+  public void drainNode(Duration timeout) throws InterruptedException {
+    node.startDraining();
+    long startNanos = System.nanoTime();
+    boolean wasIdle = false;
+    while (System.nanoTime() - startNanos < timeout.toNanos()) {
+      Thread.sleep(DRAIN_QUIET_PERIOD);
+      boolean isIdle = node.isIdle();
+      if (isIdle && wasIdle) {
+        return;
+      }
+      wasIdle = isIdle;
+    }
+  }
+
+  /** Stops the node at once. Other coordinators retry the attempts that it held. */
+  @Override
+  public synchronized void close() {
+    while (!closeActions.isEmpty()) {
+      closeActions.pop().run();
+    }
+  }
+
+  private Executor startPlanners() {
+    int threadCount = Math.min(MAX_PLANNER_THREAD_COUNT, Math.max(2, config.threadCount()));
+    ThreadPoolExecutor executor =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform()
+                .name("sluice-planner-", 0)
+                .daemon()
+                .stackSize(PLANNER_STACK_BYTES)
+                .factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    executor.prestartAllCoreThreads();
+    closeActions.push(executor::shutdown);
+    return executor;
+  }
+
+  private Catalog openCatalog(Storage storage, Timer timer) {
+    DirectoryCatalog catalog = storage.openCatalog(config.tenantColumn());
+    closeActions.push(catalog::close);
+    catalog.startRefreshing(config.refreshInterval(), timer, ioExecutor);
+    return catalog;
+  }
+
+  private WorkerRuntime startWorkerRuntime(Storage storage, Timer timer) {
+    ThreadPoolScheduler scheduler = new ThreadPoolScheduler(config.threadCount());
+    closeActions.push(scheduler::close);
+    TemporaryStorage spillStorage =
+        new DiskTemporaryStorage(config.stateDirectory().resolve("spill"));
+    return new WorkerRuntime(
+        scheduler,
+        ioExecutor,
+        new ExchangeService(new StreamService(transport, timer), pool, config.threadCount()),
+        new SpillSpace(spillStorage, ioExecutor, config.spillLimitBytes()),
+        storage.getSegmentCache());
+  }
+}

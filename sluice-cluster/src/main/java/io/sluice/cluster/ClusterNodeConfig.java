@@ -1,0 +1,30 @@
+package io.sluice.cluster;
+
+import io.sluice.cluster.config.NodeRole;
+import io.sluice.cluster.config.NodeSettings;
+import io.sluice.runtime.transport.TransportConfig;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * All that a {@link ClusterNode} needs to start.
+ *
+ * @param threadCount the compute threads of a worker, which also size the other thread pools
+ * @param poolBytes the size of the memory pool
+ * @param spillLimitBytes the most that all spill files may hold
+ * @param coordinatorAddresses each of the form {@code HOST:PORT}; a name may stand for several
+ *     hosts
+ */
+public record ClusterNodeConfig(
+    NodeSettings settings,
+    NodeRole role,
+    String dataLocation,
+    String tenantColumn,
+    Duration refreshInterval,
+    int threadCount,
+    long poolBytes,
+    Path stateDirectory,
+    long spillLimitBytes,
+    TransportConfig transport,
+    List<String> coordinatorAddresses) {}

@@ -1,0 +1,138 @@
+package io.sluice.cluster;
+
+import io.sluice.cluster.api.NodeMonitor;
+import io.sluice.cluster.api.QueryService;
+import io.sluice.cluster.config.NodeRole;
+import io.sluice.cluster.config.NodeRuntime;
+import io.sluice.cluster.config.NodeSettings;
+import io.sluice.cluster.config.WorkerRuntime;
+import io.sluice.cluster.coordinator.Coordinator;
+import io.sluice.cluster.protocol.NodeDescription;
+import io.sluice.cluster.protocol.NodeUsage;
+import io.sluice.cluster.worker.SessionManager;
+import io.sluice.cluster.worker.Worker;
+import io.sluice.storage.catalog.Catalog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A coordinator, a worker or both, on injected services. Thread-safe. */
+public final class Node implements NodeMonitor {
+  private final NodeRuntime runtime;
+  private final SessionManager sessions;
+  private final @Nullable Coordinator coordinator;
+  private final @Nullable Worker worker;
+
+  /**
+   * Starts a node, which joins its coordinators in the background.
+   *
+   * @param catalog null unless the node is a coordinator
+   * @param workerRuntime null unless the node is a worker
+   */
+  public Node(
+      NodeSettings settings,
+      NodeRuntime runtime,
+      @Nullable Catalog catalog,
+      @Nullable WorkerRuntime workerRuntime) {
+    NodeRole role =
+        catalog == null
+            ? NodeRole.WORKER
+            : workerRuntime == null ? NodeRole.COORDINATOR : NodeRole.BOTH;
+    int threadCount = workerRuntime == null ? 0 : workerRuntime.scheduler().getThreadCount();
+    this.runtime = runtime;
+    this.sessions =
+        new SessionManager(
+            runtime,
+            new NodeDescription(
+                settings.nodeId(),
+                runtime.seed(),
+                role,
+                threadCount,
+                runtime.pool().getCapacityBytes()));
+    this.coordinator =
+        catalog == null
+            ? null
+            : new Coordinator(settings, runtime, catalog, sessions::measureUsage);
+    this.worker =
+        workerRuntime == null ? null : new Worker(settings, runtime, workerRuntime, sessions);
+    if (coordinator != null) {
+      coordinator.startCoordinating();
+    }
+    if (worker != null) {
+      worker.registerHandlers();
+    }
+    sessions.startJoining();
+  }
+
+  /** Returns the service of a node that is a coordinator. */
+  public QueryService getQueryService() {
+    return Objects.requireNonNull(coordinator, "the node is not a coordinator");
+  }
+
+  /** Stops taking new queries and attempts. Those that have begun continue. */
+  public void startDraining() {
+    if (coordinator != null) {
+      coordinator.startDraining();
+    }
+    sessions.startDraining();
+  }
+
+  /** Returns whether the node holds no query, attempt or reservation. */
+  public boolean isIdle() {
+    return sessions.isIdle() && (coordinator == null || coordinator.isIdle());
+  }
+
+  /** Fails the node's queries, cancels its attempts and stops its timers. */
+  public void stopNode() {
+    if (coordinator != null) {
+      coordinator.stopCoordinating();
+    }
+    sessions.closeSessions();
+  }
+
+  public NodeUsage measureUsage() {
+    return sessions.measureUsage();
+  }
+
+  @Override
+  public Health getHealth() {
+    return coordinator != null
+        ? coordinator.getHealth()
+        : new Health(sessions.hasSession(), false, 0);
+  }
+
+  @Override
+  public List<Metric> collectMetrics() {
+    NodeUsage usage = measureUsage();
+    List<Metric> metrics = new ArrayList<>();
+    metrics.add(
+        new Metric(
+            "sluice_memory_limit_bytes",
+            "Size of the memory pool.",
+            (double) runtime.pool().getCapacityBytes()));
+    metrics.add(
+        new Metric(
+            "sluice_memory_used_bytes",
+            "Pool bytes of queries and caches.",
+            (double) usage.usedBytes()));
+    metrics.add(
+        new Metric(
+            "sluice_memory_peak_bytes", "Most pool bytes ever used.", (double) usage.peakBytes()));
+    metrics.add(
+        new Metric(
+            "sluice_query_memory_bytes", "Pool bytes of queries.", (double) usage.queryBytes()));
+    metrics.add(
+        new Metric(
+            "sluice_live_instances",
+            "Stage instances that have not ended.",
+            (double) usage.liveInstanceCount()));
+    if (coordinator != null) {
+      metrics.addAll(coordinator.collectMetrics());
+    }
+    if (worker != null) {
+      metrics.addAll(worker.collectMetrics());
+    }
+    return metrics;
+  }
+}

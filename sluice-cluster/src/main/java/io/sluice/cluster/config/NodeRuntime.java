@@ -1,0 +1,28 @@
+package io.sluice.cluster.config;
+
+import io.sluice.runtime.io.Clock;
+import io.sluice.runtime.io.EventLoop;
+import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.runtime.transport.Transport;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * The services on which a node runs. Its logic starts no thread and never blocks, so a simulator
+ * can supply all of them.
+ *
+ * @param eventLoop runs timers and membership
+ * @param planningExecutor plans statements that miss the plan cache
+ * @param coordinatorAddresses returns the coordinators to join, without blocking
+ * @param seed determines the node's incarnation and all ids; it differs at each start
+ */
+public record NodeRuntime(
+    Clock clock,
+    EventLoop eventLoop,
+    Transport transport,
+    MemoryPool pool,
+    Executor planningExecutor,
+    Supplier<List<NodeAddress>> coordinatorAddresses,
+    long seed) {}

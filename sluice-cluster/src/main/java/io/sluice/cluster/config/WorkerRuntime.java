@@ -1,0 +1,15 @@
+package io.sluice.cluster.config;
+
+import io.sluice.execution.exchange.ExchangeService;
+import io.sluice.execution.spill.SpillSpace;
+import io.sluice.runtime.io.IoExecutor;
+import io.sluice.runtime.scheduler.Scheduler;
+import io.sluice.storage.cache.SegmentCache;
+
+/** The services that a node needs in addition to its {@link NodeRuntime} to be a worker. */
+public record WorkerRuntime(
+    Scheduler scheduler,
+    IoExecutor ioExecutor,
+    ExchangeService exchanges,
+    SpillSpace spillSpace,
+    SegmentCache segmentCache) {}

@@ -1,0 +1,255 @@
+package io.sluice.cluster.coordinator;
+
+import io.sluice.cluster.api.Backend;
+import io.sluice.cluster.api.NodeMonitor;
+import io.sluice.cluster.api.NodeSnapshot;
+import io.sluice.cluster.api.QueryHandle;
+import io.sluice.cluster.api.QueryListener;
+import io.sluice.cluster.api.QueryRequest;
+import io.sluice.cluster.api.QueryService;
+import io.sluice.cluster.api.QuerySnapshot;
+import io.sluice.cluster.api.SessionState;
+import io.sluice.cluster.api.StatementDescription;
+import io.sluice.cluster.config.NodeRuntime;
+import io.sluice.cluster.config.NodeSettings;
+import io.sluice.cluster.membership.ClusterView;
+import io.sluice.cluster.membership.Member;
+import io.sluice.cluster.membership.Membership;
+import io.sluice.cluster.membership.MembershipListener;
+import io.sluice.cluster.placement.CachedQuery;
+import io.sluice.cluster.placement.QueryPlacer;
+import io.sluice.cluster.protocol.AttemptUsage;
+import io.sluice.cluster.protocol.ChunkMessage;
+import io.sluice.cluster.protocol.EndMessage;
+import io.sluice.cluster.protocol.GrantMessage;
+import io.sluice.cluster.protocol.NodeUsage;
+import io.sluice.cluster.protocol.Signal;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.VectorHasher;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.transport.Transport;
+import io.sluice.sql.OptimizedQuery;
+import io.sluice.sql.StatementPlanner;
+import io.sluice.sql.StatementTypes;
+import io.sluice.storage.catalog.Catalog;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The entry points of a coordinator, for clients and for the messages of workers. Thread-safe. */
+public final class Coordinator implements QueryService {
+  /** The plan cache and the unfinished queries each take a share of the pool's size, beside it. */
+  private static final int PLAN_CACHE_DIVISOR = 16;
+
+  private static final int QUERY_BUDGET_DIVISOR = 8;
+
+  private final CoordinatorContext context;
+  private final SignalRouter signals;
+
+  public Coordinator(
+      NodeSettings settings, NodeRuntime runtime, Catalog catalog, Supplier<NodeUsage> localUsage) {
+    long poolBytes = runtime.pool().getCapacityBytes();
+    context =
+        new CoordinatorContext(
+            settings,
+            runtime,
+            catalog,
+            new StatementPlanner<>(
+                settings.sharedTables(), poolBytes / PLAN_CACHE_DIVISOR, this::compileQuery),
+            new Membership(runtime, new MemberEvents()),
+            new QueryPlacer(settings.rowsPerPartition()),
+            new QueryRegistry(poolBytes / QUERY_BUDGET_DIVISOR),
+            new BackendRegistry(runtime.seed()),
+            new RetryBudget(),
+            new CoordinatorContext.Counters(new LongAdder(), new LongAdder()),
+            new ConcurrentHashMap<>(),
+            new ConcurrentHashMap<>(),
+            localUsage,
+            new AtomicLong(VectorHasher.hashLong(runtime.seed()) >>> 2 & ~1L));
+    signals = new SignalRouter(context);
+  }
+
+  /** Registers the message handlers and starts to accept workers. */
+  public void startCoordinating() {
+    Transport transport = context.runtime().transport();
+    transport.registerHandler(
+        EndMessage.TYPE,
+        (_, end) -> routeToAttempt(end.usage().attemptId(), Attempt::handleEnd, end));
+    transport.registerHandler(
+        ChunkMessage.TYPE,
+        (_, chunk) -> routeToAttempt(chunk.attemptId(), Attempt::handleChunk, chunk));
+    transport.registerHandler(
+        GrantMessage.TYPE,
+        (_, grant) ->
+            routeToAttempt(
+                ReservationSequence.getAttemptId(grant.reservationId()),
+                (attempt, _) -> attempt.handleGrant(),
+                grant));
+    signals.registerHandlers();
+    context.membership().startProbing();
+  }
+
+  /** Refuses further queries with a retryable error. */
+  public void startDraining() {
+    context.queries().startDraining();
+  }
+
+  /** Returns whether no query runs or waits. */
+  public boolean isIdle() {
+    return context.queries().getExecutions().isEmpty();
+  }
+
+  /** Fails the unfinished queries and stops probing. */
+  public void stopCoordinating() {
+    startDraining();
+    QueryException reason =
+        new QueryException(SqlState.ADMIN_SHUTDOWN, "the coordinator is shutting down");
+    context.queries().getExecutions().forEach(execution -> execution.cancelQuery(reason));
+    context.membership().stopProbing();
+  }
+
+  public NodeMonitor.Health getHealth() {
+    ClusterView view = context.membership().getView();
+    int workerCount = view.hasActiveWorker() ? view.workers().getWorkerCount() : 0;
+    return new NodeMonitor.Health(
+        workerCount > 0 && !context.queries().isDraining(), true, workerCount);
+  }
+
+  public List<NodeMonitor.Metric> collectMetrics() {
+    return List.of(
+        new NodeMonitor.Metric(
+            "sluice_active_workers",
+            "Workers that get new queries.",
+            getHealth().activeWorkerCount()),
+        new NodeMonitor.Metric(
+            "sluice_unfinished_queries",
+            "Queries that run or wait.",
+            context.queries().getExecutions().size()),
+        new NodeMonitor.Metric(
+            "sluice_retries_total",
+            "Attempts started after a failure.",
+            context.counters().retryCount().doubleValue()),
+        new NodeMonitor.Metric(
+            "sluice_hedges_total",
+            "Attempts started beside one that waits for a suspected worker.",
+            context.counters().hedgeCount().doubleValue()));
+  }
+
+  @Override
+  public CompletableFuture<StatementDescription> describeStatement(
+      SessionState session, String sql, List<DataType> declaredTypes) {
+    CompletableFuture<StatementDescription> description = new CompletableFuture<>();
+    Runnable describeAction =
+        () -> {
+          try {
+            StatementTypes types =
+                context
+                    .planner()
+                    .describeStatement(
+                        sql, declaredTypes, session, context.catalog().getSnapshot());
+            description.complete(
+                new StatementDescription(types.placeholderTypes(), types.columns()));
+          } catch (RuntimeException | Error failure) {
+            description.completeExceptionally(QueryException.wrapFailure(failure));
+          }
+        };
+    context.runtime().planningExecutor().execute(describeAction);
+    return description;
+  }
+
+  @Override
+  public QueryHandle startQuery(QueryRequest request, QueryListener listener) {
+    QueryExecution execution = new QueryExecution(context, signals, request, listener);
+    execution.startQuery();
+    return execution;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> cancelQuery(SessionState requester, String queryId) {
+    Long sequenceId = QueryRecord.parseQueryId(queryId);
+    return sequenceId == null
+        ? CompletableFuture.completedFuture(false)
+        : signals.routeSignal(
+            new Signal(Signal.Kind.CANCEL_QUERY, sequenceId, requester.tenant(), null));
+  }
+
+  @Override
+  public int registerBackend(Backend backend) {
+    return context.backends().registerBackend(backend);
+  }
+
+  @Override
+  public void unregisterBackend(int processId) {
+    context.backends().unregisterBackend(processId);
+  }
+
+  @Override
+  public void cancelBackend(int processId, byte[] secretKey) {
+    signals.routeSignal(new Signal(Signal.Kind.CANCEL_BACKEND, processId, null, secretKey));
+  }
+
+  @Override
+  public List<NodeSnapshot> listNodes() {
+    return SystemTables.listNodes(context);
+  }
+
+  @Override
+  public List<QuerySnapshot> listQueries(SessionState requester) {
+    return SystemTables.listQueries(context, requester);
+  }
+
+  @Override
+  public @Nullable QuerySnapshot findQuery(SessionState requester, String queryId) {
+    Long sequenceId = QueryRecord.parseQueryId(queryId);
+    return context.queries().listRecords(requester).stream()
+        .filter(record -> sequenceId != null && record.getSequenceId() == sequenceId)
+        .findFirst()
+        .map(record -> record.takeSnapshot(true))
+        .orElse(null);
+  }
+
+  /** Encodes the plans here if remote workers will need them, to spare the network threads. */
+  private CachedQuery compileQuery(OptimizedQuery optimized) {
+    CachedQuery query = new CachedQuery(optimized);
+    if (!context.membership().getView().members().stream().allMatch(Member::isLocal)) {
+      query.getSingleStageForm().plan().getEncodedPlan();
+      query.getDistributedForm().plan().getEncodedPlan();
+    }
+    return query;
+  }
+
+  /** A message for an unknown attempt is from an older one, and is dropped. */
+  private <T> void routeToAttempt(long attemptId, BiConsumer<Attempt, T> handler, T event) {
+    Attempt attempt = context.attempts().get(attemptId);
+    if (attempt != null) {
+      attempt.submitAction(() -> handler.accept(attempt, event));
+    }
+  }
+
+  private final class MemberEvents implements MembershipListener {
+    @Override
+    public void handleWorkerAvailable() {
+      for (AttemptSupervisor waiter : List.copyOf(context.workerWaiters().values())) {
+        waiter.getMailbox().submitAction(waiter::beginAttempt);
+      }
+    }
+
+    @Override
+    public void handleMemberFailure(Member member, String reason) {
+      for (Attempt attempt : List.copyOf(context.attempts().values())) {
+        attempt.submitAction(() -> attempt.handleMemberFailure(member, reason));
+      }
+    }
+
+    @Override
+    public void handleProgress(AttemptUsage usage) {
+      routeToAttempt(usage.attemptId(), Attempt::handleProgress, usage);
+    }
+  }
+}

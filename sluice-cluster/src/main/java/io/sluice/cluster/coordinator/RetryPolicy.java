@@ -1,0 +1,74 @@
+package io.sluice.cluster.coordinator;
+
+import io.sluice.runtime.error.QueryException;
+import java.util.concurrent.TimeUnit;
+
+/** Decides whether one query gets another attempt after a failure. Confined to its mailbox. */
+final class RetryPolicy {
+  /** The result of {@link #computeRetryDelay} for a query that fails. */
+  static final long NO_RETRY = -1;
+
+  private static final int MAX_FAILURE_COUNT = 8;
+
+  /** A rolling restart interrupts a long query once for each of its workers. */
+  private static final int MAX_PLANNED_FAILURE_COUNT = 256;
+
+  private static final int OUT_OF_MEMORY_SCALE = 8;
+  private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private final RetryBudget budget;
+  private int failureCount;
+  private int plannedFailureCount;
+  private boolean hasRetriedDamage;
+  private int memoryScale = 1;
+
+  RetryPolicy(RetryBudget budget) {
+    this.budget = budget;
+  }
+
+  /** Returns whether {@code error} depends on where and when an attempt ran. */
+  static boolean isTransient(QueryException error) {
+    return switch (error.getSqlState()) {
+      case CONNECTION_FAILURE, DATA_CORRUPTED, IO_ERROR, OUT_OF_MEMORY -> true;
+      default -> false;
+    };
+  }
+
+  /** Returns the factor by which the next attempt's memory minimum grows. */
+  int getMemoryScale() {
+    return memoryScale;
+  }
+
+  /**
+   * Records a failure, and returns the delay before the next attempt or {@link #NO_RETRY}. The
+   * first retry after a lost link is free, because it at most doubles the load.
+   *
+   * @param isPlanned whether one of the attempt's workers had announced that it stops
+   */
+  long computeRetryDelay(QueryException error, boolean isPlanned) {
+    return switch (error.getSqlState()) {
+      case CONNECTION_FAILURE -> {
+        if (isPlanned) {
+          yield ++plannedFailureCount <= MAX_PLANNED_FAILURE_COUNT ? 0 : NO_RETRY;
+        }
+        if (++failureCount == 1) {
+          yield 0;
+        }
+        yield failureCount < MAX_FAILURE_COUNT && budget.tryTakeToken()
+            ? FIRST_BACKOFF_NANOS << (failureCount - 2)
+            : NO_RETRY;
+      }
+      case DATA_CORRUPTED, IO_ERROR -> {
+        boolean isFirst = !hasRetriedDamage;
+        hasRetriedDamage = true;
+        yield isFirst && budget.tryTakeToken() ? 0 : NO_RETRY;
+      }
+      case OUT_OF_MEMORY -> {
+        boolean isFirst = memoryScale == 1;
+        memoryScale = OUT_OF_MEMORY_SCALE;
+        yield isFirst ? FIRST_BACKOFF_NANOS : NO_RETRY;
+      }
+      default -> NO_RETRY;
+    };
+  }
+}

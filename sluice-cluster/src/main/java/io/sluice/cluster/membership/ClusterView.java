@@ -1,0 +1,38 @@
+package io.sluice.cluster.membership;
+
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * The members at one moment. Immutable.
+ *
+ * @param members all nodes that have answered a probe
+ * @param workers the workers for new attempts: the active ones or, if there is none, the suspected
+ * @param connectedWorkers the subset of {@code workers} for attempts that span several of them
+ */
+public record ClusterView(List<Member> members, WorkerRing workers, WorkerRing connectedWorkers) {
+  /** Returns whether {@link #workers} are active rather than suspected. */
+  public boolean hasActiveWorker() {
+    return workers.getWorkerCount() > 0 && workers.getWorker(0).state == Member.State.ACTIVE;
+  }
+
+  static ClusterView createView(Collection<Member> allMembers, FailedLinks failedLinks) {
+    List<Member> members =
+        allMembers.stream().filter(member -> member.state != Member.State.JOINING).toList();
+    List<Member> workers = selectWorkers(members, Member.State.ACTIVE);
+    if (workers.isEmpty()) {
+      workers = selectWorkers(members, Member.State.SUSPECTED);
+    }
+    WorkerRing ring = new WorkerRing(workers);
+    List<Member> connected = failedLinks.selectConnectedWorkers(workers);
+    return new ClusterView(
+        members, ring, connected.size() == workers.size() ? ring : new WorkerRing(connected));
+  }
+
+  private static List<Member> selectWorkers(List<Member> members, Member.State state) {
+    return members.stream()
+        .filter(member -> member.state == state && member.getDescription().role().isWorker())
+        .filter(member -> !member.isDraining)
+        .toList();
+  }
+}

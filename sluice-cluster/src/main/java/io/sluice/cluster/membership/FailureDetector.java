@@ -1,0 +1,54 @@
+package io.sluice.cluster.membership;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Judges one node by the round trips of its probes, so a cut in either direction is detected.
+ *
+ * <p>Time is counted in ticks of the coordinator's timer. A paused or overloaded coordinator ticks
+ * less often, and so does not blame its workers. Confined to the membership's event loop.
+ */
+final class FailureDetector {
+  static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** 300 ms. A wrong suspicion costs only some hedged attempts. */
+  private static final int MIN_SUSPICION_TICKS = 6;
+
+  /** 8 s. An eviction restarts long queries, so it waits out any pause of a healthy node. */
+  static final int EVICTION_TICKS = 160;
+
+  /** Bounds the effect of one slow round trip on the mean. */
+  private static final int MAX_SAMPLE_TICKS = 20;
+
+  private int ticksSinceProbe;
+  private boolean isProbePending;
+  private double meanRoundTripTicks;
+
+  void recordTick() {
+    ticksSinceProbe++;
+  }
+
+  void recordProbe() {
+    isProbePending = true;
+    ticksSinceProbe = 0;
+  }
+
+  void recordAnswer() {
+    if (isProbePending) {
+      isProbePending = false;
+      meanRoundTripTicks += (Math.min(ticksSinceProbe, MAX_SAMPLE_TICKS) - meanRoundTripTicks) / 8;
+    }
+  }
+
+  boolean isProbeDue(int intervalTicks) {
+    return !isProbePending && ticksSinceProbe >= intervalTicks;
+  }
+
+  boolean isSuspected() {
+    return isProbePending && ticksSinceProbe >= MIN_SUSPICION_TICKS + 2 * meanRoundTripTicks;
+  }
+
+  boolean hasFailed() {
+    return isProbePending && ticksSinceProbe >= EVICTION_TICKS;
+  }
+}

@@ -1,0 +1,168 @@
+package io.sluice.cluster.membership;
+
+import io.sluice.cluster.protocol.Assignment;
+import io.sluice.cluster.protocol.JoinMessage;
+import io.sluice.cluster.protocol.NodeDescription;
+import io.sluice.cluster.protocol.NodeUsage;
+import io.sluice.cluster.protocol.ProbeMessage;
+import io.sluice.cluster.protocol.StartEncoder;
+import io.sluice.cluster.protocol.StartMessage;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.VectorHasher;
+import io.sluice.runtime.transport.Message;
+import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.runtime.transport.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** One session of a node with this coordinator. A node that joins again is a new member. */
+public final class Member {
+  /** The share of a worker's pool that one coordinator's plans and source sets may take. */
+  private static final int DICTIONARY_SHARE_DIVISOR = 32;
+
+  /** The state of a session. */
+  public enum State {
+    /** The node has not answered a probe yet. */
+    JOINING,
+    ACTIVE,
+    /** A probe is overdue. The node gets work only if no other can take it. */
+    SUSPECTED,
+    /** The node finishes its attempts and then stops. */
+    DRAINING,
+    /** The session has ended. This state is final. */
+    LEFT
+  }
+
+  final long sessionId;
+  final NodeAddress joinTarget;
+  final FailureDetector detector = new FailureDetector();
+  volatile State state = State.JOINING;
+  volatile boolean isDraining;
+  volatile NodeUsage usage = NodeUsage.NONE;
+
+  private final Transport transport;
+  private final NodeAddress address;
+  private final NodeDescription description;
+  private final long placementHash;
+  private final @Nullable StartEncoder encoder;
+  private final Map<Long, Long> remoteCpuNanos = new ConcurrentHashMap<>();
+  private final AtomicInteger attemptCount = new AtomicInteger();
+  private final AtomicInteger interactiveCount = new AtomicInteger();
+  private final AtomicLong interactiveWork = new AtomicLong();
+
+  Member(Transport transport, NodeAddress address, JoinMessage join, long sessionId) {
+    this.transport = transport;
+    this.address = address;
+    this.description = join.node();
+    this.joinTarget = join.target();
+    this.sessionId = sessionId;
+    this.placementHash = VectorHasher.hashValue(Value.fromText(description.nodeId()));
+    this.encoder =
+        address.equals(transport.getLocalAddress())
+            ? null
+            : new StartEncoder(sessionId, description.poolBytes() / DICTIONARY_SHARE_DIVISOR);
+  }
+
+  public NodeAddress getAddress() {
+    return address;
+  }
+
+  public NodeDescription getDescription() {
+    return description;
+  }
+
+  public String getNodeId() {
+    return description.nodeId();
+  }
+
+  public long getSessionId() {
+    return sessionId;
+  }
+
+  public State getState() {
+    return state;
+  }
+
+  /** Returns whether the node has announced that it stops, whatever its state is now. */
+  public boolean isDraining() {
+    return isDraining;
+  }
+
+  /** Returns whether the member is the coordinator's own node. */
+  public boolean isLocal() {
+    return encoder == null;
+  }
+
+  public NodeUsage getUsage() {
+    return usage;
+  }
+
+  /** Returns the hash of the node id, which is the same on all coordinators and after restarts. */
+  public long getPlacementHash() {
+    return placementHash;
+  }
+
+  /** Sends {@code message}, unless the session has ended. */
+  public void sendMessage(Message message) {
+    if (state != State.LEFT) {
+      transport.send(address, message);
+    }
+  }
+
+  public void sendAssignment(Assignment assignment) {
+    if (encoder == null) {
+      sendMessage(new StartMessage(sessionId, assignment));
+      return;
+    }
+    synchronized (encoder) {
+      sendMessage(encoder.encodeAssignment(assignment));
+    }
+  }
+
+  /** Adds to the next probe the CPU time that an attempt has used on other workers. */
+  public void reportRemoteCpu(long attemptId, long cpuNanos) {
+    remoteCpuNanos.put(attemptId, cpuNanos);
+  }
+
+  /**
+   * Changes the count of attempts that wait for this node. It is probed often while there are any.
+   */
+  public void addAttempts(int count) {
+    attemptCount.addAndGet(count);
+  }
+
+  /** Changes the count of interactive attempts here, and their estimated work in rows. */
+  public void addInteractiveLoad(int count, long work) {
+    interactiveCount.addAndGet(count);
+    interactiveWork.addAndGet(work);
+  }
+
+  /** Returns whether this coordinator's interactive attempts leave a thread free. */
+  public boolean hasFreeThread() {
+    return interactiveCount.get() < description.threadCount();
+  }
+
+  /** Returns the estimated work of this coordinator's interactive attempts, per thread. */
+  public long getWorkPerThread() {
+    return interactiveWork.get() / description.threadCount();
+  }
+
+  boolean isBusy() {
+    return attemptCount.get() > 0 || usage.liveInstanceCount() > 0;
+  }
+
+  void sendProbe() {
+    List<ProbeMessage.RemoteCpu> times = new ArrayList<>();
+    remoteCpuNanos.forEach((attemptId, cpuNanos) -> {
+      times.add(new ProbeMessage.RemoteCpu(attemptId, cpuNanos));
+      remoteCpuNanos.remove(attemptId, cpuNanos);
+    });
+    detector.recordProbe();
+    sendMessage(new ProbeMessage(sessionId, state == State.JOINING, times));
+  }
+}

@@ -1,0 +1,182 @@
+package io.sluice.cluster.membership;
+
+import io.sluice.cluster.config.NodeRuntime;
+import io.sluice.cluster.protocol.JoinMessage;
+import io.sluice.cluster.protocol.LinkFailureMessage;
+import io.sluice.cluster.protocol.StatusMessage;
+import io.sluice.columnar.VectorHasher;
+import io.sluice.runtime.io.EventLoop;
+import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.runtime.transport.Transport;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens, probes and ends the sessions of one coordinator. All state is confined to the event loop,
+ * and other threads read only the published {@link ClusterView}.
+ *
+ * <p>A node with outstanding work is probed every 100 ms and an idle one every second. Both
+ * intervals grow with the cluster, so that probes take a constant share of the coordinator's CPU.
+ */
+public final class Membership {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
+  private static final int BUSY_PROBE_TICKS = 2;
+  private static final int IDLE_PROBE_TICKS = 20;
+  private static final int MAX_PROBE_TICKS = 80;
+  private static final int BUSY_PROBES_PER_TICK = 100;
+  private static final int IDLE_PROBES_PER_TICK = 12;
+
+  private final NodeRuntime runtime;
+  private final MembershipListener listener;
+  private final Map<NodeAddress, Member> members = new LinkedHashMap<>();
+  private final Map<String, Member> membersById = new HashMap<>();
+  private final FailedLinks failedLinks = new FailedLinks();
+  private long sessionCount;
+  private long tickCount;
+  private boolean isViewRefreshPending;
+  private volatile ClusterView view = ClusterView.createView(List.of(), failedLinks);
+  private volatile boolean isClosed;
+
+  public Membership(NodeRuntime runtime, MembershipListener listener) {
+    this.runtime = runtime;
+    this.listener = listener;
+  }
+
+  /** Registers the message handlers and starts the timer. */
+  public void startProbing() {
+    Transport transport = runtime.transport();
+    EventLoop loop = runtime.eventLoop();
+    transport.registerHandler(
+        JoinMessage.TYPE, (sender, join) -> loop.execute(() -> handleJoin(sender, join)));
+    transport.registerHandler(
+        StatusMessage.TYPE, (sender, status) -> loop.execute(() -> handleStatus(sender, status)));
+    transport.registerHandler(
+        LinkFailureMessage.TYPE,
+        (sender, report) -> loop.execute(() -> handleWorkerLinkFailure(sender, report.peer())));
+    transport.addLinkListener(
+        (peer, reason) -> loop.execute(() -> removeMember(members.get(peer), reason)));
+    loop.scheduleAction(FailureDetector.TICK_NANOS, this::handleTick);
+  }
+
+  public ClusterView getView() {
+    return view;
+  }
+
+  public void stopProbing() {
+    isClosed = true;
+  }
+
+  private void handleJoin(NodeAddress sender, JoinMessage join) {
+    Member previous = members.get(sender);
+    if (previous != null
+        && previous.getDescription().incarnation() == join.node().incarnation()
+        && (previous.state == Member.State.JOINING || !previous.joinTarget.equals(join.target()))) {
+      return;
+    }
+    removeMember(previous, "it opened a new session");
+    removeMember(membersById.get(join.node().nodeId()), "node " + sender + " joined with its id");
+    long sessionId = VectorHasher.hashWords(runtime.seed(), ++sessionCount);
+    Member member = new Member(runtime.transport(), sender, join, sessionId);
+    members.put(sender, member);
+    membersById.put(member.getNodeId(), member);
+    member.sendProbe();
+  }
+
+  private void handleStatus(NodeAddress sender, StatusMessage status) {
+    Member member = members.get(sender);
+    if (member == null || member.sessionId != status.sessionId()) {
+      return;
+    }
+    member.detector.recordAnswer();
+    member.usage = status.usage();
+    member.isDraining = status.isDraining();
+    status.attempts().forEach(listener::handleProgress);
+    Member.State state = status.isDraining() ? Member.State.DRAINING : Member.State.ACTIVE;
+    if (member.state != state) {
+      LOGGER.info("Node {} at {} is {}", member.getNodeId(), sender, state);
+      member.state = state;
+      scheduleViewRefresh();
+    }
+  }
+
+  private void handleWorkerLinkFailure(NodeAddress sender, NodeAddress peerAddress) {
+    Member reporter = members.get(sender);
+    Member peer = members.get(peerAddress);
+    if (reporter != null && peer != null && reporter != peer) {
+      failedLinks.addLink(reporter, peer, runtime.clock().getNanos());
+      refreshView();
+    }
+  }
+
+  private void handleTick() {
+    if (isClosed) {
+      return;
+    }
+    runtime.eventLoop().scheduleAction(FailureDetector.TICK_NANOS, this::handleTick);
+    int busyTicks =
+        Math.clamp(members.size() / BUSY_PROBES_PER_TICK, BUSY_PROBE_TICKS, MAX_PROBE_TICKS);
+    int idleTicks =
+        Math.clamp(members.size() / IDLE_PROBES_PER_TICK, IDLE_PROBE_TICKS, MAX_PROBE_TICKS);
+    for (Member member : List.copyOf(members.values())) {
+      member.detector.recordTick();
+      if (member.detector.isProbeDue(member.isBusy() ? busyTicks : idleTicks)) {
+        member.sendProbe();
+      } else {
+        checkPendingProbe(member);
+      }
+    }
+    if (++tickCount % IDLE_PROBE_TICKS == 0
+        && failedLinks.removeStaleLinks(runtime.clock().getNanos())) {
+      refreshView();
+    }
+  }
+
+  private void checkPendingProbe(Member member) {
+    if (member.detector.hasFailed()) {
+      long timeoutMillis = FailureDetector.EVICTION_TICKS * FailureDetector.TICK_NANOS / 1_000_000;
+      removeMember(member, "it answered no probe within timeout_millis=" + timeoutMillis);
+    } else if (member.detector.isSuspected()
+        && (member.state == Member.State.ACTIVE || member.state == Member.State.DRAINING)) {
+      LOGGER.info("Node {} at {} is SUSPECTED", member.getNodeId(), member.getAddress());
+      member.state = Member.State.SUSPECTED;
+      refreshView();
+      listener.handleMemberFailure(member, "a probe is overdue");
+    }
+  }
+
+  private void removeMember(@Nullable Member member, String reason) {
+    if (member == null || isClosed) {
+      return;
+    }
+    LOGGER.info("Node {} at {} has left: {}", member.getNodeId(), member.getAddress(), reason);
+    members.remove(member.getAddress());
+    membersById.remove(member.getNodeId());
+    member.state = Member.State.LEFT;
+    failedLinks.removeStaleLinks(runtime.clock().getNanos());
+    refreshView();
+    listener.handleMemberFailure(member, reason);
+  }
+
+  /** Combines the refreshes for nodes that join at the same time. */
+  private void scheduleViewRefresh() {
+    if (!isViewRefreshPending) {
+      isViewRefreshPending = true;
+      runtime
+          .eventLoop()
+          .execute(() -> {
+            isViewRefreshPending = false;
+            refreshView();
+            listener.handleWorkerAvailable();
+          });
+    }
+  }
+
+  private void refreshView() {
+    view = ClusterView.createView(members.values(), failedLinks);
+  }
+}

@@ -1,0 +1,14 @@
+package io.sluice.cluster.membership;
+
+import io.sluice.cluster.protocol.AttemptUsage;
+
+/** Observes the members. Called on the membership's event loop, after the view has changed. */
+public interface MembershipListener {
+  /** Reports that some worker has become usable. */
+  void handleWorkerAvailable();
+
+  /** Reports that {@code member} is suspected, or has left for {@code reason}. */
+  void handleMemberFailure(Member member, String reason);
+
+  void handleProgress(AttemptUsage usage);
+}

@@ -1,0 +1,81 @@
+package io.sluice.cluster.membership;
+
+import io.sluice.columnar.VectorHasher;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable set of workers in the order of their placement hashes.
+ *
+ * <p>Rendezvous hashing gives each key a first and a second owner, so adding or losing a worker
+ * moves only that worker's keys, and a lost first owner is replaced by the second. Work that needs
+ * more workers takes the first owner's successors on the ring, which bounds the peers of a worker
+ * whatever the size of the cluster.
+ */
+public final class WorkerRing {
+  private static final int CACHE_SIZE = 1 << 12;
+
+  /** The positions of a key's owners. They are equal only in a ring of one worker. */
+  public record Owners(long key, int firstIndex, int secondIndex) {}
+
+  private final Member[] workers;
+  private final long[] hashes;
+  private final int threadCount;
+
+  /** Direct-mapped. Its entries are immutable, so a race costs only a repeated computation. */
+  private final @Nullable Owners[] cachedOwners;
+
+  public WorkerRing(List<Member> members) {
+    workers = members.toArray(Member[]::new);
+    Arrays.sort(workers, Comparator.comparingLong(Member::getPlacementHash));
+    hashes = Arrays.stream(workers).mapToLong(Member::getPlacementHash).toArray();
+    threadCount = members.stream().mapToInt(member -> member.getDescription().threadCount()).sum();
+    cachedOwners = new Owners[workers.length > 1 ? CACHE_SIZE : 1];
+  }
+
+  public int getWorkerCount() {
+    return workers.length;
+  }
+
+  public int getThreadCount() {
+    return threadCount;
+  }
+
+  /** Returns the worker at {@code index}, which wraps around. */
+  public Member getWorker(int index) {
+    return workers[index % workers.length];
+  }
+
+  /** Returns the owners of {@code key}. The ring must not be empty. */
+  public Owners findOwners(long key) {
+    int slot = (int) key & (cachedOwners.length - 1);
+    Owners owners = cachedOwners[slot];
+    if (owners == null || owners.key != key) {
+      owners = computeOwners(key);
+      cachedOwners[slot] = owners;
+    }
+    return owners;
+  }
+
+  private Owners computeOwners(long key) {
+    int firstIndex = 0;
+    int secondIndex = 0;
+    long firstScore = Long.MIN_VALUE;
+    long secondScore = Long.MIN_VALUE;
+    for (int index = 0; index < hashes.length; index++) {
+      long score = VectorHasher.hashWords(key, hashes[index]);
+      if (score >= firstScore) {
+        secondIndex = firstIndex;
+        secondScore = firstScore;
+        firstIndex = index;
+        firstScore = score;
+      } else if (score >= secondScore) {
+        secondIndex = index;
+        secondScore = score;
+      }
+    }
+    return new Owners(key, firstIndex, secondIndex);
+  }
+}

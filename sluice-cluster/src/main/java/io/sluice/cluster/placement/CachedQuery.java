@@ -1,0 +1,111 @@
+package io.sluice.cluster.placement;
+
+import io.sluice.columnar.Column;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.text.TextFormatter;
+import io.sluice.execution.scan.ScanConstraints;
+import io.sluice.plan.PlanNode;
+import io.sluice.plan.QueryPlan;
+import io.sluice.sql.OptimizedQuery;
+import io.sluice.storage.catalog.CatalogSnapshot;
+import io.sluice.storage.catalog.Split;
+import io.sluice.storage.catalog.TableSnapshot;
+import io.sluice.storage.source.ColumnConstraint;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What the coordinator keeps in the plan cache for one statement shape. Immutable. */
+public final class CachedQuery {
+  private record TableScan(String tableName, ScanConstraints constraints) {}
+
+  private final PlanForm singleStageForm;
+  private final PlanForm distributedForm;
+  private final List<Column> columns;
+  private final List<TableScan> scans;
+  private final List<String> virtualTableNames;
+
+  public CachedQuery(OptimizedQuery query) {
+    QueryPlan plan = query.singleStagePlan();
+    singleStageForm = PlanForm.analyzePlan(plan);
+    distributedForm = PlanForm.analyzePlan(query.distributedPlan());
+    columns = plan.columns();
+    scans =
+        plan.listScans().stream()
+            .map(scan -> new TableScan(scan.tableName(), ScanConstraints.compile(scan)))
+            .toList();
+    virtualTableNames =
+        plan.getFinalStage().listNodes(PlanNode.VirtualScan.class).stream()
+            .map(PlanNode.VirtualScan::tableName)
+            .distinct()
+            .toList();
+  }
+
+  public PlanForm getSingleStageForm() {
+    return singleStageForm;
+  }
+
+  public PlanForm getDistributedForm() {
+    return distributedForm;
+  }
+
+  public List<Column> getColumns() {
+    return columns;
+  }
+
+  public List<String> getVirtualTableNames() {
+    return virtualTableNames;
+  }
+
+  /** Selects the splits of {@code snapshot} that one execution reads. */
+  public PrunedQuery pruneScans(CatalogSnapshot snapshot, List<Value> parameters, ZoneId timeZone) {
+    List<List<Split>> splitsByScan = new ArrayList<>(scans.size());
+    String tenant = null;
+    long rowCount = 0;
+    Split largestSplit = null;
+    for (TableScan scan : scans) {
+      TableSnapshot table =
+          Objects.requireNonNull(snapshot.findTable(scan.tableName), scan.tableName);
+      List<ColumnConstraint> constraints = scan.constraints.bindConstraints(parameters, timeZone);
+      if (tenant == null) {
+        tenant = findTenant(table, constraints, timeZone);
+      }
+      List<Split> splits = table.selectSplits(constraints);
+      splitsByScan.add(splits);
+      for (Split split : splits) {
+        rowCount += split.estimatedRowCount();
+        if (largestSplit == null || outranksSplit(split, largestSplit)) {
+          largestSplit = split;
+        }
+      }
+    }
+    return new PrunedQuery(this, splitsByScan, tenant, rowCount, largestSplit);
+  }
+
+  /** A tenant's split outranks that of a shared table, which any worker can cache. */
+  private static boolean outranksSplit(Split split, Split other) {
+    if ((split.tenant() == null) != (other.tenant() == null)) {
+      return split.tenant() != null;
+    }
+    return split.estimatedRowCount() > other.estimatedRowCount();
+  }
+
+  private static @Nullable String findTenant(
+      TableSnapshot table, List<ColumnConstraint> constraints, ZoneId timeZone) {
+    if (table.getTenantColumnIndex() < 0) {
+      return null;
+    }
+    Column tenantColumn = table.getColumns().get(table.getTenantColumnIndex());
+    for (ColumnConstraint constraint : constraints) {
+      if (constraint.isEnumeration()
+          && constraint.getOperands().getRowCount() == 1
+          && constraint.getColumn().name().equals(tenantColumn.name())) {
+        return TextFormatter.formatValue(
+            tenantColumn.type(), constraint.getOperands().getValue(0), timeZone);
+      }
+    }
+    return null;
+  }
+}

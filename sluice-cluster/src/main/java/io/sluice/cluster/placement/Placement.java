@@ -1,0 +1,59 @@
+package io.sluice.cluster.placement;
+
+import io.sluice.cluster.membership.Member;
+import io.sluice.storage.catalog.Split;
+import java.util.List;
+
+/**
+ * Where one attempt runs.
+ *
+ * @param shares the first one's worker runs the stages that have one partition
+ * @param partitionCount the partitions of each parallel stage
+ * @param isInteractive whether the attempt counts in its workers' load
+ */
+public record Placement(
+    PlanForm form, List<Share> shares, int partitionCount, boolean isInteractive) {
+  /** The fixed cost of an attempt on a worker, in scanned rows. */
+  static final long ATTEMPT_COST_ROWS = 20_000;
+
+  private static final long BASE_BYTES = 256 << 10;
+  private static final long STAGE_BYTES = 32 << 10;
+  private static final long INSTANCE_BYTES = 2 << 10;
+  private static final long BYTES_PER_ROW = 2;
+  private static final long MAX_STATE_BYTES_PER_PARTITION = 4 << 20;
+  private static final int STATE_POOL_DIVISOR = 20;
+  private static final int MINIMUM_POOL_DIVISOR = 6;
+
+  /**
+   * One worker's part.
+   *
+   * @param splits by scan id
+   */
+  public record Share(Member worker, List<List<Split>> splits, long estimatedRowCount) {
+    /** Returns the estimated cost, in scanned rows. */
+    public long getWork() {
+      return ATTEMPT_COST_ROWS + estimatedRowCount;
+    }
+  }
+
+  /**
+   * Returns the memory with which a worker admits its share: fixed buffers, and some operator state
+   * for the rows that it scans. The attempt may grow beyond it, and spills if it cannot.
+   *
+   * @param scale multiplies the estimate, after an attempt has run out of memory
+   */
+  public long computeMinimumBytes(int workerIndex, int scale) {
+    Share share = shares.get(workerIndex);
+    long poolBytes = share.worker.getDescription().poolBytes();
+    int localPartitionCount = Math.ceilDiv(partitionCount, shares.size());
+    long fixedBytes =
+        BASE_BYTES
+            + STAGE_BYTES * form.stages().size()
+            + INSTANCE_BYTES * form.countInstances(localPartitionCount);
+    long maxStateBytes =
+        Math.min(
+            MAX_STATE_BYTES_PER_PARTITION * localPartitionCount, poolBytes / STATE_POOL_DIVISOR);
+    long stateBytes = Math.min(BYTES_PER_ROW * share.estimatedRowCount, maxStateBytes);
+    return Math.min((fixedBytes + stateBytes) * scale, poolBytes / MINIMUM_POOL_DIVISOR);
+  }
+}

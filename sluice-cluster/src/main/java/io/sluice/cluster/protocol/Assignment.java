@@ -1,0 +1,20 @@
+package io.sluice.cluster.protocol;
+
+import io.sluice.storage.catalog.Split;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker's part of an attempt.
+ *
+ * @param workerIndex the position in {@link AttemptDefinition#workers}
+ * @param minimumBytes the memory without which the worker does not admit the attempt
+ * @param splits by scan id
+ * @param result null except on the first worker
+ */
+public record Assignment(
+    AttemptDefinition attempt,
+    int workerIndex,
+    long minimumBytes,
+    List<List<Split>> splits,
+    @Nullable ResultDefinition result) {}

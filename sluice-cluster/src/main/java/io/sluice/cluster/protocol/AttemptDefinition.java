@@ -1,0 +1,23 @@
+package io.sluice.cluster.protocol;
+
+import io.sluice.columnar.Value;
+import io.sluice.runtime.transport.NodeAddress;
+import java.time.ZoneId;
+import java.util.List;
+
+/**
+ * What all workers of an attempt share.
+ *
+ * @param tenant the tenant to which the work is charged
+ * @param workers the first one runs the stages that have one partition
+ * @param partitionCount the partitions of each parallel stage
+ */
+public record AttemptDefinition(
+    long attemptId,
+    SharedPlan plan,
+    List<Value> parameters,
+    ZoneId timeZone,
+    String tenant,
+    List<NodeAddress> workers,
+    int partitionCount,
+    boolean isProfiled) {}

@@ -1,0 +1,79 @@
+package io.sluice.cluster.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.sluice.execution.result.ResultChunk;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.transport.Message;
+import io.sluice.runtime.transport.MessageType;
+import io.sluice.storage.source.WireFormat;
+import java.util.List;
+
+/**
+ * Reports that a worker holds nothing of an attempt any more.
+ *
+ * @param profiles one for each stage, or none if the attempt is not profiled
+ */
+public record EndMessage(AttemptUsage usage, Outcome outcome, List<StageProfile> profiles)
+    implements Message {
+  public static final MessageType<EndMessage> TYPE =
+      new MessageType<>(MessageCodes.END, EndMessage::decode);
+
+  /** How the attempt ended on the worker. */
+  public sealed interface Outcome {}
+
+  /** The worker's instances have finished or were cancelled, and none completed the result. */
+  public record Stopped() implements Outcome {}
+
+  /** The worker could not admit the attempt at once, and started nothing. */
+  public record Refused() implements Outcome {}
+
+  /** An instance or a stream failed. */
+  public record Failed(QueryException error) implements Outcome {}
+
+  /**
+   * The final stage has finished, so every stream that it depends on has verified.
+   *
+   * @param totals of the whole result, including {@code lastChunk}
+   */
+  public record Completed(ResultChunk lastChunk, ResultTotals totals) implements Outcome {}
+
+  @Override
+  public MessageType<?> getType() {
+    return TYPE;
+  }
+
+  @Override
+  public void encode(ByteBuf output) {
+    usage.encode(output);
+    switch (outcome) {
+      case Stopped _ -> output.writeByte(0);
+      case Refused _ -> output.writeByte(1);
+      case Failed(QueryException error) -> {
+        WireFormat.writeText(output.writeByte(2), error.getSqlState().name());
+        WireFormat.writeText(output, error.getMessage());
+      }
+      case Completed(ResultChunk lastChunk, ResultTotals totals) -> {
+        lastChunk.encode(output.writeByte(3));
+        totals.encode(output);
+      }
+    }
+    WireFormat.writeList(output, profiles, profile -> profile.encode(output));
+  }
+
+  private static EndMessage decode(ByteBuf input) {
+    AttemptUsage usage = AttemptUsage.decode(input);
+    Outcome outcome =
+        switch (input.readByte()) {
+          case 0 -> new Stopped();
+          case 1 -> new Refused();
+          case 2 ->
+              new Failed(
+                  new QueryException(
+                      SqlState.valueOf(WireFormat.readText(input)), WireFormat.readText(input)));
+          default -> new Completed(ResultChunk.decode(input), ResultTotals.decode(input));
+        };
+    return new EndMessage(
+        usage, outcome, WireFormat.readList(input, () -> StageProfile.decode(input)));
+  }
+}

@@ -1,0 +1,19 @@
+package io.sluice.cluster.protocol;
+
+/** The wire codes of the cluster's messages. */
+final class MessageCodes {
+  static final int JOIN = 16;
+  static final int PROBE = 17;
+  static final int STATUS = 18;
+  static final int LINK_FAILURE = 19;
+  static final int START = 20;
+  static final int RESERVE = 21;
+  static final int ATTEMPT_CONTROL = 22;
+  static final int GRANT = 23;
+  static final int CHUNK = 24;
+  static final int END = 25;
+  static final int SIGNAL = 26;
+  static final int SIGNAL_REPLY = 27;
+
+  private MessageCodes() {}
+}

@@ -1,0 +1,32 @@
+package io.sluice.cluster.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.sluice.cluster.config.NodeRole;
+import io.sluice.storage.source.WireFormat;
+
+/**
+ * What a node tells a coordinator when it joins.
+ *
+ * @param nodeId stays the same across restarts, and determines the data that a worker owns
+ * @param incarnation differs at each start of the node
+ */
+public record NodeDescription(
+    String nodeId, long incarnation, NodeRole role, int threadCount, long poolBytes) {
+  static NodeDescription decode(ByteBuf input) {
+    return new NodeDescription(
+        WireFormat.readText(input),
+        input.readLong(),
+        NodeRole.values()[input.readByte()],
+        input.readInt(),
+        input.readLong());
+  }
+
+  void encode(ByteBuf output) {
+    WireFormat.writeText(output, nodeId);
+    output
+        .writeLong(incarnation)
+        .writeByte(role.ordinal())
+        .writeInt(threadCount)
+        .writeLong(poolBytes);
+  }
+}

@@ -1,0 +1,24 @@
+package io.sluice.cluster.protocol;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * The resources that a node uses, for all coordinators together.
+ *
+ * @param queryBytes the part of {@code usedBytes} that is not cache
+ */
+public record NodeUsage(long usedBytes, long peakBytes, long queryBytes, long liveInstanceCount) {
+  public static final NodeUsage NONE = new NodeUsage(0, 0, 0, 0);
+
+  static NodeUsage decode(ByteBuf input) {
+    return new NodeUsage(input.readLong(), input.readLong(), input.readLong(), input.readLong());
+  }
+
+  void encode(ByteBuf output) {
+    output
+        .writeLong(usedBytes)
+        .writeLong(peakBytes)
+        .writeLong(queryBytes)
+        .writeLong(liveInstanceCount);
+  }
+}

@@ -1,0 +1,40 @@
+package io.sluice.cluster.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.sluice.runtime.transport.Message;
+import io.sluice.runtime.transport.MessageType;
+import io.sluice.storage.source.WireFormat;
+import java.util.List;
+
+/**
+ * Renews a session's lease and asks for a {@link StatusMessage}.
+ *
+ * @param opensSession whether the session is new, so that nothing was sent in it yet
+ */
+public record ProbeMessage(long sessionId, boolean opensSession, List<RemoteCpu> remoteCpuTimes)
+    implements Message {
+  public static final MessageType<ProbeMessage> TYPE =
+      new MessageType<>(MessageCodes.PROBE, ProbeMessage::decode);
+
+  /** The CPU time that an attempt has used on the other workers, which decays its priority. */
+  public record RemoteCpu(long attemptId, long cpuNanos) {}
+
+  @Override
+  public MessageType<?> getType() {
+    return TYPE;
+  }
+
+  @Override
+  public void encode(ByteBuf output) {
+    output.writeLong(sessionId).writeBoolean(opensSession);
+    WireFormat.writeList(
+        output, remoteCpuTimes, time -> output.writeLong(time.attemptId).writeLong(time.cpuNanos));
+  }
+
+  private static ProbeMessage decode(ByteBuf input) {
+    return new ProbeMessage(
+        input.readLong(),
+        input.readBoolean(),
+        WireFormat.readList(input, () -> new RemoteCpu(input.readLong(), input.readLong())));
+  }
+}

@@ -1,0 +1,72 @@
+package io.sluice.cluster.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.BatchCodec;
+import io.sluice.execution.operator.VirtualTableRows;
+import io.sluice.execution.result.ResultFormat;
+import io.sluice.plan.PlanNode;
+import io.sluice.plan.QueryPlan;
+import io.sluice.plan.Stage;
+import io.sluice.storage.source.WireFormat;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * What only the first worker of an attempt needs.
+ *
+ * @param deliveredPrefix what the client has from earlier attempts; the worker verifies and skips
+ *     it
+ * @param virtualRows the encoded batches of each virtual table of the plan, by name
+ */
+public record ResultDefinition(
+    ResultFormat format, ResultTotals deliveredPrefix, Map<String, List<byte[]>> virtualRows) {
+  /** Encodes a batch for {@link #virtualRows}. */
+  public static byte[] encodeBatch(Batch batch) {
+    ByteBuffer buffer = ByteBuffer.allocate(BatchCodec.getEncodedBytes(batch));
+    BatchCodec.encodeBatch(batch, buffer);
+    return buffer.array();
+  }
+
+  /** Returns the rows of the virtual scans of {@code plan}. */
+  public VirtualTableRows decodeVirtualRows(QueryPlan plan) {
+    Map<String, List<Batch>> tables = new HashMap<>();
+    for (Stage stage : plan.stages()) {
+      for (PlanNode.VirtualScan scan : stage.listNodes(PlanNode.VirtualScan.class)) {
+        tables.computeIfAbsent(
+            scan.tableName(),
+            name ->
+                Objects.requireNonNull(virtualRows.get(name), name).stream()
+                    .map(batch ->
+                        BatchCodec.decodeBatch(ByteBuffer.wrap(batch), scan.getOutputTypes()))
+                    .toList());
+      }
+    }
+    return name -> Objects.requireNonNull(tables.get(name), name);
+  }
+
+  static ResultDefinition decode(ByteBuf input) {
+    ResultFormat format = ResultFormat.decode(input);
+    ResultTotals deliveredPrefix = ResultTotals.decode(input);
+    Map<String, List<byte[]>> virtualRows = new HashMap<>();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      virtualRows.put(
+          WireFormat.readText(input),
+          WireFormat.readList(input, () -> WireFormat.readBytes(input)));
+    }
+    return new ResultDefinition(format, deliveredPrefix, virtualRows);
+  }
+
+  void encode(ByteBuf output) {
+    format.encode(output);
+    deliveredPrefix.encode(output);
+    output.writeInt(virtualRows.size());
+    virtualRows.forEach((tableName, batches) -> {
+      WireFormat.writeText(output, tableName);
+      WireFormat.writeList(output, batches, batch -> WireFormat.writeBytes(output, batch));
+    });
+  }
+}

@@ -1,0 +1,64 @@
+package io.sluice.cluster.protocol;
+
+import io.sluice.execution.operator.OperatorFactory;
+import io.sluice.plan.QueryPlan;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A plan with its encoded and compiled forms, each derived on first use. All executions of a cached
+ * statement share one instance, and a node with both roles shares it between them. Thread-safe:
+ * concurrent first uses derive equal forms.
+ */
+public final class SharedPlan {
+  private final Object key = new Object();
+  private volatile @Nullable QueryPlan plan;
+  private volatile byte @Nullable [] encodedPlan;
+  private volatile @Nullable CompiledPlan compiledPlan;
+
+  public SharedPlan(QueryPlan plan) {
+    this.plan = plan;
+  }
+
+  SharedPlan(byte[] encodedPlan) {
+    this.encodedPlan = encodedPlan;
+  }
+
+  public QueryPlan getPlan() {
+    QueryPlan result = plan;
+    if (result == null) {
+      result = PlanCodec.decodePlan(Objects.requireNonNull(encodedPlan));
+      plan = result;
+    }
+    return result;
+  }
+
+  public byte[] getEncodedPlan() {
+    byte[] result = encodedPlan;
+    if (result == null) {
+      result = PlanCodec.encodePlan(Objects.requireNonNull(plan));
+      encodedPlan = result;
+    }
+    return result;
+  }
+
+  /** Returns the compiled plan, or null if no attempt has compiled it yet. */
+  public @Nullable CompiledPlan findCompiledPlan() {
+    return compiledPlan;
+  }
+
+  /** Returns the compiled plan, whose final stage ends in the operator of {@code resultSink}. */
+  public CompiledPlan compilePlan(OperatorFactory resultSink) {
+    CompiledPlan result = compiledPlan;
+    if (result == null) {
+      result = CompiledPlan.compileStages(getPlan(), resultSink);
+      compiledPlan = result;
+    }
+    return result;
+  }
+
+  /** Returns a key that identifies this plan without retaining it. */
+  Object getKey() {
+    return key;
+  }
+}

@@ -1,0 +1,81 @@
+package io.sluice.cluster.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.sluice.columnar.Value;
+import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.storage.catalog.Split;
+import io.sluice.storage.source.SourceSet;
+import io.sluice.storage.source.WireFormat;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** Decodes the start messages of one session; see {@link StartEncoder}. Thread-safe. */
+public final class StartDecoder {
+  private final List<Object> entries = new ArrayList<>();
+
+  synchronized Assignment decodeAssignment(byte[] encodedAssignment) {
+    ByteBuf input = Unpooled.wrappedBuffer(encodedAssignment);
+    if (input.readBoolean()) {
+      entries.clear();
+    }
+    return new Assignment(
+        readAttempt(input),
+        input.readInt(),
+        input.readLong(),
+        WireFormat.readList(input, () -> readSplits(input)),
+        input.readBoolean() ? ResultDefinition.decode(input) : null);
+  }
+
+  private AttemptDefinition readAttempt(ByteBuf input) {
+    return new AttemptDefinition(
+        input.readLong(),
+        readEntry(
+            input, SharedPlan.class, content -> new SharedPlan(WireFormat.readBytes(content))),
+        WireFormat.readList(input, () -> WireFormat.readValue(input)),
+        readEntry(input, ZoneId.class, content -> ZoneId.of(WireFormat.readText(content))),
+        WireFormat.readText(input),
+        WireFormat.readList(input, () -> readEntry(input, NodeAddress.class, NodeAddress::decode)),
+        input.readInt(),
+        input.readBoolean());
+  }
+
+  private List<Split> readSplits(ByteBuf input) {
+    int splitCount = input.readInt();
+    List<Split> splits = new ArrayList<>(splitCount);
+    List<SourceSet> sets = List.of();
+    for (int index = 0; index < splitCount; index++) {
+      if (!input.readBoolean()) {
+        sets = WireFormat.readList(input, () -> readSourceSet(input));
+      }
+      Value tenant = WireFormat.readValue(input);
+      splits.add(
+          new Split(
+              sets,
+              tenant.isNull() ? null : tenant,
+              input.readShort(),
+              input.readLong(),
+              input.readLong()));
+    }
+    return splits;
+  }
+
+  private SourceSet readSourceSet(ByteBuf input) {
+    return readEntry(
+        input,
+        SourceSet.class,
+        content -> new SourceSet(content.readLong(), WireFormat.readBytes(content)));
+  }
+
+  private <T> T readEntry(ByteBuf input, Class<T> entryClass, Function<ByteBuf, T> reader) {
+    int index = input.readInt();
+    if (index != StartEncoder.NEW_ENTRY) {
+      return entryClass.cast(entries.get(index));
+    }
+    T entry = reader.apply(input);
+    entries.add(entry);
+    return entry;
+  }
+}

@@ -1,0 +1,116 @@
+package io.sluice.cluster.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.sluice.columnar.Values;
+import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.storage.catalog.Split;
+import io.sluice.storage.source.SourceSet;
+import io.sluice.storage.source.WireFormat;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Encodes the start messages of one session. Plans, source sets, addresses and time zones are sent
+ * once, and then by their index in a dictionary that the {@link StartDecoder} mirrors. When the
+ * dictionary exceeds its limit, both sides clear it. The caller serializes calls, and sends the
+ * messages in the same order.
+ */
+public final class StartEncoder {
+  static final int NEW_ENTRY = -1;
+
+  /** A decoded and compiled plan takes about this many times its encoded size. */
+  private static final int PLAN_EXPANSION = 4;
+
+  private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+  private final long sessionId;
+  private final long limitBytes;
+  private final Map<Object, Integer> entryIndexes = new HashMap<>();
+  private long dictionaryBytes;
+
+  /** Creates an encoder whose dictionary takes about {@code limitBytes} on the worker at most. */
+  public StartEncoder(long sessionId, long limitBytes) {
+    this.sessionId = sessionId;
+    this.limitBytes = limitBytes;
+  }
+
+  public StartMessage encodeAssignment(Assignment assignment) {
+    AttemptDefinition attempt = assignment.attempt();
+    // This is the only step that can fail, so it precedes all changes to the dictionary.
+    byte[] encodedPlan = attempt.plan().getEncodedPlan();
+    ByteBuf output = Unpooled.buffer(512);
+    output.writeBoolean(dictionaryBytes > limitBytes);
+    if (dictionaryBytes > limitBytes) {
+      entryIndexes.clear();
+      dictionaryBytes = 0;
+    }
+    writeAttempt(output, attempt, encodedPlan);
+    output.writeInt(assignment.workerIndex()).writeLong(assignment.minimumBytes());
+    WireFormat.writeList(output, assignment.splits(), splits -> writeSplits(output, splits));
+    ResultDefinition result = assignment.result();
+    output.writeBoolean(result != null);
+    if (result != null) {
+      result.encode(output);
+    }
+    return new StartMessage(sessionId, ByteBufUtil.getBytes(output));
+  }
+
+  private void writeAttempt(ByteBuf output, AttemptDefinition attempt, byte[] encodedPlan) {
+    output.writeLong(attempt.attemptId());
+    if (writeReference(
+        output, attempt.plan().getKey(), (long) PLAN_EXPANSION * encodedPlan.length)) {
+      WireFormat.writeBytes(output, encodedPlan);
+    }
+    WireFormat.writeList(
+        output, attempt.parameters(), value -> WireFormat.writeValue(output, value));
+    if (writeReference(output, attempt.timeZone(), 0)) {
+      WireFormat.writeText(output, attempt.timeZone().getId());
+    }
+    WireFormat.writeText(output, attempt.tenant());
+    output.writeInt(attempt.workers().size());
+    for (NodeAddress worker : attempt.workers()) {
+      if (writeReference(output, worker, 0)) {
+        worker.encode(output);
+      }
+    }
+    output.writeInt(attempt.partitionCount()).writeBoolean(attempt.isProfiled());
+  }
+
+  private void writeSplits(ByteBuf output, List<Split> splits) {
+    output.writeInt(splits.size());
+    List<SourceSet> previousSets = List.of();
+    for (Split split : splits) {
+      output.writeBoolean(split.sourceSets() == previousSets);
+      if (split.sourceSets() != previousSets) {
+        previousSets = split.sourceSets();
+        WireFormat.writeList(output, previousSets, set -> writeSourceSet(output, set));
+      }
+      WireFormat.writeValue(output, Objects.requireNonNullElse(split.tenant(), Values.NULL));
+      output
+          .writeShort(split.bucket())
+          .writeLong(split.estimatedRowCount())
+          .writeLong(split.placementKey());
+    }
+  }
+
+  private void writeSourceSet(ByteBuf output, SourceSet set) {
+    if (writeReference(output, set.id(), set.descriptor().length)) {
+      WireFormat.writeBytes(output.writeLong(set.id()), set.descriptor());
+    }
+  }
+
+  /** Writes the index of {@code key}, and returns whether the entry's content must follow. */
+  private boolean writeReference(ByteBuf output, Object key, long entryBytes) {
+    Integer index = entryIndexes.get(key);
+    output.writeInt(index == null ? NEW_ENTRY : index);
+    if (index == null) {
+      entryIndexes.put(key, entryIndexes.size());
+      dictionaryBytes += ENTRY_OVERHEAD_BYTES + entryBytes;
+    }
+    return index == null;
+  }
+}

@@ -1,0 +1,39 @@
+package io.sluice.cluster.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.sluice.runtime.transport.Message;
+import io.sluice.runtime.transport.MessageType;
+import io.sluice.storage.source.WireFormat;
+import java.util.List;
+
+/**
+ * Answers a {@link ProbeMessage}.
+ *
+ * @param isDraining whether the node is about to stop, and so wants no new attempts
+ * @param attempts the session's attempts that have run since the previous status
+ */
+public record StatusMessage(
+    long sessionId, boolean isDraining, NodeUsage usage, List<AttemptUsage> attempts)
+    implements Message {
+  public static final MessageType<StatusMessage> TYPE =
+      new MessageType<>(MessageCodes.STATUS, StatusMessage::decode);
+
+  @Override
+  public MessageType<?> getType() {
+    return TYPE;
+  }
+
+  @Override
+  public void encode(ByteBuf output) {
+    usage.encode(output.writeLong(sessionId).writeBoolean(isDraining));
+    WireFormat.writeList(output, attempts, attempt -> attempt.encode(output));
+  }
+
+  private static StatusMessage decode(ByteBuf input) {
+    return new StatusMessage(
+        input.readLong(),
+        input.readBoolean(),
+        NodeUsage.decode(input),
+        WireFormat.readList(input, () -> AttemptUsage.decode(input)));
+  }
+}

@@ -1,0 +1,114 @@
+package io.sluice.cluster.worker;
+
+import io.sluice.cluster.protocol.StartDecoder;
+import io.sluice.runtime.transport.Message;
+import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.runtime.transport.Transport;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node holds for one session with a coordinator. Thread-safe.
+ *
+ * <p>Work is added to a map before {@code isClosed} is read, and {@link #closeSession} writes that
+ * flag before it reads the maps, so no work outlives the session.
+ */
+final class CoordinatorSession {
+  private final Transport transport;
+  private final NodeAddress coordinator;
+  private final long sessionId;
+  private final StartDecoder decoder = new StartDecoder();
+  private final Map<Long, WorkerAttempt> attempts = new ConcurrentHashMap<>();
+  private final Map<Long, AdmissionControl.Reservation> reservations = new ConcurrentHashMap<>();
+  private final AtomicInteger silentTickCount = new AtomicInteger();
+  private volatile boolean isClosed;
+
+  CoordinatorSession(Transport transport, NodeAddress coordinator, long sessionId) {
+    this.transport = transport;
+    this.coordinator = coordinator;
+    this.sessionId = sessionId;
+  }
+
+  long getSessionId() {
+    return sessionId;
+  }
+
+  StartDecoder getDecoder() {
+    return decoder;
+  }
+
+  /** Sends {@code message}, unless the session has ended. */
+  void sendMessage(int priority, Message message) {
+    if (isClosed) {
+      message.handleDequeue();
+    } else {
+      transport.send(coordinator, priority, message);
+    }
+  }
+
+  void addAttempt(long attemptId, WorkerAttempt attempt) {
+    attempts.put(attemptId, attempt);
+    if (isClosed) {
+      attempt.cancelAttempt();
+    }
+  }
+
+  @Nullable WorkerAttempt findAttempt(long attemptId) {
+    return attempts.get(attemptId);
+  }
+
+  Collection<WorkerAttempt> getAttempts() {
+    return attempts.values();
+  }
+
+  void removeAttempt(long attemptId) {
+    attempts.remove(attemptId);
+  }
+
+  /** Queues {@code reservation}, and holds it until it is taken or the session ends. */
+  void addReservation(long reservationId, AdmissionControl.Reservation reservation) {
+    reservations.put(reservationId, reservation);
+    reservation.enqueueRequest();
+    if (isClosed) {
+      reservation.releaseResource();
+    }
+  }
+
+  AdmissionControl.@Nullable Reservation takeReservation(long reservationId) {
+    return reservations.isEmpty() ? null : reservations.remove(reservationId);
+  }
+
+  /** Cancels the attempt or the reservation with {@code id}, if there is one. */
+  void cancelWork(long id) {
+    AdmissionControl.Reservation reservation = takeReservation(id);
+    if (reservation != null) {
+      reservation.releaseResource();
+    }
+    WorkerAttempt attempt = attempts.get(id);
+    if (attempt != null) {
+      attempt.cancelAttempt();
+    }
+  }
+
+  boolean isIdle() {
+    return attempts.isEmpty() && reservations.isEmpty();
+  }
+
+  void renewLease() {
+    silentTickCount.set(0);
+  }
+
+  /** Returns the ticks since the last renewal, including this one. */
+  int recordTick() {
+    return silentTickCount.incrementAndGet();
+  }
+
+  void closeSession() {
+    isClosed = true;
+    reservations.keySet().forEach(this::cancelWork);
+    attempts.values().forEach(WorkerAttempt::cancelAttempt);
+  }
+}

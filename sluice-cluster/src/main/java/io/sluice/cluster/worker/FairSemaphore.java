@@ -1,0 +1,160 @@
+package io.sluice.cluster.worker;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A counting semaphore whose waiting tenants take turns. Thread-safe.
+ *
+ * <p>No request starves: the tenant whose turn it is keeps it until its oldest request fits, and
+ * new requests do not pass it. Only a tenant at its own limit is skipped. A request above a limit
+ * is granted when it is the only one under that limit.
+ */
+final class FairSemaphore {
+  /** One request. The semaphore's monitor guards its state. */
+  abstract static class Request {
+    final String tenant;
+    final long amount;
+    private boolean isGranted;
+
+    Request(String tenant, long amount) {
+      this.tenant = tenant;
+      this.amount = amount;
+    }
+
+    /**
+     * Acquires what backs the amount. Called under the monitor. After a refusal, the owner of the
+     * semaphore calls {@link #grantWaitingRequests} when a retry may succeed.
+     */
+    abstract boolean tryAcquireResource();
+
+    /** Reports the grant of a queued request. Called without locks. */
+    abstract void handleGrant();
+  }
+
+  private final long capacity;
+  private final ToLongFunction<String> tenantLimits;
+
+  @GuardedBy("this")
+  private final Map<String, Long> tenantAmounts = new HashMap<>();
+
+  /** The waiting requests of each tenant, with the tenants in the order of their turns. */
+  @GuardedBy("this")
+  private final LinkedHashMap<String, LinkedHashSet<Request>> queues = new LinkedHashMap<>();
+
+  @GuardedBy("this")
+  private long grantedAmount;
+
+  /** Whether the request whose turn it is does not fit. */
+  @GuardedBy("this")
+  private boolean isExhausted;
+
+  @GuardedBy("this")
+  private int waitingCount;
+
+  FairSemaphore(long capacity, ToLongFunction<String> tenantLimits) {
+    this.capacity = capacity;
+    this.tenantLimits = tenantLimits;
+  }
+
+  /** Grants {@code request} if it need not wait. */
+  synchronized boolean tryAcquire(Request request) {
+    return !isExhausted
+        && !queues.containsKey(request.tenant)
+        && fitsTenantLimit(request)
+        && tryGrant(request);
+  }
+
+  /** Queues {@code request}, whose {@link Request#handleGrant} may run before this returns. */
+  void enqueueRequest(Request request) {
+    synchronized (this) {
+      queues.computeIfAbsent(request.tenant, _ -> new LinkedHashSet<>()).add(request);
+      waitingCount++;
+    }
+    grantWaitingRequests();
+  }
+
+  /** Releases {@code request} if it is granted, and withdraws it if it waits. Idempotent. */
+  void releaseRequest(Request request) {
+    synchronized (this) {
+      if (request.isGranted) {
+        request.isGranted = false;
+        grantedAmount -= request.amount;
+        tenantAmounts.computeIfPresent(
+            request.tenant,
+            (_, amount) -> amount == request.amount ? null : amount - request.amount);
+      } else {
+        removeWaitingRequest(request);
+      }
+      if (queues.isEmpty()) {
+        isExhausted = false;
+        return;
+      }
+    }
+    grantWaitingRequests();
+  }
+
+  void grantWaitingRequests() {
+    for (Request request = grantNextRequest(); request != null; request = grantNextRequest()) {
+      request.handleGrant();
+    }
+  }
+
+  synchronized int getWaitingCount() {
+    return waitingCount;
+  }
+
+  private synchronized @Nullable Request grantNextRequest() {
+    isExhausted = false;
+    for (LinkedHashSet<Request> queue : queues.values()) {
+      Request request = queue.getFirst();
+      if (!fitsTenantLimit(request)) {
+        continue;
+      }
+      if (!tryGrant(request)) {
+        isExhausted = true;
+        return null;
+      }
+      removeWaitingRequest(request);
+      if (!queue.isEmpty()) {
+        queues.putLast(request.tenant, queue);
+      }
+      return request;
+    }
+    return null;
+  }
+
+  @GuardedBy("this")
+  private void removeWaitingRequest(Request request) {
+    LinkedHashSet<Request> queue = queues.get(request.tenant);
+    if (queue != null && queue.remove(request)) {
+      waitingCount--;
+      if (queue.isEmpty()) {
+        queues.remove(request.tenant);
+      }
+    }
+  }
+
+  @GuardedBy("this")
+  private boolean fitsTenantLimit(Request request) {
+    Long amount = tenantAmounts.get(request.tenant);
+    return amount == null || request.amount <= tenantLimits.applyAsLong(request.tenant) - amount;
+  }
+
+  @GuardedBy("this")
+  private boolean tryGrant(Request request) {
+    if ((grantedAmount > 0 && request.amount > capacity - grantedAmount)
+        || !request.tryAcquireResource()) {
+      return false;
+    }
+    request.isGranted = true;
+    grantedAmount += request.amount;
+    tenantAmounts.merge(request.tenant, request.amount, Long::sum);
+    return true;
+  }
+}

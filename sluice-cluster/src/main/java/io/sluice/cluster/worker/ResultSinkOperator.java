@@ -1,0 +1,74 @@
+package io.sluice.cluster.worker;
+
+import io.sluice.columnar.Batch;
+import io.sluice.execution.operator.Operator;
+import io.sluice.execution.operator.OperatorContext;
+import io.sluice.execution.operator.OperatorStatus;
+import io.sluice.execution.result.ResultChunk;
+import io.sluice.execution.result.ResultEncoder;
+import io.sluice.runtime.memory.MemoryAccount;
+import io.sluice.runtime.scheduler.WaitReason;
+import org.jspecify.annotations.Nullable;
+
+/** The sink of the final stage. It encodes at most one chunk per call. */
+final class ResultSinkOperator implements Operator {
+  private final OperatorContext context;
+  private final ResultSender sender;
+  private final MemoryAccount memory;
+  private @Nullable ResultEncoder encoder;
+  private @Nullable Batch input;
+  private int nextRow;
+  private boolean isInputFinished;
+
+  ResultSinkOperator(OperatorContext context) {
+    this.context = context;
+    this.sender = context.getQuery().getService(ResultSender.class);
+    this.memory = context.createMemoryAccount();
+  }
+
+  @Override
+  public OperatorStatus advance() {
+    if (encoder != null && encoder.isChunkFull()) {
+      if (!sender.hasCredit(context.getWaker())) {
+        return context.blockOn(WaitReason.RESULT_CREDIT);
+      }
+      sender.sendChunk(encoder.takeChunk());
+    }
+    if (input != null) {
+      encodeRows(input);
+      return OperatorStatus.IN_PROGRESS;
+    }
+    if (!isInputFinished) {
+      return OperatorStatus.NEEDS_INPUT;
+    }
+    sender.completeResult(encoder == null ? ResultChunk.EMPTY : encoder.takeChunk());
+    return OperatorStatus.FINISHED;
+  }
+
+  @Override
+  public void addInput(Batch batch) {
+    input = batch;
+    nextRow = 0;
+  }
+
+  @Override
+  public void finishInput() {
+    isInputFinished = true;
+  }
+
+  @Override
+  public void close() {
+    memory.releaseAll();
+  }
+
+  private void encodeRows(Batch batch) {
+    if (encoder == null) {
+      encoder = sender.createEncoder();
+    }
+    nextRow = encoder.appendRows(batch, nextRow);
+    if (nextRow == batch.getRowCount()) {
+      input = null;
+    }
+    memory.resizeReservation(encoder.getRetainedBytes() + sender.getQueuedBytes());
+  }
+}

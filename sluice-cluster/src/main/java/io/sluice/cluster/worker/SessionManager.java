@@ -1,0 +1,161 @@
+package io.sluice.cluster.worker;
+
+import io.sluice.cluster.config.NodeRuntime;
+import io.sluice.cluster.protocol.AttemptUsage;
+import io.sluice.cluster.protocol.JoinMessage;
+import io.sluice.cluster.protocol.LinkFailureMessage;
+import io.sluice.cluster.protocol.NodeDescription;
+import io.sluice.cluster.protocol.NodeUsage;
+import io.sluice.cluster.protocol.ProbeMessage;
+import io.sluice.cluster.protocol.StatusMessage;
+import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.runtime.transport.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a session with each coordinator, whatever the node's role. Thread-safe.
+ *
+ * <p>A session ends when its link fails or its lease expires, and the node then joins again. The
+ * lease is counted in timer ticks, so a pause of this node does not expire it.
+ */
+public final class SessionManager {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SessionManager.class);
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** 10 s, which exceeds the longest interval between probes. */
+  private static final int LEASE_TICKS = 40;
+
+  private final NodeRuntime runtime;
+  private final NodeDescription description;
+  private final Map<NodeAddress, CoordinatorSession> sessions = new ConcurrentHashMap<>();
+  private final LongAdder liveInstanceCount = new LongAdder();
+  private volatile boolean isDraining;
+  private volatile boolean isClosed;
+
+  public SessionManager(NodeRuntime runtime, NodeDescription description) {
+    this.runtime = runtime;
+    this.description = description;
+  }
+
+  /** Registers the message handlers and starts to join. */
+  public void startJoining() {
+    runtime.transport().registerHandler(ProbeMessage.TYPE, this::handleProbe);
+    runtime.transport().addLinkListener(this::handleLinkFailure);
+    runtime.eventLoop().execute(this::handleTick);
+  }
+
+  /** Tells the coordinators to send no further attempts. */
+  public void startDraining() {
+    isDraining = true;
+    sessions.values().forEach(session -> sendStatus(session, List.of()));
+  }
+
+  public boolean hasSession() {
+    return !sessions.isEmpty();
+  }
+
+  /** Returns whether the node holds no attempt and no reservation. */
+  public boolean isIdle() {
+    return sessions.values().stream().allMatch(CoordinatorSession::isIdle);
+  }
+
+  public NodeUsage measureUsage() {
+    MemoryPool pool = runtime.pool();
+    return new NodeUsage(
+        pool.getUsedBytes(), pool.getPeakBytes(), pool.getQueryBytes(), liveInstanceCount.sum());
+  }
+
+  /** Ends all sessions, which cancels their attempts. */
+  public void closeSessions() {
+    isClosed = true;
+    sessions.forEach(this::endSession);
+  }
+
+  @Nullable CoordinatorSession findSession(NodeAddress coordinator) {
+    return sessions.get(coordinator);
+  }
+
+  void addLiveInstances(int count) {
+    liveInstanceCount.add(count);
+  }
+
+  private void handleProbe(NodeAddress coordinator, ProbeMessage probe) {
+    CoordinatorSession session = sessions.get(coordinator);
+    if (session == null || session.getSessionId() != probe.sessionId()) {
+      if (!probe.opensSession() || isClosed) {
+        return;
+      }
+      session = new CoordinatorSession(runtime.transport(), coordinator, probe.sessionId());
+      CoordinatorSession previous = sessions.put(coordinator, session);
+      if (previous != null) {
+        previous.closeSession();
+      }
+    }
+    session.renewLease();
+    for (ProbeMessage.RemoteCpu remoteCpu : probe.remoteCpuTimes()) {
+      WorkerAttempt attempt = session.findAttempt(remoteCpu.attemptId());
+      if (attempt != null) {
+        attempt.setRemoteCpuNanos(remoteCpu.cpuNanos());
+      }
+    }
+    List<AttemptUsage> progress = new ArrayList<>();
+    session.getAttempts().forEach(attempt -> attempt.reportProgress(progress));
+    sendStatus(session, progress);
+  }
+
+  private void sendStatus(CoordinatorSession session, List<AttemptUsage> progress) {
+    session.sendMessage(
+        Transport.CONTROL_PRIORITY,
+        new StatusMessage(session.getSessionId(), isDraining, measureUsage(), progress));
+  }
+
+  private void handleLinkFailure(NodeAddress peer, String reason) {
+    CoordinatorSession peerSession = sessions.get(peer);
+    if (peerSession != null) {
+      LOGGER.info("The session with coordinator {} has ended: {}", peer, reason);
+      endSession(peer, peerSession);
+    }
+    for (CoordinatorSession session : sessions.values()) {
+      if (session.getAttempts().stream().anyMatch(attempt -> attempt.usesWorker(peer))) {
+        session.sendMessage(Transport.CONTROL_PRIORITY, new LinkFailureMessage(peer));
+      }
+    }
+  }
+
+  private void handleTick() {
+    if (isClosed) {
+      return;
+    }
+    runtime.eventLoop().scheduleAction(TICK_NANOS, this::handleTick);
+    sessions.forEach((coordinator, session) -> {
+      if (session.recordTick() > LEASE_TICKS) {
+        LOGGER.info("The lease of coordinator {} has expired", coordinator);
+        endSession(coordinator, session);
+      }
+    });
+    if (description.role().isCoordinator()) {
+      joinCoordinator(runtime.transport().getLocalAddress());
+    }
+    runtime.coordinatorAddresses().get().forEach(this::joinCoordinator);
+  }
+
+  private void joinCoordinator(NodeAddress coordinator) {
+    if (!sessions.containsKey(coordinator)) {
+      runtime.transport().send(coordinator, new JoinMessage(description, coordinator));
+    }
+  }
+
+  private void endSession(NodeAddress coordinator, CoordinatorSession session) {
+    sessions.remove(coordinator, session);
+    session.closeSession();
+  }
+}

@@ -1,0 +1,147 @@
+package io.sluice.cluster.worker;
+
+import io.sluice.cluster.api.NodeMonitor;
+import io.sluice.cluster.config.NodeRuntime;
+import io.sluice.cluster.config.NodeSettings;
+import io.sluice.cluster.config.WorkerRuntime;
+import io.sluice.cluster.protocol.Assignment;
+import io.sluice.cluster.protocol.AttemptControlMessage;
+import io.sluice.cluster.protocol.AttemptUsage;
+import io.sluice.cluster.protocol.EndMessage;
+import io.sluice.cluster.protocol.GrantMessage;
+import io.sluice.cluster.protocol.ReserveMessage;
+import io.sluice.cluster.protocol.StartMessage;
+import io.sluice.runtime.io.Clock;
+import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.runtime.transport.Transport;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+
+/** Handles the coordinators' requests to reserve, start and stop attempts. Thread-safe. */
+public final class Worker {
+  private final NodeSettings settings;
+  private final NodeRuntime runtime;
+  private final WorkerRuntime services;
+  private final SessionManager sessions;
+  private final AdmissionControl admission;
+  private final LongAdder startedInstanceCount = new LongAdder();
+  private final LongAdder refusalCount = new LongAdder();
+
+  public Worker(
+      NodeSettings settings, NodeRuntime runtime, WorkerRuntime services, SessionManager sessions) {
+    this.settings = settings;
+    this.runtime = runtime;
+    this.services = services;
+    this.sessions = sessions;
+    this.admission = new AdmissionControl(settings, runtime);
+    settings.tenants().weights().forEach(services.scheduler()::setTenantWeight);
+  }
+
+  public void registerHandlers() {
+    runtime.transport().registerHandler(StartMessage.TYPE, this::handleStart);
+    runtime.transport().registerHandler(ReserveMessage.TYPE, this::handleReserve);
+    runtime.transport().registerHandler(AttemptControlMessage.TYPE, this::handleControl);
+  }
+
+  public List<NodeMonitor.Metric> collectMetrics() {
+    return List.of(
+        new NodeMonitor.Metric(
+            "sluice_started_instances_total",
+            "Stage instances started.",
+            startedInstanceCount.doubleValue()),
+        new NodeMonitor.Metric(
+            "sluice_admission_refusals_total",
+            "Attempts that had to queue.",
+            refusalCount.doubleValue()),
+        new NodeMonitor.Metric(
+            "sluice_admission_queue_length",
+            "Reservations that wait here.",
+            admission.getWaitingCount()),
+        new NodeMonitor.Metric(
+            "sluice_spill_bytes",
+            "Bytes in spill files.",
+            (double) services.spillSpace().getUsedBytes()));
+  }
+
+  NodeSettings getSettings() {
+    return settings;
+  }
+
+  WorkerRuntime getServices() {
+    return services;
+  }
+
+  Clock getClock() {
+    return runtime.clock();
+  }
+
+  void recordInstanceStarts(int count) {
+    startedInstanceCount.add(count);
+    sessions.addLiveInstances(count);
+  }
+
+  void recordInstanceEnd() {
+    sessions.addLiveInstances(-1);
+  }
+
+  /** A message of an ended session is dropped; its coordinator learns of the end by itself. */
+  private void handleStart(NodeAddress coordinator, StartMessage message) {
+    CoordinatorSession session = sessions.findSession(coordinator);
+    if (session == null || session.getSessionId() != message.getSessionId()) {
+      return;
+    }
+    Assignment assignment = message.readAssignment(session.getDecoder());
+    long attemptId = assignment.attempt().attemptId();
+    AdmissionControl.Reservation reservation = session.takeReservation(attemptId);
+    if (reservation == null) {
+      reservation =
+          admission.createMemoryReservation(
+              assignment.attempt().tenant(), assignment.minimumBytes(), () -> {});
+      if (!reservation.tryAcquire()) {
+        refusalCount.increment();
+        AttemptUsage usage = AttemptUsage.createEmpty(attemptId, assignment.workerIndex());
+        session.sendMessage(
+            Transport.CONTROL_PRIORITY, new EndMessage(usage, new EndMessage.Refused(), List.of()));
+        return;
+      }
+    }
+    WorkerAttempt attempt = new WorkerAttempt(this, session, assignment, reservation);
+    session.addAttempt(attemptId, attempt);
+    attempt.startInstances();
+  }
+
+  private void handleReserve(NodeAddress coordinator, ReserveMessage message) {
+    CoordinatorSession session = sessions.findSession(coordinator);
+    if (session == null || session.getSessionId() != message.sessionId()) {
+      return;
+    }
+    // A local grant starts an attempt whose end may grant the next, so each leaves the stack.
+    Runnable grantAction =
+        () ->
+            runtime
+                .eventLoop()
+                .execute(() ->
+                    session.sendMessage(
+                        Transport.CONTROL_PRIORITY, new GrantMessage(message.reservationId())));
+    session.addReservation(
+        message.reservationId(),
+        message.resource() == ReserveMessage.Resource.MEMORY
+            ? admission.createMemoryReservation(message.tenant(), message.amount(), grantAction)
+            : admission.createSlotReservation(message.tenant(), grantAction));
+  }
+
+  private void handleControl(NodeAddress coordinator, AttemptControlMessage message) {
+    CoordinatorSession session = sessions.findSession(coordinator);
+    if (session == null) {
+      return;
+    }
+    if (message.isCancel()) {
+      session.cancelWork(message.attemptId());
+      return;
+    }
+    WorkerAttempt attempt = session.findAttempt(message.attemptId());
+    if (attempt != null) {
+      attempt.grantResultCredit(message.chunkCredit());
+    }
+  }
+}

@@ -1,0 +1,287 @@
+package io.sluice.cluster.worker;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.cluster.config.WorkerRuntime;
+import io.sluice.cluster.protocol.Assignment;
+import io.sluice.cluster.protocol.AttemptDefinition;
+import io.sluice.cluster.protocol.AttemptUsage;
+import io.sluice.cluster.protocol.CompiledPlan;
+import io.sluice.cluster.protocol.EndMessage;
+import io.sluice.cluster.protocol.ResultDefinition;
+import io.sluice.cluster.protocol.StageProfile;
+import io.sluice.execution.exchange.PartitionPlacement;
+import io.sluice.execution.exchange.QueryExchanges;
+import io.sluice.execution.operator.Driver;
+import io.sluice.execution.operator.InstanceId;
+import io.sluice.execution.operator.InstanceListener;
+import io.sluice.execution.operator.InstanceProfile;
+import io.sluice.execution.operator.OperatorTree;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.operator.VirtualTableRows;
+import io.sluice.execution.scan.ScanInputs;
+import io.sluice.execution.spill.SpillContext;
+import io.sluice.plan.Stage;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.memory.QueryMemory;
+import io.sluice.runtime.scheduler.TaskGroup;
+import io.sluice.runtime.scheduler.TaskStatus;
+import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.runtime.transport.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The instances of one attempt on this worker. Thread-safe.
+ *
+ * <p>The first failure, cancellation or completed result decides the outcome and cancels all
+ * instances. The setup and each instance count in {@code openCount}; whichever ends last releases
+ * the attempt's resources and sends its only end message.
+ */
+final class WorkerAttempt implements InstanceListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WorkerAttempt.class);
+  private static final EndMessage.Outcome STOPPED = new EndMessage.Stopped();
+
+  private final Worker worker;
+  private final CoordinatorSession session;
+  private final Assignment assignment;
+  private final AttemptDefinition attempt;
+  private final AdmissionControl.Reservation reservation;
+  private final QueryMemory memory;
+  private final TaskGroup taskGroup;
+  private final ScanInputs scanInputs;
+  private final @Nullable ResultSender resultSender;
+
+  /** Written by the setup, and read when {@code openCount} reaches 0. */
+  private @Nullable QueryExchanges exchanges;
+
+  /** Confined to the thread that handles the session's probes. */
+  private long reportedCpuNanos;
+
+  @GuardedBy("this")
+  private List<Driver> drivers = List.of();
+
+  @GuardedBy("this")
+  private int openCount = 1;
+
+  @GuardedBy("this")
+  private EndMessage.@Nullable Outcome outcome;
+
+  WorkerAttempt(
+      Worker worker,
+      CoordinatorSession session,
+      Assignment assignment,
+      AdmissionControl.Reservation reservation) {
+    this.worker = worker;
+    this.session = session;
+    this.assignment = assignment;
+    this.attempt = assignment.attempt();
+    this.reservation = reservation;
+    this.memory = reservation.getMemory();
+    this.taskGroup = worker.getServices().scheduler().createGroup(attempt.tenant());
+    this.scanInputs = new ScanInputs(worker.getServices().segmentCache(), assignment.splits());
+    ResultDefinition result = assignment.result();
+    this.resultSender =
+        result == null ? null : new ResultSender(session, attempt, result, taskGroup);
+  }
+
+  /** Creates the instances: at once if there is only one, and otherwise on a compute thread. */
+  void startInstances() {
+    CompiledPlan plan = attempt.plan().findCompiledPlan();
+    if (plan != null && plan.isSingleStage()) {
+      runSetup();
+      return;
+    }
+    taskGroup
+        .createTask(_ -> {
+          runSetup();
+          return TaskStatus.FINISHED;
+        })
+        .wake();
+  }
+
+  void cancelAttempt() {
+    stopInstances(STOPPED);
+  }
+
+  void grantResultCredit(long chunkCredit) {
+    if (resultSender != null) {
+      resultSender.grantCredit(chunkCredit);
+    }
+  }
+
+  void setRemoteCpuNanos(long cpuNanos) {
+    taskGroup.setRemoteCpuNanos(cpuNanos);
+  }
+
+  boolean usesWorker(NodeAddress address) {
+    return attempt.workers().contains(address);
+  }
+
+  /** Adds the attempt's usage to {@code progress} if it has run since the previous report. */
+  void reportProgress(List<AttemptUsage> progress) {
+    long cpuNanos = taskGroup.getCpuNanos();
+    if (cpuNanos != reportedCpuNanos) {
+      reportedCpuNanos = cpuNanos;
+      progress.add(measureUsage(memory.getReservedBytes()));
+    }
+  }
+
+  @Override
+  public void handleInstanceEnd(Driver driver, @Nullable QueryException failure) {
+    worker.recordInstanceEnd();
+    if (failure != null) {
+      failAttempt(failure);
+    } else if (resultSender != null) {
+      EndMessage.Completed completion = resultSender.getCompletion();
+      if (completion != null) {
+        stopInstances(completion);
+      }
+    }
+    releaseOpenCount();
+  }
+
+  private void runSetup() {
+    try {
+      List<Driver> newDrivers = createDrivers(attempt.plan().compilePlan(ResultSinkOperator::new));
+      worker.recordInstanceStarts(newDrivers.size());
+      boolean isStopped;
+      synchronized (this) {
+        drivers = newDrivers;
+        openCount += newDrivers.size();
+        isStopped = outcome != null;
+      }
+      newDrivers.forEach(isStopped ? Driver::cancel : Driver::start);
+    } catch (RuntimeException | Error failure) {
+      failAttempt(QueryException.wrapFailure(failure));
+    }
+    releaseOpenCount();
+  }
+
+  private List<Driver> createDrivers(CompiledPlan plan) {
+    QueryContext query = createQueryContext(plan);
+    if (plan.isSingleStage()) {
+      return List.of(createDriver(plan, query, InstanceId.createSingle(0)));
+    }
+    PartitionPlacement placement =
+        new PartitionPlacement(attempt.workers(), attempt.partitionCount(), 0);
+    exchanges =
+        worker
+            .getServices()
+            .exchanges()
+            .openExchanges(
+                attempt.attemptId(), plan.exchanges(), placement, query, this::failAttempt);
+    List<Driver> newDrivers = new ArrayList<>();
+    for (Stage stage : plan.plan().stages()) {
+      for (InstanceId instanceId : placement.listInstances(stage, assignment.workerIndex())) {
+        newDrivers.add(createDriver(plan, query, instanceId));
+      }
+    }
+    return newDrivers;
+  }
+
+  private QueryContext createQueryContext(CompiledPlan plan) {
+    WorkerRuntime services = worker.getServices();
+    QueryContext query =
+        new QueryContext(
+            attempt.parameters(), attempt.timeZone(), memory, taskGroup, services.ioExecutor());
+    query.registerService(ScanInputs.class, scanInputs);
+    long maxSpillBytes = worker.getSettings().limits().maxSpillBytes();
+    query.registerService(
+        SpillContext.class, services.spillSpace().createContext(memory, taskGroup, maxSpillBytes));
+    if (resultSender != null) {
+      query.registerService(ResultSender.class, resultSender);
+    }
+    ResultDefinition result = assignment.result();
+    if (result != null && !result.virtualRows().isEmpty()) {
+      query.registerService(VirtualTableRows.class, result.decodeVirtualRows(plan.plan()));
+    }
+    return query;
+  }
+
+  private Driver createDriver(CompiledPlan plan, QueryContext query, InstanceId instanceId) {
+    OperatorTree tree = plan.operatorTrees().get(instanceId.stageId());
+    InstanceProfile profile =
+        attempt.isProfiled() ? new InstanceProfile(tree, worker.getClock()) : null;
+    return new Driver(tree, query, instanceId, this, profile);
+  }
+
+  private void failAttempt(QueryException failure) {
+    if (stopInstances(new EndMessage.Failed(failure))
+        && failure.getSqlState() == SqlState.INTERNAL_ERROR) {
+      LOGGER.error("Attempt {} failed", Long.toHexString(attempt.attemptId()), failure);
+    }
+  }
+
+  /** Decides the outcome unless it is decided, and returns whether this call did so. */
+  private boolean stopInstances(EndMessage.Outcome newOutcome) {
+    List<Driver> runningDrivers;
+    synchronized (this) {
+      if (outcome != null) {
+        return false;
+      }
+      outcome = newOutcome;
+      runningDrivers = drivers;
+    }
+    if (runningDrivers.size() != 1 || !(newOutcome instanceof EndMessage.Completed)) {
+      taskGroup.expediteTasks();
+      runningDrivers.forEach(Driver::cancel);
+    }
+    return true;
+  }
+
+  private void releaseOpenCount() {
+    EndMessage.Outcome finalOutcome;
+    List<Driver> endedDrivers;
+    synchronized (this) {
+      if (--openCount > 0) {
+        return;
+      }
+      finalOutcome = Objects.requireNonNullElse(outcome, STOPPED);
+      outcome = finalOutcome;
+      endedDrivers = drivers;
+    }
+    if (exchanges != null) {
+      exchanges.close();
+    }
+    reservation.releaseResource();
+    session.removeAttempt(attempt.attemptId());
+    // The end of a result must not overtake its chunks.
+    int priority =
+        finalOutcome instanceof EndMessage.Completed
+            ? taskGroup.getPriority()
+            : Transport.CONTROL_PRIORITY;
+    session.sendMessage(
+        priority, new EndMessage(measureUsage(0), finalOutcome, sumProfiles(endedDrivers)));
+  }
+
+  private AttemptUsage measureUsage(long memoryBytes) {
+    return new AttemptUsage(
+        attempt.attemptId(),
+        assignment.workerIndex(),
+        taskGroup.getCpuNanos(),
+        scanInputs.getScannedRowCount(),
+        memoryBytes);
+  }
+
+  private List<StageProfile> sumProfiles(List<Driver> endedDrivers) {
+    CompiledPlan plan = attempt.plan().findCompiledPlan();
+    if (!attempt.isProfiled() || plan == null) {
+      return List.of();
+    }
+    List<StageProfile> profiles =
+        plan.operatorTrees().stream()
+            .map(tree -> StageProfile.createEmpty(tree.getOperatorCount()))
+            .toList();
+    for (Driver driver : endedDrivers) {
+      profiles
+          .get(driver.getInstanceId().stageId())
+          .addInstance(Objects.requireNonNull(driver.getProfile()));
+    }
+    return profiles;
+  }
+}
