@@ -111,6 +111,13 @@ public final class SqlParsing {
     }
   }
 
+  /** Returns whether the query {@code sql} is an EXPLAIN. */
+  public static boolean isExplain(String sql) {
+    SqlScanner scanner = new SqlScanner(sql);
+    scanner.scanSignificantToken();
+    return scanner.matchesToken("explain");
+  }
+
   private static boolean startsQuery(SqlScanner scanner) {
     return scanner.matchesToken("select")
         || scanner.matchesToken("with")

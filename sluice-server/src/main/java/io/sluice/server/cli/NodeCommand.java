@@ -1,0 +1,54 @@
+package io.sluice.server.cli;
+
+import io.sluice.server.config.NodeOptions;
+import io.sluice.server.launcher.JvmOptions;
+import io.sluice.server.node.SluiceNode;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code sluice node}: runs one node in this process. */
+@Command(name = "node", description = "Runs one node in the foreground.")
+final class NodeCommand implements Callable<Integer> {
+  @Spec CommandSpec spec = CommandSpec.create();
+  @Mixin ConfigFileOption configFile = new ConfigFileOption();
+  @Mixin NodeOptions options = new NodeOptions();
+
+  @Option(
+      names = "--print-jvm-options",
+      description = "Prints the JVM options for this configuration instead of running.")
+  boolean isPrintingJvmOptions;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    options.validateOptions();
+    if (isPrintingJvmOptions) {
+      PrintWriter output = spec.commandLine().getOut();
+      JvmOptions.createOptions(
+              options.common.profile,
+              options.getMemoryCap(),
+              options.threadCount,
+              options.common.javaOptions)
+          .forEach(output::println);
+      output.flush();
+      return 0;
+    }
+    SluiceNode node = SluiceNode.startNode(options);
+    CountDownLatch stopped = new CountDownLatch(1);
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  node.drainAndClose();
+                  stopped.countDown();
+                },
+                "sluice-shutdown"));
+    stopped.await();
+    return 0;
+  }
+}

@@ -1,0 +1,195 @@
+package io.sluice.server.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A client of the HTTP API that verifies each result against its end marker. */
+public final class QueryClient {
+  private static final JsonMapper JSON =
+      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).build();
+  private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+
+  /** A value: its PostgreSQL text form or null, and the kind of JSON token that carried it. */
+  public record Cell(@Nullable String text, JsonToken token) {}
+
+  /** The row count and checksum of a verified result. */
+  public record EndMarker(long rowCount, String checksum) {}
+
+  /** Receives a result as it arrives, before it is verified. */
+  public interface RowConsumer {
+    void acceptSchema(String queryId, List<String> columnNames);
+
+    void acceptRow(List<Cell> row);
+  }
+
+  private final URI baseUri;
+  private final String authorization;
+  private final @Nullable SSLSocketFactory socketFactory;
+
+  /** Creates a client; without {@code socketFactory}, https trusts the JDK's authorities. */
+  public QueryClient(
+      URI baseUri, String user, String password, @Nullable SSLSocketFactory socketFactory) {
+    this.baseUri = baseUri;
+    this.authorization =
+        "Basic " + Base64.getEncoder().encodeToString((user + ":" + password).getBytes(UTF_8));
+    this.socketFactory = socketFactory;
+  }
+
+  /**
+   * Runs {@code sql} and passes its rows to {@code consumer}.
+   *
+   * @throws IOException if the query fails, or its result is incomplete or differs from the marker
+   */
+  public EndMarker executeQuery(String sql, Map<String, String> settings, RowConsumer consumer)
+      throws IOException {
+    HttpURLConnection connection = openConnection("/v1/query");
+    byte[] request = JSON.writeValueAsBytes(Map.of("sql", sql, "settings", settings));
+    connection.setRequestProperty("Content-Type", "application/json");
+    connection.setDoOutput(true);
+    try (OutputStream output = connection.getOutputStream()) {
+      output.write(request);
+    }
+    try (JsonParser parser = JSON.createParser(openBody(connection))) {
+      return new ResultReader(parser, consumer).readResult();
+    } catch (JacksonException e) {
+      throw new IOException("the result is incomplete: " + e.getOriginalMessage(), e);
+    }
+  }
+
+  /** Returns a one-line summary of a running query's progress. */
+  public String describeProgress(String queryId) throws IOException {
+    try (InputStream body = openConnection("/v1/query/" + queryId).getInputStream()) {
+      JsonNode query = JSON.readTree(body);
+      long scannedCount = query.path("scanned_row_count").asLong(0);
+      long estimatedCount = query.path("estimated_row_count").asLong(0);
+      return "%s for %.1f s: %,d rows scanned%s, %.1f s of CPU"
+          .formatted(
+              query.path("state").asString(""),
+              query.path("elapsed_millis").asDouble(0) / 1000,
+              scannedCount,
+              estimatedCount > 0
+                  ? " (%d%%)".formatted(Math.min(100, 100 * scannedCount / estimatedCount))
+                  : "",
+              query.path("cpu_millis").asDouble(0) / 1000);
+    } catch (JacksonException e) {
+      throw new IOException(e);
+    }
+  }
+
+  private HttpURLConnection openConnection(String path) throws IOException {
+    HttpURLConnection connection =
+        (HttpURLConnection) baseUri.resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+    if (connection instanceof HttpsURLConnection secureConnection && socketFactory != null) {
+      secureConnection.setSSLSocketFactory(socketFactory);
+    }
+    connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
+    connection.setRequestProperty("Authorization", authorization);
+    return connection;
+  }
+
+  private static InputStream openBody(HttpURLConnection connection) throws IOException {
+    InputStream errorBody = connection.getResponseCode() < 400 ? null : connection.getErrorStream();
+    return errorBody == null ? connection.getInputStream() : errorBody;
+  }
+
+  /** Reads the lines of one response. */
+  private static final class ResultReader {
+    private final JsonParser parser;
+    private final RowConsumer consumer;
+    private final HashStream64 hasher = Hashing.xxh64().hashStream();
+    private long rowCount;
+    private long checksum;
+
+    ResultReader(JsonParser parser, RowConsumer consumer) {
+      this.parser = parser;
+      this.consumer = consumer;
+    }
+
+    EndMarker readResult() throws IOException {
+      while (parser.nextToken() == JsonToken.START_OBJECT) {
+        Map<String, String> fields = new HashMap<>();
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+          parser.nextToken();
+          switch (name) {
+            case "rows" -> readRows();
+            case "columns" ->
+                consumer.acceptSchema(
+                    fields.getOrDefault("query_id", ""),
+                    parser.<JsonNode>readValueAsTree().findValuesAsString("name"));
+            default -> fields.put(name, parser.getString());
+          }
+        }
+        if ("error".equals(fields.get("type"))) {
+          throw new IOException(
+              "%s (SQLSTATE %s%s)"
+                  .formatted(
+                      fields.get("message"),
+                      fields.get("sqlstate"),
+                      fields.containsKey("position")
+                          ? ", position " + fields.get("position")
+                          : ""));
+        } else if ("end".equals(fields.get("type"))) {
+          return verifyEnd(fields);
+        }
+      }
+      throw new IOException("the result is incomplete: the response has no end marker");
+    }
+
+    private void readRows() {
+      while (parser.nextToken() == JsonToken.START_ARRAY) {
+        List<Cell> row = new ArrayList<>();
+        hasher.reset();
+        for (JsonToken token = parser.nextToken();
+            token != JsonToken.END_ARRAY;
+            token = parser.nextToken()) {
+          String text =
+              switch (token) {
+                case VALUE_NULL -> null;
+                case VALUE_TRUE -> "t";
+                case VALUE_FALSE -> "f";
+                default -> parser.getString();
+              };
+          byte[] bytes = text == null ? new byte[0] : text.getBytes(UTF_8);
+          // The hash stream is little-endian, and the lengths are big-endian.
+          hasher.putInt(Integer.reverseBytes(text == null ? -1 : bytes.length)).putBytes(bytes);
+          row.add(new Cell(text, token));
+        }
+        rowCount++;
+        checksum += hasher.getAsLong();
+        consumer.acceptRow(row);
+      }
+    }
+
+    private EndMarker verifyEnd(Map<String, String> fields) throws IOException {
+      EndMarker received = new EndMarker(rowCount, HexFormat.of().toHexDigits(checksum));
+      if (!Long.toString(rowCount).equals(fields.get("row_count"))
+          || !received.checksum().equals(fields.get("checksum"))) {
+        throw new IOException("received %s, but the end marker is %s".formatted(received, fields));
+      }
+      return received;
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package io.sluice.server.cli;
+
+import io.sluice.server.config.ConfigurationException;
+import io.sluice.server.config.NodeOptions;
+import io.sluice.server.launcher.NodeDefinition;
+import io.sluice.server.launcher.NodeProcess;
+import io.sluice.server.security.SecurityDirectory;
+import io.sluice.server.security.User;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code sluice query}: runs one statement through the HTTP API. */
+@Command(name = "query", description = "Runs a statement, verifies its end marker and prints it.")
+final class QueryCommand implements Callable<Integer> {
+  @Spec CommandSpec spec = CommandSpec.create();
+  @Mixin ClusterCommand.StateOptions state = new ClusterCommand.StateOptions();
+
+  @Parameters(paramLabel = "SQL")
+  String sql = "";
+
+  @Option(names = "--format", paramLabel = "NAME", description = "table (default), csv or json.")
+  ResultPrinter.Format format = ResultPrinter.Format.TABLE;
+
+  @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A session setting.")
+  Map<String, String> settings = new HashMap<>();
+
+  @Option(names = "--host", paramLabel = "HOST", description = "Default: 127.0.0.1.")
+  String host = "127.0.0.1";
+
+  @Option(
+      names = "--http-port",
+      paramLabel = "N",
+      description = "Default: that of the cluster in --state-directory, else 8080.")
+  @Nullable Integer httpPort;
+
+  @Option(names = "--user", paramLabel = "NAME", description = "Default: sluice.")
+  String user = User.DEFAULT_NAME;
+
+  @Option(
+      names = "--password-file",
+      paramLabel = "FILE",
+      description = "Selects https. Default: NAME.password in --security-directory.")
+  @Nullable Path passwordFile;
+
+  @Option(
+      names = "--security-directory",
+      paramLabel = "DIR",
+      description = "Selects https, and trusts only DIR/ca.crt.")
+  @Nullable Path securityDirectory;
+
+  @Override
+  public Integer call() throws URISyntaxException {
+    boolean isSecure = securityDirectory != null || passwordFile != null;
+    URI uri = new URI(isSecure ? "https" : "http", null, host, findPort(), "/", null, null);
+    PrintWriter output = new PrintWriter(new BufferedWriter(spec.commandLine().getOut()));
+    try {
+      runQuery(createClient(uri), new ResultPrinter(format, output));
+      return 0;
+    } catch (IOException | GeneralSecurityException e) {
+      output.flush();
+      String context = e instanceof ConnectException ? "cannot connect to " + uri + ": " : "";
+      spec.commandLine().getErr().println("ERROR: " + context + e.getMessage());
+      return 1;
+    } finally {
+      output.flush();
+    }
+  }
+
+  private void runQuery(QueryClient client, ResultPrinter printer) throws IOException {
+    QueryClient.EndMarker marker;
+    try (ProgressDisplay progress = new ProgressDisplay(client, spec.commandLine().getErr())) {
+      marker =
+          client.executeQuery(
+              sql,
+              settings,
+              new QueryClient.RowConsumer() {
+                @Override
+                public void acceptSchema(String queryId, List<String> columnNames) {
+                  printer.printHeader(columnNames);
+                  if (ProgressDisplay.isTerminalAttached()) {
+                    progress.followQuery("", queryId);
+                  }
+                }
+
+                @Override
+                public void acceptRow(List<QueryClient.Cell> row) {
+                  progress.close();
+                  printer.printRow(row);
+                }
+              });
+    }
+    printer.printFooter(marker);
+  }
+
+  private int findPort() {
+    return Objects.requireNonNullElseGet(
+        httpPort,
+        () ->
+            state.openCluster().listNodes().stream()
+                .filter(node -> node.findProcess().isPresent())
+                .map(NodeProcess::getDefinition)
+                .filter(node -> node.role().isCoordinator())
+                .map(NodeDefinition::httpPort)
+                .findFirst()
+                .orElse(NodeOptions.DEFAULT_HTTP_PORT));
+  }
+
+  private QueryClient createClient(URI uri) throws IOException, GeneralSecurityException {
+    if (securityDirectory == null) {
+      String password = passwordFile == null ? "" : SecurityCommand.readPassword(passwordFile);
+      return new QueryClient(uri, user, password, null);
+    }
+    Path file =
+        Objects.requireNonNullElse(passwordFile, securityDirectory.resolve(user + ".password"));
+    if (!Files.exists(file)) {
+      throw new ConfigurationException("--password-file=" + file + " does not exist");
+    }
+    return new QueryClient(
+        uri,
+        user,
+        SecurityCommand.readPassword(file),
+        new SecurityDirectory(securityDirectory).createTrustingContext().getSocketFactory());
+  }
+}

@@ -1,0 +1,80 @@
+package io.sluice.server.cli;
+
+import io.sluice.server.config.ByteSize;
+import io.sluice.server.config.ConfigurationException;
+import io.sluice.server.config.Durations;
+import io.sluice.server.config.OptionSources;
+import java.time.Duration;
+import java.util.Map;
+import java.util.function.Function;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code bin/sluice}. */
+@Command(
+    name = "sluice",
+    description = "A distributed SQL engine for multi-tenant dashboards over Parquet.",
+    footer = {
+      "  demo      Runs sample queries on a temporary cluster.",
+      "  bench     Generates a workload's data and measures an engine."
+    },
+    subcommands = {
+      NodeCommand.class,
+      ClusterCommand.class,
+      QueryCommand.class,
+      SecurityCommand.class
+    })
+public final class SluiceMain {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Prints this help.")
+  boolean isHelpRequested;
+
+  private SluiceMain() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine(System.getenv()).execute(arguments));
+  }
+
+  /** Creates the command line, which takes options that no flag sets from {@code environment}. */
+  public static CommandLine createCommandLine(Map<String, String> environment) {
+    CommandLine commandLine = new CommandLine(new SluiceMain());
+    return commandLine
+        .registerConverter(ByteSize.class, createConverter(ByteSize::parseSize))
+        .registerConverter(Duration.class, createConverter(Durations::parseDuration))
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setOverwrittenOptionsAllowed(true)
+        .setExpandAtFiles(false)
+        .setUsageHelpWidth(100)
+        .setDefaultValueProvider(new OptionSources(commandLine.getCommandSpec(), environment))
+        .setParameterExceptionHandler((exception, _) -> {
+          CommandLine command = exception.getCommandLine();
+          command.getErr().println("sluice: " + exception.getMessage());
+          command
+              .getErr()
+              .printf("Run '%s --help' for usage.%n", command.getCommandSpec().qualifiedName());
+          return 1;
+        })
+        .setExecutionExceptionHandler((exception, command, _) -> {
+          if (!(exception instanceof ConfigurationException)) {
+            throw exception;
+          }
+          command.getErr().println("sluice: " + exception.getMessage());
+          return 1;
+        });
+  }
+
+  private static <T> CommandLine.ITypeConverter<T> createConverter(Function<String, T> parser) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (IllegalArgumentException e) {
+        throw new CommandLine.TypeConversionException(e.getMessage());
+      }
+    };
+  }
+}

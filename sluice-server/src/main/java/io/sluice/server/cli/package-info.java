@@ -1,0 +1,2 @@
+/** The commands of {@code bin/sluice}. */
+package io.sluice.server.cli;

@@ -1,0 +1,165 @@
+package io.sluice.server.config;
+
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.event.Level;
+import picocli.CommandLine.Option;
+
+/** The options that {@code cluster start} passes unchanged to every node. */
+public final class CommonOptions {
+  @Option(
+      names = "--data",
+      paramLabel = "LOCATION",
+      description = "Each subdirectory is a table made of the Parquet files below it.")
+  public @Nullable String dataLocation;
+
+  @Option(
+      names = "--tenant-column",
+      paramLabel = "NAME",
+      description = "Column that identifies the tenant. Default: tenant_id.")
+  public String tenantColumn = "tenant_id";
+
+  @Option(
+      names = "--shared-tables",
+      paramLabel = "NAME",
+      split = ",",
+      description = "Tables without the tenant column that tenant-restricted sessions may read.")
+  public List<String> sharedTables = List.of();
+
+  @Option(
+      names = "--refresh-interval",
+      paramLabel = "DURATION",
+      description = "Interval between listings of the data files. Default: 5s.")
+  public Duration refreshInterval = Duration.ofSeconds(5);
+
+  @Option(
+      names = "--listen-address",
+      paramLabel = "ADDRESS",
+      description = "Address of all ports. Default: 127.0.0.1. Others need --security-directory.")
+  public InetAddress listenAddress = InetAddress.getLoopbackAddress();
+
+  @Option(
+      names = "--advertise-address",
+      paramLabel = "HOST",
+      description = "Address at which other nodes reach this one. Default: the listen address.")
+  public @Nullable String advertiseAddress;
+
+  @Option(
+      names = "--security-directory",
+      paramLabel = "DIR",
+      description =
+          "Certificates and users from 'sluice security init'. Enables TLS and passwords.")
+  public @Nullable Path securityDirectory;
+
+  @Option(
+      names = "--max-connections",
+      paramLabel = "N",
+      description = "Client connections per coordinator. Default: one per 64KB of --memory.")
+  public @Nullable Integer maxConnections;
+
+  @Option(
+      names = "--max-message-size",
+      paramLabel = "SIZE",
+      description = "Largest PostgreSQL message or HTTP request body. Default: 4MB.")
+  public ByteSize maxMessageSize = new ByteSize(4 * ByteSize.MEBIBYTE);
+
+  @Option(
+      names = "--max-query-rate",
+      paramLabel = "N",
+      description =
+          "Queries per second per user and tenant on a coordinator. Default: 0, no limit.")
+  public int maxQueryRate;
+
+  @Option(
+      names = "--client-read-timeout",
+      paramLabel = "DURATION",
+      description = "Cancels a query whose client takes no rows for this long. Default: 5min.")
+  public Duration clientReadTimeout = Duration.ofMinutes(5);
+
+  @Option(
+      names = "--drain-timeout",
+      paramLabel = "DURATION",
+      description = "Time that running queries get after SIGTERM. Default: 25s.")
+  public Duration drainTimeout = Duration.ofSeconds(25);
+
+  @Option(
+      names = "--log-level",
+      paramLabel = "LEVEL",
+      description = "error, warn, info (default) or debug.")
+  public Level logLevel = Level.INFO;
+
+  /**
+   * Gives an audit trail and per-tenant usage. Off by default because it stores statement texts and
+   * costs CPU time per query (journal/client-protocols.md); turn it on for billing or audits.
+   */
+  @Option(
+      names = "--query-log",
+      arity = "0..1",
+      fallbackValue = "true",
+      paramLabel = "BOOLEAN",
+      description = "Writes a line per query to queries.jsonl in a coordinator's state directory.")
+  public boolean hasQueryLog;
+
+  @Option(
+      names = "--profile",
+      paramLabel = "NAME",
+      description = "standard (default), or small for hundreds of nodes on one machine.")
+  public Profile profile = Profile.STANDARD;
+
+  @Option(
+      names = "--java-options",
+      paramLabel = "OPTIONS",
+      description = "Further JVM options, separated by spaces.")
+  public String javaOptions = "";
+
+  /** What the JVM's options favor. */
+  public enum Profile {
+    /** Throughput and short collection pauses. */
+    STANDARD,
+    /** Few threads and little resident memory. */
+    SMALL
+  }
+
+  /** Returns the host name or address that other nodes connect to. */
+  public String getAdvertisedHost() {
+    if (advertiseAddress != null) {
+      return advertiseAddress;
+    }
+    if (listenAddress.isAnyLocalAddress()) {
+      throw new ConfigurationException(
+          "--listen-address=%s needs --advertise-address"
+              .formatted(listenAddress.getHostAddress()));
+    }
+    return listenAddress.getHostAddress();
+  }
+
+  /** Throws a {@link ConfigurationException} for the first invalid option. */
+  public void validateOptions() {
+    if (dataLocation == null) {
+      throw new ConfigurationException("--data is required");
+    }
+    if (!dataLocation.contains("://") && !Files.isDirectory(Path.of(dataLocation))) {
+      throw new ConfigurationException("--data=" + dataLocation + " is not a directory");
+    }
+    if (!listenAddress.isLoopbackAddress() && securityDirectory == null) {
+      throw new ConfigurationException(
+          "--listen-address=%s is not a loopback address, so it needs --security-directory;"
+                  .formatted(listenAddress.getHostAddress())
+              + " create one with 'sluice security init'");
+    }
+    if (maxConnections != null) {
+      ConfigurationException.checkRange("--max-connections", maxConnections, 1, 1_000_000);
+    }
+    ConfigurationException.checkRange(
+        "--max-message-size", maxMessageSize.bytes(), 1024, ByteSize.GIBIBYTE);
+    ConfigurationException.checkRange("--max-query-rate", maxQueryRate, 0, 1_000_000_000);
+    ConfigurationException.checkRange(
+        "--client-read-timeout", clientReadTimeout.toMillis(), 1, Integer.MAX_VALUE);
+    ConfigurationException.checkRange(
+        "--refresh-interval", refreshInterval.toMillis(), 1, Integer.MAX_VALUE);
+  }
+}

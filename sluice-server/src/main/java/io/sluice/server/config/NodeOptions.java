@@ -1,0 +1,96 @@
+package io.sluice.server.config;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** All options of one node. */
+public final class NodeOptions {
+  public static final int DEFAULT_PG_PORT = 5433;
+  public static final int DEFAULT_HTTP_PORT = 8080;
+
+  @Mixin public CommonOptions common = new CommonOptions();
+
+  @Option(
+      names = "--node-id",
+      paramLabel = "ID",
+      description = "Unique name, which determines the data that a worker caches.")
+  public @Nullable String nodeId;
+
+  @Option(
+      names = "--role",
+      paramLabel = "ROLE",
+      description = "coordinator, worker or both (default).")
+  public NodeRole role = NodeRole.BOTH;
+
+  @Option(
+      names = "--join",
+      paramLabel = "HOST:PORT",
+      split = ",",
+      description = "Internal addresses of the coordinators. A DNS name may stand for several.")
+  public List<String> coordinatorAddresses = List.of();
+
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Compute threads. Default: the available cores.")
+  public int threadCount = Runtime.getRuntime().availableProcessors();
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      description = "Memory cap, such as 256MB or 8GB. Default: 60%% of the machine's memory.")
+  public @Nullable ByteSize memoryCap;
+
+  @Option(names = "--pg-port", paramLabel = "N", description = "PostgreSQL port. Default: 5433.")
+  public int pgPort = DEFAULT_PG_PORT;
+
+  @Option(names = "--http-port", paramLabel = "N", description = "HTTP port. Default: 8080.")
+  public int httpPort = DEFAULT_HTTP_PORT;
+
+  @Option(
+      names = "--internal-port",
+      paramLabel = "N",
+      description = "Port for traffic between nodes. Default: any free port.")
+  public int internalPort;
+
+  @Option(
+      names = "--state-directory",
+      paramLabel = "DIR",
+      description = "Caches and spill files. Default: .sluice/node.")
+  public Path stateDirectory = Path.of(".sluice", "node");
+
+  public String getNodeId() {
+    return Objects.requireNonNullElseGet(nodeId, () -> common.getAdvertisedHost() + ":" + httpPort);
+  }
+
+  public ByteSize getMemoryCap() {
+    return Objects.requireNonNullElseGet(memoryCap, () -> MemoryLayout.computeDefaultCap(1));
+  }
+
+  /** Returns the limit on client connections, which bounds the memory that idle sessions hold. */
+  public int getMaxConnections() {
+    return Objects.requireNonNullElseGet(
+        common.maxConnections, () -> (int) Math.min(100_000, getMemoryCap().bytes() >> 16));
+  }
+
+  /** Throws a {@link ConfigurationException} for the first invalid option. */
+  public void validateOptions() {
+    common.validateOptions();
+    ConfigurationException.checkRange("--threads", threadCount, 1, 1024);
+    ConfigurationException.checkRange("--pg-port", pgPort, 0, 65535);
+    ConfigurationException.checkRange("--http-port", httpPort, 0, 65535);
+    ConfigurationException.checkRange("--internal-port", internalPort, 0, 65535);
+    if (role == NodeRole.WORKER && coordinatorAddresses.isEmpty()) {
+      throw new ConfigurationException("--role=worker needs --join");
+    }
+    for (String address : coordinatorAddresses) {
+      if (!address.matches(".+:\\d{1,5}")) {
+        throw new ConfigurationException("--join=" + address + " is not of the form HOST:PORT");
+      }
+    }
+  }
+}

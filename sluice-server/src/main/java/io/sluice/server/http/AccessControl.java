@@ -1,0 +1,92 @@
+package io.sluice.server.http;
+
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.server.security.ClusterSecurity;
+import io.sluice.server.security.User;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Decides who sent the requests of one connection, and whether a browser may have been misled. */
+final class AccessControl {
+  private static final String BASIC_PREFIX = "Basic ";
+  private static final CompletableFuture<User> DEFAULT_USER =
+      CompletableFuture.completedFuture(new User(User.DEFAULT_NAME, null));
+
+  private final Channel channel;
+  private final @Nullable ClusterSecurity security;
+  private @Nullable String checkedHost;
+
+  AccessControl(Channel channel, @Nullable ClusterSecurity security) {
+    this.channel = channel;
+    this.security = security;
+  }
+
+  /** Returns the request's user. Without security, Basic credentials only name the user. */
+  CompletableFuture<User> authenticateRequest(HttpRequest request) {
+    if (security != null && channel.pipeline().get(SslHandler.class) == null) {
+      throw new QueryException(SqlState.INSUFFICIENT_PRIVILEGE, "this server requires https");
+    }
+    checkOrigin(request);
+    String header = request.headers().get(HttpHeaderNames.AUTHORIZATION);
+    if (header == null && security == null) {
+      return DEFAULT_USER;
+    }
+    String credentials = decodeCredentials(header);
+    int separator = credentials.indexOf(':');
+    if (separator <= 0) {
+      throw new QueryException(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the request needs Basic credentials");
+    }
+    String name = credentials.substring(0, separator);
+    return security == null
+        ? CompletableFuture.completedFuture(new User(name, null))
+        : security.users().authenticateUser(name, credentials.substring(separator + 1));
+  }
+
+  /**
+   * Refuses requests that a page of another origin made a browser send. Without passwords, it also
+   * refuses host names other than localhost, which such a page could have rebound to loopback.
+   */
+  private void checkOrigin(HttpRequest request) {
+    String host = request.headers().get(HttpHeaderNames.HOST, "localhost");
+    String origin = request.headers().get(HttpHeaderNames.ORIGIN);
+    if (origin != null
+        && !origin.equalsIgnoreCase((security == null ? "http://" : "https://") + host)) {
+      throw new QueryException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "requests from origin " + origin + " are refused");
+    }
+    if (security == null && !host.equals(checkedHost)) {
+      String name = host.replaceFirst(":\\d*$", "").toLowerCase(Locale.ROOT);
+      if (!name.equals("localhost")
+          && !NetUtil.isValidIpV4Address(name)
+          && !NetUtil.isValidIpV6Address(name)) {
+        throw new QueryException(
+            SqlState.INSUFFICIENT_PRIVILEGE,
+            "without --security-directory, Host must be localhost or an address, not " + host);
+      }
+      checkedHost = host;
+    }
+  }
+
+  /** Returns {@code user:password}, or an empty string if the header holds no such thing. */
+  private static String decodeCredentials(@Nullable String header) {
+    if (header == null || !header.regionMatches(true, 0, BASIC_PREFIX, 0, BASIC_PREFIX.length())) {
+      return "";
+    }
+    try {
+      byte[] bytes = Base64.getDecoder().decode(header.substring(BASIC_PREFIX.length()).strip());
+      return new String(bytes, StandardCharsets.UTF_8);
+    } catch (IllegalArgumentException _) {
+      return "";
+    }
+  }
+}

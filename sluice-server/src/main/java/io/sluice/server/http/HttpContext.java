@@ -1,0 +1,24 @@
+package io.sluice.server.http;
+
+import io.sluice.cluster.api.NodeMonitor;
+import io.sluice.server.config.NodeRole;
+import io.sluice.server.monitoring.QueryStatistics;
+import io.sluice.server.net.ClientLimits;
+import io.sluice.server.security.ClusterSecurity;
+import io.sluice.server.session.QueryGateway;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all HTTP connections of a node share.
+ *
+ * @param security null if the node listens on loopback without TLS and passwords
+ * @param gateway null on a worker
+ */
+public record HttpContext(
+    String nodeId,
+    NodeRole role,
+    NodeMonitor monitor,
+    QueryStatistics statistics,
+    ClientLimits limits,
+    @Nullable ClusterSecurity security,
+    @Nullable QueryGateway gateway) {}

@@ -1,0 +1,49 @@
+package io.sluice.server.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.sluice.columnar.Column;
+import io.sluice.execution.result.ResultChunk;
+import io.sluice.runtime.error.QueryException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.JsonStringEncoder;
+
+/** The lines of a query's response. */
+final class JsonLines {
+  private JsonLines() {}
+
+  static void writeSchema(ByteBuf output, @Nullable String queryId, List<Column> columns) {
+    StringBuilder line = new StringBuilder(64 + 48 * columns.size());
+    line.append("{\"type\":\"schema\",\"query_id\":\"").append(queryId == null ? "" : queryId);
+    line.append("\",\"columns\":[");
+    for (int index = 0; index < columns.size(); index++) {
+      line.append(index == 0 ? "{\"name\":\"" : ",{\"name\":\"");
+      JsonStringEncoder.getInstance().quoteAsString(columns.get(index).name(), line);
+      line.append("\",\"type\":\"").append(columns.get(index).type()).append("\"}");
+    }
+    ByteBufUtil.writeUtf8(output, line.append("]}\n"));
+  }
+
+  static void writeBatch(ByteBuf output, long sequence, ResultChunk chunk) {
+    ByteBufUtil.writeAscii(output, "{\"type\":\"batch\",\"sequence\":" + sequence + ",\"rows\":[");
+    ByteBufUtil.writeAscii(output.writeBytes(chunk.data(), 0, chunk.length()), "]}\n");
+  }
+
+  static void writeEnd(ByteBuf output, long rowCount, String checksum) {
+    ByteBufUtil.writeAscii(
+        output,
+        "{\"type\":\"end\",\"row_count\":" + rowCount + ",\"checksum\":\"" + checksum + "\"}\n");
+  }
+
+  static String formatError(QueryException error) {
+    StringBuilder line = new StringBuilder("{\"type\":\"error\",\"sqlstate\":\"");
+    line.append(error.getSqlState().getCode()).append("\",\"message\":\"");
+    JsonStringEncoder.getInstance().quoteAsString(error.getMessage(), line);
+    line.append("\",\"retryable\":").append(error.getSqlState().isRetryable());
+    if (error.getPosition() > 0) {
+      line.append(",\"position\":").append(error.getPosition());
+    }
+    return line.append("}\n").toString();
+  }
+}

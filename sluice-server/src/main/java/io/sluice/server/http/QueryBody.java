@@ -1,0 +1,114 @@
+package io.sluice.server.http;
+
+import static io.sluice.server.http.HttpException.createBadRequest;
+
+import io.sluice.columnar.DataType;
+import io.sluice.server.session.ParameterValue;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The body of {@code POST /v1/query}. */
+record QueryBody(String sql, List<JsonNode> parameters, Map<String, String> settings) {
+  private static final ObjectReader READER =
+      JsonMapper.builder()
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .build()
+          .readerFor(JsonNode.class);
+
+  static QueryBody parseBody(byte[] content) {
+    JsonNode root;
+    try {
+      root = READER.readValue(content);
+    } catch (JacksonException e) {
+      throw createBadRequest("request body is not JSON: " + e.getOriginalMessage());
+    }
+    if (root == null || !root.path("sql").isString()) {
+      throw createBadRequest("request body must be an object whose \"sql\" is a string");
+    }
+    List<JsonNode> parameters = new ArrayList<>();
+    Map<String, String> settings = new HashMap<>();
+    for (Map.Entry<String, JsonNode> field : root.properties()) {
+      String name = field.getKey();
+      JsonNode value = field.getValue();
+      if (name.equals("parameters") && (value.isArray() || value.isNull())) {
+        value.forEach(parameters::add);
+      } else if (name.equals("settings") && (value.isObject() || value.isNull())) {
+        value.forEachEntry((key, setting) -> settings.put(key, formatSetting(key, setting)));
+      } else if (!name.equals("sql")) {
+        throw createBadRequest(
+            "field \""
+                + name
+                + "\" is not \"sql\", an array \"parameters\" or an object \"settings\"");
+      }
+    }
+    String sql = root.path("sql").asString();
+    if (sql.indexOf('\0') >= 0) {
+      throw createBadRequest("\"sql\" contains the character U+0000");
+    }
+    return new QueryBody(sql, parameters, settings);
+  }
+
+  /** Returns the parameters' types as if they were literals: only numbers and booleans have one. */
+  List<DataType> listDeclaredTypes() {
+    List<DataType> types = new ArrayList<>(parameters.size());
+    for (JsonNode parameter : parameters) {
+      if (parameter.isInt()) {
+        types.add(DataType.INTEGER);
+      } else if (parameter.isLong()) {
+        types.add(DataType.BIGINT);
+      } else if (parameter.isNumber()) {
+        types.add(ParameterValue.ANY_DECIMAL);
+      } else {
+        types.add(parameter.isBoolean() ? DataType.BOOLEAN : DataType.UNKNOWN);
+      }
+    }
+    return types;
+  }
+
+  /** Converts each parameter to its type in {@code types}; one that is not resolved is text. */
+  List<ParameterValue> bindParameters(List<DataType> types, ZoneId timeZone) {
+    List<ParameterValue> values = new ArrayList<>(parameters.size());
+    for (int index = 0; index < parameters.size(); index++) {
+      boolean isResolved = index < types.size() && !types.get(index).equals(DataType.UNKNOWN);
+      DataType type = isResolved ? types.get(index) : DataType.TEXT;
+      values.add(
+          ParameterValue.parseText(type, formatParameter(parameters.get(index), type), timeZone));
+    }
+    return values;
+  }
+
+  /** Returns the PostgreSQL text form of a JSON value, or null. */
+  private static @Nullable String formatParameter(JsonNode value, DataType type) {
+    if (value.isNull()) {
+      return null;
+    } else if (!value.isArray() || type.element() == null) {
+      return value.isString() ? value.asString() : value.toString();
+    }
+    StringJoiner array = new StringJoiner(",", "{", "}");
+    for (JsonNode element : value) {
+      String text = formatParameter(element, type.getElementType());
+      array.add(
+          text == null ? "NULL" : '"' + text.replace("\\", "\\\\").replace("\"", "\\\"") + '"');
+    }
+    return array.toString();
+  }
+
+  private static String formatSetting(String name, JsonNode value) {
+    if (!value.isValueNode() || value.isNull()) {
+      throw createBadRequest("setting \"" + name + "\" is not a string, number or boolean");
+    }
+    return value.asString();
+  }
+}

@@ -1,0 +1,164 @@
+package io.sluice.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.sluice.cluster.api.NodeMonitor;
+import io.sluice.cluster.api.QueryService;
+import io.sluice.cluster.api.QuerySnapshot;
+import io.sluice.cluster.api.SessionState;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.server.monitoring.PrometheusExporter;
+import io.sluice.server.security.User;
+import io.sluice.server.session.QueryGateway;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Maps one connection's requests to endpoints. Only health and readiness need no user. */
+final class RequestRouter {
+  private static final String QUERY_PATH = "/v1/query";
+  private static final String QUERY_ID_PREFIX = QUERY_PATH + "/";
+
+  private final HttpConnection connection;
+  private final HttpContext context;
+  private final boolean isOverLimit;
+  private final AccessControl accessControl;
+  private @Nullable QueryEndpoint queryEndpoint;
+
+  RequestRouter(HttpConnection connection, HttpContext context, boolean isOverLimit) {
+    this.connection = connection;
+    this.context = context;
+    this.isOverLimit = isOverLimit;
+    this.accessControl = new AccessControl(connection.getChannel(), context.security());
+  }
+
+  void routeRequest(HttpRequest request, byte[] content, Response response) {
+    int queryStart = request.uri().indexOf('?');
+    String path = queryStart < 0 ? request.uri() : request.uri().substring(0, queryStart);
+    if (isOverLimit) {
+      response.disableKeepAlive();
+    }
+    if (path.equals("/health") || path.equals("/ready")) {
+      requireMethod(request, HttpMethod.GET);
+      sendHealth(path.equals("/ready"), response);
+      return;
+    }
+    connection.awaitValue(
+        accessControl.authenticateRequest(request),
+        user -> routeAuthenticated(request, path, user, content, response));
+  }
+
+  private void routeAuthenticated(
+      HttpRequest request, String path, User user, byte[] content, Response response) {
+    if (path.equals(QUERY_PATH)) {
+      requireMethod(request, HttpMethod.POST);
+      if (isOverLimit) {
+        throw context.limits().createConnectionLimitError();
+      }
+      getQueryEndpoint().handleQuery(user, content, response);
+      return;
+    }
+    if (path.startsWith(QUERY_ID_PREFIX) && request.method().equals(HttpMethod.DELETE)) {
+      cancelQuery(user, path.substring(QUERY_ID_PREFIX.length()), response);
+      return;
+    }
+    requireMethod(request, HttpMethod.GET);
+    if (path.startsWith(QUERY_ID_PREFIX)) {
+      sendQuery(user, path.substring(QUERY_ID_PREFIX.length()), response);
+    } else if (path.equals("/v1/status")) {
+      ConsoleStatus status =
+          ConsoleStatus.collectStatus(context, getService(), getSessionState(user));
+      JsonResponses.sendJson(response, HttpResponseStatus.OK, status);
+    } else if (path.equals("/metrics")) {
+      sendMetrics(user, response);
+    } else {
+      ConsoleFiles.sendFile(path, response);
+    }
+  }
+
+  private record Health(
+      String nodeId, String role, boolean ready, boolean catalogLoaded, int activeWorkerCount) {}
+
+  private void sendHealth(boolean requiresReadiness, Response response) {
+    NodeMonitor.Health health = context.monitor().getHealth();
+    JsonResponses.sendJson(
+        response,
+        requiresReadiness && !health.isReady()
+            ? HttpResponseStatus.SERVICE_UNAVAILABLE
+            : HttpResponseStatus.OK,
+        new Health(
+            context.nodeId(),
+            context.role().toString(),
+            health.isReady(),
+            health.isCatalogLoaded(),
+            health.activeWorkerCount()));
+  }
+
+  private void sendMetrics(User user, Response response) {
+    if (user.tenant() != null) {
+      throw new QueryException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "user \"" + user.name() + "\" is bound to a tenant and cannot read metrics");
+    }
+    String metrics =
+        new PrometheusExporter(context.monitor(), context.statistics(), context.limits())
+            .renderMetrics();
+    response.sendBody(
+        HttpResponseStatus.OK, PrometheusExporter.CONTENT_TYPE, metrics.getBytes(UTF_8));
+  }
+
+  private void cancelQuery(User user, String queryId, Response response) {
+    connection.awaitValue(
+        getService().cancelQuery(getSessionState(user), queryId),
+        isCanceled -> {
+          if (!isCanceled) {
+            throw HttpException.createNotFound("query \"" + queryId + "\" is not running");
+          }
+          JsonResponses.sendJson(response, HttpResponseStatus.OK, Map.of("canceled", true));
+        });
+  }
+
+  private void sendQuery(User user, String queryId, Response response) {
+    QuerySnapshot query = getService().findQuery(getSessionState(user), queryId);
+    if (query == null) {
+      throw HttpException.createNotFound("query \"" + queryId + "\" is not known here");
+    }
+    JsonResponses.sendJson(response, HttpResponseStatus.OK, query);
+  }
+
+  private SessionState getSessionState(User user) {
+    return getQueryEndpoint().resolveSettings(user, Map.of()).getState();
+  }
+
+  private QueryEndpoint getQueryEndpoint() {
+    if (queryEndpoint == null) {
+      queryEndpoint = new QueryEndpoint(connection, getGateway());
+    }
+    return queryEndpoint;
+  }
+
+  private QueryService getService() {
+    return getGateway().getService();
+  }
+
+  private QueryGateway getGateway() {
+    if (context.gateway() == null) {
+      throw HttpException.createNotFound("node " + context.nodeId() + " is not a coordinator");
+    }
+    return context.gateway();
+  }
+
+  private static void requireMethod(HttpRequest request, HttpMethod expected) {
+    HttpMethod method =
+        request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
+    if (!method.equals(expected)) {
+      throw new HttpException(
+          HttpResponseStatus.METHOD_NOT_ALLOWED,
+          SqlState.PROTOCOL_VIOLATION,
+          "this path takes %s, not %s".formatted(expected, request.method()));
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package io.sluice.server.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.sluice.server.net.SocketWriter;
+import java.util.function.Consumer;
+
+/** Frames the response to one request: a complete body, or a stream of JSON Lines. */
+final class Response {
+  static final String JSON_LINES = "application/x-ndjson";
+
+  private static final byte[] STREAM_HEADERS =
+      ("HTTP/1.1 200 OK\r\nContent-Type: " + JSON_LINES + "\r\n").getBytes(US_ASCII);
+  private static final byte[] CHUNKED_HEADER =
+      "Transfer-Encoding: chunked\r\n\r\n".getBytes(US_ASCII);
+  private static final byte[] LAST_CHUNK = "0\r\n\r\n".getBytes(US_ASCII);
+  private static final String CLOSE_HEADER = "Connection: close\r\n";
+  private static final String BROWSER_HEADERS =
+      """
+      Cache-Control: no-store\r
+      X-Content-Type-Options: nosniff\r
+      Content-Security-Policy: default-src 'self'; frame-ancestors 'none'\r
+      """;
+  private static final int CHUNK_SIZE_DIGIT_COUNT = 8;
+  private static final int CRLF = '\r' << 8 | '\n';
+
+  private final SocketWriter socket;
+  private final boolean isChunked;
+  private final boolean hasBody;
+  private boolean isKeepAlive;
+  private boolean isStreaming;
+  private boolean isFinished;
+
+  Response(SocketWriter socket, HttpRequest request) {
+    this.socket = socket;
+    this.isChunked = request.protocolVersion().equals(HttpVersion.HTTP_1_1);
+    this.isKeepAlive = isChunked && HttpUtil.isKeepAlive(request);
+    this.hasBody = !request.method().equals(HttpMethod.HEAD);
+  }
+
+  SocketWriter getSocket() {
+    return socket;
+  }
+
+  /** Makes the connection close after this response. */
+  void disableKeepAlive() {
+    isKeepAlive = false;
+  }
+
+  boolean isFinished() {
+    return isFinished;
+  }
+
+  void sendBody(HttpResponseStatus status, String contentType, byte[] body) {
+    String headers =
+        "HTTP/1.1 %s\r\nContent-Type: %s\r\nContent-Length: %d\r\n%s%s%s\r\n"
+            .formatted(
+                status,
+                contentType,
+                body.length,
+                BROWSER_HEADERS,
+                status.equals(HttpResponseStatus.UNAUTHORIZED)
+                    ? "WWW-Authenticate: Basic realm=\"Sluice\", charset=\"UTF-8\"\r\n"
+                    : "",
+                isKeepAlive ? "" : CLOSE_HEADER);
+    ByteBufUtil.writeAscii(socket.getBuffer(), headers);
+    socket.getBuffer().writeBytes(body, 0, hasBody ? body.length : 0);
+    finishResponse();
+  }
+
+  /** Ends the response with an error line. Once a stream has begun, its status stays 200. */
+  void sendError(HttpException refusal) {
+    byte[] line = JsonLines.formatError(refusal.getError()).getBytes(UTF_8);
+    if (isStreaming) {
+      appendLines(output -> output.writeBytes(line));
+      finishStream();
+    } else {
+      sendBody(refusal.getStatus(), JSON_LINES, line);
+    }
+  }
+
+  /** Appends what {@code producer} writes, which must not be empty, to a stream with status 200. */
+  void appendLines(Consumer<ByteBuf> producer) {
+    ByteBuf output = socket.getBuffer();
+    if (!isStreaming) {
+      isStreaming = true;
+      ByteBufUtil.writeAscii(output.writeBytes(STREAM_HEADERS), isKeepAlive ? "" : CLOSE_HEADER);
+      if (isChunked) {
+        output.writeBytes(CHUNKED_HEADER);
+      } else {
+        output.writeShort(CRLF);
+      }
+    }
+    if (!isChunked) {
+      producer.accept(output);
+      return;
+    }
+    int sizeIndex = output.writerIndex();
+    int start = output.writeZero(CHUNK_SIZE_DIGIT_COUNT).writeShort(CRLF).writerIndex();
+    producer.accept(output);
+    int size = output.writerIndex() - start;
+    for (int digit = CHUNK_SIZE_DIGIT_COUNT - 1; digit >= 0; digit--, size >>>= 4) {
+      output.setByte(sizeIndex + digit, Character.forDigit(size & 15, 16));
+    }
+    output.writeShort(CRLF);
+  }
+
+  void finishStream() {
+    if (isChunked) {
+      socket.getBuffer().writeBytes(LAST_CHUNK);
+    }
+    finishResponse();
+  }
+
+  private void finishResponse() {
+    isFinished = true;
+    if (isKeepAlive) {
+      socket.finishResponse();
+    } else {
+      socket.flushAndClose();
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package io.sluice.server.launcher;
+
+import io.sluice.server.config.ByteSize;
+import io.sluice.server.config.CommonOptions;
+import io.sluice.server.config.MemoryLayout;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Derives a node's JVM options from its memory cap, thread count and profile. */
+public final class JvmOptions {
+  /** Below this heap size the serial collector's pauses are short, and it needs no side tables. */
+  private static final long SERIAL_COLLECTOR_HEAP_BYTES = 512 * ByteSize.MEBIBYTE;
+
+  private JvmOptions() {}
+
+  /** Returns the options that precede the main class, the class path included. */
+  public static List<String> createOptions(
+      CommonOptions.Profile profile, ByteSize cap, int threadCount, String extraOptions) {
+    MemoryLayout layout = MemoryLayout.divideCap(cap);
+    List<String> options = new ArrayList<>();
+    Collections.addAll(
+        options,
+        "--add-modules=jdk.incubator.vector",
+        "--enable-native-access=ALL-UNNAMED",
+        "--sun-misc-unsafe-memory-access=allow",
+        "-Xmx" + layout.heapBytes() / ByteSize.MEBIBYTE + "m",
+        "-XX:MaxDirectMemorySize=" + layout.directBytes(),
+        "-XX:+UseCompactObjectHeaders",
+        "-XX:+ExitOnOutOfMemoryError",
+        "-XX:-UsePerfData",
+        "-Dio.netty.leakDetection.level=disabled");
+    if (profile == CommonOptions.Profile.SMALL) {
+      Collections.addAll(
+          options,
+          "-XX:+UseSerialGC",
+          "-Xms24m",
+          "-Xmn12m",
+          "-XX:ReservedCodeCacheSize=48m",
+          "-XX:CICompilerCount=2",
+          "-XX:ActiveProcessorCount=" + threadCount,
+          "-XX:TrimNativeHeapInterval=5000");
+    } else if (layout.heapBytes() <= SERIAL_COLLECTOR_HEAP_BYTES) {
+      // The old generation holds the whole pool, and the young one the short-lived garbage.
+      Collections.addAll(
+          options,
+          "-XX:+UseSerialGC",
+          "-Xms" + layout.heapBytes() / ByteSize.MEBIBYTE + "m",
+          "-Xmn" + layout.heapBytes() / 8,
+          "-XX:CICompilerCount=2",
+          "-XX:TrimNativeHeapInterval=1000");
+    } else {
+      Collections.addAll(
+          options,
+          "-XX:+UseG1GC",
+          "-Xms" + layout.heapBytes() / ByteSize.MEBIBYTE + "m",
+          "-XX:MaxGCPauseMillis=20",
+          "-XX:ParallelGCThreads=" + Math.max(2, threadCount),
+          "-XX:+UseTransparentHugePages",
+          "-XX:TrimNativeHeapInterval=5000");
+    }
+    if (!extraOptions.isBlank()) {
+      Collections.addAll(options, extraOptions.strip().split("\\s+"));
+    }
+    Collections.addAll(options, "-cp", getClassPath());
+    return options;
+  }
+
+  /** Returns the jars of the build that {@code bin/sluice} selected, else this JVM's class path. */
+  private static String getClassPath() {
+    String buildDirectory = System.getProperty("sluice.build");
+    return buildDirectory == null
+        ? System.getProperty("java.class.path")
+        : Path.of(buildDirectory, "lib") + "/*";
+  }
+}

@@ -1,0 +1,193 @@
+package io.sluice.server.launcher;
+
+import io.sluice.server.config.ConfigurationException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Predicate;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The node processes that one state directory describes. */
+public final class LocalCluster {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration GRACEFUL_STOP_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration KILL_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final int HEALTH_TIMEOUT_MILLIS = 5_000;
+  private static final JsonMapper JSON = JsonMapper.shared();
+
+  private final Path stateDirectory;
+
+  public LocalCluster(Path stateDirectory) {
+    this.stateDirectory = stateDirectory.toAbsolutePath().normalize();
+  }
+
+  /** Returns the cluster's nodes, running or not; none if it was never started or was stopped. */
+  public List<NodeProcess> listNodes() {
+    if (!Files.exists(getDefinitionFile())) {
+      return List.of();
+    }
+    return Arrays.stream(JSON.readValue(getDefinitionFile(), NodeDefinition[].class))
+        .map(definition -> new NodeProcess(definition, stateDirectory.resolve(definition.nodeId())))
+        .toList();
+  }
+
+  /** Throws if any node of this state directory runs. */
+  public void checkNotRunning() {
+    if (listNodes().stream().anyMatch(node -> node.findProcess().isPresent())) {
+      throw new ConfigurationException(
+          "a cluster already runs in --state-directory=%s; stop it first"
+              .formatted(stateDirectory));
+    }
+  }
+
+  /** Starts all nodes and returns once they answer queries. Stops them all if one fails. */
+  public void startCluster(List<NodeDefinition> definitions)
+      throws IOException, InterruptedException {
+    checkNotRunning();
+    Files.createDirectories(stateDirectory);
+    JSON.writerWithDefaultPrettyPrinter().writeValue(getDefinitionFile(), definitions);
+    try {
+      startNodes(listNodes());
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      stopCluster();
+      throw e;
+    }
+  }
+
+  /** Starts a node again with its original options, after stopping it if it runs. */
+  public void restartNode(String nodeId) throws IOException, InterruptedException {
+    List<NodeProcess> nodes =
+        listNodes().stream().filter(node -> node.getDefinition().nodeId().equals(nodeId)).toList();
+    if (nodes.isEmpty()) {
+      throw new ConfigurationException(
+          "--node=%s is not a node of --state-directory=%s".formatted(nodeId, stateDirectory));
+    }
+    stopNodes(nodes);
+    startNodes(nodes);
+  }
+
+  /** Stops all nodes. Logs and caches stay in the state directory. */
+  public void stopCluster() throws IOException, InterruptedException {
+    stopNodes(listNodes());
+    Files.deleteIfExists(getDefinitionFile());
+  }
+
+  private record StartingNode(NodeProcess node, Process process) {}
+
+  private void startNodes(List<NodeProcess> nodes) throws IOException, InterruptedException {
+    // Starting more JVMs than this at once only delays the heartbeats of those that run.
+    int concurrency = Math.max(8, 2 * Runtime.getRuntime().availableProcessors());
+    Queue<StartingNode> startingNodes = new ArrayDeque<>();
+    List<StartingNode> startedNodes = new ArrayList<>();
+    for (NodeProcess node : nodes) {
+      if (startingNodes.size() == concurrency) {
+        waitUntilHealthy(startingNodes.remove(), _ -> true);
+      }
+      startedNodes.add(new StartingNode(node, node.startProcess()));
+      startingNodes.add(startedNodes.getLast());
+    }
+    while (!startingNodes.isEmpty()) {
+      waitUntilHealthy(startingNodes.remove(), _ -> true);
+    }
+    for (StartingNode started : startedNodes) {
+      if (started.node().getDefinition().role().isCoordinator()) {
+        waitUntilHealthy(started, this::isCoordinatorReady);
+      }
+    }
+  }
+
+  /** Returns whether the catalog is loaded and every responsive local worker has joined. */
+  private boolean isCoordinatorReady(JsonNode health) {
+    if (!health.path("catalog_loaded").asBoolean(false)) {
+      return false;
+    }
+    List<NodeProcess> runningWorkers =
+        listNodes().stream()
+            .filter(node -> node.getDefinition().role().isWorker())
+            .filter(node -> node.findProcess().isPresent() && !node.isPaused())
+            .toList();
+    return health.path("active_worker_count").asInt(0) >= runningWorkers.size();
+  }
+
+  private static void waitUntilHealthy(StartingNode starting, Predicate<JsonNode> condition)
+      throws IOException, InterruptedException {
+    NodeProcess node = starting.node();
+    long startNanos = System.nanoTime();
+    while (!testHealth(node.getDefinition(), condition)) {
+      boolean hasExited = starting.process().waitFor(POLL_INTERVAL);
+      if (hasExited || System.nanoTime() - startNanos > START_TIMEOUT.toNanos()) {
+        throw new ConfigurationException(
+            "node %s %s. The end of %s:%n%s"
+                .formatted(
+                    node.getDefinition().nodeId(),
+                    hasExited
+                        ? "exited with status " + starting.process().exitValue()
+                        : "is not ready after " + START_TIMEOUT.toSeconds() + " s",
+                    node.getLogFile(),
+                    node.readLogTail()));
+      }
+    }
+  }
+
+  private static boolean testHealth(NodeDefinition node, Predicate<JsonNode> condition) {
+    try {
+      URI uri = new URI("http", null, node.host(), node.httpPort(), "/health", null, null);
+      HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+      connection.setConnectTimeout(HEALTH_TIMEOUT_MILLIS);
+      connection.setReadTimeout(HEALTH_TIMEOUT_MILLIS);
+      try (InputStream body = connection.getInputStream()) {
+        JsonNode health = JSON.readTree(body);
+        return health.path("node_id").asString("").equals(node.nodeId()) && condition.test(health);
+      }
+    } catch (IOException | URISyntaxException | JacksonException _) {
+      return false;
+    }
+  }
+
+  private static void stopNodes(List<NodeProcess> nodes) throws InterruptedException {
+    for (NodeProcess node : nodes) {
+      // A paused process handles no signal but SIGKILL.
+      node.findProcess()
+          .ifPresent(node.isPaused() ? ProcessHandle::destroyForcibly : ProcessHandle::destroy);
+    }
+    if (!waitUntilExited(nodes, GRACEFUL_STOP_TIMEOUT)) {
+      nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
+      if (!waitUntilExited(nodes, KILL_TIMEOUT)) {
+        throw new ConfigurationException(
+            "a node still runs %d s after SIGKILL".formatted(KILL_TIMEOUT.toSeconds()));
+      }
+    }
+  }
+
+  private static boolean waitUntilExited(List<NodeProcess> nodes, Duration timeout)
+      throws InterruptedException {
+    long startNanos = System.nanoTime();
+    for (NodeProcess node : nodes) {
+      while (node.findProcess().isPresent() || node.isExiting()) {
+        if (System.nanoTime() - startNanos > timeout.toNanos()) {
+          return false;
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
+    }
+    return true;
+  }
+
+  private Path getDefinitionFile() {
+    return stateDirectory.resolve("cluster.json");
+  }
+}

@@ -1,0 +1,114 @@
+package io.sluice.server.launcher;
+
+import io.sluice.server.config.OptionSources;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The process of one node of a local cluster, tracked through a pid file. */
+public final class NodeProcess {
+  private static final Path SETSID = Path.of("/usr/bin/setsid");
+
+  private final NodeDefinition definition;
+  private final Path directory;
+
+  NodeProcess(NodeDefinition definition, Path directory) {
+    this.definition = definition;
+    this.directory = directory;
+  }
+
+  public NodeDefinition getDefinition() {
+    return definition;
+  }
+
+  public Path getLogFile() {
+    return directory.resolve("node.log");
+  }
+
+  /** Returns the id of the process that was started last, which may have exited, or 0. */
+  public long readPid() {
+    try {
+      return Long.parseLong(Files.readString(directory.resolve("pid")).strip());
+    } catch (NoSuchFileException _) {
+      return 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the running process. An unrelated process that reuses the pid is not returned. */
+  public Optional<ProcessHandle> findProcess() {
+    long pid = readPid();
+    return pid == 0
+        ? Optional.empty()
+        : ProcessHandle.of(pid)
+            .filter(process -> process.info().commandLine().orElse("").contains(getMarker()));
+  }
+
+  /** Returns whether the process is stopped by a signal. */
+  boolean isPaused() {
+    return readProcFile("status").contains("State:\tT");
+  }
+
+  /** Returns whether the process has lost its address space but may still hold its ports. */
+  boolean isExiting() {
+    String status = readProcFile("status");
+    boolean isReapable = status.contains("State:\tZ") && status.contains("Threads:\t1\n");
+    return status.startsWith("Name:\tjava\n") && !isReapable && readProcFile("cmdline").isEmpty();
+  }
+
+  private String readProcFile(String name) {
+    try {
+      return Files.readString(
+          Path.of("/proc", Long.toString(readPid()), name), StandardCharsets.ISO_8859_1);
+    } catch (IOException _) {
+      return "";
+    }
+  }
+
+  /** Starts the node in a session of its own, so that it outlives the terminal. */
+  Process startProcess() throws IOException {
+    Files.createDirectories(directory);
+    List<String> command = new ArrayList<>();
+    if (Files.isExecutable(SETSID)) {
+      command.add(SETSID.toString());
+    }
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(getMarker());
+    command.addAll(definition.jvmOptions());
+    command.addAll(List.of("io.sluice.server.cli.SluiceMain", "node"));
+    command.addAll(definition.arguments());
+    command.add("--state-directory=" + directory);
+    ProcessBuilder builder =
+        new ProcessBuilder(command)
+            .directory(new File(definition.workingDirectory()))
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
+    // The arguments hold every option, so that a restart does not depend on the environment.
+    builder.environment().keySet().removeIf(n -> n.startsWith(OptionSources.ENVIRONMENT_PREFIX));
+    // glibc otherwise creates up to eight arenas per core, each of which keeps freed memory.
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    Process process = builder.start();
+    Files.writeString(directory.resolve("pid"), process.pid() + "\n");
+    return process;
+  }
+
+  /** Returns the last lines of the node's log. */
+  String readLogTail() throws IOException {
+    List<String> lines =
+        new String(Files.readAllBytes(getLogFile()), StandardCharsets.UTF_8).lines().toList();
+    return String.join("\n", lines.subList(Math.max(0, lines.size() - 20), lines.size()));
+  }
+
+  private String getMarker() {
+    return "-Dsluice.pid.file=" + directory.resolve("pid");
+  }
+}

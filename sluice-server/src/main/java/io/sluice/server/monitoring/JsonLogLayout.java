@@ -1,0 +1,44 @@
+package io.sluice.server.monitoring;
+
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.spi.ThrowableProxyUtil;
+import ch.qos.logback.core.LayoutBase;
+import java.io.StringWriter;
+import org.slf4j.event.KeyValuePair;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.ObjectWriteContext;
+import tools.jackson.core.json.JsonFactory;
+
+/** Formats a log event as one flat JSON object on one line. */
+final class JsonLogLayout extends LayoutBase<ILoggingEvent> {
+  private static final JsonFactory JSON = new JsonFactory();
+
+  @Override
+  public String doLayout(ILoggingEvent event) {
+    StringWriter line = new StringWriter();
+    try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), line)) {
+      String loggerName = event.getLoggerName();
+      json.writeStartObject()
+          .writeStringProperty("time", event.getInstant().toString())
+          .writeStringProperty("level", event.getLevel().toString())
+          .writeStringProperty("source", loggerName.substring(loggerName.lastIndexOf('.') + 1))
+          .writeStringProperty("message", event.getFormattedMessage());
+      if (event.getKeyValuePairs() != null) {
+        for (KeyValuePair pair : event.getKeyValuePairs()) {
+          json.writeName(pair.key);
+          if (pair.value instanceof Number number && Double.isFinite(number.doubleValue())) {
+            json.writeNumber(number.toString());
+          } else {
+            json.writeString(String.valueOf(pair.value));
+          }
+        }
+      }
+      if (event.getThrowableProxy() != null) {
+        json.writeStringProperty(
+            "exception", ThrowableProxyUtil.asString(event.getThrowableProxy()));
+      }
+      json.writeEndObject();
+    }
+    return line.append('\n').toString();
+  }
+}

@@ -1,0 +1,96 @@
+package io.sluice.server.monitoring;
+
+import io.sluice.cluster.api.NodeMonitor;
+import io.sluice.cluster.api.NodeMonitor.Metric;
+import io.sluice.server.net.ClientLimits;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.List;
+
+/** Renders a node's metrics in Prometheus's text format. */
+public record PrometheusExporter(
+    NodeMonitor monitor, QueryStatistics statistics, ClientLimits limits) {
+  public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+  public String renderMetrics() {
+    StringBuilder text = new StringBuilder();
+    monitor.collectMetrics().forEach(metric -> appendMetric(text, metric));
+    collectServerMetrics().forEach(metric -> appendMetric(text, metric));
+    appendQueryMetrics(text, statistics.getTotals());
+    return text.toString();
+  }
+
+  private List<Metric> collectServerMetrics() {
+    Runtime runtime = Runtime.getRuntime();
+    long collectionMillis =
+        ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+            .sum();
+    Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+    return List.of(
+        new Metric(
+            "sluice_ready", "1 if the node can serve.", monitor.getHealth().isReady() ? 1 : 0),
+        new Metric(
+            "sluice_client_connections", "Open client connections.", limits.getConnectionCount()),
+        new Metric(
+            "sluice_client_session_bytes",
+            "Memory of large requests and prepared statements.",
+            (double) limits.getSessionBytes()),
+        new Metric("process_cpu_seconds_total", "CPU time used.", cpuTime.toMillis() / 1e3),
+        new Metric(
+            "jvm_heap_used_bytes",
+            "Heap in use, garbage included.",
+            (double) (runtime.totalMemory() - runtime.freeMemory())),
+        new Metric("jvm_gc_seconds_total", "Time in garbage collection.", collectionMillis / 1e3),
+        new Metric(
+            "jvm_threads", "Live threads.", ManagementFactory.getThreadMXBean().getThreadCount()));
+  }
+
+  private static void appendQueryMetrics(StringBuilder text, QueryStatistics.Totals totals) {
+    String name = "sluice_client_queries_total";
+    appendHeader(text, name, "Client queries by outcome.", "counter");
+    appendSample(text, name + "{outcome=\"finished\"}", (double) totals.finishedCount());
+    appendSample(text, name + "{outcome=\"failed\"}", (double) totals.failedCount());
+    appendSample(text, name + "{outcome=\"canceled\"}", (double) totals.canceledCount());
+    appendMetric(
+        text,
+        new Metric(
+            "sluice_client_rows_total", "Rows sent to clients.", (double) totals.rowCount()));
+
+    name = "sluice_client_query_duration_seconds";
+    appendHeader(text, name, "Time from a query's start to its last row.", "histogram");
+    double cumulativeCount = 0;
+    for (int index = 0; index < totals.latencyCounts().size(); index++) {
+      cumulativeCount += totals.latencyCounts().get(index);
+      String bound =
+          index < QueryStatistics.LATENCY_BOUNDS.size()
+              ? formatNumber(QueryStatistics.LATENCY_BOUNDS.get(index))
+              : "+Inf";
+      appendSample(text, name + "_bucket{le=\"" + bound + "\"}", cumulativeCount);
+    }
+    appendSample(text, name + "_sum", totals.latencySeconds());
+    appendSample(text, name + "_count", cumulativeCount);
+  }
+
+  private static void appendMetric(StringBuilder text, Metric metric) {
+    String type = metric.name().endsWith("_total") ? "counter" : "gauge";
+    appendHeader(text, metric.name(), metric.help(), type);
+    appendSample(text, metric.name(), metric.value());
+  }
+
+  private static void appendHeader(StringBuilder text, String name, String help, String type) {
+    text.append("# HELP %s %s\n# TYPE %s %s\n".formatted(name, help, name, type));
+  }
+
+  private static void appendSample(StringBuilder text, String name, double value) {
+    text.append(name).append(' ').append(formatNumber(value)).append('\n');
+  }
+
+  private static String formatNumber(double value) {
+    return Double.isFinite(value)
+        ? BigDecimal.valueOf(value).stripTrailingZeros().toPlainString()
+        : "NaN";
+  }
+}

@@ -1,0 +1,53 @@
+package io.sluice.server.monitoring;
+
+import io.sluice.cluster.api.QueryHandle;
+import io.sluice.cluster.api.QuerySnapshot;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs each query's outcome and usage if the query log is on, and internal errors always. */
+public final class QueryLog {
+  static final String LOGGER_NAME = "query";
+
+  private static final Logger QUERY_LOGGER = LoggerFactory.getLogger(LOGGER_NAME);
+  private static final Logger NODE_LOGGER = LoggerFactory.getLogger(QueryLog.class);
+  private static final int MAX_SQL_LENGTH = 2000;
+
+  private final boolean isEnabled;
+
+  public QueryLog(boolean isEnabled) {
+    this.isEnabled = isEnabled;
+  }
+
+  public void recordQuery(QueryHandle handle, long rowCount, @Nullable QueryException error) {
+    if (error != null && error.getSqlState() == SqlState.INTERNAL_ERROR) {
+      NODE_LOGGER
+          .atError()
+          .addKeyValue("query_id", handle.getQueryId())
+          .setCause(error)
+          .log("query failed");
+    }
+    if (!isEnabled) {
+      return;
+    }
+    QuerySnapshot query = handle.takeSnapshot();
+    QUERY_LOGGER
+        .atInfo()
+        .addKeyValue("query_id", query.queryId())
+        .addKeyValue("user", query.user())
+        .addKeyValue("tenant", query.tenant())
+        .addKeyValue("sqlstate", error == null ? "00000" : error.getSqlState().getCode())
+        .addKeyValue("attempt_count", query.attemptCount())
+        .addKeyValue("queued_millis", query.queuedMillis())
+        .addKeyValue("cpu_millis", query.cpuMillis())
+        .addKeyValue("elapsed_millis", query.elapsedMillis())
+        .addKeyValue("scanned_row_count", query.scannedRowCount())
+        .addKeyValue("row_count", rowCount)
+        .addKeyValue(
+            "sql", query.sql().substring(0, Math.min(query.sql().length(), MAX_SQL_LENGTH)))
+        .log(error == null ? "query finished" : error.getMessage());
+  }
+}

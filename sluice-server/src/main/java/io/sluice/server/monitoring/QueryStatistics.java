@@ -1,0 +1,61 @@
+package io.sluice.server.monitoring;
+
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the queries that a coordinator's clients completed, by outcome and latency. */
+public final class QueryStatistics {
+  /** The inclusive upper bounds of the latency buckets, in seconds. A last bucket is unbounded. */
+  public static final List<Double> LATENCY_BOUNDS =
+      List.of(
+          0.0001, 0.0002, 0.0005, 0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.0,
+          5.0, 10.0, 30.0, 60.0, 300.0);
+
+  private static final long[] BOUND_NANOS =
+      LATENCY_BOUNDS.stream().mapToLong(seconds -> Math.round(seconds * 1e9)).toArray();
+
+  /** The counters since the node started. {@code latencyCounts} has one entry per bucket. */
+  public record Totals(
+      long finishedCount,
+      long failedCount,
+      long canceledCount,
+      long rowCount,
+      double latencySeconds,
+      List<Long> latencyCounts) {}
+
+  private final LongAdder[] latencyCounts =
+      Stream.generate(LongAdder::new).limit(BOUND_NANOS.length + 1).toArray(LongAdder[]::new);
+  private final LongAdder latencyNanos = new LongAdder();
+  private final LongAdder finishedCount = new LongAdder();
+  private final LongAdder failedCount = new LongAdder();
+  private final LongAdder canceledCount = new LongAdder();
+  private final LongAdder rowCount = new LongAdder();
+
+  /** Records one query. Only those without an error count toward the latency. */
+  public void recordQuery(long elapsedNanos, long resultRowCount, @Nullable QueryException error) {
+    rowCount.add(resultRowCount);
+    if (error != null) {
+      (error.getSqlState() == SqlState.QUERY_CANCELED ? canceledCount : failedCount).increment();
+      return;
+    }
+    int index = Arrays.binarySearch(BOUND_NANOS, elapsedNanos);
+    latencyCounts[index >= 0 ? index : -index - 1].increment();
+    latencyNanos.add(elapsedNanos);
+    finishedCount.increment();
+  }
+
+  public Totals getTotals() {
+    return new Totals(
+        finishedCount.sum(),
+        failedCount.sum(),
+        canceledCount.sum(),
+        rowCount.sum(),
+        latencyNanos.sum() / 1e9,
+        Arrays.stream(latencyCounts).map(LongAdder::sum).toList());
+  }
+}

@@ -1,0 +1,171 @@
+package io.sluice.server.node;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.ssl.OptionalSslHandler;
+import io.sluice.cluster.api.NodeMonitor;
+import io.sluice.cluster.api.QueryService;
+import io.sluice.runtime.transport.EventLoops;
+import io.sluice.server.config.ConfigurationException;
+import io.sluice.server.config.NodeOptions;
+import io.sluice.server.http.HttpConnection;
+import io.sluice.server.http.HttpContext;
+import io.sluice.server.monitoring.QueryLog;
+import io.sluice.server.monitoring.QueryStatistics;
+import io.sluice.server.net.ClientLimits;
+import io.sluice.server.postgres.PostgresConnection;
+import io.sluice.server.security.ClusterSecurity;
+import io.sluice.server.security.SecurityDirectory;
+import io.sluice.server.session.QueryGateway;
+import io.sluice.server.session.QueryRateLimiter;
+import io.sluice.server.session.ServerContext;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** A node's HTTP port, and a coordinator's PostgreSQL port, on the node's network threads. */
+public final class ClientPorts implements AutoCloseable {
+  private static final int ACCEPT_BACKLOG = 8192;
+
+  @FunctionalInterface
+  private interface PipelineBuilder {
+    void addHandlers(Channel channel, boolean isOverLimit);
+  }
+
+  private final EventLoops eventLoops;
+  private final InetAddress listenAddress;
+  private final ClientLimits limits;
+  private final @Nullable ClusterSecurity security;
+  private final ChannelGroup channels;
+  private int pgPort;
+  private int httpPort;
+
+  private ClientPorts(NodeOptions options, EventLoops eventLoops) {
+    Path securityDirectory = options.common.securityDirectory;
+    this.eventLoops = eventLoops;
+    this.listenAddress = options.common.listenAddress;
+    this.limits = new ClientLimits(options);
+    this.channels = new DefaultChannelGroup(eventLoops.getGroup().next(), true);
+    this.security =
+        securityDirectory == null
+            ? null
+            : ClusterSecurity.loadSecurity(new SecurityDirectory(securityDirectory));
+  }
+
+  /** Starts listening. {@code service} is null on a worker, which opens only the HTTP port. */
+  public static ClientPorts openPorts(
+      NodeOptions options,
+      EventLoops eventLoops,
+      NodeMonitor monitor,
+      @Nullable QueryService service) {
+    ClientPorts ports = new ClientPorts(options, eventLoops);
+    try {
+      ports.bindPorts(options, monitor, service);
+      return ports;
+    } catch (RuntimeException e) {
+      ports.close();
+      throw e;
+    }
+  }
+
+  /** Returns the bound PostgreSQL port, or 0 on a worker. */
+  public int getPgPort() {
+    return pgPort;
+  }
+
+  public int getHttpPort() {
+    return httpPort;
+  }
+
+  /** Closes the ports and every client connection. */
+  @Override
+  public void close() {
+    channels.close().awaitUninterruptibly();
+    if (security != null) {
+      security.close();
+    }
+  }
+
+  private void bindPorts(NodeOptions options, NodeMonitor monitor, @Nullable QueryService service) {
+    QueryStatistics statistics = new QueryStatistics();
+    QueryGateway gateway = null;
+    if (service != null) {
+      gateway =
+          new QueryGateway(
+              service,
+              new QueryRateLimiter(options.common.maxQueryRate),
+              options.common.clientReadTimeout,
+              statistics,
+              new QueryLog(options.common.hasQueryLog));
+      ServerContext server = new ServerContext(gateway, limits, security);
+      pgPort =
+          bindPort(
+              "--pg-port",
+              options.pgPort,
+              (channel, isOverLimit) ->
+                  channel.pipeline().addLast(new PostgresConnection(channel, server, isOverLimit)));
+    }
+    HttpContext http =
+        new HttpContext(
+            options.getNodeId(), options.role, monitor, statistics, limits, security, gateway);
+    httpPort =
+        bindPort(
+            "--http-port",
+            options.httpPort,
+            (channel, isOverLimit) -> {
+              if (security != null) {
+                // Health checks may come without TLS; all other requests are then refused.
+                channel.pipeline().addLast(new OptionalSslHandler(security.tlsContext()));
+              }
+              channel
+                  .pipeline()
+                  .addLast(
+                      new HttpRequestDecoder(), new HttpConnection(channel, http, isOverLimit));
+            });
+  }
+
+  private int bindPort(String optionName, int port, PipelineBuilder pipelineBuilder) {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoops.getGroup())
+            .channel(eventLoops.getServerChannelClass())
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptConnection(channel, pipelineBuilder);
+                  }
+                })
+            .bind(listenAddress, port)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new ConfigurationException(
+          "cannot listen on %s with %s=%d: %s"
+              .formatted(
+                  listenAddress.getHostAddress(), optionName, port, binding.cause().getMessage()));
+    }
+    channels.add(binding.channel());
+    return ((InetSocketAddress) binding.channel().localAddress()).getPort();
+  }
+
+  private void acceptConnection(Channel channel, PipelineBuilder pipelineBuilder) {
+    ClientLimits.Admission admission = limits.admitConnection();
+    channel.closeFuture().addListener(_ -> limits.releaseConnection());
+    if (admission == ClientLimits.Admission.DROPPED) {
+      channel.close();
+      return;
+    }
+    channels.add(channel);
+    pipelineBuilder.addHandlers(channel, admission == ClientLimits.Admission.OVER_LIMIT);
+  }
+}

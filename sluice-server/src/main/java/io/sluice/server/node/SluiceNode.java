@@ -1,0 +1,15 @@
+package io.sluice.server.node;
+
+import io.sluice.server.config.ConfigurationException;
+import io.sluice.server.config.NodeOptions;
+
+/** One running node. */
+public final class SluiceNode {
+  private SluiceNode() {}
+
+  public static SluiceNode startNode(NodeOptions options) {
+    throw new ConfigurationException("this build cannot run --role=" + options.role);
+  }
+
+  public void drainAndClose() {}
+}

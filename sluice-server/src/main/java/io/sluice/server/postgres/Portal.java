@@ -1,0 +1,99 @@
+package io.sluice.server.postgres;
+
+import io.sluice.cluster.api.SessionState;
+import io.sluice.columnar.Value;
+import io.sluice.execution.result.ResultFormat;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.server.session.ParameterValue;
+import io.sluice.sql.ast.Statement;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A statement with bound parameters, or a cursor. Its query starts at the first fetch. */
+final class Portal {
+  private final PreparedStatement prepared;
+  private final List<ParameterValue> parameters;
+  private final ResultFormat format;
+  private final SessionState state;
+  private @Nullable RowSender rows;
+  private boolean isHoldable;
+  private boolean isCommitted;
+
+  /** The rows that a FETCH statement has yet to take from its cursor, or -1 before it starts. */
+  private long remainingFetchCount = -1;
+
+  /** Creates a portal whose query runs with {@code state}, whatever the session sets later. */
+  Portal(
+      PreparedStatement prepared,
+      List<ParameterValue> parameters,
+      ResultFormat format,
+      SessionState state) {
+    this.prepared = prepared;
+    this.parameters = parameters;
+    this.format = format;
+    this.state = state;
+  }
+
+  PreparedStatement getPrepared() {
+    return prepared;
+  }
+
+  @Nullable Statement getStatement() {
+    return prepared.statement();
+  }
+
+  List<ParameterValue> getParameters() {
+    return parameters;
+  }
+
+  ResultFormat getFormat() {
+    return format;
+  }
+
+  SessionState getState() {
+    return state;
+  }
+
+  /** Returns the portal's result, or null if it has not started. */
+  @Nullable RowSender getRows() {
+    return rows;
+  }
+
+  void setRows(RowSender rows) {
+    this.rows = rows;
+  }
+
+  long getRemainingFetchCount() {
+    return remainingFetchCount;
+  }
+
+  void setRemainingFetchCount(long remainingFetchCount) {
+    this.remainingFetchCount = remainingFetchCount;
+  }
+
+  /** Makes the portal outlast its transaction, if that commits. */
+  void markHoldable() {
+    isHoldable = true;
+  }
+
+  /** Notes the end of a transaction, and returns whether the portal stays open. */
+  boolean outlastTransaction(boolean isCommit) {
+    isCommitted |= isCommit;
+    return isHoldable && isCommitted;
+  }
+
+  long estimateRetainedBytes() {
+    long byteCount = prepared.estimateRetainedBytes();
+    for (ParameterValue parameter : parameters) {
+      byteCount += 64 + (parameter.value() instanceof Value.Bytes(byte[] bytes) ? bytes.length : 0);
+    }
+    return byteCount;
+  }
+
+  /** Stops the portal's query, if it runs. */
+  void cancelQuery(QueryException reason) {
+    if (rows != null) {
+      rows.getStream().cancelQuery(reason);
+    }
+  }
+}

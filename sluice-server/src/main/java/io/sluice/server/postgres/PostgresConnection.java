@@ -1,0 +1,180 @@
+package io.sluice.server.postgres;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.server.net.SocketWriter;
+import io.sluice.server.session.ServerContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client of the PostgreSQL port. It handles buffered messages in order until one must wait, for
+ * a query or for the socket, and continues when that event occurs.
+ */
+public final class PostgresConnection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PostgresConnection.class);
+
+  private final Channel channel;
+  private final MessageReader reader;
+  private final SocketWriter socket;
+  private final MessageWriter writer;
+  private final Runnable wakeUpAction = this::processInput;
+  private @Nullable StartupProtocol startup;
+  private @Nullable QueryProtocol queries;
+  private Operation operation = Operation.COMPLETED;
+  private boolean isProcessing;
+
+  /** Creates the handler of {@code channel}; one over the connection limit may only cancel. */
+  public PostgresConnection(Channel channel, ServerContext server, boolean isOverLimit) {
+    this.channel = channel;
+    this.reader = new MessageReader(server.limits());
+    this.socket = new SocketWriter(channel, server.limits());
+    this.writer = new MessageWriter(socket);
+    socket.setDrainListener(wakeUpAction);
+    this.startup = new StartupProtocol(this, server, isOverLimit);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    ByteBuf bytes = (ByteBuf) message;
+    try {
+      if (!socket.isClosing()) {
+        reader.appendBytes(bytes);
+      }
+    } finally {
+      bytes.release();
+    }
+    processInput();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    reader.releaseReservation();
+    closeSession();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOGGER.atDebug().setCause(cause).log("closing a client connection");
+    channel.close();
+  }
+
+  Channel getChannel() {
+    return channel;
+  }
+
+  MessageWriter getWriter() {
+    return writer;
+  }
+
+  /** Returns the action that continues the current operation. It must run on the event loop. */
+  Runnable getWakeUpAction() {
+    return wakeUpAction;
+  }
+
+  /** Continues the current operation soon. Any thread may call this. */
+  void scheduleWakeUp() {
+    channel.eventLoop().execute(wakeUpAction);
+  }
+
+  /** Ends the startup phase. */
+  void startQueries(QueryProtocol protocol) {
+    startup = null;
+    queries = protocol;
+  }
+
+  /** Reports {@code error} as fatal and closes the connection. */
+  void failConnection(QueryException error) {
+    if (!socket.isClosing()) {
+      writer.writeError("FATAL", error);
+      closeConnection();
+    }
+  }
+
+  void closeConnection() {
+    socket.flushAndClose();
+    closeSession();
+  }
+
+  private void closeSession() {
+    operation = Operation.COMPLETED;
+    if (queries != null) {
+      queries.closeSession();
+      queries = null;
+    }
+  }
+
+  private void processInput() {
+    if (isProcessing) {
+      return;
+    }
+    isProcessing = true;
+    try {
+      while (channel.isActive() && !socket.isClosing() && advanceOperation() && startOperation()) {
+        // Each iteration completes one message.
+      }
+    } catch (RuntimeException e) {
+      failConnection(wrapFailure(e));
+    } finally {
+      isProcessing = false;
+    }
+    reader.trimBuffer();
+    channel.config().setAutoRead(reader.needsInput());
+  }
+
+  /** Returns whether the current operation is complete. */
+  private boolean advanceOperation() {
+    try {
+      if (!operation.advance()) {
+        return false;
+      }
+    } catch (RuntimeException e) {
+      reportFailure(e);
+    }
+    operation = Operation.COMPLETED;
+    return true;
+  }
+
+  /** Starts handling the next message, and returns whether there was one. Errors here are fatal. */
+  private boolean startOperation() {
+    if (!reader.hasBufferedBytes() || !socket.checkCapacity()) {
+      return false;
+    }
+    if (startup != null) {
+      return startup.handleInput(reader);
+    }
+    char type = reader.peekType();
+    QueryProtocol.checkMessageType(type);
+    MessageBody body = reader.pollMessage(1, true);
+    if (body == null || queries == null) {
+      return false;
+    }
+    try {
+      operation = queries.handleMessage(type, body);
+    } catch (RuntimeException e) {
+      reportFailure(e);
+    }
+    return true;
+  }
+
+  private void reportFailure(RuntimeException failure) {
+    QueryException error = wrapFailure(failure);
+    if (queries == null || error.getSqlState() == SqlState.INVALID_AUTHORIZATION_SPECIFICATION) {
+      failConnection(error);
+    } else {
+      queries.reportError(error);
+    }
+  }
+
+  private static QueryException wrapFailure(RuntimeException failure) {
+    if (!(failure instanceof QueryException)) {
+      LOGGER.atError().setCause(failure).log("cannot handle a client's message");
+    }
+    return QueryException.wrapFailure(failure);
+  }
+}

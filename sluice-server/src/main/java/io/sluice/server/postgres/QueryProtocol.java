@@ -1,0 +1,142 @@
+package io.sluice.server.postgres;
+
+import io.sluice.execution.result.ResultFormat;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.sql.ast.Statement;
+import io.sluice.sql.parser.SqlParsing;
+import java.util.Iterator;
+import java.util.List;
+
+/** Dispatches the messages of an authenticated session, and recovers from their errors. */
+final class QueryProtocol {
+  /** The types of the messages that a client may send after startup. */
+  private static final String MESSAGE_TYPES = "QPBDECSHXFdcf";
+
+  private final Session session;
+  private final PortalExecutor executor;
+  private final ExtendedProtocol extended;
+
+  /** Whether the current message is answered by a ReadyForQuery of its own. */
+  private boolean isSelfSynchronizing;
+
+  private boolean isSkippingToSync;
+
+  /** Opens {@code session} and tells the client that it is ready. */
+  QueryProtocol(Session session) {
+    this.session = session;
+    this.executor = new PortalExecutor(session);
+    this.extended = new ExtendedProtocol(session, executor);
+    session.openSession();
+    finishCycle();
+  }
+
+  static void checkMessageType(char type) {
+    if (MESSAGE_TYPES.indexOf(type) < 0) {
+      throw MessageBody.createProtocolError("invalid frontend message type " + (int) type);
+    }
+  }
+
+  /** Starts handling one message. {@code body} is valid only during the call. */
+  Operation handleMessage(char type, MessageBody body) {
+    if (isSkippingToSync && type != 'S' && type != 'X') {
+      return Operation.COMPLETED;
+    }
+    isSelfSynchronizing = type == 'Q' || type == 'F';
+    switch (type) {
+      case 'Q' -> {
+        return startSimpleQuery(body);
+      }
+      case 'P' -> {
+        return extended.handleParse(body);
+      }
+      case 'E' -> {
+        return extended.handleExecute(body);
+      }
+      case 'B' -> extended.handleBind(body);
+      case 'D' -> extended.handleDescribe(body);
+      case 'C' -> extended.handleClose(body);
+      case 'S' -> {
+        isSkippingToSync = false;
+        finishCycle();
+      }
+      case 'H' -> session.writer.socket().flushOutput();
+      case 'X' -> session.connection.closeConnection();
+      case 'F' -> throw QueryException.createUnsupported("the function call protocol");
+      default -> {
+        // The protocol ignores COPY messages outside a COPY.
+      }
+    }
+    return Operation.COMPLETED;
+  }
+
+  /** Reports the failure of the current message. */
+  void reportError(QueryException error) {
+    session.writer.writeError("ERROR", error);
+    session.abortTransaction(error);
+    if (isSelfSynchronizing) {
+      finishCycle();
+    } else {
+      isSkippingToSync = true;
+      session.writer.socket().flushOutput();
+    }
+  }
+
+  void closeSession() {
+    session.closeSession();
+  }
+
+  /** Commits an implicit transaction and sends everything up to a ReadyForQuery. */
+  private void finishCycle() {
+    if (session.transaction.getStatus() == Transaction.Status.IDLE) {
+      session.endTransaction(true);
+    }
+    session.reportChangedSettings();
+    session.writer.writeReadyForQuery(session.transaction.getStatus().code);
+    session.writer.socket().finishResponse();
+  }
+
+  private Operation startSimpleQuery(MessageBody body) {
+    String text = body.readString();
+    body.expectEnd();
+    session.objects.closeStatement("");
+    List<Statement> statements = SqlParsing.splitStatements(text);
+    if (statements.isEmpty()) {
+      session.writer.writeEmptyMessage(MessageWriter.EMPTY_QUERY_RESPONSE);
+    }
+    return new SimpleQuery(text, statements.iterator());
+  }
+
+  /** Runs the statements of one Query message in order, each in the unnamed portal. */
+  private final class SimpleQuery implements Operation {
+    private final String text;
+    private final Iterator<Statement> statements;
+    private Operation current = COMPLETED;
+
+    SimpleQuery(String text, Iterator<Statement> statements) {
+      this.text = text;
+      this.statements = statements;
+    }
+
+    @Override
+    public boolean advance() {
+      while (current.advance()) {
+        current = COMPLETED;
+        if (!statements.hasNext()) {
+          finishCycle();
+          return true;
+        } else if (!session.writer.socket().checkCapacity()) {
+          return false;
+        }
+        Portal portal =
+            new Portal(
+                PreparedStatement.createSimple(statements.next(), text),
+                List.of(),
+                ResultFormat.POSTGRES_TEXT,
+                session.getSessionState());
+        session.objects.addPortal("", portal);
+        current = executor.executePortal(portal, Long.MAX_VALUE, true);
+      }
+      return false;
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package io.sluice.server.postgres;
+
+import io.sluice.columnar.Column;
+import io.sluice.columnar.PostgresType;
+import io.sluice.execution.result.ResultChunk;
+import io.sluice.execution.result.ResultFormat;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.server.net.SocketWriter;
+import io.sluice.server.session.ResultStream;
+import io.sluice.sql.ast.Statement.QueryText;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Copies a result's DataRow messages to the socket, in runs of a requested number of rows. */
+final class RowSender {
+  /** Why {@link #sendRows} returned. */
+  enum Progress {
+    /** The connection will be woken when the query or the socket is ready. */
+    WAITING,
+    LIMIT_REACHED,
+    END_OF_RESULT
+  }
+
+  private final ResultStream stream;
+  private final ResultFormat format;
+  private final @Nullable QueryText source;
+  private @Nullable List<Column> expectedColumns;
+  private ResultChunk chunk = ResultChunk.EMPTY;
+  private int chunkOffset;
+  private int chunkRowCount;
+  private long runRowCount;
+  private boolean isDescriptionPending;
+
+  /**
+   * @param source the query's place in the client's text, to which error positions refer
+   * @param expectedColumns the columns that the client was told, if any
+   */
+  RowSender(
+      ResultStream stream,
+      ResultFormat format,
+      @Nullable QueryText source,
+      @Nullable List<Column> expectedColumns) {
+    this.stream = stream;
+    this.format = format;
+    this.source = source;
+    this.expectedColumns = expectedColumns;
+  }
+
+  ResultStream getStream() {
+    return stream;
+  }
+
+  ResultFormat getFormat() {
+    return format;
+  }
+
+  /** Begins a run of rows, with a RowDescription before it if {@code isDescribed}. */
+  void beginRun(boolean isDescribed) {
+    runRowCount = 0;
+    isDescriptionPending = isDescribed;
+  }
+
+  long getRunRowCount() {
+    return runRowCount;
+  }
+
+  /** Sends, or discards if {@code isSkipping}, rows until the run has {@code rowLimit} of them. */
+  Progress sendRows(MessageWriter writer, long rowLimit, boolean isSkipping) {
+    SocketWriter socket = writer.socket();
+    while (runRowCount < rowLimit) {
+      if (!socket.checkCapacity()) {
+        stream.startReadTimer();
+        return Progress.WAITING;
+      }
+      if (chunkRowCount == 0 && !takeChunk(writer)) {
+        return stream.isComplete() ? Progress.END_OF_RESULT : Progress.WAITING;
+      }
+      int rowCount = (int) Math.min(chunkRowCount, rowLimit - runRowCount);
+      int endOffset = rowCount == chunkRowCount ? chunk.length() : findRowOffset(rowCount);
+      if (!isSkipping) {
+        socket.getBuffer().writeBytes(chunk.data(), chunkOffset, endOffset - chunkOffset);
+      }
+      chunkOffset = endOffset;
+      chunkRowCount -= rowCount;
+      runRowCount += rowCount;
+    }
+    stream.startReadTimer();
+    return Progress.LIMIT_REACHED;
+  }
+
+  /** Returns whether a chunk was available. Describes the result once that has rows or ends. */
+  private boolean takeChunk(MessageWriter writer) {
+    try {
+      chunk = Objects.requireNonNullElse(stream.pollChunk(), ResultChunk.EMPTY);
+    } catch (QueryException e) {
+      throw source == null ? e : source.relocateError(e);
+    }
+    chunkOffset = 0;
+    chunkRowCount = chunk.rowCount();
+    if ((chunkRowCount > 0 || stream.isComplete())
+        && (isDescriptionPending || expectedColumns != null)) {
+      List<Column> columns = Objects.requireNonNull(stream.getColumns());
+      checkColumns(columns);
+      if (isDescriptionPending) {
+        isDescriptionPending = false;
+        writer.writeRowDescription(columns, format, true);
+      }
+    }
+    return chunkRowCount > 0;
+  }
+
+  /** Fails if the files' schema changed so that the client would decode rows with wrong types. */
+  private void checkColumns(List<Column> columns) {
+    List<Column> expected = expectedColumns;
+    expectedColumns = null;
+    if (expected == null || expected == columns) {
+      return;
+    }
+    boolean isSame = expected.size() == columns.size();
+    for (int index = 0; isSame && index < columns.size(); index++) {
+      isSame =
+          expected.get(index).name().equals(columns.get(index).name())
+              && PostgresType.findOid(expected.get(index).type())
+                  == PostgresType.findOid(columns.get(index).type());
+    }
+    if (!isSame) {
+      QueryException error =
+          new QueryException(
+              SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+      chunkRowCount = 0;
+      stream.cancelQuery(error);
+      throw error;
+    }
+  }
+
+  private int findRowOffset(int rowCount) {
+    ByteBuffer data = ByteBuffer.wrap(chunk.data());
+    int offset = chunkOffset;
+    for (int row = 0; row < rowCount; row++) {
+      offset += 1 + data.getInt(offset + 1);
+    }
+    return offset;
+  }
+}

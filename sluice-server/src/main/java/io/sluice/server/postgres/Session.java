@@ -1,0 +1,178 @@
+package io.sluice.server.postgres;
+
+import io.sluice.cluster.api.Backend;
+import io.sluice.cluster.api.SessionState;
+import io.sluice.cluster.api.StatementDescription;
+import io.sluice.columnar.DataType;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.server.session.ServerContext;
+import io.sluice.server.session.SessionSettings;
+import io.sluice.server.session.Setting;
+import io.sluice.sql.ast.Statement;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The state of an authenticated connection, which the cluster knows as a backend. */
+final class Session implements Backend {
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  final PostgresConnection connection;
+  final ServerContext server;
+  final MessageWriter writer;
+  final Transaction transaction;
+  final NamedObjects objects;
+
+  private final byte[] secretKey;
+  private Map<String, String> reportedSettings = Map.of();
+  private volatile @Nullable Portal runningPortal;
+
+  Session(
+      PostgresConnection connection,
+      ServerContext server,
+      SessionSettings settings,
+      int keyLength) {
+    this.connection = connection;
+    this.server = server;
+    this.writer = connection.getWriter();
+    this.transaction = new Transaction(settings);
+    this.objects = new NamedObjects(server.limits());
+    this.secretKey = new byte[keyLength];
+    RANDOM.nextBytes(secretKey);
+  }
+
+  /** Registers the backend and sends its key and settings. */
+  void openSession() {
+    int processId = server.gateway().getService().registerBackend(this);
+    transaction.setSettings(transaction.getSettings().withProcessId(processId));
+    transaction.endTransaction(true);
+    reportChangedSettings();
+    writer.writeBackendKey(processId, secretKey);
+  }
+
+  void closeSession() {
+    objects.closeAll();
+    server.gateway().getService().unregisterBackend(getSessionState().processId());
+  }
+
+  /** Sets the portal that a cancel request stops. */
+  void setRunningPortal(@Nullable Portal portal) {
+    runningPortal = portal;
+  }
+
+  void endTransaction(boolean isCommit) {
+    objects.endTransaction(isCommit);
+    transaction.endTransaction(isCommit);
+  }
+
+  /** Aborts the transaction after an error. A block stays open until the client ends it. */
+  void abortTransaction(QueryException error) {
+    Portal portal = runningPortal;
+    if (portal != null) {
+      portal.cancelQuery(error);
+      runningPortal = null;
+    }
+    if (transaction.getStatus() == Transaction.Status.IDLE) {
+      endTransaction(false);
+    } else {
+      transaction.markFailed();
+    }
+  }
+
+  /** Throws unless the session may run {@code statement} now. */
+  void checkRunnable(@Nullable Statement statement) {
+    if (server.security() != null) {
+      server.security().users().checkStillValid(transaction.getSettings().getUser());
+    }
+    if (transaction.getStatus() == Transaction.Status.FAILED
+        && statement != null
+        && !(statement instanceof Statement.Commit
+            || statement instanceof Statement.Rollback
+            || statement instanceof Statement.RollbackToSavepoint)) {
+      throw new QueryException(
+          SqlState.IN_FAILED_SQL_TRANSACTION,
+          "current transaction is aborted, commands ignored until end of transaction block");
+    }
+  }
+
+  /** Returns an operation that resolves the types of {@code query} and passes them on. */
+  Operation describeQuery(
+      Statement.QueryText query,
+      List<DataType> declaredTypes,
+      Consumer<StatementDescription> consumer) {
+    Operation description =
+        Operation.awaitValue(
+            server
+                .gateway()
+                .getService()
+                .describeStatement(getSessionState(), query.sql(), declaredTypes),
+            connection::scheduleWakeUp,
+            consumer);
+    return () -> {
+      try {
+        return description.advance();
+      } catch (QueryException e) {
+        throw query.relocateError(e);
+      }
+    };
+  }
+
+  /** Returns whether {@code client_min_messages} lets notices through. */
+  boolean acceptsNotices() {
+    String level = transaction.getSettings().getValue(Setting.CLIENT_MIN_MESSAGES);
+    return !level.equals("warning") && !level.equals("error");
+  }
+
+  /** Sends a ParameterStatus for each reported setting that changed since the last call. */
+  void reportChangedSettings() {
+    SessionSettings settings = transaction.getSettings();
+    if (settings.getState().settings() == reportedSettings) {
+      return;
+    }
+    for (String key : Setting.REPORTED_KEYS) {
+      if (!settings.getValue(key).equals(reportedSettings.get(key))) {
+        writer.writeParameterStatus(Setting.findSetting(key).name(), settings.getValue(key));
+      }
+    }
+    reportedSettings = settings.getState().settings();
+  }
+
+  @Override
+  public SessionState getSessionState() {
+    return transaction.getSettings().getState();
+  }
+
+  @Override
+  public @Nullable String getRunningSql() {
+    Portal portal = runningPortal;
+    return portal == null ? null : portal.getPrepared().sql();
+  }
+
+  @Override
+  public boolean matchesSecretKey(byte[] key) {
+    return MessageDigest.isEqual(secretKey, key);
+  }
+
+  @Override
+  public void cancelStatement() {
+    // Read before the hand-off, so that the request cannot stop a later statement.
+    Portal portal = runningPortal;
+    if (portal != null) {
+      QueryException reason =
+          new QueryException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+      connection.getChannel().eventLoop().execute(() -> portal.cancelQuery(reason));
+    }
+  }
+
+  @Override
+  public void terminateSession() {
+    QueryException reason =
+        new QueryException(
+            SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command");
+    connection.getChannel().eventLoop().execute(() -> connection.failConnection(reason));
+  }
+}

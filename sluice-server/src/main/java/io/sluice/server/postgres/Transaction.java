@@ -1,0 +1,113 @@
+package io.sluice.server.postgres;
+
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.server.session.SessionSettings;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A session's transaction state. Sluice writes no data, so only settings commit and roll back.
+ * Outside a block, the messages up to a Sync, or one simple query, form an implicit transaction.
+ */
+final class Transaction {
+  private static final int MAX_SAVEPOINT_COUNT = 1000;
+
+  /** The states that ReadyForQuery reports. */
+  enum Status {
+    IDLE('I'),
+    IN_BLOCK('T'),
+    FAILED('E');
+
+    final char code;
+
+    Status(char code) {
+      this.code = code;
+    }
+  }
+
+  private record Savepoint(String name, SessionSettings settings) {}
+
+  private final List<Savepoint> savepoints = new ArrayList<>();
+  private Status status = Status.IDLE;
+  private SessionSettings committedSettings;
+
+  /** Other threads read it for {@code pg_stat_activity} and tenant checks. */
+  private volatile SessionSettings settings;
+
+  Transaction(SessionSettings settings) {
+    this.settings = settings;
+    this.committedSettings = settings;
+  }
+
+  Status getStatus() {
+    return status;
+  }
+
+  SessionSettings getSettings() {
+    return settings;
+  }
+
+  void setSettings(SessionSettings settings) {
+    this.settings = settings;
+  }
+
+  void beginBlock() {
+    status = Status.IN_BLOCK;
+  }
+
+  void markFailed() {
+    status = Status.FAILED;
+  }
+
+  void endTransaction(boolean isCommit) {
+    if (isCommit) {
+      committedSettings = settings.withoutLocalValues();
+    }
+    if (settings != committedSettings) {
+      settings = committedSettings;
+    }
+    status = Status.IDLE;
+    savepoints.clear();
+  }
+
+  void addSavepoint(String name) {
+    requireBlock("SAVEPOINT");
+    if (savepoints.size() == MAX_SAVEPOINT_COUNT) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "savepoint \"%s\" exceeds the limit of %d".formatted(name, MAX_SAVEPOINT_COUNT));
+    }
+    savepoints.add(new Savepoint(name, settings));
+  }
+
+  void releaseSavepoint(String name) {
+    requireBlock("RELEASE SAVEPOINT");
+    savepoints.subList(findSavepoint(name), savepoints.size()).clear();
+  }
+
+  void rollBackToSavepoint(String name) {
+    requireBlock("ROLLBACK TO SAVEPOINT");
+    int index = findSavepoint(name);
+    settings = savepoints.get(index).settings();
+    savepoints.subList(index + 1, savepoints.size()).clear();
+    status = Status.IN_BLOCK;
+  }
+
+  void requireBlock(String command) {
+    if (status == Status.IDLE) {
+      throw new QueryException(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION, command + " can only be used in transaction blocks");
+    }
+  }
+
+  private int findSavepoint(String name) {
+    for (int index = savepoints.size() - 1; index >= 0; index--) {
+      if (savepoints.get(index).name().equals(name)) {
+        return index;
+      }
+    }
+    throw new QueryException(
+        SqlState.INVALID_SAVEPOINT_SPECIFICATION, "savepoint \"" + name + "\" does not exist");
+  }
+}

@@ -1,0 +1,110 @@
+package io.sluice.server.security;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.sluice.server.config.ConfigurationException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
+
+/**
+ * The files that secure a cluster. Holding a certificate that the cluster's authority signed is
+ * what makes a process a node.
+ */
+public record SecurityDirectory(Path directory) {
+  public Path getAuthorityCertificate() {
+    return directory.resolve("ca.crt");
+  }
+
+  public Path getNodeCertificate() {
+    return directory.resolve("node.crt");
+  }
+
+  public Path getNodeKey() {
+    return directory.resolve("node.key");
+  }
+
+  public Path getUserFile() {
+    return directory.resolve("users.json");
+  }
+
+  /** Returns the context of the internal port, which requires a node's certificate. */
+  public SslContext createInternalServerContext() {
+    return buildContext(() ->
+        SslContextBuilder.forServer(getNodeCertificate().toFile(), getNodeKey().toFile())
+            .trustManager(getAuthorityCertificate().toFile())
+            .clientAuth(ClientAuth.REQUIRE)
+            .protocols("TLSv1.3"));
+  }
+
+  /** Returns the context for connecting to other nodes, which are interchangeable by name. */
+  public SslContext createInternalClientContext() {
+    return buildContext(() ->
+        SslContextBuilder.forClient()
+            .keyManager(getNodeCertificate().toFile(), getNodeKey().toFile())
+            .trustManager(getAuthorityCertificate().toFile())
+            .endpointIdentificationAlgorithm(null)
+            .protocols("TLSv1.3"));
+  }
+
+  /** Returns the context of the client ports, with {@code server.crt} if that file exists. */
+  public SslContext createClientPortContext() {
+    Path certificate = getClientPortCertificate();
+    Path key =
+        certificate.equals(getNodeCertificate()) ? getNodeKey() : directory.resolve("server.key");
+    return buildContext(() ->
+        SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+            .protocols("TLSv1.3", "TLSv1.2"));
+  }
+
+  /** Returns a context for clients that trusts only the cluster's authority. */
+  public SSLContext createTrustingContext() throws IOException, GeneralSecurityException {
+    KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+    authorities.load(null, null);
+    authorities.setCertificateEntry("authority", readCertificate(getAuthorityCertificate()));
+    TrustManagerFactory trust =
+        TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+    trust.init(authorities);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+    return context;
+  }
+
+  Path getClientPortCertificate() {
+    Path certificate = directory.resolve("server.crt");
+    return Files.exists(certificate) ? certificate : getNodeCertificate();
+  }
+
+  public static X509Certificate readCertificate(Path file)
+      throws IOException, GeneralSecurityException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+    }
+  }
+
+  /** Replaces {@code file} atomically with one that only its owner can read. */
+  public static void writeSecret(Path file, String content) throws IOException {
+    Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), ".", ".partial");
+    Files.writeString(temporaryFile, content);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private SslContext buildContext(Supplier<SslContextBuilder> builder) {
+    try {
+      return builder.get().build();
+    } catch (SSLException | IllegalArgumentException e) {
+      throw new ConfigurationException("cannot load --security-directory=" + directory, e);
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package io.sluice.server.security;
+
+import static com.ongres.scram.common.ScramMechanism.SCRAM_SHA_256;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.ongres.scram.common.ScramFunctions;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.server.config.ConfigurationException;
+import io.sluice.server.security.UserFile.Account;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.security.MessageDigest;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The users of a coordinator. One background thread reloads their file when it changes, and checks
+ * plaintext passwords, which takes too long for a network thread. Thread-safe.
+ */
+public final class UserDirectory implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(UserDirectory.class);
+  private static final int MAX_PENDING_CHECK_COUNT = 1024;
+
+  private record CheckedPassword(Account account, byte[] digest) {}
+
+  private final Path file;
+  private final byte[] secret;
+  private final Map<String, CheckedPassword> checkedPasswords = new ConcurrentHashMap<>();
+  private final Semaphore checkPermits = new Semaphore(MAX_PENDING_CHECK_COUNT);
+  private final ScheduledExecutorService executor;
+  private volatile Map<String, Account> accounts;
+  private String fileVersion;
+
+  /** Creates a directory; {@code secret} is a key that all nodes share and clients do not know. */
+  UserDirectory(Path file, byte[] secret) {
+    this.file = file;
+    this.secret = secret;
+    this.fileVersion = readFileVersion();
+    this.accounts = UserFile.readAccounts(file);
+    this.executor =
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("sluice-users").daemon().factory());
+    executor.scheduleWithFixedDelay(this::reloadIfChanged, 1, 1, TimeUnit.SECONDS);
+  }
+
+  /**
+   * Returns the account of {@code name}. For an unknown name it returns a stable account that no
+   * password matches, so that authentication does not reveal which users exist.
+   */
+  public Account findAccount(String name) {
+    Account account = accounts.get(name);
+    if (account != null) {
+      return account;
+    }
+    byte[] salt = Arrays.copyOf(computeDigest("salt:" + name), ScramVerifier.SALT_LENGTH);
+    byte[] key = new byte[ScramVerifier.KEY_LENGTH];
+    return new Account(
+        new User(name, null),
+        new ScramVerifier(ScramVerifier.DEFAULT_ITERATION_COUNT, salt, key, key));
+  }
+
+  /** Checks a plaintext password. A password that matched before is recognized at once. */
+  public CompletableFuture<User> authenticateUser(String name, String password) {
+    Account account = findAccount(name);
+    byte[] digest = computeDigest("password:" + password);
+    CheckedPassword checked = checkedPasswords.get(name);
+    if (checked != null
+        && checked.account() == account
+        && MessageDigest.isEqual(checked.digest(), digest)) {
+      return CompletableFuture.completedFuture(account.user());
+    }
+    if (!checkPermits.tryAcquire()) {
+      return CompletableFuture.failedFuture(
+          new QueryException(
+              SqlState.INSUFFICIENT_RESOURCES,
+              "more than %d password checks are pending".formatted(MAX_PENDING_CHECK_COUNT)));
+    }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          checkPermits.release();
+          if (!account.verifier().matchesPassword(password)) {
+            throw createPasswordError(name);
+          }
+          checkedPasswords.put(name, new CheckedPassword(account, digest));
+          return account.user();
+        },
+        executor);
+  }
+
+  /** Throws 28000 if {@code user} was removed or bound to another tenant after authenticating. */
+  public void checkStillValid(User user) {
+    Account account = accounts.get(user.name());
+    if (account == null || !account.user().equals(user)) {
+      throw new QueryException(
+          SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
+          "user \"" + user.name() + "\" was removed or changed; connect again");
+    }
+  }
+
+  public static QueryException createPasswordError(String name) {
+    return new QueryException(
+        SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + name + "\"");
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+
+  private byte[] computeDigest(String text) {
+    return ScramFunctions.hmac(SCRAM_SHA_256, secret, text.getBytes(UTF_8));
+  }
+
+  private void reloadIfChanged() {
+    String version = readFileVersion();
+    if (version.equals(fileVersion)) {
+      return;
+    }
+    fileVersion = version;
+    try {
+      accounts = UserFile.readAccounts(file);
+      checkedPasswords.clear();
+      LOGGER.atInfo().addKeyValue("user_count", accounts.size()).log("reloaded users");
+    } catch (ConfigurationException e) {
+      LOGGER.atError().addKeyValue("reason", e.getMessage()).log("keeping the previous users");
+    }
+  }
+
+  private String readFileVersion() {
+    try {
+      BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
+      return attributes.fileKey() + " " + attributes.lastModifiedTime() + " " + attributes.size();
+    } catch (IOException _) {
+      return "";
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Certificates, users and password authentication. */
+package io.sluice.server.security;

@@ -1,0 +1,111 @@
+package io.sluice.server.session;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.sluice.cluster.api.QueryRequest;
+import io.sluice.cluster.api.QueryService;
+import io.sluice.cluster.api.SessionState;
+import io.sluice.columnar.BatchBuilder;
+import io.sluice.columnar.Column;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.execution.result.ResultChunk;
+import io.sluice.execution.result.ResultEncoder;
+import io.sluice.execution.result.ResultFormat;
+import io.sluice.server.monitoring.QueryLog;
+import io.sluice.server.monitoring.QueryStatistics;
+import io.sluice.server.net.TokenBucket;
+import java.time.Duration;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Starts the statements that return rows, with the limits and accounting of both protocols. */
+public final class QueryGateway {
+  private static final List<Column> ALL_SETTINGS_COLUMNS =
+      List.of(new Column("name", DataType.TEXT), new Column("setting", DataType.TEXT));
+
+  private static final int MAX_CANCEL_REQUEST_RATE = 2000;
+
+  private final TokenBucket cancelRequests = new TokenBucket(MAX_CANCEL_REQUEST_RATE);
+  private final QueryService service;
+  private final QueryRateLimiter rateLimiter;
+  private final Duration readTimeout;
+  private final QueryStatistics statistics;
+  private final QueryLog queryLog;
+
+  public QueryGateway(
+      QueryService service,
+      QueryRateLimiter rateLimiter,
+      Duration readTimeout,
+      QueryStatistics statistics,
+      QueryLog queryLog) {
+    this.service = service;
+    this.rateLimiter = rateLimiter;
+    this.readTimeout = readTimeout;
+    this.statistics = statistics;
+    this.queryLog = queryLog;
+  }
+
+  public QueryService getService() {
+    return service;
+  }
+
+  /** Routes a CancelRequest. The rate limit makes guessing a four-byte key impractical. */
+  public void cancelBackend(int processId, byte[] secretKey) {
+    if (cancelRequests.tryAcquire(System.nanoTime())) {
+      service.cancelBackend(processId, secretKey);
+    }
+  }
+
+  /** Returns the columns of {@code SHOW key}, or of {@code SHOW ALL} if {@code key} is null. */
+  public static List<Column> getShowColumns(@Nullable String key) {
+    return key == null
+        ? ALL_SETTINGS_COLUMNS
+        : List.of(new Column(Setting.findSetting(key).name(), DataType.TEXT));
+  }
+
+  /** Starts a query whose consumer runs {@code wakeUpAction} on {@code eventLoop}, the caller's. */
+  public ResultStream startQuery(
+      QueryRequest request, EventExecutor eventLoop, Runnable wakeUpAction) {
+    long startNanos = System.nanoTime();
+    rateLimiter.admitQuery(request.session(), startNanos);
+    ResultStream stream =
+        new ResultStream(
+            eventLoop,
+            wakeUpAction,
+            readTimeout,
+            (handle, rowCount, error) -> {
+              statistics.recordQuery(System.nanoTime() - startNanos, rowCount, error);
+              queryLog.recordQuery(handle, rowCount, error);
+            });
+    stream.setHandle(service.startQuery(request, stream));
+    return stream;
+  }
+
+  /** Returns the complete result of {@code SHOW key}, or of {@code SHOW ALL}. */
+  public ResultStream showSetting(
+      SessionSettings settings,
+      @Nullable String key,
+      ResultFormat format,
+      EventExecutor eventLoop) {
+    SessionState state = settings.getState();
+    List<Column> columns = getShowColumns(key);
+    List<DataType> types = columns.stream().map(Column::type).toList();
+    BatchBuilder rows = new BatchBuilder(types);
+    if (key != null) {
+      rows.appendValues(List.of(Value.fromText(settings.getValue(key))));
+    } else {
+      new TreeMap<>(state.settings())
+          .forEach((name, value) ->
+              rows.appendValues(
+                  List.of(
+                      Value.fromText(Setting.findSetting(name).name()), Value.fromText(value))));
+    }
+    ResultChunk chunk =
+        new ResultEncoder(types, format, state.timeZone()).encodeBatch(rows.viewBatch());
+    ResultStream stream = new ResultStream(eventLoop, () -> {}, readTimeout, (_, _, _) -> {});
+    stream.onSchema(columns);
+    stream.onEnd(chunk, chunk.rowCount(), chunk.checksum());
+    return stream;
+  }
+}

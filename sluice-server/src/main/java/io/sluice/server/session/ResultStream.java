@@ -1,0 +1,253 @@
+package io.sluice.server.session;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Future;
+import io.sluice.cluster.api.QueryHandle;
+import io.sluice.cluster.api.QueryListener;
+import io.sluice.columnar.Column;
+import io.sluice.execution.result.ResultChunk;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.server.config.Durations;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries one query's result from the threads that produce it to a connection's event loop.
+ *
+ * <p>The consumer polls. After a poll that found nothing, the next chunk, end or error submits the
+ * wake-up action exactly once, so a small result costs one thread hand-off. A chunk is requested
+ * for each one taken, which bounds the queue. The stream reports its end only if the chunks that it
+ * handed out add up to the end marker.
+ */
+public final class ResultStream implements QueryListener {
+  /** Receives the outcome of each query once, on the event loop. */
+  interface Observer {
+    void recordOutcome(QueryHandle handle, long rowCount, @Nullable QueryException error);
+  }
+
+  private final EventExecutor eventLoop;
+  private final Runnable wakeUpAction;
+  private final Duration readTimeout;
+  private final Observer observer;
+
+  @GuardedBy("this")
+  private final ArrayDeque<ResultChunk> chunks = new ArrayDeque<>(QueryHandle.INITIAL_DEMAND + 1);
+
+  @GuardedBy("this")
+  private @Nullable List<Column> columns;
+
+  @GuardedBy("this")
+  private @Nullable QueryException error;
+
+  @GuardedBy("this")
+  private boolean hasEnded;
+
+  @GuardedBy("this")
+  private long queuedRowCount;
+
+  @GuardedBy("this")
+  private long queuedChecksum;
+
+  @GuardedBy("this")
+  private boolean isConsumerWaiting;
+
+  @GuardedBy("this")
+  private boolean isSchemaAwaited;
+
+  // Confined to the event loop.
+  private @Nullable QueryHandle handle;
+  private @Nullable Future<?> readTimer;
+  private long rowCount;
+  private long checksum;
+  private boolean isComplete;
+  private boolean isClosed;
+
+  ResultStream(
+      EventExecutor eventLoop, Runnable wakeUpAction, Duration readTimeout, Observer observer) {
+    this.eventLoop = eventLoop;
+    this.wakeUpAction = wakeUpAction;
+    this.readTimeout = readTimeout;
+    this.observer = observer;
+  }
+
+  void setHandle(QueryHandle handle) {
+    this.handle = handle;
+  }
+
+  /** Returns the query's id, or null for a result that the session computed itself. */
+  public @Nullable String getQueryId() {
+    return handle == null ? null : handle.getQueryId();
+  }
+
+  /** Returns the result's columns, which are known before its first chunk, or null until then. */
+  public synchronized @Nullable List<Column> getColumns() {
+    return columns;
+  }
+
+  /** Makes the arrival of the schema alone wake the consumer. */
+  public synchronized void awaitSchema() {
+    isSchemaAwaited = true;
+  }
+
+  /**
+   * Returns the next non-empty chunk, or null if the result {@linkplain #isComplete is complete} or
+   * the consumer must wait for its wake-up action.
+   *
+   * @throws QueryException if the query failed or was canceled
+   */
+  public @Nullable ResultChunk pollChunk() {
+    stopReadTimer();
+    ResultChunk chunk;
+    QueryException failure;
+    boolean isProducing;
+    synchronized (this) {
+      failure = error;
+      chunk = chunks.poll();
+      isProducing = !hasEnded;
+      isConsumerWaiting = chunk == null && isProducing;
+    }
+    if (failure != null) {
+      closeStream(failure);
+      throw failure;
+    }
+    if (chunk != null) {
+      rowCount += chunk.rowCount();
+      checksum += chunk.checksum();
+      if (isProducing && handle != null) {
+        handle.requestChunk();
+      }
+    } else if (!isProducing) {
+      isComplete = true;
+      closeStream(null);
+    }
+    return chunk;
+  }
+
+  /** Returns whether a poll has reached the verified end of the result. */
+  public boolean isComplete() {
+    return isComplete;
+  }
+
+  /** Returns the number of rows in the chunks taken so far. */
+  public long getRowCount() {
+    return rowCount;
+  }
+
+  /** Returns the checksum of the chunks taken so far, as 16 hexadecimal digits. */
+  public String formatChecksum() {
+    return HexFormat.of().toHexDigits(checksum);
+  }
+
+  /** Declares that the client takes no rows for now. Without a poll in time, the query fails. */
+  public void startReadTimer() {
+    if (readTimer == null && !isClosed) {
+      readTimer =
+          eventLoop.schedule(this::failUnreadQuery, readTimeout.toNanos(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  /** Stops the query and drops its unread rows. Later polls throw {@code reason}. */
+  public void cancelQuery(QueryException reason) {
+    if (isClosed) {
+      return;
+    }
+    onError(reason);
+    if (handle != null) {
+      handle.cancelQuery(reason);
+    }
+    closeStream(reason);
+  }
+
+  @Override
+  public synchronized void onSchema(List<Column> columns) {
+    this.columns = columns;
+    if (isSchemaAwaited) {
+      wakeConsumer();
+    }
+  }
+
+  @Override
+  public synchronized void onChunk(ResultChunk chunk) {
+    if (error == null && chunk.rowCount() > 0) {
+      enqueueChunk(chunk);
+      wakeConsumer();
+    } else if (error == null) {
+      eventLoop.execute(() -> Objects.requireNonNull(handle).requestChunk());
+    }
+  }
+
+  @Override
+  public synchronized void onEnd(ResultChunk lastChunk, long rowCount, long checksum) {
+    if (error != null) {
+      return;
+    }
+    if (lastChunk.rowCount() > 0) {
+      enqueueChunk(lastChunk);
+    }
+    if (rowCount != queuedRowCount || checksum != queuedChecksum) {
+      onError(
+          new QueryException(
+              SqlState.DATA_CORRUPTED,
+              "result has row_count=%d checksum=%016x, but its end has row_count=%d checksum=%016x"
+                  .formatted(queuedRowCount, queuedChecksum, rowCount, checksum)));
+      return;
+    }
+    hasEnded = true;
+    wakeConsumer();
+  }
+
+  @Override
+  public synchronized void onError(QueryException error) {
+    if (this.error == null) {
+      this.error = error;
+      hasEnded = true;
+      chunks.clear();
+      wakeConsumer();
+    }
+  }
+
+  @GuardedBy("this")
+  private void enqueueChunk(ResultChunk chunk) {
+    chunks.add(chunk);
+    queuedRowCount += chunk.rowCount();
+    queuedChecksum += chunk.checksum();
+  }
+
+  @GuardedBy("this")
+  private void wakeConsumer() {
+    if (isConsumerWaiting && !eventLoop.isShuttingDown()) {
+      isConsumerWaiting = false;
+      eventLoop.execute(wakeUpAction);
+    }
+  }
+
+  private void failUnreadQuery() {
+    cancelQuery(
+        new QueryException(
+            SqlState.QUERY_CANCELED,
+            "canceling statement because the client took no rows for client-read-timeout="
+                + Durations.formatDuration(readTimeout)));
+  }
+
+  private void closeStream(@Nullable QueryException failure) {
+    stopReadTimer();
+    if (!isClosed && handle != null) {
+      observer.recordOutcome(handle, rowCount, failure);
+    }
+    isClosed = true;
+  }
+
+  private void stopReadTimer() {
+    if (readTimer != null) {
+      readTimer.cancel(false);
+      readTimer = null;
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package io.sluice.server.cli;
+
+import static io.sluice.server.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.server.node.TestServer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CommandLineTest {
+  @TempDir private Path directory;
+
+  @Test
+  void prefersFlagsToEnvironmentToFile() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("sluice.conf"),
+            "# comment\nworkers = 2\nmemory = 1GB\ndata = " + directory);
+    Map<String, String> environment = Map.of("SLUICE_MEMORY", "2GB", "SLUICE_CONFIG", "" + file);
+    assertThat(runCommand("node", "--print-jvm-options", "--config", "" + file).output())
+        .contains("-Xmx1024m");
+    assertThat(runCommand(environment, "node", "--print-jvm-options").output())
+        .contains("-Xmx2048m");
+    assertThat(runCommand(environment, "node", "--print-jvm-options", "--memory=3GB").output())
+        .contains("-Xmx3072m");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "memory = lots, --memory, lots",
+    "memory = 1MB, --memory, 1MB",
+    "threads = 0, --threads, 0",
+    "thread = 2, thread, unknown key",
+    "role = worker, --role=worker, --join",
+    "listen-address = 0.0.0.0, --listen-address=0.0.0.0, --security-directory"
+  })
+  void namesKeyAndValueOfInvalidOption(String line, String key, String detail) throws IOException {
+    Path file = Files.writeString(directory.resolve("sluice.conf"), line);
+    CommandResult result =
+        runCommand("node", "--print-jvm-options", "--data=" + directory, "--config=" + file);
+    assertThat(result.exitStatus()).isOne();
+    assertThat(result.errorOutput()).contains(key, detail).doesNotContain("\tat ");
+  }
+
+  @Test
+  void printsVerifiedResults() {
+    try (TestServer server = new TestServer(_ -> {})) {
+      String port = "--http-port=" + server.getHttpPort();
+      assertThat(runCommand("query", port, "SELECT rows(2)").output())
+          .startsWith(" n\n---\n 0\n 1\n(2 rows, checksum ");
+      assertThat(runCommand("query", port, "--format=csv", "SELECT rows(2)").output())
+          .isEqualTo("n\n0\n1\n");
+      assertThat(runCommand("query", port, "--format=json", "SELECT rows(2)").output())
+          .isEqualTo("[\n{\"n\":0},\n{\"n\":1}\n]\n");
+      assertThat(runCommand("query", port, "SELECT unknown"))
+          .isEqualTo(
+              new CommandResult(1, "", "ERROR: syntax error (SQLSTATE 42601, position 8)\n"));
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.sluice.server.node;
+
+import io.sluice.runtime.transport.EventLoops;
+import io.sluice.server.config.ByteSize;
+import io.sluice.server.config.NodeOptions;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** The client ports of a coordinator on free loopback ports, over a scripted query service. */
+public final class TestServer implements AutoCloseable {
+  private static final Duration WAIT_TIMEOUT = Duration.ofMinutes(1);
+
+  public final ScriptedQueryService service = new ScriptedQueryService();
+  private final EventLoops eventLoops = new EventLoops(1);
+  private final ClientPorts ports;
+
+  public TestServer(Consumer<NodeOptions> customizer) {
+    NodeOptions options = new NodeOptions();
+    options.pgPort = 0;
+    options.httpPort = 0;
+    options.memoryCap = ByteSize.parseSize("256MB");
+    customizer.accept(options);
+    ports = ClientPorts.openPorts(options, eventLoops, service, service);
+  }
+
+  public static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - startNanos > WAIT_TIMEOUT.toNanos()) {
+        throw new AssertionError("condition is false after timeout=" + WAIT_TIMEOUT);
+      }
+      Thread.sleep(5);
+    }
+  }
+
+  public int getPgPort() {
+    return ports.getPgPort();
+  }
+
+  public int getHttpPort() {
+    return ports.getHttpPort();
+  }
+
+  public String getJdbcUrl() {
+    return "jdbc:postgresql://127.0.0.1:" + getPgPort() + "/sluice";
+  }
+
+  @Override
+  public void close() {
+    ports.close();
+    eventLoops.close();
+  }
+}
