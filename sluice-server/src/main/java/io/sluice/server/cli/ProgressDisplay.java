@@ -22,6 +22,7 @@ public final class ProgressDisplay implements AutoCloseable {
   }
 
   /** Returns whether this process's input and output are a terminal. */
+  @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again if there is no terminal.
   public static boolean isTerminalAttached() {
     Console console = System.console();
     return console != null && console.isTerminal();

@@ -8,6 +8,9 @@ public final class SluiceNode {
   private SluiceNode() {}
 
   public static SluiceNode startNode(NodeOptions options) {
+    if (options.threadCount == 0) {
+      return new SluiceNode();
+    }
     throw new ConfigurationException("this build cannot run --role=" + options.role);
   }
 

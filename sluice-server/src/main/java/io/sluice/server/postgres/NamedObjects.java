@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class NamedObjects {
   private static final long MAX_SESSION_BYTES = 16L << 20;
-  private static final QueryException PORTAL_CLOSED =
-      new QueryException(SqlState.QUERY_CANCELED, "canceling statement because its portal closed");
 
   private final ClientLimits limits;
   private final Map<String, PreparedStatement> statements = new HashMap<>();
@@ -94,7 +92,7 @@ final class NamedObjects {
     if (portal == null) {
       return;
     }
-    portal.cancelQuery(PORTAL_CLOSED);
+    portal.closePortal();
     if (name.isEmpty()) {
       unnamedPortal = null;
     } else {

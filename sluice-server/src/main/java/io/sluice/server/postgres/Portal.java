@@ -4,6 +4,7 @@ import io.sluice.cluster.api.SessionState;
 import io.sluice.columnar.Value;
 import io.sluice.execution.result.ResultFormat;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.server.session.ParameterValue;
 import io.sluice.sql.ast.Statement;
 import java.util.List;
@@ -88,6 +89,14 @@ final class Portal {
       byteCount += 64 + (parameter.value() instanceof Value.Bytes(byte[] bytes) ? bytes.length : 0);
     }
     return byteCount;
+  }
+
+  void closePortal() {
+    if (rows != null && !rows.getStream().isComplete()) {
+      cancelQuery(
+          new QueryException(
+              SqlState.QUERY_CANCELED, "canceling statement because its portal was closed"));
+    }
   }
 
   /** Stops the portal's query, if it runs. */
