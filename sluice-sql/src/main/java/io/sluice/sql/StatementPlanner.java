@@ -10,8 +10,9 @@ import io.sluice.sql.ast.ExplainMode;
 import io.sluice.sql.ast.ParsedQuery;
 import io.sluice.sql.binder.BoundStatement;
 import io.sluice.sql.binder.ExecutionInputs;
-import io.sluice.sql.cache.CachedPlan;
-import io.sluice.sql.cache.PlanCache;
+import io.sluice.sql.binder.ParameterSource;
+import io.sluice.sql.binder.SignalStatement;
+import io.sluice.sql.cache.ShapeCache;
 import io.sluice.sql.cache.StatementShape;
 import io.sluice.sql.catalog.CatalogRows;
 import io.sluice.sql.catalog.TenantRestriction;
@@ -23,7 +24,6 @@ import io.sluice.storage.catalog.CatalogSnapshot;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,32 +34,47 @@ import org.jspecify.annotations.Nullable;
  * @param <P> the caller's form of a plan
  */
 public final class StatementPlanner<P> {
-  private static final int PLAN_BASE_BYTES = 4096;
+  private static final int ENTRY_BASE_BYTES = 4096;
   private static final int BYTES_PER_EXPRESSION = 256;
+
+  /** Descriptions get one part in this many of the cache's capacity. */
+  private static final int DESCRIPTION_CAPACITY_DIVISOR = 8;
+
+  private record CachedPlan<P>(
+      P plan,
+      ExplainMode explainMode,
+      @Nullable SignalStatement signal,
+      List<ParameterSource> parameterSources) {}
 
   private final Function<OptimizedQuery, P> planCompiler;
   private final Set<String> sharedTables;
-  private final PlanCache<P> cache;
+  private final ShapeCache<CachedPlan<P>> plans;
+  private final ShapeCache<StatementTypes> descriptions;
 
   /**
    * Creates a planner.
    *
    * @param sharedTables the tables without a tenant column that tenant-bound users may read
-   * @param cacheCapacityBytes the limit on the estimated memory of cached plans
+   * @param cacheCapacityBytes the limit on the estimated memory of cached plans and descriptions
    * @param planCompiler derives what the caller keeps for each cached plan
    */
   public StatementPlanner(
       Set<String> sharedTables, long cacheCapacityBytes, Function<OptimizedQuery, P> planCompiler) {
+    long descriptionBytes = cacheCapacityBytes / DESCRIPTION_CAPACITY_DIVISOR;
     this.planCompiler = planCompiler;
     this.sharedTables = Set.copyOf(sharedTables);
-    this.cache = new PlanCache<>(cacheCapacityBytes);
+    this.plans = new ShapeCache<>(cacheCapacityBytes - descriptionBytes);
+    this.descriptions = new ShapeCache<>(descriptionBytes);
   }
 
   /** Returns the statement if its plan is cached, otherwise null. Suits a network thread. */
   public @Nullable PlannedStatement<P> findCachedStatement(PlanRequest request) {
     try {
       StatementShape shape = StatementShape.scanShape(request.sql());
-      CachedPlan<P> plan = cache.findPlan(createKey(shape, request), shape.literals());
+      CachedPlan<P> plan =
+          plans.findValue(
+              createKey(shape, request.placeholderTypes(), request.session(), request.snapshot()),
+              shape.literals());
       return plan == null ? null : instantiatePlan(plan, shape, request);
     } catch (QueryException e) {
       throw SqlParsing.convertErrorPosition(e, request.sql());
@@ -70,17 +85,26 @@ public final class StatementPlanner<P> {
   public PlannedStatement<P> planStatement(PlanRequest request) {
     return runCompiler(
         request.sql(),
-        () -> {
-          StatementShape shape = StatementShape.scanShape(request.sql());
-          PlanCache.Key key = createKey(shape, request);
-          CachedPlan<P> plan = cache.findPlan(key, shape.literals());
+        shape -> {
+          ShapeCache.Key key =
+              createKey(shape, request.placeholderTypes(), request.session(), request.snapshot());
           return instantiatePlan(
-              plan != null
-                  ? plan
-                  : cache.storePlan(key, shape.literals(), compilePlan(shape, request)),
+              plans.loadValue(key, shape.literals(), () -> compilePlan(shape, request)),
               shape,
               request);
         });
+  }
+
+  /** Returns what {@link #describeStatement} has cached, otherwise null. Suits a network thread. */
+  public @Nullable StatementTypes findCachedDescription(
+      String sql, List<DataType> declaredTypes, SessionContext session, CatalogSnapshot snapshot) {
+    try {
+      StatementShape shape = StatementShape.scanShape(sql);
+      return descriptions.findValue(
+          createKey(shape, declaredTypes, session, snapshot), shape.literals());
+    } catch (QueryException e) {
+      throw SqlParsing.convertErrorPosition(e, sql);
+    }
   }
 
   /**
@@ -92,26 +116,13 @@ public final class StatementPlanner<P> {
       String sql, List<DataType> declaredTypes, SessionContext session, CatalogSnapshot snapshot) {
     return runCompiler(
         sql,
-        () -> {
-          ParsedQuery parsed = SqlParsing.parseQuery(sql);
-          BoundStatement bound =
-              BoundStatement.bindQuery(
-                  parsed.query(),
-                  StatementShape.scanShape(sql).literals(),
-                  declaredTypes,
-                  createCatalog(session, snapshot));
-          BoundQuery query = bound.query();
-          List<Column> columns =
-              IntStream.range(0, query.outputs().size())
-                  .mapToObj(index ->
-                      new Column(query.outputNames().get(index), query.outputs().get(index).type()))
-                  .toList();
-          return new StatementTypes(
-              bound.placeholderTypes(),
-              parsed.explainMode() == ExplainMode.NONE
-                  ? columns
-                  : PlannedStatement.EXPLAIN_COLUMNS);
-        });
+        shape ->
+            descriptions.loadValue(
+                createKey(shape, declaredTypes, session, snapshot),
+                shape.literals(),
+                () ->
+                    compileDescription(
+                        sql, shape, declaredTypes, createCatalog(session, snapshot))));
   }
 
   /**
@@ -124,7 +135,7 @@ public final class StatementPlanner<P> {
     return VirtualTables.createBatches(qualifiedName, rows.listRows(qualifiedName));
   }
 
-  private CachedPlan<P> compilePlan(StatementShape shape, PlanRequest request) {
+  private ShapeCache.Variant<CachedPlan<P>> compilePlan(StatementShape shape, PlanRequest request) {
     ParsedQuery parsed = SqlParsing.parseQuery(request.sql());
     BoundStatement bound =
         BoundStatement.bindQuery(
@@ -139,14 +150,35 @@ public final class StatementPlanner<P> {
     }
     List<Value> sampleParameters =
         createInputs(shape, request).evaluateParameters(bound.parameterSources());
-    return new CachedPlan<>(
-        planCompiler.apply(
-            QueryOptimizer.planQuery(bound.query(), request.snapshot(), sampleParameters)),
-        parsed.explainMode(),
-        parsed.explainMode() == ExplainMode.NONE ? bound.signal() : null,
-        bound.parameterSources(),
-        bound.pinnedLiterals().stream().map(shape.literals()::get).toList(),
-        PLAN_BASE_BYTES + request.sql().length() + BYTES_PER_EXPRESSION * bound.expressionCount());
+    CachedPlan<P> plan =
+        new CachedPlan<>(
+            planCompiler.apply(
+                QueryOptimizer.planQuery(bound.query(), request.snapshot(), sampleParameters)),
+            parsed.explainMode(),
+            parsed.explainMode() == ExplainMode.NONE ? bound.signal() : null,
+            bound.parameterSources());
+    return new ShapeCache.Variant<>(
+        plan, bound.pinnedLiterals(), estimateBytes(request.sql(), bound.expressionCount()));
+  }
+
+  private static ShapeCache.Variant<StatementTypes> compileDescription(
+      String sql, StatementShape shape, List<DataType> declaredTypes, VisibleCatalog catalog) {
+    ParsedQuery parsed = SqlParsing.parseQuery(sql);
+    BoundStatement bound =
+        BoundStatement.bindQuery(parsed.query(), shape.literals(), declaredTypes, catalog);
+    BoundQuery query = bound.query();
+    List<Column> columns =
+        parsed.explainMode() != ExplainMode.NONE
+            ? PlannedStatement.EXPLAIN_COLUMNS
+            : IntStream.range(0, query.outputs().size())
+                .mapToObj(index ->
+                    new Column(query.outputNames().get(index), query.outputs().get(index).type()))
+                .toList();
+    return new ShapeCache.Variant<>(
+        new StatementTypes(bound.placeholderTypes(), columns),
+        bound.pinnedLiterals(),
+        estimateBytes(
+            sql, columns.size() + bound.placeholderTypes().size() + bound.pinnedLiterals().size()));
   }
 
   private VisibleCatalog createCatalog(SessionContext session, CatalogSnapshot snapshot) {
@@ -169,18 +201,28 @@ public final class StatementPlanner<P> {
         shape.literals(), request.placeholderValues(), request.session(), request.nowMicros());
   }
 
-  private static PlanCache.Key createKey(StatementShape shape, PlanRequest request) {
-    return new PlanCache.Key(
+  private static ShapeCache.Key createKey(
+      StatementShape shape,
+      List<DataType> placeholderTypes,
+      SessionContext session,
+      CatalogSnapshot snapshot) {
+    return new ShapeCache.Key(
         shape.key(),
-        List.copyOf(request.placeholderTypes()),
-        request.snapshot().getSchemaVersion(),
-        TenantRestriction.findRestriction(request.session()));
+        List.copyOf(placeholderTypes),
+        snapshot.getSchemaVersion(),
+        TenantRestriction.findRestriction(session));
+  }
+
+  private static int estimateBytes(String sql, int expressionCount) {
+    return ENTRY_BASE_BYTES
+        + Character.BYTES * sql.length()
+        + BYTES_PER_EXPRESSION * expressionCount;
   }
 
   /** Long chains of joins or WITH queries can be deeper than the syntax's nesting limit. */
-  private static <T> T runCompiler(String sql, Supplier<T> compiler) {
+  private static <T> T runCompiler(String sql, Function<StatementShape, T> compiler) {
     try {
-      return compiler.get();
+      return compiler.apply(StatementShape.scanShape(sql));
     } catch (RuntimeException e) {
       throw SqlParsing.convertErrorPosition(QueryException.wrapFailure(e), sql);
     } catch (StackOverflowError e) {

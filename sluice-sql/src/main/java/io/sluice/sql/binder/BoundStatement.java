@@ -12,14 +12,14 @@ import org.jspecify.annotations.Nullable;
  * A bound query with what is needed to reuse it.
  *
  * @param parameterSources the source of each parameter of the plan, by index
- * @param pinnedLiterals the indexes of the literals whose values the plan depends on
+ * @param pinnedLiterals the literals whose values the plan depends on
  * @param placeholderTypes the declared or inferred types of {@code $1..$n}
  * @param expressionCount the number of expressions and columns, as a measure of the plan's size
  */
 public record BoundStatement(
     BoundQuery query,
     List<ParameterSource> parameterSources,
-    List<Integer> pinnedLiterals,
+    List<Literal> pinnedLiterals,
     List<DataType> placeholderTypes,
     int expressionCount,
     @Nullable SignalStatement signal) {

@@ -159,10 +159,10 @@ final class ParameterTable {
     return List.copyOf(sources);
   }
 
-  List<Integer> listPinnedLiterals() {
+  List<Literal> listPinnedLiterals() {
     return IntStream.range(0, literals.size())
         .filter(index -> !boundLiterals.get(index) || readLiterals.get(index))
-        .boxed()
+        .mapToObj(literals::get)
         .toList();
   }
 
