@@ -182,8 +182,7 @@ final class QueryExecution implements QueryHandle {
         statement.parameters(),
         tenant != null ? tenant : session.user(),
         SystemTables.encodeTables(context, plan.getVirtualTableNames(), planRequest, session),
-        request.mode() == QueryRequest.Mode.EXPLAIN_ANALYZE
-            || statement.explainMode() == ExplainMode.ANALYZE);
+        statement.explainMode() == ExplainMode.ANALYZE);
   }
 
   private void runQuery(PreparedQuery query, PlannedStatement<CachedQuery> statement) {
@@ -192,10 +191,9 @@ final class QueryExecution implements QueryHandle {
     }
     context.queries().chargeTenant(record, query);
     isAnalyzed = query.isAnalyzed();
-    boolean returnsRows =
-        request.mode() == QueryRequest.Mode.ROWS && statement.explainMode() == ExplainMode.NONE;
+    boolean returnsRows = statement.explainMode() == ExplainMode.NONE;
     listener.onSchema(
-        returnsRows ? query.pruned().statement().getColumns() : QueryRequest.EXPLAIN_COLUMNS);
+        returnsRows ? query.pruned().statement().getColumns() : PlannedStatement.EXPLAIN_COLUMNS);
     if (returnsRows || isAnalyzed) {
       BackendSignal signal = statement.signal();
       if (signal != null) {

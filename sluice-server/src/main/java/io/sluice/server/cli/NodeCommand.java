@@ -2,6 +2,7 @@ package io.sluice.server.cli;
 
 import io.sluice.server.config.NodeOptions;
 import io.sluice.server.launcher.JvmOptions;
+import io.sluice.server.monitoring.LogConfigurator;
 import io.sluice.server.node.SluiceNode;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
@@ -38,6 +39,7 @@ final class NodeCommand implements Callable<Integer> {
       output.flush();
       return 0;
     }
+    LogConfigurator.setLevel(options.common.logLevel);
     SluiceNode node = SluiceNode.startNode(options);
     CountDownLatch stopped = new CountDownLatch(1);
     Runtime.getRuntime()

@@ -1,5 +1,6 @@
 package io.sluice.server.config;
 
+import io.sluice.cluster.config.NodeSettings;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,10 +8,13 @@ import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that {@code cluster start} passes unchanged to every node. */
 public final class CommonOptions {
+  @Mixin public LimitOptions limits = new LimitOptions();
+
   @Option(
       names = "--data",
       paramLabel = "LOCATION",
@@ -81,6 +85,18 @@ public final class CommonOptions {
   public Duration clientReadTimeout = Duration.ofMinutes(5);
 
   @Option(
+      names = "--max-spill-size",
+      paramLabel = "SIZE",
+      description = "All spill files of a worker. Default: half of the free disk space.")
+  public @Nullable ByteSize maxSpillSize;
+
+  @Option(
+      names = "--rows-per-partition",
+      paramLabel = "N",
+      description = "Scanned rows for which the planner adds a partition.")
+  public long rowsPerPartition = NodeSettings.DEFAULT_ROWS_PER_PARTITION;
+
+  @Option(
       names = "--drain-timeout",
       paramLabel = "DURATION",
       description = "Time that running queries get after SIGTERM. Default: 25s.")
@@ -124,6 +140,13 @@ public final class CommonOptions {
     SMALL
   }
 
+  public String getDataLocation() {
+    if (dataLocation == null) {
+      throw new ConfigurationException("--data is required");
+    }
+    return dataLocation;
+  }
+
   /** Returns the host name or address that other nodes connect to. */
   public String getAdvertisedHost() {
     if (advertiseAddress != null) {
@@ -139,10 +162,9 @@ public final class CommonOptions {
 
   /** Throws a {@link ConfigurationException} for the first invalid option. */
   public void validateOptions() {
-    if (dataLocation == null) {
-      throw new ConfigurationException("--data is required");
-    }
-    if (!dataLocation.contains("://") && !Files.isDirectory(Path.of(dataLocation))) {
+    limits.validateOptions();
+    ConfigurationException.checkRange("--rows-per-partition", rowsPerPartition, 1, Long.MAX_VALUE);
+    if (!getDataLocation().contains("://") && !Files.isDirectory(Path.of(getDataLocation()))) {
       throw new ConfigurationException("--data=" + dataLocation + " is not a directory");
     }
     if (!listenAddress.isLoopbackAddress() && securityDirectory == null) {

@@ -1,5 +1,6 @@
 package io.sluice.server.config;
 
+import io.sluice.cluster.config.NodeRole;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;

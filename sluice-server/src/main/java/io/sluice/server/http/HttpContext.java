@@ -1,7 +1,7 @@
 package io.sluice.server.http;
 
 import io.sluice.cluster.api.NodeMonitor;
-import io.sluice.server.config.NodeRole;
+import io.sluice.cluster.config.NodeRole;
 import io.sluice.server.monitoring.QueryStatistics;
 import io.sluice.server.net.ClientLimits;
 import io.sluice.server.security.ClusterSecurity;

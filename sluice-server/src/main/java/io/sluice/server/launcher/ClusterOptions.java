@@ -1,11 +1,11 @@
 package io.sluice.server.launcher;
 
+import io.sluice.cluster.config.NodeRole;
 import io.sluice.server.config.ByteSize;
 import io.sluice.server.config.CommonOptions;
 import io.sluice.server.config.ConfigurationException;
 import io.sluice.server.config.MemoryLayout;
 import io.sluice.server.config.NodeOptions;
-import io.sluice.server.config.NodeRole;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Collections;

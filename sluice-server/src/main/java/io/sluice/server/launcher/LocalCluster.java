@@ -23,7 +23,8 @@ import tools.jackson.databind.json.JsonMapper;
 /** The node processes that one state directory describes. */
 public final class LocalCluster {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
-  private static final Duration GRACEFUL_STOP_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration STOP_DRAIN_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration RESTART_DRAIN_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final int HEALTH_TIMEOUT_MILLIS = 5_000;
@@ -76,13 +77,13 @@ public final class LocalCluster {
       throw new ConfigurationException(
           "--node=%s is not a node of --state-directory=%s".formatted(nodeId, stateDirectory));
     }
-    stopNodes(nodes);
+    stopNodes(nodes, RESTART_DRAIN_TIMEOUT);
     startNodes(nodes);
   }
 
   /** Stops all nodes. Logs and caches stay in the state directory. */
   public void stopCluster() throws IOException, InterruptedException {
-    stopNodes(listNodes());
+    stopNodes(listNodes(), STOP_DRAIN_TIMEOUT);
     Files.deleteIfExists(getDefinitionFile());
   }
 
@@ -158,13 +159,14 @@ public final class LocalCluster {
     }
   }
 
-  private static void stopNodes(List<NodeProcess> nodes) throws InterruptedException {
+  private static void stopNodes(List<NodeProcess> nodes, Duration drainTimeout)
+      throws InterruptedException {
     for (NodeProcess node : nodes) {
       // A paused process handles no signal but SIGKILL.
       node.findProcess()
           .ifPresent(node.isPaused() ? ProcessHandle::destroyForcibly : ProcessHandle::destroy);
     }
-    if (!waitUntilExited(nodes, GRACEFUL_STOP_TIMEOUT)) {
+    if (!waitUntilExited(nodes, drainTimeout)) {
       nodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
       if (!waitUntilExited(nodes, KILL_TIMEOUT)) {
         throw new ConfigurationException(

@@ -1,6 +1,6 @@
 package io.sluice.server.launcher;
 
-import io.sluice.server.config.NodeRole;
+import io.sluice.cluster.config.NodeRole;
 import java.util.List;
 
 /**

@@ -1,18 +1,156 @@
 package io.sluice.server.node;
 
+import io.sluice.cluster.ClusterNode;
+import io.sluice.cluster.ClusterNodeConfig;
+import io.sluice.cluster.config.NodeSettings;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.transport.TransportConfig;
+import io.sluice.server.config.CommonOptions;
 import io.sluice.server.config.ConfigurationException;
+import io.sluice.server.config.MemoryLayout;
 import io.sluice.server.config.NodeOptions;
+import io.sluice.server.monitoring.LogConfigurator;
+import io.sluice.server.security.SecurityDirectory;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One running node. */
-public final class SluiceNode {
-  private SluiceNode() {}
+/** One running node: its part of the cluster, and its client ports. */
+public final class SluiceNode implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SluiceNode.class);
 
-  public static SluiceNode startNode(NodeOptions options) {
-    if (options.threadCount == 0) {
-      return new SluiceNode();
+  private final NodeOptions options;
+  private final ClusterNode cluster;
+  private final ClientPorts ports;
+
+  /** What has been opened, most recent first. */
+  private final ArrayDeque<AutoCloseable> resources;
+
+  private SluiceNode(NodeOptions options, ArrayDeque<AutoCloseable> resources) throws IOException {
+    this.options = options;
+    this.resources = resources;
+    resources.push(lockStateDirectory(options.stateDirectory));
+    if (options.common.hasQueryLog && options.role.isCoordinator()) {
+      LogConfigurator.openQueryLog(options.stateDirectory.resolve("queries.jsonl"));
+      resources.push(LogConfigurator::closeQueryLog);
     }
-    throw new ConfigurationException("this build cannot run --role=" + options.role);
+    cluster = ClusterNode.start(createClusterConfig(options));
+    resources.push(cluster);
+    ports =
+        ClientPorts.openPorts(
+            options,
+            cluster.getEventLoops(),
+            cluster.getMonitor(),
+            options.role.isCoordinator() ? cluster.getQueryService() : null);
+    resources.push(ports);
+    LOGGER
+        .atInfo()
+        .addKeyValue("node_id", options.getNodeId())
+        .addKeyValue("role", options.role)
+        .addKeyValue("pg_port", ports.getPgPort())
+        .addKeyValue("http_port", ports.getHttpPort())
+        .addKeyValue("internal_address", cluster.getInternalAddress())
+        .addKeyValue("thread_count", options.threadCount)
+        .addKeyValue("memory", options.getMemoryCap())
+        .log("node started");
   }
 
-  public void drainAndClose() {}
+  /** Starts a node with validated {@code options}, and returns once its ports are open. */
+  public static SluiceNode startNode(NodeOptions options) {
+    ArrayDeque<AutoCloseable> resources = new ArrayDeque<>();
+    try {
+      return new SluiceNode(options, resources);
+    } catch (IOException | QueryException e) {
+      closeResources(resources);
+      throw new ConfigurationException("cannot start node " + options.getNodeId(), e);
+    } catch (RuntimeException e) {
+      closeResources(resources);
+      throw e;
+    }
+  }
+
+  public ClientPorts getPorts() {
+    return ports;
+  }
+
+  /** Takes no new work, lets running queries finish within the drain timeout, and closes. */
+  public void drainAndClose() {
+    LOGGER.info("node draining");
+    try {
+      cluster.drainNode(options.common.drainTimeout);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    close();
+    LOGGER.info("node stopped");
+  }
+
+  @Override
+  public void close() {
+    closeResources(resources);
+  }
+
+  private static void closeResources(ArrayDeque<AutoCloseable> resources) {
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (Exception e) {
+        LOGGER.atWarn().setCause(e).log("cannot stop part of the node");
+      }
+    }
+  }
+
+  /** Excludes other nodes, which would delete this one's spill files. */
+  private static FileChannel lockStateDirectory(Path directory) throws IOException {
+    Path file = Files.createDirectories(directory).resolve("lock");
+    FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      if (channel.tryLock() != null) {
+        return channel;
+      }
+    } catch (OverlappingFileLockException _) {
+      // The other node runs in this process.
+    }
+    channel.close();
+    throw new ConfigurationException("another node uses --state-directory=" + directory);
+  }
+
+  private static ClusterNodeConfig createClusterConfig(NodeOptions options) throws IOException {
+    CommonOptions common = options.common;
+    SecurityDirectory security =
+        common.securityDirectory == null ? null : new SecurityDirectory(common.securityDirectory);
+    return new ClusterNodeConfig(
+        new NodeSettings(
+            options.getNodeId(),
+            Set.copyOf(common.sharedTables),
+            common.limits.createQueryLimits(),
+            common.limits.createTenantPolicy(),
+            common.rowsPerPartition),
+        options.role,
+        common.getDataLocation(),
+        common.tenantColumn,
+        common.refreshInterval,
+        options.threadCount,
+        MemoryLayout.divideCap(options.getMemoryCap()).poolBytes(),
+        options.stateDirectory,
+        common.maxSpillSize == null
+            ? Files.getFileStore(options.stateDirectory).getUsableSpace() / 2
+            : common.maxSpillSize.bytes(),
+        new TransportConfig(
+            common.listenAddress.getHostAddress(),
+            options.internalPort,
+            common.getAdvertisedHost(),
+            security == null ? null : security.createInternalServerContext(),
+            security == null ? null : security.createInternalClientContext(),
+            TransportConfig.DEFAULT_HEARTBEAT_INTERVAL),
+        options.coordinatorAddresses);
+  }
 }
