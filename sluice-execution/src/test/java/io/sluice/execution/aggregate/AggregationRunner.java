@@ -1,0 +1,158 @@
+package io.sluice.execution.aggregate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.BatchBuilder;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.execution.StageCompiler;
+import io.sluice.execution.operator.BatchListSource;
+import io.sluice.execution.operator.Driver;
+import io.sluice.execution.operator.InstanceId;
+import io.sluice.execution.operator.OperatorTree;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.operator.StreamingOperator;
+import io.sluice.execution.spill.SpillContext;
+import io.sluice.execution.spill.SpillSpace;
+import io.sluice.plan.AggregateCall;
+import io.sluice.plan.PlanNode;
+import io.sluice.plan.PlanNode.AggregateStep;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.runtime.memory.QueryMemory;
+import io.sluice.runtime.scheduler.TaskGroup;
+import io.sluice.runtime.simulation.SimulatedNode;
+import io.sluice.runtime.simulation.Simulation;
+import io.sluice.runtime.transport.NodeAddress;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Runs aggregation steps on a simulated node, and checks that they release what they held. */
+final class AggregationRunner {
+  private final List<DataType> inputTypes;
+  private final List<Integer> keyIndexes;
+  private final List<AggregateCall> calls;
+  private long memoryBytes = 1L << 30;
+  private long spilledBytes;
+
+  AggregationRunner(
+      List<DataType> inputTypes, List<Integer> keyIndexes, List<AggregateCall> calls) {
+    this.inputTypes = inputTypes;
+    this.keyIndexes = keyIndexes;
+    this.calls = calls;
+  }
+
+  AggregationRunner limitMemory(long bytes) {
+    memoryBytes = bytes;
+    return this;
+  }
+
+  long getSpilledBytes() {
+    return spilledBytes;
+  }
+
+  List<List<Value>> runSingle(List<Batch> input) {
+    return listRows(runStep(AggregateStep.SINGLE, input));
+  }
+
+  /** Deals the batches to {@code partitionCount} PARTIAL steps, and merges their states. */
+  List<List<Value>> runInTwoSteps(List<Batch> input, int partitionCount) {
+    List<Batch> states = new ArrayList<>();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      List<Batch> share = new ArrayList<>();
+      for (int index = partition; index < input.size(); index += partitionCount) {
+        share.add(input.get(index));
+      }
+      states.addAll(runStep(AggregateStep.PARTIAL, share));
+    }
+    return listRows(runStep(AggregateStep.FINAL, states));
+  }
+
+  List<Batch> runStep(AggregateStep step, List<Batch> input) {
+    List<DataType> types = new ArrayList<>(keyIndexes.stream().map(inputTypes::get).toList());
+    for (AggregateCall call : calls) {
+      types.addAll(
+          step == AggregateStep.PARTIAL
+              ? AggregateCatalog.getStateTypes(call)
+              : List.of(call.type()));
+    }
+    PlanNode source = new PlanNode.ExchangeSource(0, inputTypes);
+    List<Batch> output = new ArrayList<>();
+    runTree(
+        new OperatorTree(
+            _ -> new Collector(types, output),
+            new PlanNode.Aggregate(source, step, keyIndexes, calls, types),
+            node ->
+                node == source
+                    ? _ -> new BatchListSource(input)
+                    : StageCompiler.compileNode(node)));
+    return output;
+  }
+
+  static List<List<Value>> listRows(List<Batch> batches) {
+    List<List<Value>> rows = new ArrayList<>();
+    for (Batch batch : batches) {
+      for (int row = 0; row < batch.getRowCount(); row++) {
+        int position = row;
+        rows.add(
+            IntStream.range(0, batch.getColumnCount())
+                .mapToObj(column -> batch.getColumn(column).getValue(position))
+                .toList());
+      }
+    }
+    return rows;
+  }
+
+  private void runTree(OperatorTree tree) {
+    Simulation simulation = new Simulation(1);
+    SimulatedNode node = simulation.startNode(new NodeAddress("worker", 0), 1);
+    MemoryPool pool = new MemoryPool(memoryBytes);
+    QueryMemory memory = pool.createQueryMemory();
+    TaskGroup group = node.getScheduler().createGroup("tenant");
+    SpillSpace space = new SpillSpace(node.getDisk(), node.getIoExecutor(), Long.MAX_VALUE);
+    SpillContext spill = space.createContext(memory, group, Long.MAX_VALUE);
+    QueryContext query =
+        new QueryContext(List.of(), ZoneOffset.UTC, memory, group, node.getIoExecutor());
+    query.registerService(SpillContext.class, spill);
+    List<Optional<QueryException>> outcomes = new ArrayList<>();
+    new Driver(
+            tree,
+            query,
+            InstanceId.createSingle(0),
+            (_, failure) -> outcomes.add(Optional.ofNullable(failure)),
+            null)
+        .start();
+    assertThat(simulation.runUntil(() -> !outcomes.isEmpty(), Duration.ofHours(1))).isTrue();
+    simulation.runFor(Duration.ofSeconds(10));
+    memory.close();
+    spilledBytes += spill.getWrittenBytes();
+    assertThat(pool.getQueryBytes()).as("reserved bytes after the run").isZero();
+    assertThat(space.getUsedBytes()).as("spill bytes after the run").isZero();
+    if (outcomes.getFirst().isPresent()) {
+      throw outcomes.getFirst().get();
+    }
+  }
+
+  private static final class Collector extends StreamingOperator {
+    private final BatchBuilder builder;
+    private final List<Batch> output;
+
+    Collector(List<DataType> types, List<Batch> output) {
+      this.builder = new BatchBuilder(types);
+      this.output = output;
+    }
+
+    @Override
+    protected Batch transformBatch(Batch input) {
+      assertThat(input.getRowCount()).isBetween(1, Batch.MAX_ROW_COUNT);
+      builder.appendBatch(input);
+      output.add(builder.takeBatch());
+      return null;
+    }
+  }
+}

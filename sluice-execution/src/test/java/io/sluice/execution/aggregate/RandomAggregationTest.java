@@ -1,0 +1,209 @@
+package io.sluice.execution.aggregate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.Values;
+import io.sluice.columnar.VectorHasher;
+import io.sluice.plan.AggregateCall;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.SortKey;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Compares random aggregations, over random encodings, with {@link ReferenceAggregates}. */
+final class RandomAggregationTest {
+  private static final int SMALL_KEY = 0;
+  private static final int WIDE_KEY = 1;
+  private static final int TEXT_KEY = 2;
+  private static final int UUID_KEY = 3;
+  private static final int INTEGER = 4;
+  private static final int DECIMAL = 5;
+  private static final int DOUBLE = 6;
+  private static final int TEXT = 7;
+  private static final int FLAG = 8;
+  private static final List<DataType> TYPES =
+      List.of(
+          DataType.INTEGER,
+          DataType.BIGINT,
+          DataType.TEXT,
+          DataType.UUID,
+          DataType.BIGINT,
+          DataType.createDecimal(30, 10),
+          DataType.DOUBLE,
+          DataType.TEXT,
+          DataType.BOOLEAN);
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("sluice.aggregationSeedCount", 60));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void matchesReference(int seed) {
+    Random random = new Random(VectorHasher.hashLong(seed));
+    int keyCount = 1 << random.nextInt(14);
+    List<List<Value>> rows =
+        createRows(random.nextInt(1 << random.nextInt(6, 16)), keyCount, random);
+    List<Integer> keyIndexes = new ArrayList<>(List.of(SMALL_KEY, WIDE_KEY, TEXT_KEY, UUID_KEY));
+    Collections.shuffle(keyIndexes, random);
+    keyIndexes = keyIndexes.subList(0, new int[] {0, 1, 1, 1, 2, 2, 4}[random.nextInt(7)]);
+    List<AggregateCall> calls = IntStream.range(0, 6).mapToObj(_ -> createCall(random)).toList();
+    List<Batch> batches = RandomEncoder.encodeRows(TYPES, rows, random);
+
+    assertSameRows(
+        new AggregationRunner(TYPES, keyIndexes, calls).runSingle(batches),
+        ReferenceAggregates.aggregateRows(rows, keyIndexes, calls));
+
+    List<AggregateCall> mergeable = calls.stream().filter(call -> !call.distinct()).toList();
+    assertSameRows(
+        new AggregationRunner(TYPES, keyIndexes, mergeable).runInTwoSteps(batches, 3),
+        ReferenceAggregates.aggregateRows(rows, keyIndexes, mergeable));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void spillsStatesAndDistinctPairs(int keyColumnCount) {
+    Random random = new Random(keyColumnCount);
+    List<List<Value>> rows = createRows(120_000, 100_000, random);
+    List<Integer> keyIndexes = List.of(WIDE_KEY, TEXT_KEY).subList(0, keyColumnCount);
+    List<AggregateCall> calls =
+        new ArrayList<>(
+            List.of(
+                createCall("count", UUID_KEY, true, false),
+                createCall("sum", DECIMAL, true, true),
+                createCall("avg", DOUBLE, false, false),
+                createCall("max", TEXT, false, true)));
+    if (keyColumnCount > 0) {
+      calls.add(createCall("string_agg", TEXT, true, false));
+      calls.add(createCall("percentile_disc", INTEGER, false, false));
+    }
+    AggregationRunner runner =
+        new AggregationRunner(TYPES, keyIndexes, calls)
+            .limitMemory((6L + 3 * keyColumnCount) << 20);
+
+    assertSameRows(
+        runner.runSingle(RandomEncoder.encodeRows(TYPES, rows, random)),
+        ReferenceAggregates.aggregateRows(rows, keyIndexes, calls));
+    assertThat(runner.getSpilledBytes()).isPositive();
+  }
+
+  private static void assertSameRows(List<List<Value>> actual, List<List<Value>> expected) {
+    Set<List<Value>> expectedRows = new HashSet<>(expected);
+    assertThat(actual.stream().filter(row -> !expectedRows.remove(row)).limit(3))
+        .as("unexpected rows")
+        .isEmpty();
+    assertThat(expectedRows.stream().limit(3)).as("missing rows").isEmpty();
+  }
+
+  private static List<List<Value>> createRows(int rowCount, int keyCount, Random random) {
+    int runLength = new int[] {1, 1, 3, 40}[keyCount > 1 << 16 ? 0 : random.nextInt(4)];
+    int exponentRange = new int[] {1, 30, 200}[random.nextInt(3)];
+    int valueCount = keyCount > 1 << 16 ? keyCount : 1 << random.nextInt(1, 16);
+    double nullShare = random.nextBoolean() ? 0 : 0.1;
+    List<List<Value>> rows = new ArrayList<>();
+    int key = 0;
+    for (int row = 0; row < rowCount; row++) {
+      key = random.nextInt(runLength) == 0 ? random.nextInt(keyCount) : key;
+      Random values = new Random(VectorHasher.hashLong(random.nextInt(valueCount)));
+      long[] extremes = {Long.MIN_VALUE, Long.MAX_VALUE, values.nextLong(), values.nextInt(100)};
+      List<Value> columns =
+          new ArrayList<>(
+              List.of(
+                  Value.fromLong(key % 300 - 100),
+                  Value.fromLong(key == 1 ? VectorHasher.NULL_HASH : VectorHasher.hashLong(key)),
+                  Value.fromText("k".repeat(key % 11) + (key / 2 == 0 ? "" : key / 2)),
+                  new Value.Int128(key % 7, random.nextInt(1 + keyCount / 10)),
+                  Value.fromLong(extremes[values.nextInt(extremes.length)]),
+                  Value.fromUnscaled(
+                      new BigInteger(1 + values.nextInt(98), values)
+                          .subtract(BigInteger.TEN.pow(19)),
+                      TYPES.get(DECIMAL)),
+                  Value.fromDouble(
+                      Math.scalb(values.nextGaussian(), values.nextInt(exponentRange))),
+                  Value.fromText(
+                      "prefix\0ü".substring(values.nextInt(9)) + values.nextInt(valueCount)),
+                  Value.fromBoolean(random.nextBoolean())));
+      columns.replaceAll(value -> random.nextDouble() < nullShare / 4 ? Values.NULL : value);
+      rows.add(columns);
+    }
+    return rows;
+  }
+
+  private static AggregateCall createCall(Random random) {
+    List<String> names =
+        List.of(
+            "count",
+            "count",
+            "sum",
+            "avg",
+            "min",
+            "max",
+            "bool_and",
+            "bool_or",
+            "bit_xor",
+            "string_agg",
+            "array_agg",
+            "percentile_disc",
+            "mode");
+    String name = names.get(random.nextInt(names.size()));
+    int column =
+        switch (name) {
+          case "sum", "avg" -> random.nextInt(INTEGER, TEXT);
+          case "bool_and", "bool_or" -> FLAG;
+          case "bit_xor" -> INTEGER;
+          case "string_agg" -> TEXT;
+          default -> random.nextInt(TYPES.size());
+        };
+    boolean filtered = random.nextInt(3) == 0;
+    if (name.equals("count") && random.nextInt(3) == 0) {
+      return new AggregateCall(
+          name, List.of(), false, filtered ? getColumn(FLAG) : null, List.of(), DataType.BIGINT);
+    }
+    boolean distinct = !AggregateCatalog.isOrderedSet(name) && random.nextInt(3) == 0;
+    return createCall(name, column, distinct, filtered);
+  }
+
+  private static AggregateCall createCall(
+      String name, int columnIndex, boolean distinct, boolean filtered) {
+    ColumnReference column = getColumn(columnIndex);
+    boolean orderedSet = AggregateCatalog.isOrderedSet(name);
+    List<Expression> arguments =
+        switch (name) {
+          case "mode" -> List.of();
+          case "percentile_disc" ->
+              List.of(new Expression.Constant(Value.fromDouble(0.7), DataType.DOUBLE));
+          case "string_agg" ->
+              List.of(column, new Expression.Constant(Value.fromText(", "), DataType.TEXT));
+          default -> List.of(column);
+        };
+    AggregateSignature signature =
+        AggregateCatalog.resolveSignature(
+            name,
+            arguments.stream().map(Expression::type).toList(),
+            orderedSet ? List.of(column.type()) : List.of());
+    return new AggregateCall(
+        name,
+        arguments,
+        distinct,
+        filtered ? getColumn(FLAG) : null,
+        orderedSet ? List.of(SortKey.createAscending(column)) : List.of(),
+        signature.resultType());
+  }
+
+  private static ColumnReference getColumn(int index) {
+    return new ColumnReference(index, TYPES.get(index));
+  }
+}

@@ -1,0 +1,85 @@
+package io.sluice.execution.hash;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Layout;
+import io.sluice.execution.state.StateArena;
+import io.sluice.runtime.memory.MemoryPool;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+final class KeyTableTest {
+  private static final int BATCH_ROW_COUNT = Batch.MAX_ROW_COUNT;
+
+  private final MemoryPool pool = new MemoryPool(1L << 30);
+  private final StateArena arena =
+      new StateArena(pool.createQueryMemory().createAccount(), pool.getPagePool());
+  private final KeyTable table = new KeyTable(new Layout[] {Layout.INT64}, arena);
+
+  /** Among a million random keys, about a hundred pairs share their 32-bit hash. */
+  @Test
+  void separatesKeysWithEqualHashes() {
+    long[] keys = new Random(1).longs(512L * BATCH_ROW_COUNT).toArray();
+
+    int[] ids = insertKeys(keys);
+
+    assertThat(table.getKeyCount()).isEqualTo(keys.length);
+    assertThat(Arrays.equals(insertKeys(keys), ids)).as("ids of the second insertion").isTrue();
+  }
+
+  @Test
+  void keepsIdsWhenDeferredKeysAreHashed() {
+    long[] denseKeys = LongStream.range(0, 40L * BATCH_ROW_COUNT).map(key -> -3 * key).toArray();
+    int[] ids = insertKeys(denseKeys);
+
+    insertKeys(new Random(2).longs(BATCH_ROW_COUNT).toArray());
+
+    assertThat(Arrays.equals(insertKeys(denseKeys), ids)).as("ids after hashing").isTrue();
+    assertThat(table.getKeyCount()).isEqualTo(41 * BATCH_ROW_COUNT);
+  }
+
+  @Test
+  void longSetReturnsEachValueOnce() {
+    LongSet set = new LongSet(arena);
+    Set<Long> expected = new HashSet<>();
+    Random random = new Random(3);
+    for (int batch = 0; batch < 40; batch++) {
+      long[] values = random.longs(BATCH_ROW_COUNT, 1, 100_000).toArray();
+      long newCount = Arrays.stream(values).filter(expected::add).count();
+      assertThat(set.addValues(values, values.length, new int[values.length])).isEqualTo(newCount);
+    }
+
+    long[] buffer = new long[1000];
+    for (int count = set.readNextValues(buffer, 1000); count > 0; ) {
+      assertThat(Arrays.stream(buffer, 0, count).allMatch(expected::remove)).isTrue();
+      count = set.readNextValues(buffer, 1000);
+    }
+    assertThat(expected).isEmpty();
+  }
+
+  /** Returns the ids of {@code keys}, having checked that they read back as those keys. */
+  private int[] insertKeys(long[] keys) {
+    int[] allIds = new int[keys.length];
+    int[] ids = new int[BATCH_ROW_COUNT];
+    for (int start = 0; start < keys.length; start += BATCH_ROW_COUNT) {
+      long[] batchKeys = Arrays.copyOfRange(keys, start, start + BATCH_ROW_COUNT);
+      ColumnVector[] columns = {new Int64Vector(batchKeys)};
+      boolean inserted = false;
+      while (!inserted) {
+        inserted = table.insertKeys(columns, BATCH_ROW_COUNT, ids);
+      }
+      table.readKeys(ids, BATCH_ROW_COUNT, columns);
+      long[] storedKeys = Arrays.copyOf(((Int64Vector) columns[0]).getValues(), BATCH_ROW_COUNT);
+      assertThat(Arrays.mismatch(storedKeys, batchKeys)).isEqualTo(-1);
+      System.arraycopy(ids, 0, allIds, start, BATCH_ROW_COUNT);
+    }
+    return allIds;
+  }
+}
