@@ -92,7 +92,7 @@ final class RandomAggregationTest {
     }
     AggregationRunner runner =
         new AggregationRunner(TYPES, keyIndexes, calls)
-            .limitMemory((6L + 3 * keyColumnCount) << 20);
+            .limitMemory((6L + 3L * keyColumnCount) << 20);
 
     assertSameRows(
         runner.runSingle(RandomEncoder.encodeRows(TYPES, rows, random)),
