@@ -43,7 +43,7 @@ public final class TableScan {
   private final SegmentCache cache;
   private final ScanConditions conditions;
   private final IoExecutor ioExecutor;
-  private final TaskGroup taskGroup;
+  private final @Nullable TaskGroup taskGroup;
   private final SharedBudget streamBudget;
   private final boolean isDescending;
   private final boolean isSelective;
@@ -93,7 +93,7 @@ public final class TableScan {
       boolean isDescending,
       QueryMemory memory,
       IoExecutor ioExecutor,
-      TaskGroup taskGroup) {
+      @Nullable TaskGroup taskGroup) {
     this.cache = cache;
     this.conditions = conditions;
     this.ioExecutor = ioExecutor;

@@ -1,0 +1,169 @@
+package io.sluice.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.columnar.Column;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Value;
+import io.sluice.runtime.io.Clock;
+import io.sluice.runtime.io.IoExecutor;
+import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.storage.catalog.Split;
+import io.sluice.storage.catalog.TableSnapshot;
+import io.sluice.storage.scan.MorselCursor;
+import io.sluice.storage.scan.ScanConditions;
+import io.sluice.storage.scan.TableScan;
+import io.sluice.storage.segment.ColumnBuffer;
+import io.sluice.storage.segment.RowFilter;
+import io.sluice.storage.segment.RowSelection;
+import io.sluice.storage.source.ColumnConstraint;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A node's storage whose clock and I/O queue the test drives. */
+public final class TestWorker implements Clock {
+  private final Deque<Runnable> operations = new ArrayDeque<>();
+  private final IoExecutor executor = (_, operation) -> operations.add(operation);
+  private final MemoryPool pool;
+  private final Storage storage;
+  private long nanos;
+
+  public TestWorker(String location, long capacityBytes) {
+    this.pool = new MemoryPool(capacityBytes);
+    this.storage = new Storage(location, pool, this, executor);
+  }
+
+  public Storage getStorage() {
+    return storage;
+  }
+
+  public MemoryPool getPool() {
+    return pool;
+  }
+
+  public void advanceTime(Duration duration) {
+    nanos += duration.toNanos();
+  }
+
+  @Override
+  public long getNanos() {
+    return nanos;
+  }
+
+  @Override
+  public long getEpochMicros() {
+    return nanos / 1000;
+  }
+
+  /** Runs I/O operations until none is queued, and returns how many ran. */
+  public int runOperations() {
+    int count = 0;
+    for (; !operations.isEmpty(); count++) {
+      operations.remove().run();
+    }
+    return count;
+  }
+
+  public TableScan createScan(
+      List<Split> splits, List<Column> columns, List<ColumnConstraint> constraints) {
+    ScanConditions conditions = new ScanConditions(columns, constraints);
+    return new TableScan(
+        storage.getSegmentCache(),
+        splits,
+        conditions,
+        false,
+        pool.createQueryMemory(),
+        executor,
+        null);
+  }
+
+  public List<List<Value>> readTable(TableSnapshot table) {
+    return readRows(table.selectSplits(List.of()), table.getColumns(), List.of());
+  }
+
+  /** Scans with two cursors, each of which advances after blocking only if it was woken. */
+  public List<List<Value>> readRows(
+      List<Split> splits, List<Column> columns, List<ColumnConstraint> constraints) {
+    TableScan scan = createScan(splits, columns, constraints);
+    Deque<Integer> runnable = new ArrayDeque<>(List.of(0, 1));
+    List<MorselCursor> cursors =
+        List.of(scan.openCursor(() -> runnable.add(0)), scan.openCursor(() -> runnable.add(1)));
+    List<List<Value>> rows = new ArrayList<>();
+    try {
+      for (int finishedCount = 0; finishedCount < cursors.size(); ) {
+        if (runnable.isEmpty()) {
+          assertThat(operations).as("operations that could wake a blocked cursor").isNotEmpty();
+          operations.remove().run();
+          continue;
+        }
+        int index = runnable.remove();
+        switch (scan.advanceCursor(cursors.get(index))) {
+          case HAS_MORSEL -> {
+            readMorsel(scan, cursors.get(index), columns, rows);
+            runnable.add(index);
+          }
+          case FINISHED -> finishedCount++;
+          case BLOCKED -> {}
+        }
+      }
+    } finally {
+      cursors.forEach(scan::closeCursor);
+    }
+    return rows;
+  }
+
+  private static void readMorsel(
+      TableScan scan, MorselCursor cursor, List<Column> columns, List<List<Value>> rows) {
+    List<RowFilter> filters = new ArrayList<>();
+    scan.getConditions().collectFilters(cursor.getRun(), filters);
+    RowSelection selection = new RowSelection();
+    selection.resetToRange(cursor.getStartRow(), cursor.getEndRow() - cursor.getStartRow());
+    for (int index = 0; index < filters.size() && selection.getRowCount() > 0; index++) {
+      filters.get(index).narrowSelection(selection);
+    }
+    List<ColumnVector> vectors = new ArrayList<>();
+    for (int position = 0; position < columns.size() && selection.getRowCount() > 0; position++) {
+      ColumnBuffer buffer = new ColumnBuffer(columns.get(position).type().getLayout());
+      vectors.add(cursor.getRun().getColumns()[position].readRows(selection, buffer));
+      checkBounds(vectors.getLast());
+    }
+    for (int row = 0; row < selection.getRowCount(); row++) {
+      List<Value> values = new ArrayList<>(vectors.size());
+      for (ColumnVector vector : vectors) {
+        values.add(vector.getValue(row));
+      }
+      rows.add(values);
+    }
+  }
+
+  private static void checkBounds(ColumnVector vector) {
+    boolean isWithinBounds = true;
+    for (int row = 0; row < vector.getRowCount(); row++) {
+      if (vector instanceof DictionaryVector encoded) {
+        int code = encoded.getCodes()[row];
+        isWithinBounds &= code >= encoded.getMinCode() && code <= encoded.getMaxCode();
+      } else if (vector instanceof Int64Vector longs && !longs.isNull(row)) {
+        long value = longs.getLong(row);
+        isWithinBounds &= value >= longs.getLowerBound() && value <= longs.getUpperBound();
+      }
+    }
+    assertThat(isWithinBounds).as("values lie within the declared bounds").isTrue();
+  }
+
+  /** Asserts that both lists hold the same rows, in any order. */
+  public static void assertSameRows(List<List<Value>> actual, List<List<Value>> expected) {
+    Map<List<Value>, Integer> surplus = new HashMap<>();
+    actual.forEach(row -> surplus.merge(row, 1, Integer::sum));
+    expected.forEach(row -> surplus.merge(row, -1, Integer::sum));
+    assertThat(surplus.entrySet().stream().filter(entry -> entry.getValue() != 0).limit(6))
+        .as("actual minus expected row counts, of %d and %d rows", actual.size(), expected.size())
+        .isEmpty();
+  }
+}

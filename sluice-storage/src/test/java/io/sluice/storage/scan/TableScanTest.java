@@ -1,0 +1,224 @@
+package io.sluice.storage.scan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.columnar.Column;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.ValueOrder;
+import io.sluice.plan.ScanPredicate.Comparison;
+import io.sluice.storage.DuckDbFiles;
+import io.sluice.storage.TestWorker;
+import io.sluice.storage.cache.SegmentCache;
+import io.sluice.storage.catalog.CatalogSnapshot;
+import io.sluice.storage.catalog.Split;
+import io.sluice.storage.catalog.TableSnapshot;
+import io.sluice.storage.source.ColumnConstraint;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TableScanTest {
+  private static final long LARGE_POOL_BYTES = 1 << 30;
+  private static final long SMALL_POOL_BYTES = 8 << 20;
+
+  @TempDir static Path directory;
+  private static final Map<String, List<List<Value>>> EXPECTED_ROWS = new HashMap<>();
+  private static CatalogSnapshot snapshot;
+
+  @BeforeAll
+  static void writeTables() throws Exception {
+    try (DuckDbFiles files = new DuckDbFiles(directory)) {
+      files.executeStatement(
+          """
+          CREATE TABLE source AS
+          SELECT CASE WHEN i % 97 > 0 THEN floor(pow(200, hash(i) % 1000 / 1000))::INTEGER END AS tenant_id,
+                 CASE WHEN i % 5000 > 0 THEN TIMESTAMP '2026-01-01' + to_milliseconds(hash(i + 1) % 600000000) END AS event_time,
+                 i AS event_id, (hash(i % 700) >> 1)::BIGINT AS user_id,
+                 CASE WHEN i % 3 > 0 THEN 'name-' || hash(i + 2) % 12 END AS name,
+                 'page-' || hash(i + 3) % 900 AS page, CASE WHEN i % 4 > 0 THEN (i % 300)::INTEGER END AS duration,
+                 hash(i + 4) % 1000 / 10 AS score
+          FROM range(36000) t(i)\
+          """);
+      String small = "ROW_GROUP_SIZE 2048";
+      String others = "* EXCLUDE (tenant_id)";
+      files.writeFile("sorted/a.parquet", "FROM source ORDER BY tenant_id, event_time", small);
+      files.writeFile("arrival/a.parquet", "FROM source ORDER BY event_time", small);
+      for (int part = 0; part < 12; part++) {
+        files.writeFile(
+            "strings/%d.parquet".formatted(part),
+            "SELECT 'tenant-' || tenant_id AS tenant_id, %s FROM source WHERE event_id %% 12 = %d"
+                .formatted(others, part));
+      }
+      files.writeFile(
+          "uuids/a.parquet",
+          "SELECT md5(tenant_id::VARCHAR)::UUID AS tenant_id, "
+              + others
+              + " FROM source ORDER BY 1",
+          small);
+      files.writeFile(
+          "hive",
+          "SELECT tenant_id % 9 AS tenant_id, " + others + " FROM source",
+          "PARTITION_BY (tenant_id)");
+      files.writeFile(
+          "shared/a.parquet", "SELECT tenant_id AS owner_id, " + others + " FROM source", small);
+      snapshot =
+          new TestWorker(directory.toString(), LARGE_POOL_BYTES)
+              .getStorage()
+              .openCatalog("tenant_id")
+              .getSnapshot();
+      for (TableSnapshot table : snapshot.listTables()) {
+        String relation = "'%s/%s/**/*.parquet'".formatted(directory, table.getName());
+        EXPECTED_ROWS.put(table.getName(), files.readRows(relation, table.getColumns()));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sorted", "arrival", "strings", "uuids", "hive", "shared"})
+  void returnsExactlyTheMatchingRowsWhetherCachedOrStreamed(String tableName) {
+    TableSnapshot table = snapshot.findTable(tableName);
+    List<Column> columns = table.getColumns();
+    List<List<Value>> allRows = EXPECTED_ROWS.get(tableName);
+    List<TestWorker> workers =
+        List.of(createWorker(LARGE_POOL_BYTES), createWorker(SMALL_POOL_BYTES));
+    Random random = new Random(tableName.hashCode());
+    for (int query = 0; query < 30; query++) {
+      List<ColumnConstraint> constraints = new ArrayList<>();
+      Stream<List<Value>> expected = allRows.stream();
+      for (int index = 0; index < columns.size(); index++) {
+        int column = index;
+        boolean isTenant = column == table.getTenantColumnIndex();
+        if (random.nextInt(isTenant ? 3 : 12) < 2) {
+          Comparison comparison =
+              isTenant && random.nextBoolean()
+                  ? Comparison.IN
+                  : Comparison.values()[random.nextInt(Comparison.values().length)];
+          List<Value> operands =
+              random
+                  .ints(comparison == Comparison.IN ? 1 + random.nextInt(5) : 1, 0, allRows.size())
+                  .mapToObj(row -> allRows.get(row).get(column))
+                  .toList();
+          DataType type = columns.get(column).type();
+          constraints.add(new ColumnConstraint(columns.get(column), comparison, operands));
+          expected =
+              expected.filter(row -> matchesValue(type, row.get(column), comparison, operands));
+        }
+      }
+      List<List<Split>> assignment = List.of(new ArrayList<>(), new ArrayList<>());
+      table
+          .selectSplits(constraints)
+          .forEach(split -> assignment.get(random.nextInt(2)).add(split));
+      List<List<Value>> actual = new ArrayList<>();
+      for (int index = 0; index < workers.size(); index++) {
+        actual.addAll(workers.get(index).readRows(assignment.get(index), columns, constraints));
+        assertThat(workers.get(index).getPool().getQueryBytes()).isZero();
+      }
+      TestWorker.assertSameRows(actual, expected.toList());
+    }
+  }
+
+  @Test
+  void loadsColumnsOfSegmentSeparatelyInTheSameRowOrder() {
+    TableSnapshot table = snapshot.findTable("strings");
+    TestWorker worker = createWorker(LARGE_POOL_BYTES);
+    for (Column column : table.getColumns()) {
+      worker.readRows(table.selectSplits(List.of()), List.of(column), List.of());
+    }
+    TestWorker.assertSameRows(worker.readTable(table), EXPECTED_ROWS.get("strings"));
+  }
+
+  @Test
+  void servesEveryTenantFromMemoryAfterRepeatedMisses() {
+    TableSnapshot table = snapshot.findTable("sorted");
+    TestWorker worker = createWorker(LARGE_POOL_BYTES);
+    for (int tenant = 1; tenant <= 4; tenant++) {
+      List<ColumnConstraint> constraints = selectTenant(table, tenant);
+      worker.readRows(table.selectSplits(constraints), table.getColumns(), constraints);
+    }
+    worker.runOperations();
+    for (int tenant = 1; tenant < 200; tenant++) {
+      assertThat(isCached(worker, table, tenant)).as("tenant %d is cached", tenant).isTrue();
+    }
+  }
+
+  @Test
+  void keepsTenantCachedWhileQueriesEvictOtherSegments() {
+    TableSnapshot table = snapshot.findTable("sorted");
+    TestWorker worker = createWorker(64 << 20);
+    List<ColumnConstraint> constraints = selectTenant(table, 1);
+    worker.readRows(table.selectSplits(constraints), table.getColumns(), constraints);
+    SegmentCache cache = worker.getStorage().getSegmentCache();
+    cache.startFill(
+        cache.findSet(table.selectSplits(constraints).getFirst().sourceSets().getFirst()),
+        new int[] {0, 1, 2, 3, 4, 5, 6, 7});
+    worker.runOperations();
+    long filledBytes = cache.getReservedBytes();
+    worker.getPool().createQueryMemory().createAccount().reserve((64 << 20) - filledBytes / 2);
+    assertThat(cache.getReservedBytes()).isLessThan(filledBytes);
+    assertThat(isCached(worker, table, 1)).isTrue();
+  }
+
+  @Test
+  void releasesAllMemoryWhenClosedDuringReads() {
+    TableSnapshot table = snapshot.findTable("arrival");
+    TestWorker worker = createWorker(SMALL_POOL_BYTES);
+    TableScan scan =
+        worker.createScan(table.selectSplits(List.of()), table.getColumns(), List.of());
+    MorselCursor cursor = scan.openCursor(() -> {});
+    assertThat(scan.advanceCursor(cursor)).isEqualTo(TableScan.Status.BLOCKED);
+    assertThat(worker.runOperations()).as("operations while nothing is consumed").isLessThan(15);
+    scan.closeCursor(cursor);
+    worker.runOperations();
+    assertThat(worker.getPool().getQueryBytes()).isZero();
+    worker.getPool().createQueryMemory().createAccount().reserve(SMALL_POOL_BYTES);
+    assertThat(worker.getStorage().getSegmentCache().getReservedBytes()).isZero();
+  }
+
+  private static TestWorker createWorker(long capacityBytes) {
+    return new TestWorker(directory.toString(), capacityBytes);
+  }
+
+  private static List<ColumnConstraint> selectTenant(TableSnapshot table, int tenant) {
+    Column column = table.getColumns().get(table.getTenantColumnIndex());
+    return List.of(new ColumnConstraint(column, Comparison.EQUAL, List.of(Value.fromLong(tenant))));
+  }
+
+  private static boolean isCached(TestWorker worker, TableSnapshot table, int tenant) {
+    List<ColumnConstraint> constraints = selectTenant(table, tenant);
+    TableScan scan =
+        worker.createScan(table.selectSplits(constraints), table.getColumns(), constraints);
+    MorselCursor cursor = scan.openCursor(() -> {});
+    TableScan.Status status = scan.advanceCursor(cursor);
+    scan.closeCursor(cursor);
+    return status != TableScan.Status.BLOCKED;
+  }
+
+  private static boolean matchesValue(
+      DataType type, Value value, Comparison comparison, List<Value> operands) {
+    if (comparison == Comparison.IS_NULL || comparison == Comparison.IS_NOT_NULL) {
+      return value.isNull() == (comparison == Comparison.IS_NULL);
+    }
+    return operands.stream()
+        .filter(operand -> !operand.isNull() && !value.isNull())
+        .mapToInt(operand -> ValueOrder.compareValues(type, value, operand))
+        .anyMatch(order ->
+            switch (comparison) {
+              case NOT_EQUAL -> order != 0;
+              case LESS -> order < 0;
+              case LESS_OR_EQUAL -> order <= 0;
+              case GREATER -> order > 0;
+              case GREATER_OR_EQUAL -> order >= 0;
+              default -> order == 0;
+            });
+  }
+}
