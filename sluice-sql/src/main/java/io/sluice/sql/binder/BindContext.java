@@ -6,8 +6,12 @@ import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.QueryNode.NamedQuery;
 import io.sluice.sql.catalog.VisibleCatalog;
 import io.sluice.sql.logical.ColumnAllocator;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * The state that all parts of one statement share. It also bounds the plan, which can be
@@ -21,6 +25,8 @@ final class BindContext {
   private final ParameterTable parameters;
   private final TypeResolver types;
   private final ColumnAllocator allocator = new ColumnAllocator();
+  private final Set<Integer> volatileWithPositions = new HashSet<>();
+  private int volatileCallCount;
   private int relationCount;
   private int expressionCount;
 
@@ -53,6 +59,21 @@ final class BindContext {
 
   int getExpressionCount() {
     return expressionCount;
+  }
+
+  void countVolatileCall() {
+    volatileCallCount++;
+  }
+
+  /** Runs {@code binder} for one reference to {@code definition}, whose copies must all agree. */
+  Relation bindWithReference(NamedQuery definition, Supplier<Relation> binder) {
+    int earlierCount = volatileCallCount;
+    Relation relation = binder.get();
+    if (volatileCallCount > earlierCount && !volatileWithPositions.add(definition.position())) {
+      throw QueryException.createUnsupported(
+          "a second reference to a WITH query that calls a volatile function");
+    }
+    return relation;
   }
 
   void countRelation() {

@@ -30,6 +30,8 @@ final class CatalogFunctions {
   private static final Set<String> OBJECT_IDENTIFIER_TYPES =
       Set.of("regclass", "regtype", "regnamespace", "regproc", "regrole");
 
+  private static final Expression UNKNOWN_SIZE = Expressions.createNull(DataType.BIGINT);
+
   private final BindContext context;
   private final VisibleCatalog catalog;
   private final TypeResolver types;
@@ -60,6 +62,8 @@ final class CatalogFunctions {
           findOid(types.requireType(first, DataType.TEXT, name), name.substring("to_".length()));
       case "pg_get_userbyid" ->
           context.getParameters().addParameter(SessionValue.USER, DataType.TEXT);
+      case "pg_size_pretty" ->
+          first.equals(UNKNOWN_SIZE) ? Expressions.createNull(DataType.TEXT) : null;
       case "pg_encoding_to_char" -> TypeResolver.createText("UTF8");
       case "pg_table_is_visible" ->
           types.resolveCall(
@@ -93,15 +97,14 @@ final class CatalogFunctions {
           "pg_get_statisticsobjdef_columns",
           "pg_get_function_result",
           "pg_get_function_arguments",
-          "pg_tablespace_location",
-          "pg_size_pretty" ->
+          "pg_tablespace_location" ->
           Expressions.createNull(DataType.TEXT);
       case "pg_table_size",
           "pg_relation_size",
           "pg_total_relation_size",
           "pg_indexes_size",
           "pg_database_size" ->
-          Expressions.createNull(DataType.BIGINT);
+          UNKNOWN_SIZE;
       default -> null;
     };
   }
@@ -180,7 +183,7 @@ final class CatalogFunctions {
     return types.resolveCall("subscript", values, types.resolveCall("array_position", keys, key));
   }
 
-  private static <T> Expression createArray(
+  static <T> Expression createArray(
       DataType elementType, Collection<T> elements, Function<T, Value> converter) {
     return new Constant(
         ArrayCodec.encodeArray(elementType, elements.stream().map(converter).toList()),

@@ -40,7 +40,9 @@ final class ColumnResolver {
           case ColumnName name -> resolvePath(name, false);
           case ExpressionNode other -> binder.bindExpression(other);
         };
-    return selectFields(struct, List.of(access.name()), asText);
+    Expression field =
+        TableFunctions.findExpandedField(binder.getContext().getTypes(), struct, access.name());
+    return field != null ? field : selectFields(struct, List.of(access.name()), asText);
   }
 
   /** A path is {@code [[schema.]table.]column[.field]...}; the longest qualifier wins. */

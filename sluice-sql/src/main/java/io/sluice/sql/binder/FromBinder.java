@@ -131,7 +131,7 @@ final class FromBinder {
         named.alias());
   }
 
-  private static Relation bindWithItem(Environment.WithItem item) {
+  private Relation bindWithItem(Environment.WithItem item) {
     if (item.beingDefined()) {
       throw QueryException.createUnsupported("a recursive WITH query");
     }
@@ -140,7 +140,9 @@ final class FromBinder {
         definition.recursive()
             ? item.environment().addWithItem(definition, true)
             : item.environment();
-    Relation relation = new QueryBinder(definitionEnvironment).bindQuery(definition.query());
+    Relation relation =
+        context.bindWithReference(
+            definition, () -> new QueryBinder(definitionEnvironment).bindQuery(definition.query()));
     List<String> names =
         renameColumns(definition.name(), relation.names(), definition.columnNames());
     return new Relation(relation.plan(), relation.columns(), names, relation.order(), Map.of());

@@ -106,7 +106,15 @@ final class FunctionBinder {
     if (result != null) {
       return result;
     }
+    if (name.equals("_pg_expandarray")
+        && arguments.size() == 1
+        && binder.getClause().allowsSetReturningCalls()) {
+      return TableFunctions.bindExpandedArray(block, arguments.getFirst());
+    }
     Call call = types.resolveCall(name, arguments);
+    if (Expressions.isVolatile(call)) {
+      context.countVolatileCall();
+    }
     if (!FunctionCatalog.isSetReturning(name)) {
       return call;
     }

@@ -1,9 +1,15 @@
 package io.sluice.sql.binder;
 
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.Value;
 import io.sluice.execution.function.FunctionCatalog;
+import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.sql.ast.ExpressionNode.FunctionCall;
+import io.sluice.sql.parser.SqlParsing;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +19,39 @@ final class TableFunctions {
   /** One column; without a {@code name}, it takes that of the table. */
   record OutputColumn(@Nullable String name, Call call) {}
 
+  /** The fields of the record that {@code _pg_expandarray} returns, which is an array here. */
+  private static final List<String> EXPANDED_FIELD_NAMES = List.of("x", "n");
+
   private TableFunctions() {}
+
+  /**
+   * Binds {@code _pg_expandarray}, with which pgjdbc lists the elements of a key and their numbers.
+   */
+  static Expression bindExpandedArray(QueryBlock block, Expression array) {
+    TypeResolver types = block.environment().context().getTypes();
+    return types.resolveCall(
+        "array",
+        types.unifyTypes(
+            "ARRAY",
+            List.of(
+                block.setReturningCalls().addCall(types.resolveCall("unnest", array)),
+                block
+                    .setReturningCalls()
+                    .addCall(
+                        types.resolveCall(
+                            "generate_subscripts", array, TypeResolver.createInteger(1))))));
+  }
+
+  /**
+   * Returns a field of a result of {@link #bindExpandedArray}, or null if there is no such field.
+   */
+  static @Nullable Expression findExpandedField(
+      TypeResolver types, Expression expanded, String name) {
+    int index = EXPANDED_FIELD_NAMES.indexOf(name);
+    return index >= 0 && expanded.type().kind() == TypeKind.ARRAY
+        ? types.resolveCall("subscript", expanded, TypeResolver.createInteger(index + 1))
+        : null;
+  }
 
   /** Returns the columns of {@code node}, or none if it is not a set-returning function. */
   static List<OutputColumn> resolveColumns(ExpressionBinder binder, FunctionCall node) {
@@ -22,6 +60,18 @@ final class TableFunctions {
     if (name.equals("unnest") && node.arguments().size() > 1) {
       return binder.bindAll(node.arguments()).stream()
           .map(array -> new OutputColumn(name, types.resolveCall(name, array)))
+          .toList();
+    }
+    if (name.equals("pg_get_keywords")) {
+      Expression words =
+          CatalogFunctions.createArray(DataType.TEXT, SqlParsing.listKeywords(), Value::fromText);
+      return List.of(new OutputColumn("word", types.resolveCall("unnest", words)));
+    }
+    if (FunctionCatalog.isSetReturning(name + ".key")) {
+      List<Expression> arguments = binder.bindAll(node.arguments());
+      return Stream.of("key", "value")
+          .map(
+              column -> new OutputColumn(column, types.resolveCall(name + "." + column, arguments)))
           .toList();
     }
     if (!FunctionCatalog.isSetReturning(name)) {

@@ -52,6 +52,13 @@ final class ScannedToken extends CommonToken {
     return tokens;
   }
 
+  static List<String> listKeywords() {
+    return TYPES_BY_SPELLING.keySet().stream()
+        .filter(spelling -> Character.isLetter(spelling.charAt(0)))
+        .sorted()
+        .toList();
+  }
+
   /** Converts a STRING or NUMBER token. */
   static Literal createLiteral(Token token) {
     return new Literal(

@@ -102,6 +102,11 @@ public final class SqlParsing {
         : moveError(error, text.codePointCount(0, Math.min(position - 1, text.length())) + 1);
   }
 
+  /** Returns the grammar's keywords, in lower case and in alphabetical order. */
+  public static List<String> listKeywords() {
+    return ScannedToken.listKeywords();
+  }
+
   static void checkDepth(int depth, int position) {
     if (depth > MAX_NESTING_DEPTH) {
       throw new QueryException(

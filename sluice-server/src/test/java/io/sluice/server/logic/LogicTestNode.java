@@ -1,0 +1,75 @@
+package io.sluice.server.logic;
+
+import io.sluice.server.config.ByteSize;
+import io.sluice.server.config.NodeOptions;
+import io.sluice.server.node.SluiceNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A node in this process that serves the tables of {@code logic/tables.sql}. */
+final class LogicTestNode implements AutoCloseable {
+  static final Path FILE_DIRECTORY = Path.of("src/test/resources/logic");
+
+  private static final int FILES_PER_TABLE = 2;
+
+  private final SluiceNode node;
+
+  LogicTestNode(Path temporaryDirectory) throws IOException, SQLException {
+    Path dataDirectory = temporaryDirectory.resolve("data");
+    writeTables(dataDirectory);
+    NodeOptions options = new NodeOptions();
+    options.common.dataLocation = dataDirectory.toString();
+    options.stateDirectory = temporaryDirectory.resolve("state");
+    options.pgPort = 0;
+    options.httpPort = 0;
+    options.internalPort = 0;
+    options.threadCount = 2;
+    options.memoryCap = ByteSize.parseSize("2GB");
+    node = SluiceNode.startNode(options);
+  }
+
+  /** Connects with the pgjdbc {@code preferQueryMode} {@code queryMode}. */
+  Connection openConnection(String queryMode) throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:%d/sluice?user=sluice&preferQueryMode=%s"
+            .formatted(node.getPorts().getPgPort(), queryMode));
+  }
+
+  @Override
+  public void close() {
+    node.close();
+  }
+
+  private static void writeTables(Path dataDirectory) throws IOException, SQLException {
+    try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = duckDb.createStatement()) {
+      statement.execute(Files.readString(FILE_DIRECTORY.resolve("tables.sql")));
+      List<String> tableNames = new ArrayList<>();
+      try (ResultSet rows = statement.executeQuery("SHOW TABLES")) {
+        while (rows.next()) {
+          tableNames.add(rows.getString(1));
+        }
+      }
+      for (String tableName : tableNames) {
+        Path directory = Files.createDirectories(dataDirectory.resolve(tableName));
+        for (int index = 0; index < FILES_PER_TABLE; index++) {
+          statement.execute(
+              "COPY (FROM \"%s\" WHERE rowid %% %d = %d) TO '%s'"
+                  .formatted(
+                      tableName,
+                      FILES_PER_TABLE,
+                      index,
+                      directory.resolve("part_" + index + ".parquet")));
+        }
+      }
+    }
+  }
+}
