@@ -33,6 +33,7 @@ import io.sluice.sql.OptimizedQuery;
 import io.sluice.sql.StatementPlanner;
 import io.sluice.sql.StatementTypes;
 import io.sluice.storage.catalog.Catalog;
+import io.sluice.storage.catalog.CatalogSnapshot;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -144,22 +145,21 @@ public final class Coordinator implements QueryService {
   @Override
   public CompletableFuture<StatementDescription> describeStatement(
       SessionState session, String sql, List<DataType> declaredTypes) {
+    CatalogSnapshot snapshot = context.catalog().getSnapshot();
     CompletableFuture<StatementDescription> description = new CompletableFuture<>();
-    Runnable describeAction =
-        () -> {
-          try {
-            StatementTypes types =
-                context
-                    .planner()
-                    .describeStatement(
-                        sql, declaredTypes, session, context.catalog().getSnapshot());
-            description.complete(
-                new StatementDescription(types.placeholderTypes(), types.columns()));
-          } catch (RuntimeException | Error failure) {
-            description.completeExceptionally(QueryException.wrapFailure(failure));
-          }
-        };
-    context.runtime().planningExecutor().execute(describeAction);
+    completeDescription(
+        description,
+        () -> context.planner().findCachedDescription(sql, declaredTypes, session, snapshot));
+    if (!description.isDone()) {
+      context
+          .runtime()
+          .planningExecutor()
+          .execute(() ->
+              completeDescription(
+                  description,
+                  () ->
+                      context.planner().describeStatement(sql, declaredTypes, session, snapshot)));
+    }
     return description;
   }
 
@@ -212,6 +212,20 @@ public final class Coordinator implements QueryService {
         .findFirst()
         .map(record -> record.takeSnapshot(true))
         .orElse(null);
+  }
+
+  /** Completes {@code description} with the types or the failure of {@code describer}, if any. */
+  private static void completeDescription(
+      CompletableFuture<StatementDescription> description,
+      Supplier<@Nullable StatementTypes> describer) {
+    try {
+      StatementTypes types = describer.get();
+      if (types != null) {
+        description.complete(new StatementDescription(types.placeholderTypes(), types.columns()));
+      }
+    } catch (RuntimeException | Error failure) {
+      description.completeExceptionally(QueryException.wrapFailure(failure));
+    }
   }
 
   /** Encodes the plans here if remote workers will need them, to spare the network threads. */

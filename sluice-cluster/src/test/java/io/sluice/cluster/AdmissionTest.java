@@ -1,0 +1,105 @@
+package io.sluice.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.cluster.config.QueryLimits;
+import io.sluice.cluster.config.TenantPolicy;
+import io.sluice.runtime.error.SqlState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class AdmissionTest {
+  private static final long SMALL_POOL_BYTES = 16 << 20;
+  private static final String WIDE_QUERY =
+      "SELECT count(*) FROM (SELECT user_id FROM events GROUP BY user_id) AS users";
+  private static final String LIGHT_QUERY = "SELECT count(*) FROM events WHERE tenant_id = ";
+
+  /** Returns about 3 MB for one tenant, so it runs until its client has read that. */
+  private static final String LARGE_RESULT = "SELECT repeat(label, 100) FROM events";
+
+  private final SimulatedCluster cluster = new SimulatedCluster(3);
+
+  @Test
+  void runsABurstOfWideQueriesFromSeveralCoordinators() {
+    cluster.setResources(SMALL_POOL_BYTES, 2, 8 << 10).startNodes(3, 4);
+    List<RecordedQuery> queries = new ArrayList<>();
+    for (int index = 0; index < 150; index++) {
+      queries.add(
+          cluster.startQuery(
+              "c" + index % 3, SimulatedCluster.createSession(null, 2 + index % 3, 0), WIDE_QUERY));
+    }
+    queries.forEach(query -> cluster.runUntil(query::hasEnded));
+
+    queries.forEach(query -> assertThat(query.getRows()).containsExactly("1009"));
+    assertThat(queries).anyMatch(query -> query.getHandle().takeSnapshot().queuedMillis() > 0);
+    cluster.assertReleasedWithin(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void refusesAtOnceWhenTheQueueIsFullAndKeepsRoomForOtherTenants() {
+    cluster.setResources(SMALL_POOL_BYTES, 2, 8 << 10).startNodes(1, 2);
+    cluster.runQuery(LIGHT_QUERY + 1, 0);
+    List<RecordedQuery> queries =
+        IntStream.range(0, 1_500).mapToObj(_ -> cluster.startQuery(LIGHT_QUERY + 1, 0)).toList();
+    assertThat(queries.getLast().getError().getSqlState())
+        .isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
+
+    assertThat(cluster.runQuery(LIGHT_QUERY + 2, 0).getRows()).containsExactly("1000");
+    assertThat(queries).filteredOn(query -> !query.hasEnded()).hasSizeGreaterThan(300);
+    queries.forEach(query -> cluster.runUntil(query::hasEnded));
+    assertThat(queries)
+        .filteredOn(query -> query.getError() == null)
+        .hasSizeGreaterThan(500)
+        .allSatisfy(query -> assertThat(query.getRows()).containsExactly("1000"));
+    cluster.assertReleasedWithin(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void limitsATenantsConcurrencyAcrossCoordinators() {
+    cluster.setTenants(new TenantPolicy(Map.of(), Map.of("1", 2L), Map.of())).startNodes(2, 3);
+    List<RecordedQuery> queries =
+        IntStream.range(0, 6).mapToObj(index -> startStalledQuery("c" + index % 2, "1")).toList();
+    RecordedQuery otherTenant = startStalledQuery("c0", "2");
+    cluster.getSimulation().runFor(Duration.ofSeconds(5));
+
+    assertThat(queries).filteredOn(query -> query.getChunkCount() > 0).hasSize(2);
+    assertThat(queries)
+        .filteredOn(query -> query.getHandle().takeSnapshot().state().equals("queued"))
+        .hasSize(4);
+    assertThat(otherTenant.getChunkCount()).isPositive();
+    queries.forEach(query -> query.setReading(true));
+    queries.forEach(query -> cluster.runUntil(query::hasEnded));
+    queries.forEach(query -> assertThat(query.getRows()).hasSize(1_000));
+  }
+
+  @Test
+  void failsAtTheQueueTimeoutAndWithdrawsTheReservation() {
+    long noLimit = QueryLimits.NO_LIMIT;
+    cluster
+        .setLimits(new QueryLimits(Duration.ofSeconds(3), noLimit, noLimit, noLimit, noLimit))
+        .setTenants(new TenantPolicy(Map.of(), Map.of(TenantPolicy.ANY_TENANT, 1L), Map.of()))
+        .startNodes(1, 2);
+    RecordedQuery running = startStalledQuery("c0", "1");
+    cluster.runUntil(() -> running.getChunkCount() > 0);
+    RecordedQuery queued = startStalledQuery("c0", "1");
+    cluster.runUntil(queued::hasEnded);
+
+    assertThat(queued.getError()).hasMessageContaining("queue_timeout_millis=3000");
+    assertThat(queued.getError().getSqlState().isRetryable()).isTrue();
+    running.setReading(true);
+    cluster.runUntil(running::hasEnded);
+    cluster.assertReleasedWithin(Duration.ofSeconds(2));
+  }
+
+  private RecordedQuery startStalledQuery(String coordinatorId, String tenant) {
+    RecordedQuery query =
+        cluster.startQuery(
+            coordinatorId, SimulatedCluster.createSession(tenant, 0, 0), LARGE_RESULT);
+    query.setReading(false);
+    return query;
+  }
+}
