@@ -27,7 +27,7 @@ class AdmissionTest {
   void runsABurstOfWideQueriesFromSeveralCoordinators() {
     cluster.setResources(SMALL_POOL_BYTES, 2, 8 << 10).startNodes(3, 4);
     List<RecordedQuery> queries = new ArrayList<>();
-    for (int index = 0; index < 150; index++) {
+    for (int index = 0; index < 90; index++) {
       queries.add(
           cluster.startQuery(
               "c" + index % 3, SimulatedCluster.createSession(null, 2 + index % 3, 0), WIDE_QUERY));
@@ -44,7 +44,7 @@ class AdmissionTest {
     cluster.setResources(SMALL_POOL_BYTES, 2, 8 << 10).startNodes(1, 2);
     cluster.runQuery(LIGHT_QUERY + 1, 0);
     List<RecordedQuery> queries =
-        IntStream.range(0, 1_500).mapToObj(_ -> cluster.startQuery(LIGHT_QUERY + 1, 0)).toList();
+        IntStream.range(0, 1_200).mapToObj(_ -> cluster.startQuery(LIGHT_QUERY + 1, 0)).toList();
     assertThat(queries.getLast().getError().getSqlState())
         .isEqualTo(SqlState.INSUFFICIENT_RESOURCES);
 

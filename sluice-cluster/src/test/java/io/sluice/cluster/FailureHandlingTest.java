@@ -119,7 +119,7 @@ class FailureHandlingTest {
   void restartsAllWorkersInTurnWithoutARetry() {
     List<RecordedQuery> queries = new ArrayList<>();
     for (int index = 0; index < 4; index++) {
-      SimulatedCluster.Process process = cluster.getProcess("w" + index);
+      SimulatedCluster.Incarnation process = cluster.getProcess("w" + index);
       queries.addAll(startLightQueries());
       process.node().startDraining();
       simulation.runFor(Duration.ofMillis(100));

@@ -43,12 +43,12 @@ public final class SimulatedCluster {
   public static final int ROW_COUNT = 20_000;
 
   private static final int ROW_GROUP_SIZE = 1_000;
-  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final Catalog CATALOG = createCatalog();
 
   private final Simulation simulation;
   private final List<NodeAddress> coordinatorAddresses = new ArrayList<>();
-  private final Map<String, Process> processes = new LinkedHashMap<>();
+  private final Map<String, Incarnation> processes = new LinkedHashMap<>();
   private QueryLimits limits = QueryLimits.DEFAULT;
   private TenantPolicy tenants = TenantPolicy.DEFAULT;
   private long poolBytes = 256 << 20;
@@ -56,7 +56,7 @@ public final class SimulatedCluster {
   private int exchangeBufferBytes = 64 << 10;
 
   /** One incarnation of a node. */
-  public record Process(
+  public record Incarnation(
       String nodeId, NodeRole role, Node node, SimulatedNode host, MemoryPool pool) {}
 
   public SimulatedCluster(long seed) {
@@ -127,19 +127,19 @@ public final class SimulatedCluster {
             runtime,
             role.isCoordinator() ? CATALOG : null,
             role.isWorker() ? createWorkerRuntime(host, pool) : null);
-    processes.put(nodeId, new Process(nodeId, role, node, host, pool));
+    processes.put(nodeId, new Incarnation(nodeId, role, node, host, pool));
   }
 
   public Simulation getSimulation() {
     return simulation;
   }
 
-  public Process getProcess(String nodeId) {
+  public Incarnation getProcess(String nodeId) {
     return processes.get(nodeId);
   }
 
   /** Returns the processes that have not crashed. */
-  public List<Process> listProcesses() {
+  public List<Incarnation> listProcesses() {
     return processes.values().stream().filter(process -> !process.host.isCrashed()).toList();
   }
 
@@ -182,7 +182,7 @@ public final class SimulatedCluster {
         .isEmpty();
   }
 
-  private static boolean isReleased(Process process) {
+  private static boolean isReleased(Incarnation process) {
     NodeUsage usage = process.node.measureUsage();
     return process.node.isIdle()
         && usage.queryBytes() == 0
