@@ -2,128 +2,81 @@ package io.sluice.execution.rows;
 
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
-import io.sluice.columnar.DictionaryVector;
-import io.sluice.columnar.FlatVector;
-import io.sluice.runtime.memory.PagePool;
-import java.util.Arrays;
+import io.sluice.execution.hash.VectorRows;
+import io.sluice.execution.state.PagedLongs;
+import io.sluice.execution.state.PagedStrings;
+import io.sluice.execution.state.StateArena;
 
-/**
- * A stored column of byte strings. Each row has an address: 32 bits of page number, 16 of offset
- * and 16 of length. A long string has a page of its own, whose length is that of the string.
- */
-public final class BytesColumn extends StoredColumn {
-  private static final int MAX_SHARED_LENGTH = PagePool.PAGE_BYTES / 8;
-  private static final int MIN_PAGE_BYTES = 512;
-  private static final int FIELD_MASK = 0xFFFF;
-  private static final int WHOLE_PAGE_LENGTH = FIELD_MASK;
-  private static final long EMPTY_ADDRESS = 0;
-  private static final byte[] NO_BYTES = {};
+/** A stored column of byte strings. */
+public final class BytesColumn extends PlainColumn {
+  private static final long EMPTY_STRING_ADDRESS = 0;
 
-  private final LongPages addresses;
-  private byte[][] pages = {NO_BYTES, NO_BYTES};
-  private int pageCount = 1;
-  private int openPageIndex;
-  private int openPageOffset;
+  private final PagedLongs addresses;
+  private final PagedStrings strings;
   private int maxLength;
 
-  BytesColumn(PageArena arena) {
+  BytesColumn(StateArena arena) {
     super(arena);
-    this.addresses = new LongPages(arena);
+    this.addresses = new PagedLongs(arena, EMPTY_STRING_ADDRESS);
+    this.strings = new PagedStrings(arena);
   }
 
-  public LongPages getAddresses() {
+  /** Returns each row's address in {@link #getStrings}. */
+  public PagedLongs getAddresses() {
     return addresses;
   }
 
+  public PagedStrings getStrings() {
+    return strings;
+  }
+
+  @Override
   public int getMaxLength() {
     return maxLength;
   }
 
-  public byte[] getData(long address) {
-    return pages[(int) (address >>> Integer.SIZE)];
+  @Override
+  public int getLength(int row) {
+    return strings.getLength(addresses.getLong(row));
   }
 
-  public static int getOffset(long address) {
-    return (int) address >>> Short.SIZE;
-  }
-
-  public int getLength(long address) {
-    int length = (int) address & FIELD_MASK;
-    return length == WHOLE_PAGE_LENGTH ? getData(address).length : length;
+  @Override
+  public BytesVector createOutputVector() {
+    return new BytesVector();
   }
 
   @Override
   void appendValues(ColumnVector source, int count) {
-    addresses.ensureCapacity(rowCount + count);
-    int[] codes = source instanceof DictionaryVector encoded ? encoded.getCodes() : null;
-    BytesVector strings =
-        (BytesVector)
-            (source instanceof DictionaryVector encoded
-                ? encoded.getDictionary().getValues()
-                : source);
+    addresses.ensureLength(rowCount + count);
+    BytesVector values = (BytesVector) VectorRows.getValues(source);
+    int[] indexes = VectorRows.getIndexes(source);
     for (int row = 0; row < count; row++) {
-      int sourceRow = codes == null ? row : codes[row];
-      addresses.setValue(
+      int length = values.getLength(indexes[row]);
+      maxLength = Math.max(maxLength, length);
+      addresses.setLong(
           rowCount + row,
-          storeBytes(
-              strings.getData(), strings.getOffset(sourceRow), strings.getLength(sourceRow)));
+          strings.appendString(values.getData(), values.getOffset(indexes[row]), length));
     }
   }
 
   @Override
   void clearValue(int row) {
-    addresses.setValue(row, EMPTY_ADDRESS);
+    addresses.setLong(row, EMPTY_STRING_ADDRESS);
   }
 
   @Override
-  void gatherValues(int[] rows, int count, FlatVector target) {
-    BytesVector strings = (BytesVector) target;
-    strings.clear();
-    strings.ensureCapacity(count);
+  void gatherValues(int[] rows, int count, ColumnVector target) {
+    BytesVector values = (BytesVector) target;
+    values.clear();
+    values.ensureCapacity(count);
     // This pass also overlaps the cache misses on the addresses.
     long byteCount = 0;
     for (int index = 0; index < count; index++) {
-      byteCount += getLength(addresses.getValue(rows[index]));
+      byteCount += getLength(rows[index]);
     }
-    byte[] data = strings.reserveData(byteCount);
+    values.reserveData(byteCount);
     for (int index = 0; index < count; index++) {
-      long address = addresses.getValue(rows[index]);
-      int length = getLength(address);
-      System.arraycopy(getData(address), getOffset(address), data, strings.getDataLength(), length);
-      strings.appendReserved(length);
+      strings.copyString(addresses.getLong(rows[index]), values);
     }
-  }
-
-  private long storeBytes(byte[] data, int offset, int length) {
-    if (length == 0) {
-      return EMPTY_ADDRESS;
-    }
-    maxLength = Math.max(maxLength, length);
-    if (length > MAX_SHARED_LENGTH) {
-      int pageIndex = addPage(length);
-      System.arraycopy(data, offset, pages[pageIndex], 0, length);
-      return ((long) pageIndex << Integer.SIZE) | WHOLE_PAGE_LENGTH;
-    }
-    int openPageBytes = pages[openPageIndex].length;
-    if (length > openPageBytes - openPageOffset) {
-      openPageIndex =
-          addPage(
-              Math.clamp(
-                  4L * Math.max(openPageBytes, length), MIN_PAGE_BYTES, PagePool.PAGE_BYTES));
-      openPageOffset = 0;
-    }
-    System.arraycopy(data, offset, pages[openPageIndex], openPageOffset, length);
-    long address =
-        ((long) openPageIndex << Integer.SIZE) | ((long) openPageOffset << Short.SIZE) | length;
-    openPageOffset += length;
-    return address;
-  }
-
-  private int addPage(int byteCount) {
-    if (pageCount == pages.length) {
-      pages = Arrays.copyOf(pages, 2 * pageCount);
-    }
-    pages[pageCount] = arena.allocateBytes(byteCount);
-    return pageCount++;
   }
 }

@@ -1,58 +1,65 @@
 package io.sluice.execution.rows;
 
+import io.sluice.execution.state.PagedLongs;
+import io.sluice.execution.state.StateArena;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
 
 /** A stored column of 128-bit values. */
-public final class Int128Column extends StoredColumn {
-  private final LongPages highWords;
-  private final LongPages lowWords;
+public final class Int128Column extends PlainColumn {
+  private final PagedLongs highWords;
+  private final PagedLongs lowWords;
 
-  Int128Column(PageArena arena) {
+  Int128Column(StateArena arena) {
     super(arena);
-    this.highWords = new LongPages(arena);
-    this.lowWords = new LongPages(arena);
+    this.highWords = new PagedLongs(arena, 0);
+    this.lowWords = new PagedLongs(arena, 0);
   }
 
-  public LongPages getHighWords() {
+  public PagedLongs getHighWords() {
     return highWords;
   }
 
-  public LongPages getLowWords() {
+  public PagedLongs getLowWords() {
     return lowWords;
   }
 
   @Override
+  public ColumnVector createOutputVector() {
+    return new Int128Vector();
+  }
+
+  @Override
   void appendValues(ColumnVector source, int count) {
-    highWords.ensureCapacity(rowCount + count);
-    lowWords.ensureCapacity(rowCount + count);
+    highWords.ensureLength(rowCount + count);
+    lowWords.ensureLength(rowCount + count);
     if (source instanceof DictionaryVector encoded) {
       Int128Vector entries = (Int128Vector) encoded.getDictionary().getValues();
       int[] codes = encoded.getCodes();
       for (int row = 0; row < count; row++) {
-        highWords.setValue(rowCount + row, entries.getHighWords()[codes[row]]);
-        lowWords.setValue(rowCount + row, entries.getLowWords()[codes[row]]);
+        highWords.setLong(rowCount + row, entries.getHighWords()[codes[row]]);
+        lowWords.setLong(rowCount + row, entries.getLowWords()[codes[row]]);
       }
     } else {
       Int128Vector words = (Int128Vector) source;
-      highWords.writeRange(rowCount, words.getHighWords(), count);
-      lowWords.writeRange(rowCount, words.getLowWords(), count);
+      highWords.writeRange(rowCount, count, words.getHighWords());
+      lowWords.writeRange(rowCount, count, words.getLowWords());
     }
   }
 
   @Override
   void clearValue(int row) {
-    highWords.setValue(row, 0);
-    lowWords.setValue(row, 0);
+    highWords.setLong(row, 0);
+    lowWords.setLong(row, 0);
   }
 
   @Override
-  void gatherValues(int[] rows, int count, FlatVector target) {
+  void gatherValues(int[] rows, int count, ColumnVector target) {
     Int128Vector words = (Int128Vector) target;
     words.resetRows(count);
-    highWords.gatherValues(rows, count, words.getHighWords());
-    lowWords.gatherValues(rows, count, words.getLowWords());
+    highWords.gatherElements(rows, count, words.getHighWords());
+    lowWords.gatherElements(rows, count, words.getLowWords());
   }
 }

@@ -1,22 +1,24 @@
 package io.sluice.execution.rows;
 
+import io.sluice.execution.state.PagedLongs;
+import io.sluice.execution.state.StateArena;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 
 /** A stored column of 64-bit values, with their exact bounds. */
-public final class Int64Column extends StoredColumn {
-  private final LongPages values;
+public final class Int64Column extends PlainColumn {
+  private final PagedLongs values;
   private long minValue = Long.MAX_VALUE;
   private long maxValue = Long.MIN_VALUE;
 
-  Int64Column(PageArena arena) {
+  Int64Column(StateArena arena) {
     super(arena);
-    this.values = new LongPages(arena);
+    this.values = new PagedLongs(arena, 0);
   }
 
-  public LongPages getValues() {
+  public PagedLongs getValues() {
     return values;
   }
 
@@ -30,16 +32,21 @@ public final class Int64Column extends StoredColumn {
   }
 
   @Override
+  public ColumnVector createOutputVector() {
+    return new Int64Vector();
+  }
+
+  @Override
   void appendValues(ColumnVector source, int count) {
-    values.ensureCapacity(rowCount + count);
+    values.ensureLength(rowCount + count);
     if (source instanceof DictionaryVector encoded) {
       long[] entries = ((Int64Vector) encoded.getDictionary().getValues()).getValues();
       int[] codes = encoded.getCodes();
       for (int row = 0; row < count; row++) {
-        values.setValue(rowCount + row, entries[codes[row]]);
+        values.setLong(rowCount + row, entries[codes[row]]);
       }
     } else {
-      values.writeRange(rowCount, ((Int64Vector) source).getValues(), count);
+      values.writeRange(rowCount, count, ((Int64Vector) source).getValues());
     }
     if (source.mayHaveNulls()) {
       for (int row = 0; row < count; row++) {
@@ -49,7 +56,7 @@ public final class Int64Column extends StoredColumn {
       }
     } else {
       int firstPageCount =
-          Math.min(count, LongPages.PAGE_LENGTH - (rowCount & LongPages.PAGE_MASK));
+          Math.min(count, PagedLongs.PAGE_LENGTH - (rowCount & PagedLongs.PAGE_MASK));
       extendBounds(rowCount, firstPageCount);
       if (firstPageCount < count) {
         extendBounds(rowCount + firstPageCount, count - firstPageCount);
@@ -59,13 +66,13 @@ public final class Int64Column extends StoredColumn {
 
   @Override
   void clearValue(int row) {
-    values.setValue(row, 0);
+    values.setLong(row, 0);
   }
 
   @Override
-  void gatherValues(int[] rows, int count, FlatVector target) {
+  void gatherValues(int[] rows, int count, ColumnVector target) {
     Int64Vector longs = (Int64Vector) target;
-    values.gatherValues(rows, count, longs.resetRows(count));
+    values.gatherElements(rows, count, longs.resetRows(count));
     if (minValue <= maxValue) {
       longs.setBounds(minValue, maxValue);
     }
@@ -73,8 +80,8 @@ public final class Int64Column extends StoredColumn {
 
   /** Includes in the bounds {@code count} rows of one page. */
   private void extendBounds(int startRow, int count) {
-    long[] page = values.getPages()[startRow >>> LongPages.PAGE_SHIFT];
-    int start = startRow & LongPages.PAGE_MASK;
+    long[] page = values.getPages()[startRow >>> PagedLongs.PAGE_SHIFT];
+    int start = startRow & PagedLongs.PAGE_MASK;
     long min = minValue;
     long max = maxValue;
     for (int index = start; index < start + count; index++) {

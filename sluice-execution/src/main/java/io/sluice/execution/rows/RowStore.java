@@ -2,31 +2,37 @@ package io.sluice.execution.rows;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.DataType;
-import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Layout;
+import io.sluice.execution.state.StateArena;
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /** Copies of rows, numbered in the order in which they were appended. */
 public final class RowStore {
-  /** The row count at which an owner must spill, so that row numbers cannot overflow. */
-  public static final int MAX_ROW_COUNT = 1 << 29;
+  /** The row count at which an owner must spill, so that derived indexes cannot overflow. */
+  public static final int MAX_ROW_COUNT = 1 << 28;
 
   private final StoredColumn[] columns;
   private int rowCount;
 
-  public RowStore(List<DataType> types, PageArena arena) {
-    columns = new StoredColumn[types.size()];
-    for (int index = 0; index < columns.length; index++) {
-      columns[index] = StoredColumn.createColumn(types.get(index), arena);
-    }
+  /** Creates a store of {@link PlainColumn}s. */
+  public RowStore(List<DataType> types, StateArena arena) {
+    this(types, _ -> false, arena);
   }
 
-  /** Creates a batch of empty flat vectors for {@link #gatherRows}. */
-  public static Batch createFlatBatch(List<DataType> types) {
-    Batch batch = new Batch(types.size());
-    for (int index = 0; index < types.size(); index++) {
-      batch.setColumn(index, types.get(index).createVector());
+  /**
+   * Creates a store that dictionary-encodes the string columns whose index satisfies {@code
+   * isInterned}. Reading requires {@link #finishAppends}.
+   */
+  public RowStore(List<DataType> types, IntPredicate isInterned, StateArena arena) {
+    columns = new StoredColumn[types.size()];
+    for (int index = 0; index < columns.length; index++) {
+      Layout layout = types.get(index).getLayout();
+      columns[index] =
+          layout == Layout.BYTES && isInterned.test(index)
+              ? new InternedColumn(arena)
+              : PlainColumn.createColumn(layout, arena);
     }
-    return batch;
   }
 
   public int getRowCount() {
@@ -44,31 +50,49 @@ public final class RowStore {
     rowCount += batch.getRowCount();
   }
 
+  public void finishAppends() {
+    for (StoredColumn column : columns) {
+      column.finishAppends();
+    }
+  }
+
   /** Returns how many of {@code rows[0, count)}, at least one, make a batch of ordinary size. */
   public int countBatchRows(int[] rows, int count) {
-    long maxRowBytes = 0;
-    for (StoredColumn column : columns) {
-      maxRowBytes += column instanceof BytesColumn strings ? strings.getMaxLength() : 0;
-    }
-    if (maxRowBytes * count <= Batch.TARGET_BYTE_COUNT) {
+    if (getMaxStringBytes() * count <= Batch.TARGET_BYTE_COUNT) {
       return count;
     }
     int fittingCount = 0;
     for (long byteCount = 0; fittingCount < count && byteCount < Batch.TARGET_BYTE_COUNT; ) {
       for (StoredColumn column : columns) {
-        if (column instanceof BytesColumn strings) {
-          byteCount += strings.getLength(strings.getAddresses().getValue(rows[fittingCount]));
-        }
+        byteCount += column.getLength(rows[fittingCount]);
       }
       fittingCount++;
     }
     return fittingCount;
   }
 
-  /** Replaces the content of the flat batch {@code target} with the rows {@code rows[0, count)}. */
+  /** Returns a bound on the bytes of strings that gathering one row copies. */
+  public long getMaxStringBytes() {
+    long byteCount = 0;
+    for (StoredColumn column : columns) {
+      byteCount += column.getMaxLength();
+    }
+    return byteCount;
+  }
+
+  /** Creates a target for {@link #gatherRows}. */
+  public Batch createOutputBatch() {
+    Batch batch = new Batch(columns.length);
+    for (int index = 0; index < columns.length; index++) {
+      batch.setColumn(index, columns[index].createOutputVector());
+    }
+    return batch;
+  }
+
+  /** Replaces the content of {@code target} with the rows {@code rows[0, count)}. */
   public void gatherRows(int[] rows, int count, Batch target) {
     for (int index = 0; index < columns.length; index++) {
-      columns[index].gatherRows(rows, count, (FlatVector) target.getColumn(index));
+      columns[index].gatherRows(rows, count, target.getColumn(index));
     }
     target.setRowCount(count);
   }

@@ -1,6 +1,7 @@
 package io.sluice.execution.sort;
 
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
@@ -220,7 +221,7 @@ public final class BatchMerger implements Operator {
 
   private Batch gatherRows(int count) {
     if (mergedBatch == null) {
-      mergedBatch = RowStore.createFlatBatch(order.getTypes());
+      mergedBatch = new BatchBuilder(order.getTypes()).viewBatch();
     }
     for (int index = 0; index < mergedBatch.getColumnCount(); index++) {
       gatherColumn(index, count, (FlatVector) mergedBatch.getColumn(index));

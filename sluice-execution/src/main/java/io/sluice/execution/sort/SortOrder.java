@@ -11,6 +11,7 @@ import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Intervals;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.ValueOrder;
+import io.sluice.execution.hash.VectorRows;
 import io.sluice.plan.SortKey;
 import java.util.Arrays;
 import java.util.List;
@@ -98,9 +99,10 @@ public final class SortOrder {
       return;
     }
     long nullPrefix = key.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
-    FlatVector values = getFlatValues(column);
+    int[] flatRows = VectorRows.getIndexes(column);
+    FlatVector values = VectorRows.getValues(column);
     for (int row = 0; row < rowCount; row++) {
-      int flatRow = getFlatRow(column, row);
+      int flatRow = flatRows[row];
       prefixes[row] =
           values.isNull(flatRow) ? nullPrefix : getPrefix(type, values, flatRow) ^ inversionMask;
     }
@@ -131,19 +133,10 @@ public final class SortOrder {
       DataType type, ColumnVector left, int leftRow, ColumnVector right, int rightRow) {
     return ValueOrder.compareRows(
         type,
-        getFlatValues(left),
-        getFlatRow(left, leftRow),
-        getFlatValues(right),
-        getFlatRow(right, rightRow));
+        VectorRows.getValues(left),
+        VectorRows.getIndexes(left)[leftRow],
+        VectorRows.getValues(right),
+        VectorRows.getIndexes(right)[rightRow]);
   }
 
-  private static FlatVector getFlatValues(ColumnVector vector) {
-    return vector instanceof DictionaryVector encoded
-        ? encoded.getDictionary().getValues()
-        : (FlatVector) vector;
-  }
-
-  private static int getFlatRow(ColumnVector vector, int row) {
-    return vector instanceof DictionaryVector encoded ? encoded.getCodes()[row] : row;
-  }
 }

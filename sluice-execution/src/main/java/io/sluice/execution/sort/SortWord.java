@@ -8,7 +8,8 @@ import io.sluice.columnar.ValueOrder;
 import io.sluice.execution.rows.BytesColumn;
 import io.sluice.execution.rows.Int128Column;
 import io.sluice.execution.rows.Int64Column;
-import io.sluice.execution.rows.StoredColumn;
+import io.sluice.execution.rows.PlainColumn;
+import io.sluice.execution.state.PagedStrings;
 import io.sluice.plan.SortKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -100,22 +101,22 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
    * @param pivotRow any one row of the range that is being sorted
    */
   void loadWords(
-      StoredColumn column, int[] rows, int count, int depth, int pivotRow, long[] words) {
+      PlainColumn column, int[] rows, int count, int depth, int pivotRow, long[] words) {
     switch (kind) {
       case NULL_FLAG -> {
         for (int index = 0; index < count; index++) {
           words[index] = column.isNull(rows[index]) ? 1 : 0;
         }
       }
-      case INTEGER -> ((Int64Column) column).getValues().gatherValues(rows, count, words);
+      case INTEGER -> ((Int64Column) column).getValues().gatherElements(rows, count, words);
       case FLOATING_POINT -> {
-        ((Int64Column) column).getValues().gatherValues(rows, count, words);
+        ((Int64Column) column).getValues().gatherElements(rows, count, words);
         for (int index = 0; index < count; index++) {
           words[index] = ValueOrder.getDoubleSortKey(words[index]);
         }
       }
-      case HIGH_WORD -> ((Int128Column) column).getHighWords().gatherValues(rows, count, words);
-      case LOW_WORD -> ((Int128Column) column).getLowWords().gatherValues(rows, count, words);
+      case HIGH_WORD -> ((Int128Column) column).getHighWords().gatherElements(rows, count, words);
+      case LOW_WORD -> ((Int128Column) column).getLowWords().gatherElements(rows, count, words);
       case SPAN_DAYS, SPAN_MICROS -> loadSpans((Int128Column) column, rows, count, words);
       case STRING -> loadStrings((BytesColumn) column, rows, count, depth, words);
       case ARRAY -> compareWithPivot((BytesColumn) column, rows, count, pivotRow, words);
@@ -148,10 +149,10 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
 
   private void loadSpans(Int128Column column, int[] rows, int count, long[] words) {
     for (int index = 0; index < count; index++) {
-      long micros = column.getLowWords().getValue(rows[index]);
+      long micros = column.getLowWords().getLong(rows[index]);
       words[index] =
           kind == Kind.SPAN_DAYS
-              ? Intervals.getSpanDays(column.getHighWords().getValue(rows[index]), micros)
+              ? Intervals.getSpanDays(column.getHighWords().getLong(rows[index]), micros)
               : Intervals.getSpanMicros(micros);
     }
   }
@@ -159,22 +160,22 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
   private static void loadStrings(
       BytesColumn column, int[] rows, int count, int depth, long[] words) {
     int skippedBytes = depth * STRING_BYTES_PER_WORD;
-    column.getAddresses().gatherValues(rows, count, words);
+    column.getAddresses().gatherElements(rows, count, words);
     for (int index = 0; index < count; index++) {
       long address = words[index];
       words[index] =
           getBytesWord(
-              column.getData(address),
-              BytesColumn.getOffset(address) + skippedBytes,
-              column.getLength(address) - skippedBytes);
+              column.getStrings().getPage(address),
+              PagedStrings.getOffset(address) + skippedBytes,
+              column.getStrings().getLength(address) - skippedBytes);
     }
   }
 
   private void compareWithPivot(
       BytesColumn column, int[] rows, int count, int pivotRow, long[] words) {
-    long pivot = column.getAddresses().getValue(pivotRow);
+    long pivot = column.getAddresses().getLong(pivotRow);
     for (int index = 0; index < count; index++) {
-      long address = column.getAddresses().getValue(rows[index]);
+      long address = column.getAddresses().getLong(rows[index]);
       // Rows that tie on the NULL flag are either all NULL or all arrays.
       words[index] =
           column.isNull(pivotRow)
@@ -182,12 +183,12 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
               : Integer.signum(
                   ValueOrder.compareBytes(
                       type,
-                      column.getData(address),
-                      BytesColumn.getOffset(address),
-                      BytesColumn.getOffset(address) + column.getLength(address),
-                      column.getData(pivot),
-                      BytesColumn.getOffset(pivot),
-                      BytesColumn.getOffset(pivot) + column.getLength(pivot)));
+                      column.getStrings().getPage(address),
+                      PagedStrings.getOffset(address),
+                      PagedStrings.getOffset(address) + column.getStrings().getLength(address),
+                      column.getStrings().getPage(pivot),
+                      PagedStrings.getOffset(pivot),
+                      PagedStrings.getOffset(pivot) + column.getStrings().getLength(pivot)));
     }
   }
 }

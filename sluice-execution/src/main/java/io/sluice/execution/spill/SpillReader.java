@@ -3,6 +3,7 @@ package io.sluice.execution.spill;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchCodec;
 import io.sluice.columnar.DataType;
+import io.sluice.execution.operator.Operator;
 import io.sluice.runtime.io.IoFuture;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.scheduler.WaitReason;
@@ -62,6 +63,21 @@ public final class SpillReader implements AutoCloseable {
     returnedCount++;
     startRead();
     return BatchCodec.decodeBatch(ByteBuffer.wrap(bytes), types);
+  }
+
+  /**
+   * Answers NEEDS_INPUT of {@code operator} with the next batch or the end of the run. Returns
+   * false if a read is in progress.
+   */
+  public boolean supplyInput(Operator operator) {
+    Batch batch = pollBatch();
+    if (batch != null) {
+      operator.addInput(batch);
+    } else if (isFinished()) {
+      close();
+      operator.finishInput();
+    }
+    return batch != null || isFinished();
   }
 
   /** Returns whether every batch has been returned. */

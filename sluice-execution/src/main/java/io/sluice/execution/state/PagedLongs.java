@@ -59,6 +59,33 @@ public final class PagedLongs {
     }
   }
 
+  /** Copies {@code source[0, count)} to the elements from {@code startIndex}. */
+  public void writeRange(int startIndex, int count, long[] source) {
+    for (int copiedCount = 0; copiedCount < count; ) {
+      int index = startIndex + copiedCount;
+      int offset = index & PAGE_MASK;
+      int length = Math.min(count - copiedCount, PAGE_LENGTH - offset);
+      System.arraycopy(source, copiedCount, pages[index >>> PAGE_SHIFT], offset, length);
+      copiedCount += length;
+    }
+  }
+
+  /** Copies the elements at {@code indexes[0, count)} to {@code target}. */
+  public void gatherElements(int[] indexes, int count, long[] target) {
+    long[][] source = pages;
+    if (capacity <= PAGE_LENGTH) {
+      long[] page = source[0];
+      for (int position = 0; position < count; position++) {
+        target[position] = page[indexes[position]];
+      }
+      return;
+    }
+    for (int position = 0; position < count; position++) {
+      int index = indexes[position];
+      target[position] = source[index >>> PAGE_SHIFT][index & PAGE_MASK];
+    }
+  }
+
   /** Sets the first {@code length} elements, as far as they exist, to the initial value. */
   public void resetPrefix(int length) {
     int endIndex = Math.min(length, capacity);

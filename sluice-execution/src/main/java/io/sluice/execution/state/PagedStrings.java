@@ -54,6 +54,20 @@ public final class PagedStrings {
     target.appendBytes(page, (int) address >>> 16, getLength(address, page));
   }
 
+  /** Returns the array that holds the string at {@code address}. */
+  public byte[] getPage(long address) {
+    return pages[(int) (address >>> 32)];
+  }
+
+  public static int getOffset(long address) {
+    return (int) address >>> 16;
+  }
+
+  public int getLength(long address) {
+    int length = (int) address & WHOLE_PAGE;
+    return length == WHOLE_PAGE ? getPage(address).length : length;
+  }
+
   private static int getLength(long address, byte[] page) {
     int length = (int) address & WHOLE_PAGE;
     return length == WHOLE_PAGE ? page.length : length;

@@ -17,6 +17,7 @@ public final class StateArena {
   private final MemoryAccount memory;
   private final PagePool pagePool;
   private final List<long[]> longPages = new ArrayList<>();
+  private final List<int[]> intPages = new ArrayList<>();
   private final List<byte[]> bytePages = new ArrayList<>();
   private long reservedBytes;
   private boolean exhausted;
@@ -49,6 +50,14 @@ public final class StateArena {
     reserveBytes(PagePool.PAGE_BYTES);
     long[] page = pagePool.acquireLongs();
     longPages.add(page);
+    return page;
+  }
+
+  /** Returns a pooled page with arbitrary contents. */
+  public int[] acquireIntPage() {
+    reserveBytes(PagePool.PAGE_BYTES);
+    int[] page = pagePool.acquireInts();
+    intPages.add(page);
     return page;
   }
 
@@ -91,10 +100,14 @@ public final class StateArena {
     for (long[] page : longPages) {
       pagePool.releasePage(page);
     }
+    for (int[] page : intPages) {
+      pagePool.releasePage(page);
+    }
     for (byte[] page : bytePages) {
       pagePool.releasePage(page);
     }
     longPages.clear();
+    intPages.clear();
     bytePages.clear();
   }
 

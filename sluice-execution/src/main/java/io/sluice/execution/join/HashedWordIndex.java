@@ -1,0 +1,111 @@
+package io.sluice.execution.join;
+
+import static io.sluice.execution.state.PagedLongs.PAGE_MASK;
+import static io.sluice.execution.state.PagedLongs.PAGE_SHIFT;
+
+import io.sluice.execution.state.PagedLongs;
+import io.sluice.execution.state.StateArena;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+
+/**
+ * A hash table with linear probing. An entry is one long, with the row number plus one in its low
+ * bits and as many low bits of the word as fit above them. Words that differ only in other bits may
+ * share an entry, which cannot happen below {@link #getExactWordLimit}.
+ */
+final class HashedWordIndex implements WordIndex {
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+  private static final VarHandle ENTRIES = MethodHandles.arrayElementVarHandle(long[].class);
+
+  /** A table for up to this many rows is cheap enough to make sparser, which avoids collisions. */
+  private static final int SPARSE_ROW_COUNT = 1 << 13;
+
+  private final PagedLongs entries;
+  private final int slotCount;
+  private final int rowBits;
+  private final long rowMask;
+  private final boolean concurrent;
+
+  HashedWordIndex(int rowCount, boolean concurrent, StateArena arena) {
+    this.entries = new PagedLongs(arena, 0);
+    this.slotCount = Math.max(2 * rowCount, 8 * Math.min(rowCount, SPARSE_ROW_COUNT)) + 1;
+    this.rowBits = getRowBits(rowCount);
+    this.rowMask = (1L << rowBits) - 1;
+    this.concurrent = concurrent;
+  }
+
+  /** Returns the number of words that a table of {@code rowCount} rows tells apart. */
+  static long getExactWordLimit(int rowCount) {
+    return 1L << (Long.SIZE - getRowBits(rowCount));
+  }
+
+  void scheduleAllocation(BuildSchedule schedule) {
+    schedule.addSerialPhase(slotCount, ALLOCATION_STEP_SIZE, (_, end) -> entries.ensureLength(end));
+  }
+
+  @Override
+  public void insertRows(long[] words, int count, int startRow, int[] replacedRows) {
+    long[][] pages = entries.getPages();
+    // These loads are independent, so their cache misses overlap. The next loop overwrites them.
+    for (int index = 0; index < count; index++) {
+      int slot = getHomeSlot(words[index]);
+      replacedRows[index] = (int) pages[slot >>> PAGE_SHIFT][slot & PAGE_MASK];
+    }
+    for (int index = 0; index < count; index++) {
+      long word = words[index];
+      replacedRows[index] = word < 0 ? NO_ROW : insertRow(pages, word, startRow + index);
+    }
+  }
+
+  @Override
+  public void findRows(long[] words, int count, int[] rows, long[] homeEntries) {
+    long[][] pages = entries.getPages();
+    for (int index = 0; index < count; index++) {
+      int slot = getHomeSlot(words[index]);
+      homeEntries[index] = pages[slot >>> PAGE_SHIFT][slot & PAGE_MASK] & ~(words[index] >> 63);
+    }
+    for (int index = 0; index < count; index++) {
+      long entry = homeEntries[index];
+      long tag = words[index] << rowBits;
+      // One rarely taken branch covers both usual outcomes: an empty slot, and a match.
+      if (Math.min(entry & rowMask, (entry ^ tag) >>> rowBits) != 0) {
+        int slot = getHomeSlot(words[index]);
+        do {
+          slot = getNextSlot(slot);
+          entry = pages[slot >>> PAGE_SHIFT][slot & PAGE_MASK];
+        } while (entry != 0 && (entry & ~rowMask) != tag);
+      }
+      rows[index] = (int) (entry & rowMask) - 1;
+    }
+  }
+
+  private int insertRow(long[][] pages, long word, int row) {
+    long tag = word << rowBits;
+    int slot = getHomeSlot(word);
+    while (true) {
+      long[] page = pages[slot >>> PAGE_SHIFT];
+      long entry = page[slot & PAGE_MASK];
+      if (entry != 0 && (entry & ~rowMask) != tag) {
+        slot = getNextSlot(slot);
+      } else if (!concurrent) {
+        page[slot & PAGE_MASK] = tag | (row + 1);
+        return (int) (entry & rowMask) - 1;
+      } else if (ENTRIES.compareAndSet(page, slot & PAGE_MASK, entry, tag | (row + 1))) {
+        return (int) (entry & rowMask) - 1;
+      }
+    }
+  }
+
+  private int getHomeSlot(long word) {
+    long mixed = word * GOLDEN_RATIO;
+    return (int) ((((mixed ^ (mixed >>> 32)) * GOLDEN_RATIO) >>> 32) * slotCount >>> 32);
+  }
+
+  private int getNextSlot(int slot) {
+    return slot + 1 == slotCount ? 0 : slot + 1;
+  }
+
+  private static int getRowBits(int rowCount) {
+    return Math.max(2, Integer.SIZE - Integer.numberOfLeadingZeros(rowCount));
+  }
+}

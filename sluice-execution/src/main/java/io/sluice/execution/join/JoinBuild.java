@@ -1,0 +1,219 @@
+package io.sluice.execution.join;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.columnar.Batch;
+import io.sluice.execution.operator.OperatorContext;
+import io.sluice.execution.operator.OperatorStatus;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.spill.PartitionedSpiller;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.scheduler.WaitReason;
+import io.sluice.runtime.scheduler.Waker;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the right input into a table or into partitions on disk, for one instance or for all
+ * instances of a broadcast join on a node. Thread-safe.
+ *
+ * <p>An instance is a <em>reader</em> from its first request for a right batch until its input ends
+ * or it closes, and hands over each batch as it receives it. The rows are therefore complete when
+ * one instance has seen the end and no reader remains: an instance that starts later or closes
+ * early holds none, and delays nobody. The last instance to close releases everything.
+ */
+final class JoinBuild {
+  private final JoinFactory join;
+  private final QueryContext query;
+  private final boolean shared;
+
+  /** Not under the lock, because the memory pool may wake this build from inside another one. */
+  private final List<Waker> wakers = new CopyOnWriteArrayList<>();
+
+  @GuardedBy("this")
+  private int openInstanceCount;
+
+  @GuardedBy("this")
+  private int readerCount;
+
+  @GuardedBy("this")
+  private boolean complete;
+
+  @GuardedBy("this")
+  private @Nullable JoinTable table;
+
+  @GuardedBy("this")
+  private @Nullable RowPartitioner partitioner;
+
+  /** The rows of the table that are in the partitioner. */
+  @GuardedBy("this")
+  private int spilledRowCount;
+
+  @GuardedBy("this")
+  private @Nullable BuildSchedule schedule;
+
+  private volatile @Nullable QueryException failure;
+
+  JoinBuild(JoinFactory join, QueryContext query, int instanceCount) {
+    this.join = join;
+    this.query = query;
+    this.shared = instanceCount > 1;
+    this.openInstanceCount = instanceCount;
+  }
+
+  synchronized void addReader(Waker waker) {
+    wakers.add(waker);
+    readerCount++;
+  }
+
+  synchronized void removeReader() {
+    if (--readerCount == 0 && shared) {
+      wakeInstances();
+    }
+  }
+
+  /** Continues any spill, and returns NEEDS_INPUT when a reader may append a batch. */
+  synchronized OperatorStatus prepareForRows(OperatorContext context) {
+    checkNotFailed();
+    try {
+      return complete ? OperatorStatus.NEEDS_INPUT : continueSpill(context);
+    } catch (RuntimeException | Error exception) {
+      throw recordFailure(exception);
+    }
+  }
+
+  synchronized void appendBatch(Batch batch) {
+    checkNotFailed();
+    try {
+      if (partitioner != null) {
+        partitioner.appendBatch(batch);
+        return;
+      }
+      if (table == null) {
+        table = new JoinTable(join, query);
+      }
+      table.appendBatch(batch, this::wakeInstances);
+    } catch (RuntimeException | Error exception) {
+      throw recordFailure(exception);
+    }
+  }
+
+  /**
+   * Does a share of the work that remains after the caller's input has ended. FINISHED means that
+   * {@link #getSpilledRows} or else {@link #getTable} is ready.
+   */
+  OperatorStatus advanceBuild(OperatorContext context) {
+    checkNotFailed();
+    try {
+      BuildSchedule currentSchedule;
+      synchronized (this) {
+        OperatorStatus status = complete ? OperatorStatus.FINISHED : completeRows(context);
+        if (schedule == null) {
+          return status;
+        }
+        currentSchedule = schedule;
+      }
+      return currentSchedule.runStep(context);
+    } catch (RuntimeException | Error exception) {
+      throw recordFailure(exception);
+    }
+  }
+
+  synchronized JoinTable getTable() {
+    return Objects.requireNonNull(table);
+  }
+
+  synchronized @Nullable PartitionedSpiller getSpilledRows() {
+    return partitioner == null ? null : partitioner.getSpiller();
+  }
+
+  /** Called once by each instance, when it closes. */
+  synchronized void releaseInstance() {
+    if (--openInstanceCount > 0) {
+      // The instance may have been the one that was doing serial work.
+      if (!complete || (schedule != null && !schedule.isFinished())) {
+        wakeInstances();
+      }
+      return;
+    }
+    if (table != null) {
+      table.close();
+      table = null;
+    }
+    if (partitioner != null) {
+      partitioner.getSpiller().close();
+    }
+    schedule = null;
+  }
+
+  @GuardedBy("this")
+  private OperatorStatus completeRows(OperatorContext context) {
+    checkNotFailed();
+    OperatorStatus spillStatus = continueSpill(context);
+    if (spillStatus != OperatorStatus.NEEDS_INPUT) {
+      return spillStatus;
+    }
+    if (readerCount > 0) {
+      return context.blockOn(WaitReason.JOIN_BUILD);
+    }
+    if (partitioner != null) {
+      partitioner.getSpiller().flushBuffers();
+    } else {
+      if (table == null) {
+        table = new JoinTable(join, query);
+      }
+      schedule = new BuildSchedule(this::wakeInstances);
+      table.scheduleIndex(schedule, shared, true);
+    }
+    complete = true;
+    if (shared) {
+      wakeInstances();
+    }
+    return OperatorStatus.FINISHED;
+  }
+
+  /** Moves the table's rows to disk if memory is short. NEEDS_INPUT means that nothing remains. */
+  @GuardedBy("this")
+  private OperatorStatus continueSpill(OperatorContext context) {
+    if (partitioner == null) {
+      if (table == null || !table.mustSpill()) {
+        return OperatorStatus.NEEDS_INPUT;
+      }
+      table.getRows().finishAppends();
+      partitioner =
+          new RowPartitioner(join.rightTypes, join.rightKeyIndexes, 0, query, this::wakeInstances);
+    }
+    if (!partitioner.getSpiller().isWritable()) {
+      return context.blockOn(WaitReason.SPILL);
+    }
+    if (table == null) {
+      return OperatorStatus.NEEDS_INPUT;
+    }
+    spilledRowCount += partitioner.appendStoredRows(table.getRows(), spilledRowCount);
+    if (spilledRowCount == table.getRowCount()) {
+      table.close();
+      table = null;
+    }
+    return OperatorStatus.IN_PROGRESS;
+  }
+
+  private void wakeInstances() {
+    wakers.forEach(Waker::wake);
+  }
+
+  private void checkNotFailed() {
+    QueryException recordedFailure = failure;
+    if (recordedFailure != null) {
+      throw recordedFailure;
+    }
+  }
+
+  /** Makes every instance fail, because the table may now lack rows. */
+  private QueryException recordFailure(Throwable cause) {
+    QueryException exception = QueryException.wrapFailure(cause);
+    failure = exception;
+    wakeInstances();
+    return exception;
+  }
+}

@@ -1,0 +1,76 @@
+package io.sluice.execution.join;
+
+import io.sluice.columnar.DataType;
+import io.sluice.execution.operator.Operator;
+import io.sluice.execution.operator.OperatorContext;
+import io.sluice.execution.operator.OperatorFactory;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.plan.JoinKey;
+import io.sluice.plan.JoinType;
+import io.sluice.plan.PlanNode;
+import io.sluice.plan.RuntimeFilter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A compiled join. Column indexes count the left columns and then the right ones. */
+public final class JoinFactory implements OperatorFactory {
+  final JoinType type;
+  final List<DataType> leftTypes;
+  final List<DataType> rightTypes;
+  final List<JoinKey> keys;
+  final int[] leftKeyIndexes;
+  final int[] rightKeyIndexes;
+  final int[] outputIndexes;
+  final @Nullable JoinExpression condition;
+  final List<RangeBound> rangeBounds;
+  final List<RuntimeFilter> runtimeFilters;
+  private final boolean broadcast;
+
+  public JoinFactory(PlanNode.Join node) {
+    type = node.type();
+    leftTypes = node.left().getOutputTypes();
+    rightTypes = node.right().getOutputTypes();
+    keys = node.keys();
+    leftKeyIndexes = keys.stream().mapToInt(JoinKey::leftIndex).toArray();
+    rightKeyIndexes = keys.stream().mapToInt(JoinKey::rightIndex).toArray();
+    outputIndexes = node.outputIndexes().stream().mapToInt(Integer::intValue).toArray();
+    condition = node.condition() == null ? null : JoinExpression.compile(node.condition());
+    rangeBounds =
+        node.condition() == null || !keys.isEmpty()
+            ? List.of()
+            : RangeBound.findBounds(node.condition(), leftTypes.size());
+    runtimeFilters = node.runtimeFilters();
+    broadcast = node.broadcast();
+  }
+
+  @Override
+  public Operator createOperator(OperatorContext context) {
+    QueryContext query = context.getQuery();
+    int instanceCount = broadcast ? context.getInstanceId().localCount() : 1;
+    JoinBuild build =
+        instanceCount == 1
+            ? new JoinBuild(this, query, 1)
+            : query.getSharedState(
+                this, JoinBuild.class, () -> new JoinBuild(this, query, instanceCount));
+    return new JoinOperator(this, build, context);
+  }
+
+  /** Returns whether the result has a row for each matching pair. */
+  boolean outputsPairs() {
+    return type.outputsLeftColumns() && type.outputsRightColumns();
+  }
+
+  /** Returns whether all that matters about the right rows is which keys exist. */
+  boolean testsOnlyKeys() {
+    return !type.outputsRightColumns() && condition == null;
+  }
+
+  boolean outputsRightColumn(int rightIndex) {
+    for (int index : outputIndexes) {
+      if (index == leftTypes.size() + rightIndex) {
+        return type.outputsRightColumns();
+      }
+    }
+    return false;
+  }
+}

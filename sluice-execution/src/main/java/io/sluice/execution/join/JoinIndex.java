@@ -1,0 +1,30 @@
+package io.sluice.execution.join;
+
+import io.sluice.columnar.Batch;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.state.StateArena;
+
+/** Leads from a left row to a chain of right rows that includes all its matches. */
+sealed interface JoinIndex permits KeyIndex, RangeIndex {
+  /** The lookups of one instance. */
+  interface Finder {
+    /**
+     * Writes the first row of each left row's chain, or {@link WordIndex#NO_ROW} if it is empty.
+     * Unless {@link #hasKeyCollisions}, all rows of that chain have the left row's keys.
+     */
+    void findFirstRows(Batch left, int[] firstRows);
+
+    /** Returns the row before which the chain of {@code leftRow} in the last batch ends. */
+    default int getEndRow(int leftRow) {
+      return WordIndex.NO_ROW;
+    }
+  }
+
+  Finder createFinder(QueryContext query, StateArena arena);
+
+  /** Returns whether no chain has more than one row. */
+  boolean isUnique();
+
+  /** Returns whether some chain has rows with different keys. */
+  boolean hasKeyCollisions();
+}

@@ -1,0 +1,103 @@
+package io.sluice.execution.join;
+
+import io.sluice.columnar.Batch;
+import io.sluice.execution.operator.Operator;
+import io.sluice.execution.operator.OperatorContext;
+import io.sluice.execution.operator.OperatorStatus;
+import io.sluice.execution.spill.PartitionedSpiller;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One instance of a join: it takes part in the build, and then hands over to a probe operator. */
+final class JoinOperator implements Operator {
+  private static final int LEFT_INPUT = 0;
+  private static final int RIGHT_INPUT = 1;
+
+  private final JoinFactory join;
+  private final JoinBuild build;
+  private final OperatorContext context;
+  private boolean readingRight;
+  private boolean rightFinished;
+  private @Nullable Operator probe;
+
+  JoinOperator(JoinFactory join, JoinBuild build, OperatorContext context) {
+    this.join = join;
+    this.build = build;
+    this.context = context;
+  }
+
+  @Override
+  public OperatorStatus advance() {
+    if (probe != null) {
+      return probe.advance();
+    }
+    if (!rightFinished) {
+      if (!readingRight) {
+        readingRight = true;
+        build.addReader(context.getWaker());
+      }
+      return build.prepareForRows(context);
+    }
+    OperatorStatus status = build.advanceBuild(context);
+    return status == OperatorStatus.FINISHED ? startProbe() : status;
+  }
+
+  @Override
+  public int getRequestedInput() {
+    return probe == null ? RIGHT_INPUT : LEFT_INPUT;
+  }
+
+  @Override
+  public void addInput(Batch input) {
+    if (probe != null) {
+      probe.addInput(input);
+    } else {
+      build.appendBatch(input);
+    }
+  }
+
+  @Override
+  public void finishInput() {
+    if (probe != null) {
+      probe.finishInput();
+    } else {
+      rightFinished = true;
+      readingRight = false;
+      build.removeReader();
+    }
+  }
+
+  @Override
+  public Batch getOutput() {
+    return Objects.requireNonNull(probe).getOutput();
+  }
+
+  @Override
+  public void close() {
+    if (probe != null) {
+      probe.close();
+    }
+    if (readingRight) {
+      build.removeReader();
+    }
+    build.releaseInstance();
+  }
+
+  private OperatorStatus startProbe() {
+    PartitionedSpiller spilledRows = build.getSpilledRows();
+    if (spilledRows != null) {
+      probe = new SpilledJoin(join, spilledRows, 0, context);
+      return OperatorStatus.IN_PROGRESS;
+    }
+    JoinTable table = build.getTable();
+    if (table.getRowCount() == 0 && !join.type.keepsUnmatchedLeftRows()) {
+      return OperatorStatus.FINISHED;
+    }
+    for (int index = 0; index < join.runtimeFilters.size(); index++) {
+      context.publishScanFilter(
+          join.runtimeFilters.get(index).filterId(), table.getKeyFilters().get(index));
+    }
+    probe = new Prober(join, table, null, context.getQuery());
+    return OperatorStatus.NEEDS_INPUT;
+  }
+}

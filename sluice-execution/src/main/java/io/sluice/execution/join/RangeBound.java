@@ -1,0 +1,58 @@
+package io.sluice.execution.join;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Layout;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A conjunct of a join condition that compares a value of the left row with one of the right row.
+ * Strictness is ignored, because the whole condition is still evaluated on each candidate.
+ *
+ * @param rightIsGreater whether a match requires {@code right >= left}, or else {@code right <=
+ *     left}
+ */
+record RangeBound(JoinExpression left, JoinExpression right, DataType type, boolean rightIsGreater) {
+
+  static List<RangeBound> findBounds(Expression condition, int leftColumnCount) {
+    List<RangeBound> bounds = new ArrayList<>();
+    for (Expression conjunct : Expressions.splitConjuncts(condition)) {
+      if (conjunct instanceof Expression.Call call && !Expressions.isVolatile(call)) {
+        switch (call.name()) {
+          case FunctionNames.LESS, FunctionNames.LESS_OR_EQUAL ->
+              addBound(call.getArgument(0), call.getArgument(1), leftColumnCount, bounds);
+          case FunctionNames.GREATER, FunctionNames.GREATER_OR_EQUAL ->
+              addBound(call.getArgument(1), call.getArgument(0), leftColumnCount, bounds);
+          default -> {}
+        }
+      }
+    }
+    return List.copyOf(bounds);
+  }
+
+  private static void addBound(
+      Expression lesser, Expression greater, int leftColumnCount, List<RangeBound> bounds) {
+    DataType type = lesser.type();
+    boolean comparable =
+        type.equals(greater.type()) || (type.isInteger() && greater.type().isInteger());
+    if (!comparable || type.getLayout() != Layout.INT64) {
+      return;
+    }
+    if (readsOnly(lesser, 0, leftColumnCount) && readsOnly(greater, leftColumnCount, Integer.MAX_VALUE)) {
+      bounds.add(new RangeBound(JoinExpression.compile(lesser), JoinExpression.compile(greater), type, true));
+    } else if (readsOnly(greater, 0, leftColumnCount) && readsOnly(lesser, leftColumnCount, Integer.MAX_VALUE)) {
+      bounds.add(new RangeBound(JoinExpression.compile(greater), JoinExpression.compile(lesser), type, false));
+    }
+  }
+
+  private static boolean readsOnly(Expression expression, int startIndex, int endIndex) {
+    Set<ColumnReference> columns = Expressions.collectColumns(expression);
+    return !columns.isEmpty()
+        && columns.stream().allMatch(column -> column.index() >= startIndex && column.index() < endIndex);
+  }
+}

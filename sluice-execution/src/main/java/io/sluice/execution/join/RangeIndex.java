@@ -1,0 +1,206 @@
+package io.sluice.execution.join;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.ValueOrder;
+import io.sluice.execution.expression.Evaluator;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.rows.Int64Column;
+import io.sluice.execution.rows.RowStore;
+import io.sluice.execution.sort.RowSorter;
+import io.sluice.execution.sort.SortOrder;
+import io.sluice.execution.state.PagedInts;
+import io.sluice.execution.state.PagedLongs;
+import io.sluice.execution.state.StateArena;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.SortKey;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The index of a join without keys: one chain of all right rows, of which each left row visits a
+ * section.
+ *
+ * <p>With {@link RangeBound}s, the chain is sorted by the right value of the first one. Each bound
+ * has an ascending <em>envelope</em> along the chain: the running maximum of its right values if
+ * they must be greater than the left value, and otherwise the minimum of those that remain. A
+ * binary search of an envelope therefore excludes a prefix or a suffix of the chain.
+ */
+final class RangeIndex implements JoinIndex {
+  private final List<RangeBound> bounds;
+  private final JoinTable table;
+  private final int rowCount;
+  private final RowStore rightValues;
+  private final PagedLongs[] envelopes;
+  private @Nullable RowSorter sorter;
+
+  /** Creates the index of {@code table}, which is complete once {@code schedule} has run. */
+  RangeIndex(JoinFactory join, JoinTable table, QueryContext query, BuildSchedule schedule) {
+    this.bounds = join.rangeBounds;
+    this.table = table;
+    this.rowCount = table.getRowCount();
+    List<DataType> types = bounds.stream().map(RangeBound::type).toList();
+    this.rightValues = new RowStore(types, table.getArena());
+    this.envelopes = new PagedLongs[bounds.size()];
+    Arrays.setAll(envelopes, _ -> new PagedLongs(table.getArena(), 0));
+    if (!bounds.isEmpty()) {
+      schedule.addSerialPhase(
+          rowCount, table.getStepRowCount(), (start, end) -> appendValues(join, query, start, end));
+      schedule.addLoopPhase(() -> sortRows(types));
+      schedule.addSerialPhase(rowCount, Batch.MAX_ROW_COUNT, this::extendEnvelopes);
+    }
+    table.scheduleChainAllocation(schedule);
+    schedule.addParallelPhase(rowCount, Batch.MAX_ROW_COUNT, this::linkRows);
+  }
+
+  @Override
+  public Finder createFinder(QueryContext query, StateArena arena) {
+    return new SectionFinder(query, arena);
+  }
+
+  @Override
+  public boolean isUnique() {
+    return rowCount <= 1;
+  }
+
+  @Override
+  public boolean hasKeyCollisions() {
+    return false;
+  }
+
+  private void appendValues(JoinFactory join, QueryContext query, int start, int end) {
+    Batch values = new Batch(bounds.size());
+    for (int index = 0; index < bounds.size(); index++) {
+      JoinExpression right = bounds.get(index).right();
+      int[] columnIndexes =
+          Arrays.stream(right.columnIndexes()).map(column -> column - join.leftTypes.size()).toArray();
+      Batch columns =
+          new RightColumns(table.getRows(), columnIndexes).gatherRange(start, end, new int[end - start]);
+      values.setColumn(index, right.expression().createEvaluator(query).evaluate(columns));
+      envelopes[index].ensureLength(end);
+    }
+    values.setRowCount(end - start);
+    rightValues.appendBatch(values);
+  }
+
+  /** Does one step of the sort, and returns whether it is complete. */
+  private boolean sortRows(List<DataType> types) {
+    if (sorter == null) {
+      SortKey key = SortKey.createAscending(new ColumnReference(0, types.getFirst()));
+      sorter = new RowSorter(new SortOrder(types, List.of(key)), rightValues, rowCount, table.getArena());
+    }
+    sorter.sortStep();
+    return sorter.getSortedCount() == rowCount;
+  }
+
+  /** Computes each envelope at the positions from {@code start} to {@code end} from its origin. */
+  private void extendEnvelopes(int start, int end) {
+    for (int index = 0; index < bounds.size(); index++) {
+      RangeBound bound = bounds.get(index);
+      Int64Column column = (Int64Column) rightValues.getColumn(index);
+      boolean forward = bound.rightIsGreater();
+      long extreme = forward ? Long.MIN_VALUE : Long.MAX_VALUE;
+      if (start > 0) {
+        extreme = envelopes[index].getLong(forward ? start - 1 : rowCount - start);
+      }
+      for (int step = start; step < end; step++) {
+        int position = forward ? step : rowCount - 1 - step;
+        int row = getRow(position);
+        if (!column.isNull(row)) {
+          long value = getOrderedValue(bound, column.getValues().getLong(row));
+          extreme = forward ? Math.max(extreme, value) : Math.min(extreme, value);
+        }
+        envelopes[index].setLong(position, extreme);
+      }
+    }
+  }
+
+  private void linkRows(int start, int end) {
+    PagedInts nextRows = table.getNextRows();
+    for (int position = start; position < end; position++) {
+      nextRows.setInt(getRow(position), getRow(position + 1));
+    }
+  }
+
+  private int getRow(int position) {
+    if (position == rowCount) {
+      return WordIndex.NO_ROW;
+    }
+    return bounds.isEmpty() ? position : Objects.requireNonNull(sorter).getSortedRows().getInt(position);
+  }
+
+  private static long getOrderedValue(RangeBound bound, long value) {
+    return bound.type().isFloatingPoint() ? ValueOrder.getDoubleSortKey(value) : value;
+  }
+
+  /** Returns the first position in {@code [start, end]} beyond the values below {@code value}. */
+  private static int searchEnvelope(
+      PagedLongs envelope, int start, int end, long value, boolean skipsEqual) {
+    int low = start;
+    int high = end;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      long element = envelope.getLong(middle);
+      if (element < value || (skipsEqual && element == value)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private final class SectionFinder implements Finder {
+    private final StateArena arena;
+    private final Evaluator[] evaluators = new Evaluator[bounds.size()];
+    private int[] ends = {};
+
+    SectionFinder(QueryContext query, StateArena arena) {
+      this.arena = arena;
+      Arrays.setAll(evaluators, index -> bounds.get(index).left().expression().createEvaluator(query));
+    }
+
+    @Override
+    public void findFirstRows(Batch left, int[] firstRows) {
+      int leftCount = left.getRowCount();
+      ends = arena.ensureBuffer(ends, leftCount);
+      Arrays.fill(firstRows, 0, leftCount, 0);
+      Arrays.fill(ends, 0, leftCount, rowCount);
+      for (int index = 0; index < evaluators.length && rowCount > 0; index++) {
+        narrowSections(index, left, firstRows);
+      }
+      for (int row = 0; row < leftCount; row++) {
+        firstRows[row] = firstRows[row] < ends[row] ? getRow(firstRows[row]) : WordIndex.NO_ROW;
+      }
+    }
+
+    @Override
+    public int getEndRow(int leftRow) {
+      return getRow(ends[leftRow]);
+    }
+
+    private void narrowSections(int index, Batch left, int[] starts) {
+      RangeBound bound = bounds.get(index);
+      int[] columnIndexes = bound.left().columnIndexes();
+      Batch columns = new Batch(columnIndexes.length);
+      for (int column = 0; column < columnIndexes.length; column++) {
+        columns.setColumn(column, left.getColumn(columnIndexes[column]));
+      }
+      columns.setRowCount(left.getRowCount());
+      Int64Vector values = (Int64Vector) evaluators[index].evaluateFlat(columns);
+      for (int row = 0; row < left.getRowCount(); row++) {
+        long value = getOrderedValue(bound, values.getLong(row));
+        if (values.isNull(row)) {
+          ends[row] = starts[row];
+        } else if (bound.rightIsGreater()) {
+          starts[row] = searchEnvelope(envelopes[index], starts[row], ends[row], value, false);
+        } else {
+          ends[row] = searchEnvelope(envelopes[index], starts[row], ends[row], value, true);
+        }
+      }
+    }
+  }
+}

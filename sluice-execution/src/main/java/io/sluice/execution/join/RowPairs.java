@@ -1,0 +1,39 @@
+package io.sluice.execution.join;
+
+import java.util.Arrays;
+
+/** Conversions between one right row for each left row, and lists of pairs of rows. */
+final class RowPairs {
+  private RowPairs() {}
+
+  /**
+   * Lists the left rows whose entry in {@code matches} is a row, with that row, and returns their
+   * count. {@code rightRows} may be {@code matches}.
+   */
+  static int listPairs(int[] matches, int rowCount, int[] leftRows, int[] rightRows) {
+    int count = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int match = matches[row];
+      leftRows[count] = row;
+      rightRows[count] = match;
+      count += ~match >>> 31;
+    }
+    return count;
+  }
+
+  /** Reverses {@link #listPairs}. */
+  static void storePairs(int[] leftRows, int[] rightRows, int count, int[] matches, int rowCount) {
+    Arrays.fill(matches, 0, rowCount, WordIndex.NO_ROW);
+    for (int pair = 0; pair < count; pair++) {
+      matches[leftRows[pair]] = rightRows[pair];
+    }
+  }
+
+  static boolean areAllMatched(int[] matches, int rowCount) {
+    int signs = 0;
+    for (int row = 0; row < rowCount; row++) {
+      signs |= matches[row];
+    }
+    return signs >= 0;
+  }
+}

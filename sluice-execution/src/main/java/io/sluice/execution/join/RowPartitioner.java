@@ -1,0 +1,43 @@
+package io.sluice.execution.join;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.VectorHasher;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.rows.RowStore;
+import io.sluice.execution.spill.PartitionedSpiller;
+import io.sluice.execution.spill.SpillContext;
+import io.sluice.runtime.scheduler.Waker;
+import java.util.Arrays;
+import java.util.List;
+
+/** Spills the rows of one side of a join into partitions by their keys. */
+final class RowPartitioner {
+  private final int[] keyIndexes;
+  private final PartitionedSpiller spiller;
+
+  RowPartitioner(List<DataType> types, int[] keyIndexes, int level, QueryContext query, Waker waker) {
+    this.keyIndexes = keyIndexes;
+    this.spiller = new PartitionedSpiller(query.getService(SpillContext.class), types, level, waker);
+  }
+
+  PartitionedSpiller getSpiller() {
+    return spiller;
+  }
+
+  void appendBatch(Batch batch) {
+    long[] hashes = new long[batch.getRowCount()];
+    VectorHasher.hashRows(batch, keyIndexes, hashes);
+    spiller.appendBatch(batch, hashes);
+  }
+
+  /** Appends one batch of the rows of {@code store} from {@code startRow}, and returns its size. */
+  int appendStoredRows(RowStore store, int startRow) {
+    int[] rows = new int[Math.min(store.getRowCount() - startRow, Batch.MAX_ROW_COUNT)];
+    Arrays.setAll(rows, index -> startRow + index);
+    Batch batch = store.createOutputBatch();
+    store.gatherRows(rows, store.countBatchRows(rows, rows.length), batch);
+    appendBatch(batch);
+    return batch.getRowCount();
+  }
+}

@@ -1,0 +1,101 @@
+package io.sluice.execution.join;
+
+import io.sluice.columnar.Batch;
+import io.sluice.execution.operator.Operator;
+import io.sluice.execution.operator.OperatorContext;
+import io.sluice.execution.operator.OperatorStatus;
+import io.sluice.execution.spill.PartitionedSpiller;
+import io.sluice.execution.spill.SpillReader;
+import io.sluice.execution.spill.SpillRun;
+import io.sluice.runtime.scheduler.WaitReason;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins left rows with right rows that are in partitions on disk: it partitions the left rows in
+ * the same way, and then joins one pair of partitions after the other.
+ */
+final class SpilledJoin implements Operator {
+  private final JoinFactory join;
+  private final PartitionedSpiller rightPartitions;
+  private final int level;
+  private final OperatorContext context;
+  private final RowPartitioner leftPartitioner;
+  private boolean inputFinished;
+  private int nextPartition;
+  private @Nullable PartitionJoin partitionJoin;
+
+  /** {@code rightPartitions} was written at {@code level}, and remains the caller's to close. */
+  SpilledJoin(
+      JoinFactory join, PartitionedSpiller rightPartitions, int level, OperatorContext context) {
+    this.join = join;
+    this.rightPartitions = rightPartitions;
+    this.level = level;
+    this.context = context;
+    this.leftPartitioner =
+        new RowPartitioner(
+            join.leftTypes, join.leftKeyIndexes, level, context.getQuery(), context.getWaker());
+  }
+
+  @Override
+  public OperatorStatus advance() {
+    if (!inputFinished) {
+      return leftPartitioner.getSpiller().isWritable()
+          ? OperatorStatus.NEEDS_INPUT
+          : context.blockOn(WaitReason.SPILL);
+    }
+    if (partitionJoin != null) {
+      OperatorStatus status = partitionJoin.advance();
+      if (status != OperatorStatus.FINISHED) {
+        return status;
+      }
+      partitionJoin.close();
+      partitionJoin = null;
+    }
+    if (nextPartition == PartitionedSpiller.PARTITION_COUNT) {
+      return OperatorStatus.FINISHED;
+    }
+    SpillRun left = leftPartitioner.getSpiller().getRun(nextPartition);
+    SpillRun right = rightPartitions.getRun(nextPartition++);
+    boolean hasLeft = left.getRowCount() > 0;
+    boolean hasRight = right.getRowCount() > 0;
+    if ((hasLeft && (hasRight || join.type.keepsUnmatchedLeftRows()))
+        || (hasRight && join.type.keepsUnmatchedRightRows())) {
+      partitionJoin = new PartitionJoin(join, left, right, level, canSplit(right), context);
+    }
+    return OperatorStatus.IN_PROGRESS;
+  }
+
+  @Override
+  public void addInput(Batch input) {
+    leftPartitioner.appendBatch(input);
+  }
+
+  @Override
+  public void finishInput() {
+    inputFinished = true;
+    leftPartitioner.getSpiller().flushBuffers();
+  }
+
+  @Override
+  public Batch getOutput() {
+    return Objects.requireNonNull(partitionJoin).getOutput();
+  }
+
+  @Override
+  public void close() {
+    if (partitionJoin != null) {
+      partitionJoin.close();
+    }
+    leftPartitioner.getSpiller().close();
+  }
+
+  /** A partition that received most of the rows has one dominant key, which no hash can split. */
+  private boolean canSplit(SpillRun right) {
+    long totalRowCount = 0;
+    for (int partition = 0; partition < PartitionedSpiller.PARTITION_COUNT; partition++) {
+      totalRowCount += rightPartitions.getRun(partition).getRowCount();
+    }
+    return right.getRowCount() <= totalRowCount - totalRowCount / 4;
+  }
+}

@@ -1,0 +1,86 @@
+package io.sluice.execution.sort;
+
+import io.sluice.columnar.Batch;
+import io.sluice.execution.state.StateArena;
+import io.sluice.execution.rows.RowStore;
+import io.sluice.runtime.memory.MemoryAccount;
+import io.sluice.runtime.memory.QueryMemory;
+import org.jspecify.annotations.Nullable;
+
+/** Rows in memory that are first appended, and then read once in sorted order. */
+final class SortBuffer {
+  private final SortOrder order;
+  private final long limit;
+  private final MemoryAccount memory;
+  private final StateArena arena;
+  private final RowStore store;
+  private @Nullable Reader reader;
+  private int readCount;
+
+  private record Reader(RowSorter sorter, int[] rows, Batch output) {}
+
+  /** Creates a buffer that returns only its first {@code limit} rows. */
+  SortBuffer(SortOrder order, long limit, QueryMemory queryMemory) {
+    this.order = order;
+    this.limit = limit;
+    this.memory = queryMemory.createAccount();
+    this.arena = new StateArena(memory, queryMemory.getPool().getPagePool());
+    this.store = new RowStore(order.getTypes(), arena);
+  }
+
+  MemoryAccount getMemory() {
+    return memory;
+  }
+
+  void close() {
+    arena.releaseAll();
+    memory.releaseAll();
+  }
+
+  int getRowCount() {
+    return store.getRowCount();
+  }
+
+  boolean mustSpill() {
+    return arena.isExhausted() || store.getRowCount() >= RowStore.MAX_ROW_COUNT;
+  }
+
+  void appendBatch(Batch batch) {
+    // Reserved now, so that the rows in memory can always be sorted.
+    arena.reserveBytes((long) RowSorter.BYTES_PER_ROW * batch.getRowCount());
+    store.appendBatch(batch);
+  }
+
+  /** Returns whether every row within the limit has been read. */
+  boolean isDrained() {
+    return readCount == getOutputRowCount();
+  }
+
+  /** Does a bounded amount of work, and returns the next rows if they are in order by then. */
+  @Nullable Batch pollBatch() {
+    if (reader == null) {
+      arena.reserveBytes((long) -RowSorter.BYTES_PER_ROW * store.getRowCount());
+      reader =
+          new Reader(
+              new RowSorter(order, store, getOutputRowCount(), arena),
+              new int[Math.min(getOutputRowCount(), Batch.MAX_ROW_COUNT)],
+              store.createOutputBatch());
+    }
+    int count = Math.min(getOutputRowCount() - readCount, Batch.MAX_ROW_COUNT);
+    if (reader.sorter().getSortedCount() < readCount + count) {
+      reader.sorter().sortStep();
+      return null;
+    }
+    reader.sorter().getSortedRows().copyRange(readCount, count, reader.rows(), 0);
+    count = store.countBatchRows(reader.rows(), count);
+    long previousBytes = reader.output().getRetainedBytes();
+    store.gatherRows(reader.rows(), count, reader.output());
+    arena.reserveBytes(reader.output().getRetainedBytes() - previousBytes);
+    readCount += count;
+    return reader.output();
+  }
+
+  private int getOutputRowCount() {
+    return (int) Math.min(store.getRowCount(), limit);
+  }
+}

@@ -1,0 +1,167 @@
+package io.sluice.execution.sort;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.BatchBuilder;
+import io.sluice.columnar.Layout;
+import io.sluice.columnar.RowSelector;
+import io.sluice.execution.operator.ScanFilter;
+import io.sluice.plan.SortKey;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drops the input rows of a top-N that cannot be among the first {@code limit}.
+ *
+ * <p>Invariant: if {@code threshold} is below its initial value, at least {@code limit} rows seen
+ * so far have a key prefix of at most {@code threshold}. A heap of the least prefixes lowers it
+ * with each row. Rows at the threshold are compared with the last row of the latest compaction.
+ */
+final class TopRowsFilter implements ScanFilter {
+  /** Above this limit only compactions lower the threshold. */
+  private static final int MAX_HEAP_SIZE = 4096;
+
+  private static final long[] NO_LONGS = {};
+  private static final int[] NO_INTS = {};
+
+  private final SortOrder order;
+  private final SortKey firstKey;
+  private final long limit;
+  private final int scanColumnIndex;
+  private long threshold = Long.MAX_VALUE;
+  private long[] heap = NO_LONGS;
+  private long[] prefixes = NO_LONGS;
+  private int[] selectedRows = NO_INTS;
+  private RowSelector @Nullable [] selectors;
+  private @Nullable Batch selection;
+  private @Nullable Batch boundaryRow;
+  private long boundaryPrefix;
+
+  TopRowsFilter(SortOrder order, SortKey firstKey, long limit, int scanColumnIndex) {
+    this.order = order;
+    this.firstKey = firstKey;
+    this.limit = limit;
+    this.scanColumnIndex = scanColumnIndex;
+  }
+
+  /** Returns whether the prefixes of {@code key} are its values, as a scan's bounds need. */
+  static boolean canBoundScan(SortKey key) {
+    return key.column().type().getLayout() == Layout.INT64 && !key.column().type().isFloatingPoint();
+  }
+
+  /** Returns the rows of {@code batch} that may be in the result, or null if there are none. */
+  @Nullable Batch filterBatch(Batch batch) {
+    int rowCount = batch.getRowCount();
+    computePrefixes(batch);
+    if (limit <= MAX_HEAP_SIZE) {
+      lowerThreshold(rowCount);
+    }
+    int selectedCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      if (prefixes[row] <= threshold && precedesBoundary(batch, row)) {
+        selectedRows[selectedCount++] = row;
+      }
+    }
+    if (selectedCount == 0 || selectedCount == rowCount) {
+      return selectedCount == 0 ? null : batch;
+    }
+    if (selectors == null || selection == null) {
+      selectors = RowSelector.createSelectors(batch.getColumnCount());
+      selection = new Batch(batch.getColumnCount());
+    }
+    for (int index = 0; index < selectors.length; index++) {
+      selection.setColumn(
+          index, selectors[index].selectRows(batch.getColumn(index), selectedRows, 0, selectedCount));
+    }
+    selection.setRowCount(selectedCount);
+    return selection;
+  }
+
+  /** Declares that {@code limit} rows are kept, of which the last row of {@code batch} is last. */
+  void setBoundary(Batch batch) {
+    BatchBuilder builder = new BatchBuilder(order.getTypes());
+    builder.appendRange(batch, batch.getRowCount() - 1, 1);
+    boundaryRow = builder.viewBatch();
+    computePrefixes(boundaryRow);
+    boundaryPrefix = prefixes[0];
+    threshold = Math.min(threshold, boundaryPrefix);
+  }
+
+  long getRetainedBytes() {
+    return (long) Long.BYTES * (heap.length + prefixes.length)
+        + (long) Integer.BYTES * selectedRows.length
+        + (selection == null ? 0 : selection.getRetainedBytes())
+        + (boundaryRow == null ? 0 : boundaryRow.getRetainedBytes());
+  }
+
+  @Override
+  public int getColumnIndex() {
+    return scanColumnIndex;
+  }
+
+  @Override
+  public long getLowerBound() {
+    return firstKey.descending() ? ~threshold : Long.MIN_VALUE;
+  }
+
+  @Override
+  public long getUpperBound() {
+    return firstKey.descending() ? Long.MAX_VALUE : threshold;
+  }
+
+  @Override
+  public boolean acceptsNulls() {
+    return firstKey.nullsFirst() || threshold == Long.MAX_VALUE;
+  }
+
+  @Override
+  public PreferredOrder getPreferredOrder() {
+    return firstKey.descending() ? PreferredOrder.DESCENDING : PreferredOrder.ASCENDING;
+  }
+
+  private void computePrefixes(Batch batch) {
+    if (prefixes.length < batch.getRowCount()) {
+      prefixes = new long[Math.clamp(2L * prefixes.length, batch.getRowCount(), Batch.MAX_ROW_COUNT)];
+      selectedRows = new int[prefixes.length];
+    }
+    order.computePrefixes(batch, prefixes);
+  }
+
+  private boolean precedesBoundary(Batch batch, int row) {
+    return boundaryRow == null
+        || prefixes[row] != boundaryPrefix
+        || order.compareRows(batch, row, boundaryRow, 0) < 0;
+  }
+
+  /** Offers the prefixes to the heap, from the batch's better end, so that few replace an entry. */
+  private void lowerThreshold(int rowCount) {
+    if (heap.length == 0) {
+      heap = new long[(int) limit];
+      Arrays.fill(heap, Long.MAX_VALUE);
+    }
+    long greatest = heap[0];
+    boolean reversed = prefixes[0] > prefixes[rowCount - 1];
+    for (int index = 0; index < rowCount; index++) {
+      long prefix = prefixes[reversed ? rowCount - 1 - index : index];
+      if (prefix < greatest) {
+        replaceGreatest(prefix);
+        greatest = heap[0];
+      }
+    }
+    threshold = Math.min(threshold, greatest);
+  }
+
+  private void replaceGreatest(long prefix) {
+    int parent = 0;
+    for (int child = 1; child < heap.length; child = 2 * parent + 1) {
+      if (child + 1 < heap.length && heap[child + 1] > heap[child]) {
+        child++;
+      }
+      if (heap[child] <= prefix) {
+        break;
+      }
+      heap[parent] = heap[child];
+      parent = child;
+    }
+    heap[parent] = prefix;
+  }
+}
