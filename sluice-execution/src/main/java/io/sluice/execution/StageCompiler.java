@@ -3,12 +3,16 @@ package io.sluice.execution;
 import io.sluice.execution.aggregate.AggregationPlan;
 import io.sluice.execution.exchange.ExchangePlan;
 import io.sluice.execution.expression.ExpressionOperators;
+import io.sluice.execution.join.JoinFactory;
 import io.sluice.execution.operator.BatchListSource;
 import io.sluice.execution.operator.OperatorFactory;
 import io.sluice.execution.operator.OperatorTree;
 import io.sluice.execution.operator.UnionOperator;
 import io.sluice.execution.operator.VirtualTableRows;
 import io.sluice.execution.scan.ScanOperatorFactory;
+import io.sluice.execution.sort.LimitOperator;
+import io.sluice.execution.sort.SortFactory;
+import io.sluice.execution.window.WindowFactory;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.Stage;
 import io.sluice.runtime.error.QueryException;
@@ -40,8 +44,10 @@ public final class StageCompiler {
 
       case PlanNode.Aggregate aggregate -> AggregationPlan.compileAggregate(aggregate);
 
-      case PlanNode.Join _, PlanNode.Sort _, PlanNode.Limit _, PlanNode.Window _ ->
-          throw QueryException.createUnsupported("join");
+      case PlanNode.Join join -> new JoinFactory(join);
+      case PlanNode.Sort sort -> new SortFactory(sort);
+      case PlanNode.Limit limit -> LimitOperator.createFactory(limit);
+      case PlanNode.Window window -> new WindowFactory(window);
 
       case PlanNode.Filter filter -> ExpressionOperators.compileFilter(filter);
       case PlanNode.Project project -> ExpressionOperators.compileProject(project);

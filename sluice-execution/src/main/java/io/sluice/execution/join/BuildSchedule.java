@@ -104,7 +104,8 @@ final class BuildSchedule {
 
   /** Returns whether the step ended a phase for which instances wait. */
   private synchronized boolean finishStep(Phase phase, boolean loopEnded) {
-    boolean allStarted = phase instanceof RangePhase range ? nextStart >= range.itemCount() : loopEnded;
+    boolean allStarted =
+        phase instanceof RangePhase range ? nextStart >= range.itemCount() : loopEnded;
     if (--runningCount > 0 || !allStarted) {
       return false;
     }

@@ -4,8 +4,8 @@ import io.sluice.execution.state.PagedInts;
 import io.sluice.execution.state.StateArena;
 
 /**
- * Enumerates the chains of the rows of one left batch. All chains advance by one row in each
- * round, so that their cache misses overlap.
+ * Enumerates the chains of the rows of one left batch. All chains advance by one row in each round,
+ * so that their cache misses overlap.
  */
 final class ChainCursors {
   private final PagedInts nextRows;

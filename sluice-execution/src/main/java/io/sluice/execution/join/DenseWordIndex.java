@@ -113,7 +113,8 @@ final class DenseWordIndex implements WordIndex {
       int blockIndex = (int) ((word & ~invalidMask) >>> BLOCK_SHIFT);
       long block = pages[blockIndex >>> PAGE_SHIFT][blockIndex & PAGE_MASK];
       int bitmap = (int) block;
-      int rank = (int) (block >>> Integer.SIZE) + Integer.bitCount(bitmap & ((1 << (int) word) - 1));
+      int rank =
+          (int) (block >>> Integer.SIZE) + Integer.bitCount(bitmap & ((1 << (int) word) - 1));
       ranks[index] = rank | (((bitmap >>> (int) word) & 1) - 1) | (int) invalidMask;
     }
   }

@@ -38,7 +38,10 @@ final class KeyEncoder {
     for (int key = 0; key < keys.size(); key++) {
       keyIndexes[key] = key;
       if (product > 0 && rows.getColumn(keys.get(key).rightIndex()) instanceof Int64Column column) {
-        long span = column.getMinValue() > column.getMaxValue() ? 0 : column.getMaxValue() - column.getMinValue();
+        long span =
+            column.getMinValue() > column.getMaxValue()
+                ? 0
+                : column.getMaxValue() - column.getMinValue();
         minValues[key] = column.getMinValue();
         valueCounts[key] = span + 1;
         product = span >= 0 && span < maxWordCount / product - 1 ? product * getRadix(key) : -1;

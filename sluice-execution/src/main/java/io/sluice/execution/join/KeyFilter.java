@@ -49,7 +49,8 @@ final class KeyFilter implements ScanFilter {
     this.concurrent = concurrent;
     this.words = new PagedLongs(table.getArena(), 0);
     long span = upperBound - lowerBound;
-    long maxSpan = Math.min(MAX_BITMAP_BITS, (long) BITMAP_BITS_PER_ROW * rowCount + EXTRA_BITMAP_BITS);
+    long maxSpan =
+        Math.min(MAX_BITMAP_BITS, (long) BITMAP_BITS_PER_ROW * rowCount + EXTRA_BITMAP_BITS);
     isBitmap = lowerBound <= upperBound && span >= 0 && span < maxSpan;
     if (isBitmap) {
       wordCount = (int) (span / Long.SIZE) + 1;

@@ -7,7 +7,9 @@ import io.sluice.columnar.RowSelector;
 import io.sluice.execution.hash.CodeCache;
 import io.sluice.execution.state.StateArena;
 
-/** Looks up left keys in a {@link KeyIndex}, once for each dictionary code where there are codes. */
+/**
+ * Looks up left keys in a {@link KeyIndex}, once for each dictionary code where there are codes.
+ */
 final class KeyFinder implements JoinIndex.Finder {
   /** A cache entry is the first row plus this, so that 0 means unknown. */
   private static final int ENTRY_BIAS = 2;
@@ -91,7 +93,8 @@ final class KeyFinder implements JoinIndex.Finder {
   }
 
   /** Lists the first row of each unknown slot, and returns their count. */
-  private static int listUncachedRows(int[] entries, int[] slots, int bias, int rowCount, int[] rows) {
+  private static int listUncachedRows(
+      int[] entries, int[] slots, int bias, int rowCount, int[] rows) {
     int count = 0;
     for (int row = 0; row < rowCount; row++) {
       int slot = slots[row] - bias;

@@ -34,12 +34,15 @@ final class KeyIndex implements JoinIndex {
     this.join = join;
     this.table = table;
     int rowCount = table.getRowCount();
-    encoder = new KeyEncoder(join.keys, table.getRows(), HashedWordIndex.getExactWordLimit(rowCount));
+    encoder =
+        new KeyEncoder(join.keys, table.getRows(), HashedWordIndex.getExactWordLimit(rowCount));
     if (encoder.isExact()
         && encoder.getWordCount() <= (long) DENSE_WORDS_PER_ROW * rowCount + EXTRA_DENSE_WORDS) {
-      DenseWordIndex dense = new DenseWordIndex(encoder.getWordCount(), concurrent, table.getArena());
+      DenseWordIndex dense =
+          new DenseWordIndex(encoder.getWordCount(), concurrent, table.getArena());
       dense.scheduleAllocation(schedule);
-      scheduleWords(schedule, (buffers, keys, _) -> dense.addWords(buffers.words(), keys.getRowCount()));
+      scheduleWords(
+          schedule, (buffers, keys, _) -> dense.addWords(buffers.words(), keys.getRowCount()));
       hasRows = !join.testsOnlyKeys();
       if (hasRows) {
         dense.scheduleRanking(schedule);
@@ -55,16 +58,16 @@ final class KeyIndex implements JoinIndex {
       table.scheduleChainAllocation(schedule);
       scheduleWords(schedule, this::insertRows);
     }
-    schedule.addLoopPhase(
-        () -> {
-          idleBuffers.clear();
-          return true;
-        });
+    schedule.addLoopPhase(() -> {
+      idleBuffers.clear();
+      return true;
+    });
   }
 
   @Override
   public Finder createFinder(QueryContext query, StateArena arena) {
-    return new KeyFinder(join, this, new RightColumns(table.getRows(), join.rightKeyIndexes), arena);
+    return new KeyFinder(
+        join, this, new RightColumns(table.getRows(), join.rightKeyIndexes), arena);
   }
 
   @Override

@@ -28,7 +28,9 @@ final class PairColumns {
     return batch;
   }
 
-  /** Sets the left columns to {@code rows[0, count)} of {@code left}, or to all its rows if null. */
+  /**
+   * Sets the left columns to {@code rows[0, count)} of {@code left}, or to all its rows if null.
+   */
   void setLeftRows(Batch left, int @Nullable [] rows, int count) {
     for (int index = 0; index < columnIndexes.length; index++) {
       if (columnIndexes[index] < leftColumnCount) {

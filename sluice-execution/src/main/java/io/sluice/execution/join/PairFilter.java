@@ -52,7 +52,8 @@ final class PairFilter {
     condition.columns().setLeftRows(left, leftRows, count);
     condition.columns().setRightRows(rightRows, count);
     selectedPairs = arena.ensureBuffer(selectedPairs, count);
-    int matchCount = condition.evaluator().selectRows(condition.columns().getBatch(), selectedPairs);
+    int matchCount =
+        condition.evaluator().selectRows(condition.columns().getBatch(), selectedPairs);
     for (int index = 0; index < matchCount; index++) {
       leftRows[index] = leftRows[selectedPairs[index]];
       rightRows[index] = rightRows[selectedPairs[index]];

@@ -1,7 +1,6 @@
 package io.sluice.execution.join;
 
 import io.sluice.columnar.Batch;
-import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.execution.operator.Operator;
@@ -73,9 +72,8 @@ final class Prober implements Operator {
     this.matchedRightBits = new PagedLongs(arena, 0);
     this.tableRowLimit = table.getStepRowCount();
     this.firstRowDecides =
-        history == null
-            && (table.getIndex().isUnique()
-                || (filter.acceptsAllPairs() && !type.outputsRightColumns()));
+        (history == null && table.getIndex().isUnique())
+            || (filter.acceptsAllPairs() && !type.outputsRightColumns());
   }
 
   @Override
@@ -97,7 +95,9 @@ final class Prober implements Operator {
           default -> emitRightRows();
         };
     if (outputCount == 0) {
-      return state == State.AWAITING_INPUT ? OperatorStatus.NEEDS_INPUT : OperatorStatus.IN_PROGRESS;
+      return state == State.AWAITING_INPUT
+          ? OperatorStatus.NEEDS_INPUT
+          : OperatorStatus.IN_PROGRESS;
     }
     long growthBytes = output.getBatch().getRetainedBytes() - outputBytes;
     if (growthBytes > 0) {
@@ -145,7 +145,10 @@ final class Prober implements Operator {
       markRightRows(count);
       RowPairs.storePairs(leftRows, rightRows, count, matches, rowCount);
     }
-    return join.outputsPairs() ? emitSingleMatches(rowCount) : emitLeftRows(rowCount);
+    if (history != null) {
+      history.loadMatches(matches, rowCount);
+    }
+    return join.outputsPairs() ? emitSingleMatches(rowCount) : finishLeftRows();
   }
 
   private int emitSingleMatches(int rowCount) {
@@ -172,7 +175,9 @@ final class Prober implements Operator {
       history.loadMatches(matches, rowCount);
     }
     maxPairCount =
-        (int) Math.min(tableRowLimit, Math.min(getLeftRowLimit(), (long) rowCount * table.getRowCount()));
+        (int)
+            Math.min(
+                tableRowLimit, Math.min(getLeftRowLimit(), (long) rowCount * table.getRowCount()));
     ensurePairBuffers(Math.max(rowCount, maxPairCount));
     state = State.EXPANDING;
   }

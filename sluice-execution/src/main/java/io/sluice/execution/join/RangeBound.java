@@ -17,7 +17,8 @@ import java.util.Set;
  * @param rightIsGreater whether a match requires {@code right >= left}, or else {@code right <=
  *     left}
  */
-record RangeBound(JoinExpression left, JoinExpression right, DataType type, boolean rightIsGreater) {
+record RangeBound(
+    JoinExpression left, JoinExpression right, DataType type, boolean rightIsGreater) {
 
   static List<RangeBound> findBounds(Expression condition, int leftColumnCount) {
     List<RangeBound> bounds = new ArrayList<>();
@@ -43,16 +44,23 @@ record RangeBound(JoinExpression left, JoinExpression right, DataType type, bool
     if (!comparable || type.getLayout() != Layout.INT64) {
       return;
     }
-    if (readsOnly(lesser, 0, leftColumnCount) && readsOnly(greater, leftColumnCount, Integer.MAX_VALUE)) {
-      bounds.add(new RangeBound(JoinExpression.compile(lesser), JoinExpression.compile(greater), type, true));
-    } else if (readsOnly(greater, 0, leftColumnCount) && readsOnly(lesser, leftColumnCount, Integer.MAX_VALUE)) {
-      bounds.add(new RangeBound(JoinExpression.compile(greater), JoinExpression.compile(lesser), type, false));
+    if (readsOnly(lesser, 0, leftColumnCount)
+        && readsOnly(greater, leftColumnCount, Integer.MAX_VALUE)) {
+      bounds.add(
+          new RangeBound(
+              JoinExpression.compile(lesser), JoinExpression.compile(greater), type, true));
+    } else if (readsOnly(greater, 0, leftColumnCount)
+        && readsOnly(lesser, leftColumnCount, Integer.MAX_VALUE)) {
+      bounds.add(
+          new RangeBound(
+              JoinExpression.compile(greater), JoinExpression.compile(lesser), type, false));
     }
   }
 
   private static boolean readsOnly(Expression expression, int startIndex, int endIndex) {
     Set<ColumnReference> columns = Expressions.collectColumns(expression);
     return !columns.isEmpty()
-        && columns.stream().allMatch(column -> column.index() >= startIndex && column.index() < endIndex);
+        && columns.stream()
+            .allMatch(column -> column.index() >= startIndex && column.index() < endIndex);
   }
 }

@@ -76,9 +76,12 @@ final class RangeIndex implements JoinIndex {
     for (int index = 0; index < bounds.size(); index++) {
       JoinExpression right = bounds.get(index).right();
       int[] columnIndexes =
-          Arrays.stream(right.columnIndexes()).map(column -> column - join.leftTypes.size()).toArray();
+          Arrays.stream(right.columnIndexes())
+              .map(column -> column - join.leftTypes.size())
+              .toArray();
       Batch columns =
-          new RightColumns(table.getRows(), columnIndexes).gatherRange(start, end, new int[end - start]);
+          new RightColumns(table.getRows(), columnIndexes)
+              .gatherRange(start, end, new int[end - start]);
       values.setColumn(index, right.expression().createEvaluator(query).evaluate(columns));
       envelopes[index].ensureLength(end);
     }
@@ -90,7 +93,9 @@ final class RangeIndex implements JoinIndex {
   private boolean sortRows(List<DataType> types) {
     if (sorter == null) {
       SortKey key = SortKey.createAscending(new ColumnReference(0, types.getFirst()));
-      sorter = new RowSorter(new SortOrder(types, List.of(key)), rightValues, rowCount, table.getArena());
+      sorter =
+          new RowSorter(
+              new SortOrder(types, List.of(key)), rightValues, rowCount, table.getArena());
     }
     sorter.sortStep();
     return sorter.getSortedCount() == rowCount;
@@ -129,7 +134,9 @@ final class RangeIndex implements JoinIndex {
     if (position == rowCount) {
       return WordIndex.NO_ROW;
     }
-    return bounds.isEmpty() ? position : Objects.requireNonNull(sorter).getSortedRows().getInt(position);
+    return bounds.isEmpty()
+        ? position
+        : Objects.requireNonNull(sorter).getSortedRows().getInt(position);
   }
 
   private static long getOrderedValue(RangeBound bound, long value) {
@@ -160,7 +167,8 @@ final class RangeIndex implements JoinIndex {
 
     SectionFinder(QueryContext query, StateArena arena) {
       this.arena = arena;
-      Arrays.setAll(evaluators, index -> bounds.get(index).left().expression().createEvaluator(query));
+      Arrays.setAll(
+          evaluators, index -> bounds.get(index).left().expression().createEvaluator(query));
     }
 
     @Override

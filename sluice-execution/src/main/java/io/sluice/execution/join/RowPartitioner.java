@@ -16,9 +16,11 @@ final class RowPartitioner {
   private final int[] keyIndexes;
   private final PartitionedSpiller spiller;
 
-  RowPartitioner(List<DataType> types, int[] keyIndexes, int level, QueryContext query, Waker waker) {
+  RowPartitioner(
+      List<DataType> types, int[] keyIndexes, int level, QueryContext query, Waker waker) {
     this.keyIndexes = keyIndexes;
-    this.spiller = new PartitionedSpiller(query.getService(SpillContext.class), types, level, waker);
+    this.spiller =
+        new PartitionedSpiller(query.getService(SpillContext.class), types, level, waker);
   }
 
   PartitionedSpiller getSpiller() {

@@ -5,7 +5,6 @@ import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.execution.spill.PartitionedSpiller;
-import io.sluice.execution.spill.SpillReader;
 import io.sluice.execution.spill.SpillRun;
 import io.sluice.runtime.scheduler.WaitReason;
 import java.util.Objects;

@@ -1,11 +1,10 @@
 package io.sluice.execution.rows;
 
-import io.sluice.execution.state.PagedLongs;
-import io.sluice.execution.state.StateArena;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
-import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
+import io.sluice.execution.state.PagedLongs;
+import io.sluice.execution.state.StateArena;
 
 /** A stored column of 128-bit values. */
 public final class Int128Column extends PlainColumn {

@@ -1,11 +1,10 @@
 package io.sluice.execution.rows;
 
-import io.sluice.execution.state.PagedLongs;
-import io.sluice.execution.state.StateArena;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
-import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.execution.state.PagedLongs;
+import io.sluice.execution.state.StateArena;
 
 /** A stored column of 64-bit values, with their exact bounds. */
 public final class Int64Column extends PlainColumn {

@@ -7,7 +7,6 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorStatus;
-import io.sluice.execution.rows.RowStore;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package io.sluice.execution.sort;
 
+import io.sluice.execution.rows.PlainColumn;
+import io.sluice.execution.rows.RowStore;
 import io.sluice.execution.state.PagedInts;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
-import io.sluice.execution.rows.RowStore;
-import io.sluice.execution.rows.PlainColumn;
 import java.util.Arrays;
 
 /**

@@ -1,8 +1,8 @@
 package io.sluice.execution.sort;
 
 import io.sluice.columnar.Batch;
-import io.sluice.execution.state.StateArena;
 import io.sluice.execution.rows.RowStore;
+import io.sluice.execution.state.StateArena;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.memory.QueryMemory;
 import org.jspecify.annotations.Nullable;

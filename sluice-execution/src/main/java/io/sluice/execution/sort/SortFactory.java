@@ -34,7 +34,9 @@ public final class SortFactory implements OperatorFactory {
     long limit = rowLimit.evaluateEnd(context.getQuery());
     TopRowsFilter filter = null;
     if (limit != RowLimit.UNLIMITED && firstKey != null) {
-      filter = new TopRowsFilter(order, firstKey, limit, keySource == null ? -1 : keySource.columnIndex());
+      filter =
+          new TopRowsFilter(
+              order, firstKey, limit, keySource == null ? -1 : keySource.columnIndex());
       if (keySource != null) {
         context.publishScanFilter(ScanFilter.getTopRowsId(keySource.scanId()), filter);
       }

@@ -4,7 +4,6 @@ import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
-import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
@@ -138,5 +137,4 @@ public final class SortOrder {
         VectorRows.getValues(right),
         VectorRows.getIndexes(right)[rightRow]);
   }
-
 }

@@ -100,8 +100,7 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
    * @param depth how often this word has been repeated for these rows
    * @param pivotRow any one row of the range that is being sorted
    */
-  void loadWords(
-      PlainColumn column, int[] rows, int count, int depth, int pivotRow, long[] words) {
+  void loadWords(PlainColumn column, int[] rows, int count, int depth, int pivotRow, long[] words) {
     switch (kind) {
       case NULL_FLAG -> {
         for (int index = 0; index < count; index++) {

@@ -56,7 +56,9 @@ final class SpilledRuns {
     }
     OperatorStatus status = currentMerger.advance();
     if (status == OperatorStatus.NEEDS_INPUT) {
-      return readers.get(currentMerger.getRequestedInput()).supplyInput(currentMerger) ? OperatorStatus.IN_PROGRESS : context.blockOn(WaitReason.SPILL);
+      return readers.get(currentMerger.getRequestedInput()).supplyInput(currentMerger)
+          ? OperatorStatus.IN_PROGRESS
+          : context.blockOn(WaitReason.SPILL);
     }
     memory.resizeReservation(currentMerger.getRetainedBytes());
     if (mergesToOutput) {

@@ -45,7 +45,8 @@ final class TopRowsFilter implements ScanFilter {
 
   /** Returns whether the prefixes of {@code key} are its values, as a scan's bounds need. */
   static boolean canBoundScan(SortKey key) {
-    return key.column().type().getLayout() == Layout.INT64 && !key.column().type().isFloatingPoint();
+    return key.column().type().getLayout() == Layout.INT64
+        && !key.column().type().isFloatingPoint();
   }
 
   /** Returns the rows of {@code batch} that may be in the result, or null if there are none. */
@@ -70,7 +71,8 @@ final class TopRowsFilter implements ScanFilter {
     }
     for (int index = 0; index < selectors.length; index++) {
       selection.setColumn(
-          index, selectors[index].selectRows(batch.getColumn(index), selectedRows, 0, selectedCount));
+          index,
+          selectors[index].selectRows(batch.getColumn(index), selectedRows, 0, selectedCount));
     }
     selection.setRowCount(selectedCount);
     return selection;
@@ -120,7 +122,8 @@ final class TopRowsFilter implements ScanFilter {
 
   private void computePrefixes(Batch batch) {
     if (prefixes.length < batch.getRowCount()) {
-      prefixes = new long[Math.clamp(2L * prefixes.length, batch.getRowCount(), Batch.MAX_ROW_COUNT)];
+      prefixes =
+          new long[Math.clamp(2L * prefixes.length, batch.getRowCount(), Batch.MAX_ROW_COUNT)];
       selectedRows = new int[prefixes.length];
     }
     order.computePrefixes(batch, prefixes);
