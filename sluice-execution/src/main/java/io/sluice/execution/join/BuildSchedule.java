@@ -80,7 +80,7 @@ final class BuildSchedule {
       }
       start = nextStart;
       boolean available =
-          phase instanceof RangePhase range && range.parallel()
+          (phase instanceof RangePhase range && range.parallel())
               ? start < range.itemCount()
               : runningCount == 0;
       if (!available) {
