@@ -98,7 +98,8 @@ final class HashedWordIndex implements WordIndex {
 
   private int getHomeSlot(long word) {
     long mixed = word * GOLDEN_RATIO;
-    return (int) ((((mixed ^ (mixed >>> 32)) * GOLDEN_RATIO) >>> 32) * slotCount >>> 32);
+    long hash = ((mixed ^ (mixed >>> 32)) * GOLDEN_RATIO) >>> 32;
+    return (int) ((hash * slotCount) >>> 32);
   }
 
   private int getNextSlot(int slot) {

@@ -161,7 +161,7 @@ final class KeyFilter implements ScanFilter {
   }
 
   private int getBloomWord(long hash) {
-    return (int) ((hash >>> Integer.SIZE) * wordCount >>> Integer.SIZE);
+    return (int) (((hash >>> Integer.SIZE) * wordCount) >>> Integer.SIZE);
   }
 
   private static long getBloomBits(long hash) {

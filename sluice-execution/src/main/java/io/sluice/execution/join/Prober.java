@@ -243,7 +243,7 @@ final class Prober implements Operator {
     if (type == JoinType.MARK) {
       long[] values = marks.resetRows(rowCount);
       for (int row = 0; row < rowCount; row++) {
-        values[row] = ~matches[row] >>> 31;
+        values[row] = ~(long) matches[row] >>> 63;
       }
       marks.setBounds(0, 1);
       output.setLeftRows(left, null, rowCount);
