@@ -15,7 +15,6 @@ import io.sluice.execution.sort.SortFactory;
 import io.sluice.execution.window.WindowFactory;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.Stage;
-import io.sluice.runtime.error.QueryException;
 
 /** Compiles the plan nodes of a stage into operator factories. */
 public final class StageCompiler {

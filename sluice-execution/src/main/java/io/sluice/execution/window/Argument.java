@@ -1,0 +1,54 @@
+package io.sluice.execution.window;
+
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.execution.expression.ConstantEvaluator;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.plan.Expression;
+import org.jspecify.annotations.Nullable;
+
+/** An argument of a ranking or value function: a column, or a constant. */
+final class Argument {
+  private final int columnIndex;
+  private final @Nullable FlatVector constant;
+
+  Argument(Expression expression, QueryContext query) {
+    if (expression instanceof Expression.ColumnReference column) {
+      columnIndex = column.index();
+      constant = null;
+    } else {
+      columnIndex = -1;
+      constant = expression.type().createVector();
+      constant.appendValue(
+          ConstantEvaluator.evaluate(expression, query.getParameters(), query.getTimeZone()));
+    }
+  }
+
+  boolean isConstant() {
+    return constant != null;
+  }
+
+  boolean isNull(WindowBlock block, int offset) {
+    return getVector(block).isNull(getRow(offset));
+  }
+
+  long getLong(WindowBlock block, int offset) {
+    return ((Int64Vector) getVector(block)).getLong(getRow(offset));
+  }
+
+  void appendValue(WindowBlock block, int offset, FlatVector target) {
+    if (target instanceof Int64Vector longs && !isNull(block, offset)) {
+      longs.appendLong(getLong(block, offset));
+    } else {
+      target.appendRow(getVector(block), getRow(offset));
+    }
+  }
+
+  private FlatVector getVector(WindowBlock block) {
+    return constant != null ? constant : (FlatVector) block.getBatch().getColumn(columnIndex);
+  }
+
+  private int getRow(int offset) {
+    return constant != null ? 0 : offset;
+  }
+}

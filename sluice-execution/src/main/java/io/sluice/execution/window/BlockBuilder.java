@@ -1,0 +1,96 @@
+package io.sluice.execution.window;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.BatchBuilder;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.ValueOrder;
+import io.sluice.execution.window.WindowBlock.Position;
+import java.util.List;
+
+/** Copies input batches into blocks, and finds where partitions and peer groups begin. */
+final class BlockBuilder {
+  private final List<DataType> types;
+  private final int[] partitionIndexes;
+  private final int[] orderIndexes;
+  private final BatchBuilder lastRow;
+  private long rowCount;
+  private long partitionStart;
+  private long peerStart;
+  private long peerGroup;
+
+  BlockBuilder(List<DataType> types, int[] partitionIndexes, int[] orderIndexes) {
+    this.types = types;
+    this.partitionIndexes = partitionIndexes;
+    this.orderIndexes = orderIndexes;
+    this.lastRow = new BatchBuilder(types);
+  }
+
+  WindowBlock createBlock(Batch input) {
+    int count = input.getRowCount();
+    Batch batch = new Batch(types.size() + WindowBlock.POSITION_COUNT);
+    batch.setRowCount(count);
+    for (int index = 0; index < types.size(); index++) {
+      FlatVector column = types.get(index).createVector();
+      column.appendRange(input.getColumn(index), 0, count);
+      batch.setColumn(index, column);
+    }
+    boolean[] startsPartition = findChanges(batch, partitionIndexes);
+    boolean[] startsPeers = findChanges(batch, orderIndexes);
+    long[] rows = addPositions(batch, Position.ROW);
+    long[] partitionStarts = addPositions(batch, Position.PARTITION_START);
+    long[] peerStarts = addPositions(batch, Position.PEER_START);
+    long[] peerGroups = addPositions(batch, Position.PEER_GROUP);
+    for (int offset = 0; offset < count; offset++) {
+      long row = rowCount + offset;
+      if (startsPartition[offset]) {
+        partitionStart = row;
+        peerStart = row;
+        peerGroup = 0;
+      } else if (startsPeers[offset]) {
+        peerStart = row;
+        peerGroup++;
+      }
+      rows[offset] = row;
+      partitionStarts[offset] = partitionStart;
+      peerStarts[offset] = peerStart;
+      peerGroups[offset] = peerGroup;
+    }
+    lastRow.clear();
+    lastRow.appendRange(input, count - 1, 1);
+    WindowBlock block = new WindowBlock(rowCount, batch);
+    rowCount += count;
+    return block;
+  }
+
+  private long[] addPositions(Batch batch, Position position) {
+    long[] values = new long[batch.getRowCount()];
+    batch.setColumn(types.size() + position.ordinal(), new Int64Vector(values));
+    return values;
+  }
+
+  /** Returns for each row whether it has a predecessor that differs in one of the columns. */
+  private boolean[] findChanges(Batch batch, int[] columnIndexes) {
+    boolean[] changes = new boolean[batch.getRowCount()];
+    for (int index : columnIndexes) {
+      DataType type = types.get(index);
+      FlatVector column = (FlatVector) batch.getColumn(index);
+      changes[0] |=
+          rowCount > 0 && ValueOrder.compareRows(type, lastRow.getColumn(index), 0, column, 0) != 0;
+      if (column instanceof Int64Vector longs
+          && !longs.mayHaveNulls()
+          && type.hasBitwiseEquality()) {
+        long[] values = longs.getValues();
+        for (int offset = 1; offset < changes.length; offset++) {
+          changes[offset] |= values[offset] != values[offset - 1];
+        }
+      } else {
+        for (int offset = 1; offset < changes.length; offset++) {
+          changes[offset] |= ValueOrder.compareRows(type, column, offset - 1, column, offset) != 0;
+        }
+      }
+    }
+    return changes;
+  }
+}

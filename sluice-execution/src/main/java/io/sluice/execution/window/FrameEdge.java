@@ -1,0 +1,195 @@
+package io.sluice.execution.window;
+
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.Int128Vector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.ValueOrder;
+import io.sluice.execution.expression.ConstantEvaluator;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.sort.SortOrder;
+import io.sluice.execution.window.WindowBlock.Position;
+import io.sluice.plan.Expression;
+import io.sluice.plan.SortKey;
+import io.sluice.plan.WindowCall.BoundKind;
+import io.sluice.plan.WindowCall.FrameBound;
+import io.sluice.plan.WindowCall.FrameUnit;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds one end of the frames of consecutive rows: the first row of the frame, or the row after its
+ * last. The result never decreases and lies within the partition or at its end.
+ */
+final class FrameEdge {
+  static final long SUSPENDED = -1;
+
+  /** An offset beyond any row count that can be added to a row number without overflow. */
+  static final long MAX_OFFSET = 1L << 61;
+
+  private final FrameUnit unit;
+  private final BoundKind kind;
+  private final boolean isEnd;
+  private final WindowBuffer buffer;
+  private final WindowBuffer.Cursor cursor;
+
+  /** The rows or peer groups from the current one to the edge. */
+  private final long distance;
+
+  private final @Nullable SortKey rangeKey;
+  private final int rangeBoundIndex;
+  private long position;
+
+  FrameEdge(
+      FrameUnit unit,
+      FrameBound bound,
+      boolean isEnd,
+      List<SortKey> orderKeys,
+      WindowBuffer buffer,
+      QueryContext query) {
+    this.unit = unit;
+    this.kind = bound.kind();
+    this.isEnd = isEnd;
+    this.buffer = buffer;
+    this.cursor = buffer.createCursor();
+    Expression offset = bound.offset();
+    long count = 0;
+    if (unit == FrameUnit.RANGE && offset instanceof Expression.ColumnReference column) {
+      rangeKey = orderKeys.getFirst();
+      rangeBoundIndex = column.index();
+    } else {
+      rangeKey = null;
+      rangeBoundIndex = -1;
+      count = offset == null ? 0 : evaluateOffset(offset, query);
+    }
+    distance = (kind == BoundKind.PRECEDING ? -count : count) + (isEnd ? 1 : 0);
+  }
+
+  /** Creates the end edge of the peer group or the partition. */
+  static FrameEdge createEnd(BoundKind kind, WindowBuffer buffer, QueryContext query) {
+    return new FrameEdge(
+        FrameUnit.GROUPS, new FrameBound(kind, null), true, List.of(), buffer, query);
+  }
+
+  /** Returns the first row that finding further edges may read. */
+  long getFirstNeededRow() {
+    return kind == BoundKind.UNBOUNDED_PRECEDING ? Long.MAX_VALUE : position;
+  }
+
+  /** Returns the edge for row {@code offset} of {@code block}, or {@link #SUSPENDED}. */
+  long findEdge(WindowBlock block, int offset) {
+    long partitionStart = block.getPosition(Position.PARTITION_START, offset);
+    position = Math.max(position, partitionStart);
+    if (kind == BoundKind.UNBOUNDED_PRECEDING) {
+      return position;
+    }
+    long row = block.startRow + offset;
+    if (unit == FrameUnit.ROWS && kind != BoundKind.UNBOUNDED_FOLLOWING && distance <= 1) {
+      position = Math.max(position, row + distance);
+      return position;
+    }
+    if (rangeKey != null) {
+      checkRangeBound(rangeKey, block, offset);
+    }
+    for (; !buffer.isBeyondEnd(position); position++) {
+      WindowBlock candidates = cursor.moveTo(position);
+      if (candidates == null) {
+        return SUSPENDED;
+      }
+      int candidate = candidates.getOffset(position);
+      if (candidates.getPosition(Position.PARTITION_START, candidate) != partitionStart
+          || isAtOrAfterEdge(candidates, candidate, block, offset)) {
+        break;
+      }
+      if (!buffer.chargeCost(1)) {
+        position++;
+        return SUSPENDED;
+      }
+    }
+    return position;
+  }
+
+  private boolean isAtOrAfterEdge(
+      WindowBlock candidates, int candidate, WindowBlock block, int offset) {
+    if (kind == BoundKind.UNBOUNDED_FOLLOWING) {
+      return false;
+    }
+    if (unit == FrameUnit.ROWS) {
+      return position >= block.startRow + offset + distance;
+    }
+    if (rangeKey != null) {
+      return compareWithBound(rangeKey, candidates, candidate, block, offset) >= (isEnd ? 1 : 0);
+    }
+    return candidates.getPosition(Position.PEER_GROUP, candidate)
+        >= block.getPosition(Position.PEER_GROUP, offset) + distance;
+  }
+
+  /** Compares, in the window's order, the candidate's key with the bound of the current row. */
+  private int compareWithBound(
+      SortKey key, WindowBlock candidates, int candidate, WindowBlock block, int offset) {
+    ColumnVector keys = candidates.getBatch().getColumn(key.column().index());
+    ColumnVector bounds = block.getBatch().getColumn(rangeBoundIndex);
+    if (keys.getLayout() == bounds.getLayout() || keys.isNull(candidate) || bounds.isNull(offset)) {
+      return SortOrder.compareValues(key, keys, candidate, bounds, offset);
+    }
+    int order =
+        ValueOrder.compareInt128(
+            key.column().type(),
+            getHighWord(keys, candidate),
+            getLowWord(keys, candidate),
+            getHighWord(bounds, offset),
+            getLowWord(bounds, offset));
+    return key.descending() ? -order : order;
+  }
+
+  /** Recognizes an invalid offset by the bound that it has produced. */
+  private void checkRangeBound(SortKey key, WindowBlock block, int offset) {
+    if (block.getBatch().getColumn(rangeBoundIndex).isNull(offset)
+        && !block.getBatch().getColumn(key.column().index()).isNull(offset)) {
+      throw createNullOffsetError();
+    }
+    int order = compareWithBound(key, block, offset, block, offset);
+    if (kind == BoundKind.PRECEDING ? order < 0 : order > 0) {
+      throw new QueryException(
+          SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE,
+          "invalid preceding or following size in window function");
+    }
+  }
+
+  private long evaluateOffset(Expression offset, QueryContext query) {
+    Value value = ConstantEvaluator.evaluate(offset, query.getParameters(), query.getTimeZone());
+    if (value.isNull()) {
+      throw createNullOffsetError();
+    }
+    if (value.toLong() < 0) {
+      throw new QueryException(
+          SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE,
+          "frame %s offset must not be negative: offset=%d"
+              .formatted(getEdgeName(), value.toLong()));
+    }
+    return Math.min(value.toLong(), MAX_OFFSET);
+  }
+
+  private QueryException createNullOffsetError() {
+    return new QueryException(
+        SqlState.NULL_VALUE_NOT_ALLOWED, "frame " + getEdgeName() + " offset must not be null");
+  }
+
+  private String getEdgeName() {
+    return isEnd ? "ending" : "starting";
+  }
+
+  private static long getHighWord(ColumnVector decimals, int row) {
+    return decimals instanceof Int128Vector wide
+        ? wide.getHighWords()[row]
+        : getLowWord(decimals, row) >> 63;
+  }
+
+  private static long getLowWord(ColumnVector decimals, int row) {
+    return decimals instanceof Int128Vector wide
+        ? wide.getLowWords()[row]
+        : ((Int64Vector) decimals).getLong(row);
+  }
+}

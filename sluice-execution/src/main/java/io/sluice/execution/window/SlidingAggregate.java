@@ -1,0 +1,254 @@
+package io.sluice.execution.window;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.execution.aggregate.GroupAssignment;
+import io.sluice.execution.hash.VectorRows;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.runtime.memory.MemoryAccount;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * An aggregate over frames whose start moves, in amortized constant time for each row and without
+ * an inverse function: the two-stack queue of sliding-window aggregation.
+ *
+ * <p>A split row divides the frame. The <em>back</em> aggregates the rows from the split to the
+ * frame's end as that advances. The <em>front</em> has, for each row before the split, the state of
+ * the rows from there to the split. When the frame's start passes the split, the split moves to the
+ * frame's end. To bound memory, the front holds per-row states only for the block at the frame's
+ * start, and one state for each later block.
+ */
+final class SlidingAggregate implements WindowFunction {
+  /** The number of rows whose front and back states are merged together. */
+  private static final int MERGE_ROW_COUNT = 256;
+
+  private static final int STATE_COST = 6;
+
+  private final List<DataType> stateTypes;
+  private final FrameFinder frames;
+  private final WindowBuffer buffer;
+  private final WindowBuffer.Cursor cursor;
+  private final MemoryAccount memory;
+  private final RangeAggregator back;
+  private final RangeAggregator front;
+  private final RangeAggregator merger;
+  private final GroupAssignment groups = new GroupAssignment();
+
+  /** The states of the front's blocks after the first: totals, and then those up to the split. */
+  private final List<BlockState> blockStates = new ArrayList<>();
+
+  private long blockStateBytes;
+
+  /** The row up to which {@code blockStates} has totals. */
+  private long totalsEnd;
+
+  /** The number of leading {@code blockStates} that are still totals. */
+  private int totalCount;
+
+  /** The first of {@code blockStates} that lies after the frame's start. */
+  private int nextBlockState;
+
+  /** Entry {@code i} is the state from row {@code rowStatesEnd - 1 - i} to the split. */
+  private final FlatVector[] rowStates;
+
+  private long rowStatesEnd;
+  private final FlatVector[] pendingFronts;
+  private final FlatVector[] pendingBacks;
+  private int pendingCount;
+
+  private record BlockState(long startRow, FlatVector[] state) {}
+
+  SlidingAggregate(
+      WindowAggregate aggregate, FrameFinder frames, WindowBuffer buffer, QueryContext query) {
+    this.stateTypes = aggregate.stateTypes();
+    this.frames = frames;
+    this.buffer = buffer;
+    this.cursor = buffer.createCursor();
+    this.memory = query.getMemory().createAccount();
+    this.back = new RangeAggregator(aggregate, buffer, query);
+    this.front = new RangeAggregator(aggregate, buffer, query);
+    this.merger = new RangeAggregator(aggregate, buffer, query);
+    this.rowStates = createStates();
+    this.pendingFronts = createStates();
+    this.pendingBacks = createStates();
+  }
+
+  @Override
+  public boolean appendResults(WindowBlock block, FlatVector results) {
+    while (results.getRowCount() < block.getRowCount()) {
+      int offset = results.getRowCount() + pendingCount;
+      if (pendingCount == MERGE_ROW_COUNT || offset == block.getRowCount()) {
+        mergePendingStates(results);
+      } else if (!buffer.chargeCost(STATE_COST)
+          || !frames.findFrame(block, offset)
+          || !addPendingStates()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public long getFirstNeededRow(WindowBlock block) {
+    return Math.min(frames.getFirstNeededRow(), frames.getStart());
+  }
+
+  @Override
+  public void close() {
+    back.close();
+    front.close();
+    merger.close();
+    memory.releaseAll();
+  }
+
+  /** Appends the front and back states of the current frame; false means: suspend. */
+  private boolean addPendingStates() {
+    long start = frames.getStart();
+    if (start > back.getStart()) {
+      moveSplit(start);
+    }
+    if (!back.extendRange(frames.getEnd())) {
+      return false;
+    }
+    if (start == back.getStart()) {
+      for (FlatVector column : pendingFronts) {
+        column.appendNull();
+      }
+    } else if (prepareFront(start)) {
+      for (int index = 0; index < rowStates.length; index++) {
+        pendingFronts[index].appendRow(rowStates[index], (int) (rowStatesEnd - 1 - start));
+      }
+    } else {
+      return false;
+    }
+    back.getAggregator().appendStates(0, 1, pendingBacks);
+    pendingCount++;
+    return true;
+  }
+
+  private void moveSplit(long start) {
+    back.resetGroups(1, frames.getEnd());
+    blockStates.clear();
+    blockStateBytes = 0;
+    totalsEnd = start;
+    totalCount = 0;
+    nextBlockState = 0;
+    rowStatesEnd = start;
+  }
+
+  /** Makes {@code rowStates} include row {@code start}; false means: suspend. */
+  private boolean prepareFront(long start) {
+    if (start >= rowStatesEnd && !startFrontBlock(start)) {
+      return false;
+    }
+    for (long row = rowStatesEnd - 1 - rowStates[0].getRowCount(); row >= start; row--) {
+      WindowBlock block = cursor.moveTo(row);
+      if (block == null) {
+        return false;
+      }
+      front.addRows(block, row, 1);
+      front.getAggregator().appendStates(0, 1, rowStates);
+      if (!buffer.chargeCost(STATE_COST) && row > start) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Empties {@code rowStates} for the block of {@code start}, and gives the front what follows. */
+  private boolean startFrontBlock(long start) {
+    WindowBlock block = cursor.moveTo(start);
+    if (block == null) {
+      return false;
+    }
+    long end = Math.min(block.endRow, back.getStart());
+    totalsEnd = Math.max(totalsEnd, end);
+    if (!computeBlockStates()) {
+      return false;
+    }
+    while (nextBlockState < blockStates.size()
+        && blockStates.get(nextBlockState).startRow() < end) {
+      nextBlockState++;
+    }
+    resetFront(nextBlockState);
+    clearStates(rowStates);
+    rowStatesEnd = end;
+    return true;
+  }
+
+  private boolean computeBlockStates() {
+    while (totalsEnd < back.getStart()) {
+      WindowBlock block = merger.moveTo(totalsEnd);
+      if (block == null) {
+        return false;
+      }
+      merger.resetGroups(1, totalsEnd);
+      long end = Math.min(block.endRow, back.getStart());
+      // One block is added at once.
+      merger.extendRange(end);
+      FlatVector[] state = createStates();
+      merger.getAggregator().appendStates(0, 1, state);
+      blockStates.add(new BlockState(totalsEnd, state));
+      blockStateBytes += getRetainedBytes(state);
+      totalCount = blockStates.size();
+      totalsEnd = end;
+      if (!buffer.chargeCost(STATE_COST)) {
+        return false;
+      }
+    }
+    while (totalCount > 0) {
+      resetFront(totalCount--);
+      FlatVector[] state = blockStates.get(totalCount).state();
+      front.mergeState(state);
+      clearStates(state);
+      front.getAggregator().appendStates(0, 1, state);
+      if (!buffer.chargeCost(4 * STATE_COST)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Makes the front equal to element {@code index} of {@code blockStates}, if that exists. */
+  private void resetFront(int index) {
+    front.resetGroups(1, 0);
+    if (index < blockStates.size()) {
+      front.mergeState(blockStates.get(index).state());
+    }
+  }
+
+  private void mergePendingStates(FlatVector results) {
+    merger.resetGroups(pendingCount, 0);
+    groups.setGroupIds(VectorRows.getIdentity(), pendingCount);
+    merger.getAggregator().mergeStates(pendingFronts, groups);
+    merger.getAggregator().mergeStates(pendingBacks, groups);
+    merger.getAggregator().appendResults(0, pendingCount, results);
+    memory.resizeReservation(
+        blockStateBytes
+            + getRetainedBytes(rowStates)
+            + getRetainedBytes(pendingFronts)
+            + getRetainedBytes(pendingBacks));
+    clearStates(pendingFronts);
+    clearStates(pendingBacks);
+    pendingCount = 0;
+  }
+
+  private FlatVector[] createStates() {
+    return stateTypes.stream().map(DataType::createVector).toArray(FlatVector[]::new);
+  }
+
+  private static void clearStates(FlatVector[] states) {
+    for (FlatVector column : states) {
+      column.clear();
+    }
+  }
+
+  private static long getRetainedBytes(FlatVector[] states) {
+    long byteCount = 0;
+    for (FlatVector column : states) {
+      byteCount += column.getRetainedBytes();
+    }
+    return byteCount;
+  }
+}

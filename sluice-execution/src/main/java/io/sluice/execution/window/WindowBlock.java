@@ -1,0 +1,56 @@
+package io.sluice.execution.window;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.execution.spill.SpillRun;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The copy of one input batch, in memory, on disk or both. Its last columns are the {@link
+ * Position}s of each row. Rows are numbered from 0 across all partitions.
+ */
+final class WindowBlock {
+  /** Where a row stands in the input. */
+  enum Position {
+    ROW,
+    PARTITION_START,
+    PEER_START,
+    /** The number of earlier peer groups in the partition. */
+    PEER_GROUP
+  }
+
+  static final int POSITION_COUNT = Position.values().length;
+
+  final long startRow;
+  final long endRow;
+  final long byteCount;
+  @Nullable Batch batch;
+  @Nullable SpillRun spilledCopy;
+
+  WindowBlock(long startRow, Batch batch) {
+    this.startRow = startRow;
+    this.endRow = startRow + batch.getRowCount();
+    this.byteCount = batch.getRetainedBytes();
+    this.batch = batch;
+  }
+
+  /** Returns the rows of a block that is in memory. */
+  Batch getBatch() {
+    return Objects.requireNonNull(batch);
+  }
+
+  int getRowCount() {
+    return (int) (endRow - startRow);
+  }
+
+  int getOffset(long row) {
+    return (int) (row - startRow);
+  }
+
+  long getPosition(Position position, int offset) {
+    Batch rows = getBatch();
+    int index = rows.getColumnCount() - POSITION_COUNT + position.ordinal();
+    return ((Int64Vector) rows.getColumn(index)).getLong(offset);
+  }
+}
