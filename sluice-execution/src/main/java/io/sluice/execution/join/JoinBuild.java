@@ -18,10 +18,11 @@ import org.jspecify.annotations.Nullable;
  * Turns the right input into a table or into partitions on disk, for one instance or for all
  * instances of a broadcast join on a node. Thread-safe.
  *
- * <p>An instance is a <em>reader</em> from its first request for a right batch until its input ends
- * or it closes, and hands over each batch as it receives it. The rows are therefore complete when
- * one instance has seen the end and no reader remains: an instance that starts later or closes
- * early holds none, and delays nobody. The last instance to close releases everything.
+ * <p>An instance is a <em>reader</em> from its first request for a right batch until its input
+ * ends. The rows are complete when one instance has seen the end and no reader remains, so an
+ * instance that starts later, or never, delays nobody. A reader that closes may take rows with it.
+ * That happens only when the query fails or the stage's consumer has closed, so the build never
+ * completes, and the other instances wait for the same event. The last to close releases everything.
  */
 final class JoinBuild {
   private final JoinFactory join;

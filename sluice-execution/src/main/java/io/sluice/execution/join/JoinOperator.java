@@ -62,7 +62,6 @@ final class JoinOperator implements Operator {
       probe.finishInput();
     } else {
       rightFinished = true;
-      readingRight = false;
       build.removeReader();
     }
   }
@@ -76,9 +75,6 @@ final class JoinOperator implements Operator {
   public void close() {
     if (probe != null) {
       probe.close();
-    }
-    if (readingRight) {
-      build.removeReader();
     }
     build.releaseInstance();
   }

@@ -1,0 +1,162 @@
+package io.sluice.execution.sort;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.ValueOrder;
+import io.sluice.columnar.Values;
+import io.sluice.execution.RandomRows;
+import io.sluice.execution.SimulatedStage;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.PlanNode;
+import io.sluice.plan.SortKey;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class SortOperatorTest {
+  private static final List<DataType> TYPES =
+      List.of(
+          DataType.BIGINT,
+          DataType.BIGINT,
+          DataType.DOUBLE,
+          DataType.TEXT,
+          DataType.TEXT,
+          RandomRows.WIDE_DECIMAL,
+          DataType.UUID,
+          DataType.INTERVAL,
+          DataType.createArray(DataType.DOUBLE));
+  private static final long AMPLE_MEMORY_BYTES = 1L << 30;
+
+  @Test
+  void sortsEveryTypeAndDirection() {
+    for (int seed = 0; seed < 300; seed++) {
+      checkRandomSort(seed, new SplittableRandom(seed).nextInt(400), null, AMPLE_MEMORY_BYTES);
+    }
+  }
+
+  @Test
+  void sortsLargeRangesByRadix() {
+    for (int seed = 0; seed < 20; seed++) {
+      checkRandomSort(seed, 20_000, null, AMPLE_MEMORY_BYTES);
+    }
+  }
+
+  @Test
+  void keepsTopRows() {
+    for (int seed = 0; seed < 90; seed++) {
+      long limit = new long[] {0, 1, 7, 100, 4500, 100_000}[seed % 6];
+      checkRandomSort(seed, limit == 4500 ? 12_000 : 3000, limit, AMPLE_MEMORY_BYTES);
+    }
+  }
+
+  @Test
+  void mergesSpilledRuns() {
+    for (int seed = 0; seed < 4; seed++) {
+      SimulatedStage stage = checkRandomSort(seed, 120_000, seed == 3 ? 70_000L : null, 5 << 20);
+      assertThat(stage.getSpilledBytes()).isPositive();
+    }
+  }
+
+  @Test
+  void mergesManyRunsOfLongStringsInSeveralPasses() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<List<Value>> rows =
+        IntStream.range(0, 4000)
+            .mapToObj(_ -> List.of(Value.fromText(random.nextInt(100_000) + "x".repeat(20_000))))
+            .toList();
+    List<DataType> types = List.of(DataType.TEXT);
+    List<SortKey> keys = List.of(SortKey.createAscending(new ColumnReference(0, DataType.TEXT)));
+    SimulatedStage stage =
+        new SimulatedStage(1, 10 << 20)
+            .setInput(
+                0,
+                IntStream.range(0, 400)
+                    .boxed()
+                    .flatMap(index -> RandomRows.createBatches(types, rows.subList(10 * index, 10 * index + 10), random).stream())
+                    .toList());
+    List<List<Value>> actual =
+        stage.runPlan(new PlanNode.Sort(new PlanNode.ExchangeSource(0, types), keys, null, null), 1);
+    assertThat(actual.equals(rows.stream().sorted(createComparator(keys)).toList())).isTrue();
+    assertThat(stage.getSpilledBytes()).isGreaterThan(4000L * 21_000);
+  }
+
+  @Test
+  void appliesOffsetAndLimit() {
+    assertThat(runLimit(2500, 3000)).isEqualTo(createSequence(2500, 5500));
+    assertThat(runLimit(9990, 100)).isEqualTo(createSequence(9990, 10_000));
+    assertThat(runLimit(0, 0)).isEmpty();
+    assertThatThrownBy(() -> runLimit(0, -1))
+        .isInstanceOfSatisfying(
+            QueryException.class,
+            error -> assertThat(error.getSqlState()).isEqualTo(SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE));
+  }
+
+  private static List<List<Value>> runLimit(long offset, long limit) {
+    List<DataType> types = List.of(DataType.BIGINT);
+    PlanNode plan =
+        new PlanNode.Limit(
+            new PlanNode.ExchangeSource(0, types), Expressions.createBigint(offset), Expressions.createBigint(limit));
+    return new SimulatedStage(0, AMPLE_MEMORY_BYTES)
+        .setInput(0, RandomRows.createBatches(types, createSequence(0, 10_000), new SplittableRandom(0)))
+        .runPlan(plan, 1);
+  }
+
+  private static List<List<Value>> createSequence(int start, int end) {
+    return IntStream.range(start, end).mapToObj(value -> List.of(Value.fromLong(value))).toList();
+  }
+
+  private static SimulatedStage checkRandomSort(int seed, int rowCount, Long limit, long memoryBytes) {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<DataType> types = new ArrayList<>();
+    List<SortKey> keys = new ArrayList<>();
+    List<List<Value>> rows = new ArrayList<>();
+    IntStream.range(0, rowCount).forEach(_ -> rows.add(new ArrayList<>()));
+    int columnCount = rowCount > 100_000 ? 3 : 1 + random.nextInt(3);
+    for (int column = 0; column < columnCount; column++) {
+      DataType type = TYPES.get(random.nextInt(TYPES.size()));
+      types.add(type);
+      keys.add(new SortKey(new ColumnReference(column, type), random.nextBoolean(), random.nextBoolean()));
+      List<Value> values = RandomRows.createValues(type, random.nextBoolean() ? 5 : rowCount + 1, random);
+      double nullShare = random.nextBoolean() ? 0 : 0.3;
+      rows.forEach(row -> row.add(random.nextDouble() < nullShare ? Values.NULL : values.get(random.nextInt(values.size()))));
+    }
+    Expression limitExpression = limit == null ? null : Expressions.createBigint(limit);
+    SimulatedStage stage =
+        new SimulatedStage(seed, memoryBytes).setInput(0, RandomRows.createBatches(types, rows, random));
+    List<List<Value>> actual =
+        stage.runPlan(new PlanNode.Sort(new PlanNode.ExchangeSource(0, types), keys, null, limitExpression), 1);
+    List<List<Value>> expected =
+        rows.stream().sorted(createComparator(keys)).limit(limit == null ? rowCount : limit).toList();
+    assertThat(actual.equals(expected)).as("seed=%d, keys=%s", seed, keys).isTrue();
+    return stage;
+  }
+
+  private static Comparator<List<Value>> createComparator(List<SortKey> keys) {
+    Comparator<List<Value>> comparator = (_, _) -> 0;
+    for (SortKey key : keys) {
+      Comparator<Value> order = (left, right) -> ValueOrder.compareValues(key.column().type(), left, right);
+      order = key.descending() ? order.reversed() : order;
+      comparator =
+          comparator.thenComparing(
+              row -> row.get(key.column().index()).isNull() ? null : row.get(key.column().index()),
+              key.nullsFirst() ? Comparator.nullsFirst(order) : Comparator.nullsLast(order));
+    }
+    for (SortKey key : keys) {
+      DataType rawType = SortWord.getRawType(key.column().type());
+      comparator =
+          comparator.thenComparing(
+              row -> row.get(key.column().index()), (left, right) -> ValueOrder.compareValues(rawType, left, right));
+    }
+    return comparator;
+  }
+}
