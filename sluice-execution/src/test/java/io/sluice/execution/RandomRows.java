@@ -111,8 +111,10 @@ public final class RandomRows {
       case ARRAY ->
           ArrayCodec.encodeArray(
               type.getElementType(),
-              Stream.generate(
-                      () -> random.nextInt(6) == 0 ? Values.NULL : createValue(type.getElementType(), bitCount, random))
+              Stream.generate(() ->
+                      random.nextInt(6) == 0
+                          ? Values.NULL
+                          : createValue(type.getElementType(), bitCount, random))
                   .limit(random.nextInt(4))
                   .toList());
       default -> Value.fromLong(number);

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * ends. The rows are complete when one instance has seen the end and no reader remains, so an
  * instance that starts later, or never, delays nobody. A reader that closes may take rows with it.
  * That happens only when the query fails or the stage's consumer has closed, so the build never
- * completes, and the other instances wait for the same event. The last to close releases everything.
+ * completes, and the other instances wait for the same event. The last to close releases
+ * everything.
  */
 final class JoinBuild {
   private final JoinFactory join;

@@ -56,24 +56,35 @@ final class JoinOperatorTest {
       int keyCount = random.nextInt(4) == 0 ? 0 : 1 + random.nextInt(2);
       int maxRowCount = keyCount > 0 && seed % 20 == 0 ? 12_000 : seed % 3 == 0 ? 4 : 150;
       List<DataType> keyTypes =
-          IntStream.range(0, keyCount).mapToObj(_ -> KEY_TYPES.get(random.nextInt(KEY_TYPES.size()))).toList();
+          IntStream.range(0, keyCount)
+              .mapToObj(_ -> KEY_TYPES.get(random.nextInt(KEY_TYPES.size())))
+              .toList();
       int distinctCount = maxRowCount > 1000 || random.nextBoolean() ? maxRowCount : 6;
       List<List<Value>> domains =
           keyTypes.stream()
-              .map(keyType -> maxRowCount > 1000 ? createSequence(keyType, distinctCount, random) : RandomRows.createValues(keyType, distinctCount, random))
+              .map(keyType ->
+                  maxRowCount > 1000
+                      ? createSequence(keyType, distinctCount, random)
+                      : RandomRows.createValues(keyType, distinctCount, random))
               .toList();
       double nullShare = random.nextBoolean() ? 0 : 2.0 / distinctCount;
       IntFunction<List<Value>> keys =
           _ -> {
             int index = random.nextInt(distinctCount);
-            return domains.stream().map(domain -> random.nextDouble() < nullShare ? Values.NULL : domain.get(index)).toList();
+            return domains.stream()
+                .map(domain -> random.nextDouble() < nullShare ? Values.NULL : domain.get(index))
+                .toList();
           };
-      Scenario scenario = new Scenario(type, keyTypes, Condition.values()[random.nextInt(3)], random);
+      Scenario scenario =
+          new Scenario(type, keyTypes, Condition.values()[random.nextInt(3)], random);
       scenario.left = createRows(random.nextInt(maxRowCount), keys, 8, random);
       scenario.right = createRows(random.nextInt(maxRowCount), keys, 8, random);
       if (random.nextBoolean()) {
         Map<List<Value>, List<Value>> rowsByKey = new HashMap<>();
-        scenario.right = scenario.right.stream().filter(row -> rowsByKey.put(row.subList(0, keyCount), row) == null).toList();
+        scenario.right =
+            scenario.right.stream()
+                .filter(row -> rowsByKey.put(row.subList(0, keyCount), row) == null)
+                .toList();
       }
       scenario.checkResult(AMPLE_MEMORY_BYTES);
     }
@@ -83,17 +94,23 @@ final class JoinOperatorTest {
   @EnumSource(JoinType.class)
   void spillsDiverseKeys(JoinType type) {
     SplittableRandom random = new SplittableRandom(type.ordinal());
-    Scenario scenario = new Scenario(type, List.of(DataType.BIGINT), Condition.values()[type.ordinal() % 2], random);
-    scenario.left = createRows(20_000, _ -> List.of(Value.fromLong(random.nextInt(60_000))), 8, random);
+    Scenario scenario =
+        new Scenario(
+            type, List.of(DataType.BIGINT), Condition.values()[type.ordinal() % 2], random);
+    scenario.left =
+        createRows(20_000, _ -> List.of(Value.fromLong(random.nextInt(60_000))), 8, random);
     scenario.right = createRows(40_000, row -> List.of(Value.fromLong(row)), 60, random);
-    assertThat(scenario.checkResult(SCARCE_MEMORY_BYTES + (2 << 20)).getSpilledBytes()).isPositive();
+    assertThat(scenario.checkResult(SCARCE_MEMORY_BYTES + (2 << 20)).getSpilledBytes())
+        .isPositive();
   }
 
   @ParameterizedTest
   @EnumSource(JoinType.class)
   void spillsOneKeyThatExceedsMemory(JoinType type) {
     SplittableRandom random = new SplittableRandom(type.ordinal());
-    Scenario scenario = new Scenario(type, List.of(DataType.BIGINT), Condition.values()[type.ordinal() / 2 % 2], random);
+    Scenario scenario =
+        new Scenario(
+            type, List.of(DataType.BIGINT), Condition.values()[type.ordinal() / 2 % 2], random);
     scenario.instanceCount = 1;
     scenario.left = createRows(60, row -> List.of(Value.fromLong(row / 2)), 8, random);
     scenario.right = createRows(50_000, _ -> List.of(Value.fromLong(7)), 60, random);
@@ -103,18 +120,24 @@ final class JoinOperatorTest {
   @Test
   void partitionsRecursively() {
     SplittableRandom random = new SplittableRandom(1);
-    Scenario scenario = new Scenario(JoinType.FULL, List.of(DataType.BIGINT), Condition.NONE, random);
+    Scenario scenario =
+        new Scenario(JoinType.FULL, List.of(DataType.BIGINT), Condition.NONE, random);
     // Keys of only two partitions, each of which is many times the memory.
     long[] keys =
         IntStream.range(0, 2_000_000)
             .asLongStream()
-            .filter(key -> PartitionedSpiller.computePartition(VectorHasher.combineHashes(0, VectorHasher.hashLong(key)), 0) < 2)
+            .filter(key ->
+                PartitionedSpiller.computePartition(
+                        VectorHasher.combineHashes(0, VectorHasher.hashLong(key)), 0)
+                    < 2)
             .limit(200_000)
             .toArray();
-    scenario.left = createRows(5000, row -> List.of(Value.fromLong(keys[40 * row] + row % 2)), 8, random);
+    scenario.left =
+        createRows(5000, row -> List.of(Value.fromLong(keys[40 * row] + row % 2)), 8, random);
     scenario.right = createRows(keys.length, row -> List.of(Value.fromLong(keys[row])), 60, random);
     long rightBytes = 80L * keys.length;
-    assertThat(scenario.checkResult(SCARCE_MEMORY_BYTES).getSpilledBytes()).isGreaterThan(2 * rightBytes);
+    assertThat(scenario.checkResult(SCARCE_MEMORY_BYTES).getSpilledBytes())
+        .isGreaterThan(2 * rightBytes);
   }
 
   @ParameterizedTest
@@ -127,7 +150,8 @@ final class JoinOperatorTest {
           long secondHash = -VectorHasher.combineHashes(VectorHasher.hashLong(first), 0);
           return List.of(Value.fromLong(first), Value.fromLong(invertHash(secondHash)));
         };
-    Scenario scenario = new Scenario(type, List.of(DataType.BIGINT, DataType.BIGINT), Condition.NONE, random);
+    Scenario scenario =
+        new Scenario(type, List.of(DataType.BIGINT, DataType.BIGINT), Condition.NONE, random);
     scenario.left = createRows(100, _ -> createKey.apply(random.nextLong(30)), 8, random);
     scenario.right = createRows(20, row -> createKey.apply((long) row), 8, random);
     scenario.checkResult(AMPLE_MEMORY_BYTES);
@@ -136,13 +160,17 @@ final class JoinOperatorTest {
   @Test
   void releasesEverythingWhenCancelled() {
     SplittableRandom random = new SplittableRandom(1);
-    Scenario scenario = new Scenario(JoinType.LEFT, List.of(DataType.BIGINT), Condition.NONE, random);
+    Scenario scenario =
+        new Scenario(JoinType.LEFT, List.of(DataType.BIGINT), Condition.NONE, random);
     scenario.instanceCount = 3;
     scenario.left = createRows(5000, row -> List.of(Value.fromLong(row)), 8, random);
     scenario.right = createRows(40_000, row -> List.of(Value.fromLong(row)), 60, random);
     for (int exponent = 10; exponent < 30; exponent += 2) {
       long memoryBytes = exponent % 4 == 0 ? AMPLE_MEMORY_BYTES : SCARCE_MEMORY_BYTES + (2 << 20);
-      scenario.createStage(memoryBytes).cancelAfter(1L << exponent).runPlan(scenario.createPlan(), 3);
+      scenario
+          .createStage(memoryBytes)
+          .cancelAfter(1L << exponent)
+          .runPlan(scenario.createPlan(), 3);
     }
   }
 
@@ -166,13 +194,12 @@ final class JoinOperatorTest {
   private static List<Value> createSequence(DataType type, int count, SplittableRandom random) {
     long stride = 1L << random.nextInt(50);
     return IntStream.range(0, count)
-        .mapToObj(
-            index ->
-                switch (type.getLayout()) {
-                  case INT64 -> Value.fromLong(index * stride);
-                  case INT128 -> (Value) new Value.Int128(index % 7, index * stride);
-                  case BYTES -> Value.fromText("key " + index);
-                })
+        .mapToObj(index ->
+            switch (type.getLayout()) {
+              case INT64 -> Value.fromLong(index * stride);
+              case INT128 -> (Value) new Value.Int128(index % 7, index * stride);
+              case BYTES -> Value.fromText("key " + index);
+            })
         .toList();
   }
 
@@ -183,7 +210,10 @@ final class JoinOperatorTest {
     for (int index = 0; index < rowCount; index++) {
       List<Value> row = new ArrayList<>(keys.apply(index));
       row.add(random.nextInt(10) == 0 ? Values.NULL : Value.fromLong(random.nextInt(100)));
-      row.add(random.nextInt(30) == 0 ? Values.NULL : Value.fromText("x".repeat(stringLength) + random.nextInt(stringCount)));
+      row.add(
+          random.nextInt(30) == 0
+              ? Values.NULL
+              : Value.fromText("x".repeat(stringLength) + random.nextInt(stringCount)));
       rows.add(row);
     }
     return rows;
@@ -216,7 +246,8 @@ final class JoinOperatorTest {
       SimulatedStage stage = createStage(memoryBytes);
       List<List<Value>> expected = ReferenceJoin.joinRows(plan, left, right, createPredicate());
       if (expected == null) {
-        assertThatThrownBy(() -> stage.runPlan(plan, instanceCount)).hasMessageContaining("more than one row");
+        assertThatThrownBy(() -> stage.runPlan(plan, instanceCount))
+            .hasMessageContaining("more than one row");
       } else {
         assertThat(countRows(stage.runPlan(plan, instanceCount)).equals(countRows(expected)))
             .as("plan=%s, left_row_count=%d, right_row_count=%d", plan, left.size(), right.size())
@@ -234,7 +265,8 @@ final class JoinOperatorTest {
 
     PlanNode.Join createPlan() {
       int width = types.size();
-      int outputEnd = type == JoinType.MARK ? width + 1 : type.outputsRightColumns() ? 2 * width : width;
+      int outputEnd =
+          type == JoinType.MARK ? width + 1 : type.outputsRightColumns() ? 2 * width : width;
       return new PlanNode.Join(
           type,
           new PlanNode.ExchangeSource(0, types),
@@ -243,18 +275,23 @@ final class JoinOperatorTest {
           createCondition(),
           IntStream.range(type.outputsLeftColumns() ? 0 : width, outputEnd).boxed().toList(),
           instanceCount > 1,
-          keyCount == 0 || type.keepsUnmatchedLeftRows() ? List.of() : List.of(new RuntimeFilter(0, 0)));
+          keyCount == 0 || type.keepsUnmatchedLeftRows()
+              ? List.of()
+              : List.of(new RuntimeFilter(0, 0)));
     }
 
     private Expression createCondition() {
       Expression leftNumber = new ColumnReference(keyCount, DataType.BIGINT);
       Expression rightNumber = new ColumnReference(types.size() + keyCount, DataType.BIGINT);
       Expression less = Expressions.createPredicate("<", leftNumber, rightNumber);
-      Expression lowered = Expressions.createCall("-", DataType.BIGINT, rightNumber, Expressions.createBigint(5));
+      Expression lowered =
+          Expressions.createCall("-", DataType.BIGINT, rightNumber, Expressions.createBigint(5));
       return switch (condition) {
         case NONE -> null;
         case LESS -> less;
-        case BAND -> Expressions.combineConjuncts(List.of(Expressions.createPredicate(">=", leftNumber, lowered), less));
+        case BAND ->
+            Expressions.combineConjuncts(
+                List.of(Expressions.createPredicate(">=", leftNumber, lowered), less));
       };
     }
 
@@ -278,11 +315,14 @@ final class JoinOperatorTest {
       }
       int[] rows = new int[batch.getRowCount()];
       BatchBuilder builder = new BatchBuilder(types);
-      for (int index = 0, count = filter.selectRows(batch.getColumn(0), rows.length, rows); index < count; index++) {
+      for (int index = 0, count = filter.selectRows(batch.getColumn(0), rows.length, rows);
+          index < count;
+          index++) {
         boolean accepted =
             switch (batch.getColumn(0).getValue(rows[index])) {
               case Value.Null _ -> filter.acceptsNulls();
-              case Value.Int64(long key) -> key >= filter.getLowerBound() && key <= filter.getUpperBound();
+              case Value.Int64(long key) ->
+                  key >= filter.getLowerBound() && key <= filter.getUpperBound();
               default -> true;
             };
         builder.appendRows(batch, rows, index, accepted ? 1 : 0);

@@ -29,7 +29,8 @@ final class ReferenceJoin {
     Map<List<Value>, List<Integer>> rightRowsByKey = new HashMap<>();
     for (int index = 0; index < rightRows.size(); index++) {
       List<Value> row = rightRows.get(index);
-      if (join.keys().stream().allMatch(key -> key.nullsMatch() || !row.get(key.rightIndex()).isNull())) {
+      if (join.keys().stream()
+          .allMatch(key -> key.nullsMatch() || !row.get(key.rightIndex()).isNull())) {
         List<Value> key = join.keys().stream().map(JoinKey::rightIndex).map(row::get).toList();
         rightRowsByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(index);
       }
@@ -64,7 +65,8 @@ final class ReferenceJoin {
     return result;
   }
 
-  private static List<Value> selectOutputs(PlanNode.Join join, List<Value> left, List<Value> right) {
+  private static List<Value> selectOutputs(
+      PlanNode.Join join, List<Value> left, List<Value> right) {
     return join.outputIndexes().stream()
         .map(index -> index < left.size() ? left.get(index) : right.get(index - left.size()))
         .toList();

@@ -82,10 +82,14 @@ final class SortOperatorTest {
                 0,
                 IntStream.range(0, 400)
                     .boxed()
-                    .flatMap(index -> RandomRows.createBatches(types, rows.subList(10 * index, 10 * index + 10), random).stream())
+                    .flatMap(index ->
+                        RandomRows.createBatches(
+                            types, rows.subList(10 * index, 10 * index + 10), random)
+                            .stream())
                     .toList());
     List<List<Value>> actual =
-        stage.runPlan(new PlanNode.Sort(new PlanNode.ExchangeSource(0, types), keys, null, null), 1);
+        stage.runPlan(
+            new PlanNode.Sort(new PlanNode.ExchangeSource(0, types), keys, null, null), 1);
     assertThat(actual.equals(rows.stream().sorted(createComparator(keys)).toList())).isTrue();
     assertThat(stage.getSpilledBytes()).isGreaterThan(4000L * 21_000);
   }
@@ -98,16 +102,21 @@ final class SortOperatorTest {
     assertThatThrownBy(() -> runLimit(0, -1))
         .isInstanceOfSatisfying(
             QueryException.class,
-            error -> assertThat(error.getSqlState()).isEqualTo(SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE));
+            error ->
+                assertThat(error.getSqlState())
+                    .isEqualTo(SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE));
   }
 
   private static List<List<Value>> runLimit(long offset, long limit) {
     List<DataType> types = List.of(DataType.BIGINT);
     PlanNode plan =
         new PlanNode.Limit(
-            new PlanNode.ExchangeSource(0, types), Expressions.createBigint(offset), Expressions.createBigint(limit));
+            new PlanNode.ExchangeSource(0, types),
+            Expressions.createBigint(offset),
+            Expressions.createBigint(limit));
     return new SimulatedStage(0, AMPLE_MEMORY_BYTES)
-        .setInput(0, RandomRows.createBatches(types, createSequence(0, 10_000), new SplittableRandom(0)))
+        .setInput(
+            0, RandomRows.createBatches(types, createSequence(0, 10_000), new SplittableRandom(0)))
         .runPlan(plan, 1);
   }
 
@@ -115,7 +124,8 @@ final class SortOperatorTest {
     return IntStream.range(start, end).mapToObj(value -> List.of(Value.fromLong(value))).toList();
   }
 
-  private static SimulatedStage checkRandomSort(int seed, int rowCount, Long limit, long memoryBytes) {
+  private static SimulatedStage checkRandomSort(
+      int seed, int rowCount, Long limit, long memoryBytes) {
     SplittableRandom random = new SplittableRandom(seed);
     List<DataType> types = new ArrayList<>();
     List<SortKey> keys = new ArrayList<>();
@@ -125,18 +135,31 @@ final class SortOperatorTest {
     for (int column = 0; column < columnCount; column++) {
       DataType type = TYPES.get(random.nextInt(TYPES.size()));
       types.add(type);
-      keys.add(new SortKey(new ColumnReference(column, type), random.nextBoolean(), random.nextBoolean()));
-      List<Value> values = RandomRows.createValues(type, random.nextBoolean() ? 5 : rowCount + 1, random);
+      keys.add(
+          new SortKey(
+              new ColumnReference(column, type), random.nextBoolean(), random.nextBoolean()));
+      List<Value> values =
+          RandomRows.createValues(type, random.nextBoolean() ? 5 : rowCount + 1, random);
       double nullShare = random.nextBoolean() ? 0 : 0.3;
-      rows.forEach(row -> row.add(random.nextDouble() < nullShare ? Values.NULL : values.get(random.nextInt(values.size()))));
+      rows.forEach(row ->
+          row.add(
+              random.nextDouble() < nullShare
+                  ? Values.NULL
+                  : values.get(random.nextInt(values.size()))));
     }
     Expression limitExpression = limit == null ? null : Expressions.createBigint(limit);
     SimulatedStage stage =
-        new SimulatedStage(seed, memoryBytes).setInput(0, RandomRows.createBatches(types, rows, random));
+        new SimulatedStage(seed, memoryBytes)
+            .setInput(0, RandomRows.createBatches(types, rows, random));
     List<List<Value>> actual =
-        stage.runPlan(new PlanNode.Sort(new PlanNode.ExchangeSource(0, types), keys, null, limitExpression), 1);
+        stage.runPlan(
+            new PlanNode.Sort(new PlanNode.ExchangeSource(0, types), keys, null, limitExpression),
+            1);
     List<List<Value>> expected =
-        rows.stream().sorted(createComparator(keys)).limit(limit == null ? rowCount : limit).toList();
+        rows.stream()
+            .sorted(createComparator(keys))
+            .limit(limit == null ? rowCount : limit)
+            .toList();
     assertThat(actual.equals(expected)).as("seed=%d, keys=%s", seed, keys).isTrue();
     return stage;
   }
@@ -144,7 +167,8 @@ final class SortOperatorTest {
   private static Comparator<List<Value>> createComparator(List<SortKey> keys) {
     Comparator<List<Value>> comparator = (_, _) -> 0;
     for (SortKey key : keys) {
-      Comparator<Value> order = (left, right) -> ValueOrder.compareValues(key.column().type(), left, right);
+      Comparator<Value> order =
+          (left, right) -> ValueOrder.compareValues(key.column().type(), left, right);
       order = key.descending() ? order.reversed() : order;
       comparator =
           comparator.thenComparing(
@@ -155,7 +179,8 @@ final class SortOperatorTest {
       DataType rawType = SortWord.getRawType(key.column().type());
       comparator =
           comparator.thenComparing(
-              row -> row.get(key.column().index()), (left, right) -> ValueOrder.compareValues(rawType, left, right));
+              row -> row.get(key.column().index()),
+              (left, right) -> ValueOrder.compareValues(rawType, left, right));
     }
     return comparator;
   }

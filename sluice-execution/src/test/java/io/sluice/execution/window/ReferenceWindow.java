@@ -40,7 +40,8 @@ final class ReferenceWindow {
       case "rank" -> Value.fromLong(peerStart + 1L);
       case "dense_rank" -> Value.fromLong(peerGroups[row] + 1);
       case "percent_rank" -> Value.fromDouble(size == 1 ? 0 : peerStart / (size - 1.0));
-      case "cume_dist" -> Value.fromDouble(findFirst(other -> peerGroups[other] > peerGroups[row]) / (double) size);
+      case "cume_dist" ->
+          Value.fromDouble(findFirst(other -> peerGroups[other] > peerGroups[row]) / (double) size);
       case "ntile" -> {
         long bucketCount = getArgument(call, 0, row).toLong();
         long bucket = 0;
@@ -55,7 +56,9 @@ final class ReferenceWindow {
           yield offset;
         }
         long source = row + (call.name().equals("lag") ? -offset.toLong() : offset.toLong());
-        yield source < 0 || source >= size ? getArgument(call, 2, row) : getArgument(call, 0, (int) source);
+        yield source < 0 || source >= size
+            ? getArgument(call, 2, row)
+            : getArgument(call, 0, (int) source);
       }
       case "first_value" -> start == end ? Values.NULL : getArgument(call, 0, start);
       case "last_value" -> start == end ? Values.NULL : getArgument(call, 0, end - 1);
@@ -70,7 +73,8 @@ final class ReferenceWindow {
   private Value computeAggregate(WindowCall call, int start, int end) {
     List<Value> values =
         rows.subList(start, end).stream()
-            .filter(row -> call.filter() == null || row.get(call.filter().index()).equals(Values.TRUE))
+            .filter(
+                row -> call.filter() == null || row.get(call.filter().index()).equals(Values.TRUE))
             .map(row -> evaluate(call.arguments().getFirst(), row))
             .filter(value -> !value.isNull())
             .toList();
@@ -84,7 +88,8 @@ final class ReferenceWindow {
       return Value.fromText(values.stream().map(Value::toText).collect(Collectors.joining(",")));
     }
     if (call.name().equals("max")) {
-      return Value.fromText(values.stream().map(Value::toText).max(String::compareTo).orElseThrow());
+      return Value.fromText(
+          values.stream().map(Value::toText).max(String::compareTo).orElseThrow());
     }
     LongSummaryStatistics statistics = values.stream().mapToLong(Value::toLong).summaryStatistics();
     return Value.fromLong(call.name().equals("sum") ? statistics.getSum() : statistics.getMin());
@@ -92,14 +97,23 @@ final class ReferenceWindow {
 
   /** {@code strictness} is 0 for the first row of the frame, and 1 for the row after it. */
   private int findEdge(WindowCall call, FrameBound bound, int row, int strictness) {
-    if (bound.kind() == BoundKind.UNBOUNDED_PRECEDING || bound.kind() == BoundKind.UNBOUNDED_FOLLOWING) {
+    if (bound.kind() == BoundKind.UNBOUNDED_PRECEDING
+        || bound.kind() == BoundKind.UNBOUNDED_FOLLOWING) {
       return bound.kind() == BoundKind.UNBOUNDED_PRECEDING ? 0 : rows.size();
     }
     Value offset = bound.offset() == null ? null : evaluate(bound.offset(), rows.get(row));
     if (call.frame().unit() == WindowCall.FrameUnit.RANGE && offset != null) {
-      return findFirst(other -> direction * Long.compare(getOrderValue(rows.get(other).get(orderIndex)), getOrderValue(offset)) >= strictness);
+      return findFirst(other ->
+          direction
+                  * Long.compare(
+                      getOrderValue(rows.get(other).get(orderIndex)), getOrderValue(offset))
+              >= strictness);
     }
-    long distance = strictness + (offset == null ? 0 : offset.toLong() * (bound.kind() == BoundKind.PRECEDING ? -1 : 1));
+    long distance =
+        strictness
+            + (offset == null
+                ? 0
+                : offset.toLong() * (bound.kind() == BoundKind.PRECEDING ? -1 : 1));
     return call.frame().unit() == WindowCall.FrameUnit.ROWS
         ? findFirst(other -> other >= row + distance)
         : findFirst(other -> peerGroups[other] >= peerGroups[row] + distance);

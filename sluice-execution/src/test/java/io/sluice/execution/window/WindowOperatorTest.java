@@ -36,9 +36,18 @@ final class WindowOperatorTest {
 
   private static final ColumnReference LATER = new ColumnReference(6, DataType.BIGINT);
   private static final List<DataType> TYPES =
-      List.of(DataType.TEXT, ORDER.type(), NUMBER.type(), TEXT.type(), FLAG.type(), EARLIER.type(), LATER.type());
-  private static final FrameBound PARTITION_START = new FrameBound(BoundKind.UNBOUNDED_PRECEDING, null);
-  private static final FrameBound PARTITION_END = new FrameBound(BoundKind.UNBOUNDED_FOLLOWING, null);
+      List.of(
+          DataType.TEXT,
+          ORDER.type(),
+          NUMBER.type(),
+          TEXT.type(),
+          FLAG.type(),
+          EARLIER.type(),
+          LATER.type());
+  private static final FrameBound PARTITION_START =
+      new FrameBound(BoundKind.UNBOUNDED_PRECEDING, null);
+  private static final FrameBound PARTITION_END =
+      new FrameBound(BoundKind.UNBOUNDED_FOLLOWING, null);
   private static final FrameBound CURRENT_ROW = new FrameBound(BoundKind.CURRENT_ROW, null);
 
   @Test
@@ -47,7 +56,8 @@ final class WindowOperatorTest {
       SplittableRandom random = new SplittableRandom(seed);
       int partitionCount = 1 + random.nextInt(seed % 2 == 0 ? 3 : 30);
       List<WindowCall> calls = listCalls(createFrame(random), random);
-      checkResults(calls, partitionCount, 1 + random.nextInt(150 / partitionCount), 1L << 30, random);
+      checkResults(
+          calls, partitionCount, 1 + random.nextInt(150 / partitionCount), 1L << 30, random);
     }
   }
 
@@ -59,42 +69,71 @@ final class WindowOperatorTest {
             createCall("cume_dist", remainder, DataType.DOUBLE),
             createCall("lag", remainder, DataType.TEXT, TEXT, createBigint(50_000), TEXT),
             createCall("last_value", remainder, DataType.TEXT, TEXT),
-            createCall("sum", new Frame(FrameUnit.RANGE, new FrameBound(BoundKind.PRECEDING, EARLIER), CURRENT_ROW), DataType.BIGINT, NUMBER));
-    assertThat(checkResults(calls, 1, 100_000, 6 << 20, new SplittableRandom(1)).getSpilledBytes()).isPositive();
+            createCall(
+                "sum",
+                new Frame(
+                    FrameUnit.RANGE, new FrameBound(BoundKind.PRECEDING, EARLIER), CURRENT_ROW),
+                DataType.BIGINT,
+                NUMBER));
+    assertThat(checkResults(calls, 1, 100_000, 6 << 20, new SplittableRandom(1)).getSpilledBytes())
+        .isPositive();
   }
 
   @Test
   void slidesOverSpilledBlocks() {
     int rowCount = 200_000;
     List<DataType> types = List.of(DataType.INTEGER);
-    List<List<Value>> rows = IntStream.range(0, rowCount).mapToObj(row -> List.of(Value.fromLong(row))).toList();
+    List<List<Value>> rows =
+        IntStream.range(0, rowCount).mapToObj(row -> List.of(Value.fromLong(row))).toList();
     WindowCall call =
-        createCall("sum", new Frame(FrameUnit.ROWS, CURRENT_ROW, PARTITION_END), DataType.BIGINT, new ColumnReference(0, DataType.INTEGER));
+        createCall(
+            "sum",
+            new Frame(FrameUnit.ROWS, CURRENT_ROW, PARTITION_END),
+            DataType.BIGINT,
+            new ColumnReference(0, DataType.INTEGER));
     SimulatedStage stage =
-        new SimulatedStage(1, 4 << 20).setInput(0, RandomRows.createBatches(types, rows, new SplittableRandom(1)));
+        new SimulatedStage(1, 4 << 20)
+            .setInput(0, RandomRows.createBatches(types, rows, new SplittableRandom(1)));
     List<List<Value>> result =
-        stage.runPlan(new PlanNode.Window(new PlanNode.ExchangeSource(0, types), List.of(), List.of(), List.of(call)), 1);
+        stage.runPlan(
+            new PlanNode.Window(
+                new PlanNode.ExchangeSource(0, types), List.of(), List.of(), List.of(call)),
+            1);
     assertThat(result.stream().mapToLong(row -> row.get(1).toLong()).toArray())
-        .isEqualTo(IntStream.range(0, rowCount).mapToLong(row -> (row + rowCount - 1L) * (rowCount - row) / 2).toArray());
+        .isEqualTo(
+            IntStream.range(0, rowCount)
+                .mapToLong(row -> (row + rowCount - 1L) * (rowCount - row) / 2)
+                .toArray());
     assertThat(stage.getSpilledBytes()).isPositive();
   }
 
   @Test
   void streamsBoundedFramesWithoutSpilling() {
-    Frame frame = new Frame(FrameUnit.ROWS, new FrameBound(BoundKind.PRECEDING, createBigint(3)), CURRENT_ROW);
+    Frame frame =
+        new Frame(
+            FrameUnit.ROWS, new FrameBound(BoundKind.PRECEDING, createBigint(3)), CURRENT_ROW);
     List<WindowCall> calls =
-        List.of(createCall("rank", frame, DataType.BIGINT), createCall("min", frame, DataType.INTEGER, NUMBER));
-    assertThat(checkResults(calls, 1, 100_000, 4 << 20, new SplittableRandom(1)).getSpilledBytes()).isZero();
+        List.of(
+            createCall("rank", frame, DataType.BIGINT),
+            createCall("min", frame, DataType.INTEGER, NUMBER));
+    assertThat(checkResults(calls, 1, 100_000, 4 << 20, new SplittableRandom(1)).getSpilledBytes())
+        .isZero();
   }
 
   @Test
   void rejectsInvalidOffsets() {
-    assertFails(createCall("ntile", Frame.DEFAULT, DataType.INTEGER, createBigint(0)), "bucket_count=0");
-    assertFails(createCall("nth_value", Frame.DEFAULT, DataType.TEXT, TEXT, createBigint(0)), "n=0");
-    Frame rows = new Frame(FrameUnit.ROWS, new FrameBound(BoundKind.PRECEDING, createBigint(-1)), CURRENT_ROW);
+    assertFails(
+        createCall("ntile", Frame.DEFAULT, DataType.INTEGER, createBigint(0)), "bucket_count=0");
+    assertFails(
+        createCall("nth_value", Frame.DEFAULT, DataType.TEXT, TEXT, createBigint(0)), "n=0");
+    Frame rows =
+        new Frame(
+            FrameUnit.ROWS, new FrameBound(BoundKind.PRECEDING, createBigint(-1)), CURRENT_ROW);
     assertFails(createCall("count", rows, DataType.BIGINT, TEXT), "offset=-1");
-    Frame range = new Frame(FrameUnit.RANGE, new FrameBound(BoundKind.PRECEDING, LATER), CURRENT_ROW);
-    assertFails(createCall("count", range, DataType.BIGINT, TEXT), "invalid preceding or following size");
+    Frame range =
+        new Frame(FrameUnit.RANGE, new FrameBound(BoundKind.PRECEDING, LATER), CURRENT_ROW);
+    assertFails(
+        createCall("count", range, DataType.BIGINT, TEXT), "invalid preceding or following size");
   }
 
   private static void assertFails(WindowCall call, String message) {
@@ -103,31 +142,46 @@ final class WindowOperatorTest {
   }
 
   private static SimulatedStage checkResults(
-      List<WindowCall> calls, int partitionCount, int partitionSize, long memoryBytes, SplittableRandom random) {
+      List<WindowCall> calls,
+      int partitionCount,
+      int partitionSize,
+      long memoryBytes,
+      SplittableRandom random) {
     int direction = random.nextBoolean() ? 1 : -1;
     List<List<List<Value>>> partitions =
-        IntStream.range(0, partitionCount).mapToObj(index -> createPartition(index, partitionSize, direction, random)).toList();
+        IntStream.range(0, partitionCount)
+            .mapToObj(index -> createPartition(index, partitionSize, direction, random))
+            .toList();
     List<SortKey> order = List.of(new SortKey(ORDER, direction < 0, direction < 0));
     SimulatedStage stage =
         new SimulatedStage(random.nextLong(), memoryBytes)
-            .setInput(0, RandomRows.createBatches(TYPES, partitions.stream().flatMap(List::stream).toList(), random));
+            .setInput(
+                0,
+                RandomRows.createBatches(
+                    TYPES, partitions.stream().flatMap(List::stream).toList(), random));
     List<List<Value>> actual =
-        stage.runPlan(new PlanNode.Window(new PlanNode.ExchangeSource(0, TYPES), List.of(0), order, calls), 1);
+        stage.runPlan(
+            new PlanNode.Window(new PlanNode.ExchangeSource(0, TYPES), List.of(0), order, calls),
+            1);
     assertThat(actual).hasSize(partitionCount * partitionSize);
     for (int index = 0; index < partitionCount; index++) {
-      ReferenceWindow reference = new ReferenceWindow(partitions.get(index), ORDER.index(), direction);
+      ReferenceWindow reference =
+          new ReferenceWindow(partitions.get(index), ORDER.index(), direction);
       for (int row = 0; row < partitionSize; row++) {
         List<Value> expected = new ArrayList<>(partitions.get(index).get(row));
         for (WindowCall call : calls) {
           expected.add(reference.computeResult(call, row));
         }
-        assertThat(actual.get(index * partitionSize + row)).as("row=%d, frame=%s", row, calls.getLast().frame()).isEqualTo(expected);
+        assertThat(actual.get(index * partitionSize + row))
+            .as("row=%d, frame=%s", row, calls.getLast().frame())
+            .isEqualTo(expected);
       }
     }
     return stage;
   }
 
-  private static List<List<Value>> createPartition(int index, int size, int direction, SplittableRandom random) {
+  private static List<List<Value>> createPartition(
+      int index, int size, int direction, SplittableRandom random) {
     List<List<Value>> rows = new ArrayList<>();
     for (int row = 0; row < size; row++) {
       boolean hasKey = random.nextInt(size + 5) >= 3;
@@ -142,16 +196,20 @@ final class WindowOperatorTest {
               hasKey ? Value.fromLong(key - 3L * direction) : Values.NULL,
               hasKey ? Value.fromLong(key + 5L * direction) : Values.NULL));
     }
-    rows.sort(Comparator.comparingLong(row -> direction * ReferenceWindow.getOrderValue(row.get(ORDER.index()))));
+    rows.sort(
+        Comparator.comparingLong(
+            row -> direction * ReferenceWindow.getOrderValue(row.get(ORDER.index()))));
     return rows;
   }
 
   private static Frame createFrame(SplittableRandom random) {
     FrameUnit unit = FrameUnit.values()[random.nextInt(3)];
-    return new Frame(unit, createBound(unit, PARTITION_START, random), createBound(unit, PARTITION_END, random));
+    return new Frame(
+        unit, createBound(unit, PARTITION_START, random), createBound(unit, PARTITION_END, random));
   }
 
-  private static FrameBound createBound(FrameUnit unit, FrameBound unbounded, SplittableRandom random) {
+  private static FrameBound createBound(
+      FrameUnit unit, FrameBound unbounded, SplittableRandom random) {
     Expression count = createBigint(random.nextInt(random.nextBoolean() ? 3 : 60));
     return switch (random.nextInt(4)) {
       case 0 -> unbounded;
@@ -172,7 +230,8 @@ final class WindowOperatorTest {
             createCall("percent_rank", frame, DataType.DOUBLE),
             createCall("cume_dist", frame, DataType.DOUBLE),
             createCall("ntile", frame, DataType.INTEGER, createBigint(1 + random.nextInt(12))),
-            createCall("lag", frame, DataType.TEXT, TEXT, createBigint(random.nextInt(-3, 30)), separator),
+            createCall(
+                "lag", frame, DataType.TEXT, TEXT, createBigint(random.nextInt(-3, 30)), separator),
             createCall("lead", frame, DataType.TEXT, TEXT, NUMBER, TEXT),
             createCall("first_value", frame, DataType.INTEGER, NUMBER),
             createCall("last_value", frame, DataType.TEXT, TEXT),
@@ -185,7 +244,8 @@ final class WindowOperatorTest {
     return random.ints(1 + random.nextInt(5), 0, calls.size()).mapToObj(calls::get).toList();
   }
 
-  private static WindowCall createCall(String name, Frame frame, DataType type, Expression... arguments) {
+  private static WindowCall createCall(
+      String name, Frame frame, DataType type, Expression... arguments) {
     return new WindowCall(name, List.of(arguments), null, frame, type);
   }
 }
