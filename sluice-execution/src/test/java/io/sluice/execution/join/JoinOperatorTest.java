@@ -26,7 +26,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -244,7 +243,7 @@ final class JoinOperatorTest {
     SimulatedStage checkResult(long memoryBytes) {
       PlanNode.Join plan = createPlan();
       SimulatedStage stage = createStage(memoryBytes);
-      List<List<Value>> expected = ReferenceJoin.joinRows(plan, left, right, createPredicate());
+      List<List<Value>> expected = ReferenceJoin.joinRows(plan, left, right, this::testCondition);
       if (expected == null) {
         assertThatThrownBy(() -> stage.runPlan(plan, instanceCount))
             .hasMessageContaining("more than one row");
@@ -295,16 +294,14 @@ final class JoinOperatorTest {
       };
     }
 
-    private BiPredicate<List<Value>, List<Value>> createPredicate() {
-      return (leftRow, rightRow) -> {
-        Value leftNumber = leftRow.get(keyCount);
-        Value rightNumber = rightRow.get(keyCount);
-        if (condition == Condition.NONE || leftNumber.isNull() || rightNumber.isNull()) {
-          return condition == Condition.NONE;
-        }
-        long difference = rightNumber.toLong() - leftNumber.toLong();
-        return difference > 0 && (condition == Condition.LESS || difference <= 5);
-      };
+    private boolean testCondition(List<Value> leftRow, List<Value> rightRow) {
+      Value leftNumber = leftRow.get(keyCount);
+      Value rightNumber = rightRow.get(keyCount);
+      if (condition == Condition.NONE || leftNumber.isNull() || rightNumber.isNull()) {
+        return condition == Condition.NONE;
+      }
+      long difference = rightNumber.toLong() - leftNumber.toLong();
+      return difference > 0 && (condition == Condition.LESS || difference <= 5);
     }
 
     /** Drops every row that a scan may drop. */

@@ -105,8 +105,9 @@ final class ReferenceWindow {
     if (call.frame().unit() == WindowCall.FrameUnit.RANGE && offset != null) {
       return findFirst(other ->
           direction
-                  * Long.compare(
-                      getOrderValue(rows.get(other).get(orderIndex)), getOrderValue(offset))
+                  * Integer.signum(
+                      Long.compare(
+                          getOrderValue(rows.get(other).get(orderIndex)), getOrderValue(offset)))
               >= strictness);
     }
     long distance =
