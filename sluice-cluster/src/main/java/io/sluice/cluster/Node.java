@@ -1,5 +1,6 @@
 package io.sluice.cluster;
 
+import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.QueryService;
 import io.sluice.cluster.config.NodeRole;
@@ -100,6 +101,11 @@ public final class Node implements NodeMonitor {
     return coordinator != null
         ? coordinator.getHealth()
         : new Health(sessions.hasSession(), false, 0);
+  }
+
+  @Override
+  public List<InstanceWait> listWaits() {
+    return sessions.listWaits();
   }
 
   @Override

@@ -18,4 +18,7 @@ public interface NodeMonitor {
   Health getHealth();
 
   List<Metric> collectMetrics();
+
+  /** Returns this node's part of the wait-for graph. */
+  List<InstanceWait> listWaits();
 }

@@ -1,5 +1,6 @@
 package io.sluice.cluster.worker;
 
+import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.protocol.AttemptUsage;
 import io.sluice.cluster.protocol.JoinMessage;
@@ -72,6 +73,14 @@ public final class SessionManager {
     MemoryPool pool = runtime.pool();
     return new NodeUsage(
         pool.getUsedBytes(), pool.getPeakBytes(), pool.getQueryBytes(), liveInstanceCount.sum());
+  }
+
+  public List<InstanceWait> listWaits() {
+    List<InstanceWait> waits = new ArrayList<>();
+    for (CoordinatorSession session : sessions.values()) {
+      session.getAttempts().forEach(attempt -> attempt.collectWaits(waits));
+    }
+    return waits;
   }
 
   /** Ends all sessions, which cancels their attempts. */

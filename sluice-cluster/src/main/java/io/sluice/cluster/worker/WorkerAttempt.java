@@ -1,6 +1,7 @@
 package io.sluice.cluster.worker;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.config.WorkerRuntime;
 import io.sluice.cluster.protocol.Assignment;
 import io.sluice.cluster.protocol.AttemptDefinition;
@@ -26,6 +27,7 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.runtime.scheduler.TaskGroup;
 import io.sluice.runtime.scheduler.TaskStatus;
+import io.sluice.runtime.scheduler.WaitReason;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
 import java.util.ArrayList;
@@ -120,6 +122,18 @@ final class WorkerAttempt implements InstanceListener {
 
   boolean usesWorker(NodeAddress address) {
     return attempt.workers().contains(address);
+  }
+
+  /** Adds the parked instances to {@code waits}. */
+  synchronized void collectWaits(List<InstanceWait> waits) {
+    CompiledPlan plan = attempt.plan().findCompiledPlan();
+    for (Driver driver : drivers) {
+      WaitReason reason = driver.getWaitReason();
+      if (plan != null && reason != null) {
+        waits.add(
+            InstanceWait.create(attempt.attemptId(), plan.plan(), driver.getInstanceId(), reason));
+      }
+    }
   }
 
   /** Adds the attempt's usage to {@code progress} if it has run since the previous report. */

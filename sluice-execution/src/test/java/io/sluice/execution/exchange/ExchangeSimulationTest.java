@@ -6,6 +6,7 @@ import io.sluice.columnar.Batch;
 import io.sluice.execution.exchange.PlanBuilder.Relation;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.simulation.SeedSweep;
 import io.sluice.runtime.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,9 +14,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
-/**
- * Runs random plans on simulated workers. The properties sluice.seed.first and .count choose seeds.
- */
+/** Runs random plans on simulated workers, with no coordinator to clean up after them. */
 class ExchangeSimulationTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
   private static final long MEMORY_BYTES = 256 << 20;
@@ -30,14 +29,7 @@ class ExchangeSimulationTest {
 
   @Test
   void randomPlansReturnTheirRowsOrFailAndLeakNothing() {
-    long firstSeed = Long.getLong("sluice.seed.first", 0);
-    for (long seed = firstSeed; seed < firstSeed + Long.getLong("sluice.seed.count", 400); seed++) {
-      try {
-        runSeed(seed);
-      } catch (RuntimeException | AssertionError failure) {
-        throw new AssertionError("seed=" + seed + " failed", failure);
-      }
-    }
+    SeedSweep.runSeeds(400, ExchangeSimulationTest::runSeed);
   }
 
   @Test

@@ -8,6 +8,5 @@ public enum WaitReason {
   MEMORY,
   STORAGE_READ,
   SPILL,
-  JOIN_BUILD,
-  RUNTIME_FILTER
+  JOIN_BUILD
 }

@@ -72,6 +72,9 @@ final class RequestRouter {
       ConsoleStatus status =
           ConsoleStatus.collectStatus(context, getService(), getSessionState(user));
       JsonResponses.sendJson(response, HttpResponseStatus.OK, status);
+    } else if (path.equals("/v1/waits")) {
+      requireOperator(user, "the wait-for graph");
+      JsonResponses.sendJson(response, HttpResponseStatus.OK, context.monitor().listWaits());
     } else if (path.equals("/metrics")) {
       sendMetrics(user, response);
     } else {
@@ -97,12 +100,16 @@ final class RequestRouter {
             health.activeWorkerCount()));
   }
 
-  private void sendMetrics(User user, Response response) {
+  private static void requireOperator(User user, String resourceName) {
     if (user.tenant() != null) {
       throw new QueryException(
           SqlState.INSUFFICIENT_PRIVILEGE,
-          "user \"" + user.name() + "\" is bound to a tenant and cannot read metrics");
+          "user \"" + user.name() + "\" is bound to a tenant and cannot read " + resourceName);
     }
+  }
+
+  private void sendMetrics(User user, Response response) {
+    requireOperator(user, "metrics");
     String metrics =
         new PrometheusExporter(context.monitor(), context.statistics(), context.limits())
             .renderMetrics();

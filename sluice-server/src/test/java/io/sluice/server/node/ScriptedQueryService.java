@@ -1,6 +1,7 @@
 package io.sluice.server.node;
 
 import io.sluice.cluster.api.Backend;
+import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.NodeSnapshot;
 import io.sluice.cluster.api.QueryHandle;
@@ -252,6 +253,11 @@ public final class ScriptedQueryService implements QueryService, NodeMonitor {
   @Override
   public Health getHealth() {
     return new Health(true, true, 1);
+  }
+
+  @Override
+  public List<InstanceWait> listWaits() {
+    return List.of();
   }
 
   @Override

@@ -1,0 +1,198 @@
+package io.sluice.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.cluster.api.SessionState;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.simulation.Simulation;
+import io.sluice.runtime.transport.NodeAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** One seed of the whole-cluster simulation. */
+final class RandomScenario {
+  /** Queries start, and faults begin, within this time. */
+  private static final long START_WINDOW_NANOS = 40_000_000;
+
+  /** Promise 3: a query completes or fails within 30 s of a fault. */
+  private static final Duration END_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(2);
+  private static final long SMALL_POOL_BYTES = 8 << 20;
+
+  private enum Fault {
+    NONE,
+    CANCELLATION,
+    SLOW_CLIENT,
+    FULL_DISK,
+    CONNECTION_RESET,
+    PARTITION,
+    PAUSE,
+    CRASH
+  }
+
+  private record Submission(String sql, int partitionCount, RecordedQuery query) {}
+
+  private final SimulatedCluster cluster;
+  private final Simulation simulation;
+  private final RandomGenerator random;
+  private final List<Submission> submissions = new ArrayList<>();
+  private final long poolBytes;
+  private final int coordinatorCount;
+  private final int workerCount;
+  private final Fault fault;
+  private int activeFaultCount;
+
+  RandomScenario(long seed) {
+    cluster = new SimulatedCluster(seed);
+    simulation = cluster.getSimulation();
+    random = simulation.getRandom();
+    poolBytes = random.nextBoolean() ? SMALL_POOL_BYTES : 256 << 20;
+    coordinatorCount = 1 + random.nextInt(2);
+    workerCount = random.nextInt(5);
+    int faultCount = workerCount == 0 ? Fault.CONNECTION_RESET.ordinal() : Fault.values().length;
+    fault = random.nextInt(4) == 0 ? Fault.NONE : Fault.values()[random.nextInt(faultCount)];
+    cluster
+        .setResources(
+            poolBytes, 1 + random.nextInt(2), new int[] {1, 4 << 10, 1 << 20}[random.nextInt(3)])
+        .startNodes(coordinatorCount, workerCount);
+  }
+
+  /** Runs and checks the scenario, and returns the virtual time at which its last query ended. */
+  long runScenario() {
+    int queryCount = 1 + random.nextInt(4);
+    for (int index = 0; index < queryCount; index++) {
+      simulation.scheduleAction(random.nextLong(START_WINDOW_NANOS / 2), this::submitQuery);
+    }
+    for (int count = 1 + random.nextInt(2); count > 0; count--) {
+      simulation.scheduleAction(random.nextLong(START_WINDOW_NANOS), this::injectFault);
+    }
+    simulation.runFor(Duration.ofNanos(START_WINDOW_NANOS));
+    boolean ended =
+        simulation.runUntil(
+            () -> submissions.stream().allMatch(entry -> entry.query().hasEnded()), END_TIMEOUT);
+    long endNanos = simulation.getNanos();
+    assertThat(ended).as(this::describeState).isTrue();
+    submissions.forEach(this::checkOutcome);
+
+    cluster.runUntil(() -> activeFaultCount == 0);
+    cluster.assertReleasedWithin(isNodeFault() ? END_TIMEOUT : RELEASE_TIMEOUT);
+    assertThat(cluster.listProcesses())
+        .allMatch(process -> process.pool().getPeakBytes() <= poolBytes);
+    return endNanos;
+  }
+
+  private void submitQuery() {
+    String sql = ScenarioQueries.drawStatement(random);
+    int partitionCount = random.nextInt(3) == 0 ? 0 : 1 + random.nextInt(8);
+    SessionState session = SimulatedCluster.createSession(null, partitionCount, 0);
+    submissions.add(
+        new Submission(
+            sql,
+            partitionCount,
+            cluster.startQuery("c" + random.nextInt(coordinatorCount), session, sql)));
+  }
+
+  private void injectFault() {
+    List<SimulatedCluster.Incarnation> processes = cluster.listProcesses();
+    SimulatedCluster.Incarnation target = processes.get(random.nextInt(processes.size()));
+    NodeAddress address = SimulatedCluster.getAddress(target.nodeId());
+    NodeAddress otherAddress =
+        SimulatedCluster.getAddress(processes.get(random.nextInt(processes.size())).nodeId());
+    RecordedQuery query =
+        submissions.isEmpty() ? null : submissions.get(random.nextInt(submissions.size())).query();
+    switch (fault) {
+      case NONE -> {}
+      case CANCELLATION -> {
+        if (query != null) {
+          query.getHandle().cancelQuery(new QueryException(SqlState.QUERY_CANCELED, "canceled"));
+        }
+      }
+      case SLOW_CLIENT -> {
+        if (query != null) {
+          query.setReading(false);
+          scheduleRepair(Duration.ofSeconds(5), () -> query.setReading(true));
+        }
+      }
+      case FULL_DISK -> target.host().getDisk().setFull(true);
+      case CONNECTION_RESET -> {
+        if (!address.equals(otherAddress)) {
+          simulation.getNetwork().resetConnection(address, otherAddress);
+        }
+      }
+      case PARTITION -> {
+        if (!address.equals(otherAddress)) {
+          simulation.getNetwork().setPartitioned(address, otherAddress, true);
+          scheduleRepair(
+              Duration.ofSeconds(60),
+              () -> simulation.getNetwork().setPartitioned(address, otherAddress, false));
+        }
+      }
+      case PAUSE -> {
+        target.host().pause();
+        // A client waits for a paused coordinator, so that pause stays well below the timeout.
+        scheduleRepair(
+            Duration.ofSeconds(target.role().isCoordinator() ? 12 : 60), target.host()::resume);
+      }
+      case CRASH -> {
+        if (!target.role().isCoordinator()) {
+          target.host().crash();
+          scheduleRepair(
+              Duration.ofSeconds(60), () -> cluster.startNode(target.nodeId(), target.role()));
+        }
+      }
+    }
+  }
+
+  /**
+   * Ends a fault after a time that is log-uniform between {@code maxDuration / 2^14} and that
+   * maximum.
+   */
+  private void scheduleRepair(Duration maxDuration, Runnable repair) {
+    activeFaultCount++;
+    simulation.scheduleAction(
+        (long) (maxDuration.toNanos() / Math.pow(2, random.nextDouble(14))),
+        () -> {
+          activeFaultCount--;
+          repair.run();
+        });
+  }
+
+  private void checkOutcome(Submission submission) {
+    QueryException error = submission.query().getError();
+    if (error == null) {
+      ScenarioQueries.assertCorrectResult(submission.sql(), submission.query());
+    } else if (!isExpected(error.getSqlState())) {
+      throw new AssertionError(describeState(), error);
+    }
+  }
+
+  private boolean isExpected(SqlState state) {
+    return switch (state) {
+      case QUERY_CANCELED -> fault == Fault.CANCELLATION;
+      case DISK_FULL -> fault == Fault.FULL_DISK;
+      default -> state.isRetryable() && isNodeFault();
+    };
+  }
+
+  private boolean isNodeFault() {
+    return fault.compareTo(Fault.CONNECTION_RESET) >= 0;
+  }
+
+  private String describeState() {
+    StringBuilder text = new StringBuilder("fault=%s, pool_bytes=%d".formatted(fault, poolBytes));
+    for (Submission entry : submissions) {
+      text.append(
+          "\nended=%s, partition_count=%d: %s"
+              .formatted(entry.query().hasEnded(), entry.partitionCount(), entry.sql()));
+    }
+    for (SimulatedCluster.Incarnation process : cluster.listProcesses()) {
+      text.append("\n" + process.nodeId() + ": " + process.node().measureUsage());
+      process.node().listWaits().forEach(wait -> text.append("\n  " + wait));
+    }
+    return text.toString();
+  }
+}
