@@ -11,7 +11,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -20,7 +19,7 @@ import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 
 /**
- * Validates JSON text and converts it to the canonical form of jsonb. A node of a tree is a {@link
+ * Parses JSON text and converts it to the canonical form of jsonb. A node of a tree is a {@link
  * Map} in jsonb's key order, a {@link List}, a {@link String}, a {@link BigDecimal}, a {@link
  * Boolean} or {@link #NULL}.
  */
@@ -41,18 +40,9 @@ public final class JsonTree {
 
   private JsonTree() {}
 
-  /** Throws 22P02 unless the bytes are exactly one JSON value. */
-  public static void validateJson(byte[] data, int offset, int length) {
-    readDocument(data, offset, length, JsonParser::skipChildren);
-  }
-
   public static Object parseJson(String text) {
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     return parseJson(bytes, 0, bytes.length);
-  }
-
-  public static Object parseJson(byte[] data, int offset, int length) {
-    return readDocument(data, offset, length, JsonTree::readNode);
   }
 
   public static Map<String, Object> createObject() {
@@ -115,14 +105,14 @@ public final class JsonTree {
     target.appendByte(brackets.charAt(1));
   }
 
-  private static Object readDocument(
-      byte[] data, int offset, int length, Function<JsonParser, Object> reader) {
+  /** Parses one JSON value, or throws 22P02. */
+  public static Object parseJson(byte[] data, int offset, int length) {
     try (JsonParser parser =
         FACTORY.createParser(ObjectReadContext.empty(), data, offset, length)) {
       if (parser.nextToken() == null) {
         throw createSyntaxError("the input is empty");
       }
-      Object node = reader.apply(parser);
+      Object node = readNode(parser);
       if (parser.nextToken() != null) {
         throw createSyntaxError("expected the end of the input");
       }
@@ -162,7 +152,7 @@ public final class JsonTree {
     };
   }
 
-  private static QueryException createSyntaxError(String detail) {
+  static QueryException createSyntaxError(String detail) {
     return new QueryException(
         SqlState.INVALID_TEXT_REPRESENTATION, "invalid input syntax for type json: " + detail);
   }

@@ -42,7 +42,7 @@ public final class TextParser {
       case BYTEA -> new Value.Bytes(parseBytea(text));
       case JSON -> {
         Value value = Value.fromText(text);
-        JsonTree.validateJson(value.toBytes(), 0, value.toBytes().length);
+        new JsonScanner().validateDocument(value.toBytes(), 0, value.toBytes().length);
         yield value;
       }
       case JSONB -> Value.fromText(JsonTree.formatJsonb(JsonTree.parseJson(text)));

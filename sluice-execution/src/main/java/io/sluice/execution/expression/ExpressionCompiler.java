@@ -2,6 +2,7 @@ package io.sluice.execution.expression;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Layout;
+import io.sluice.execution.function.CallFusion;
 import io.sluice.execution.function.FunctionCatalog;
 import io.sluice.execution.function.Implementation;
 import io.sluice.plan.Expression;
@@ -28,11 +29,11 @@ public final class ExpressionCompiler {
   private ExpressionCompiler() {}
 
   public static CompiledExpression compile(Expression expression) {
-    return compileNode(expression, Scope.ROWS);
+    return compileNode(CallFusion.fuseCalls(expression), Scope.ROWS);
   }
 
   public static List<CompiledExpression> compileAll(List<? extends Expression> expressions) {
-    return compileNodes(expressions, Scope.ROWS);
+    return expressions.stream().map(ExpressionCompiler::compile).toList();
   }
 
   /** Returns the arguments of {@code call}, converted to the types that its overload requires. */

@@ -46,7 +46,10 @@ final class Casts {
     }
     return switch (source.kind()) {
       case TEXT, UNKNOWN ->
-          createRowCast(target.isInteger() ? Casts::parseInteger : Casts::parseValue);
+          switch (target.kind()) {
+            case JSON, JSONB -> JsonFunctions.createCast(target.kind() == TypeKind.JSONB);
+            default -> createRowCast(target.isInteger() ? Casts::parseInteger : Casts::parseValue);
+          };
       case JSON, JSONB -> findJsonCast(target);
       case BOOLEAN -> target.kind() == TypeKind.INTEGER ? IDENTITY : null;
       case INTEGER ->
@@ -97,7 +100,7 @@ final class Casts {
   private static @Nullable Implementation findJsonCast(DataType target) {
     return switch (target.kind()) {
       case JSON -> IDENTITY;
-      case JSONB -> createRowCast(Casts::parseValue);
+      case JSONB -> JsonFunctions.createCast(true);
       default ->
           target.isNumeric() || target.kind() == TypeKind.BOOLEAN
               ? createRowCast(Casts::convertJsonScalar)

@@ -29,6 +29,17 @@ public final class FunctionCatalog {
     IntervalFunctions.registerFunctions(REGISTRY);
     StringFunctions.registerFunctions(REGISTRY);
     LikeKernel.registerFunctions(REGISTRY);
+    RegexFunctions.registerFunctions(REGISTRY);
+    EncodingFunctions.registerFunctions(REGISTRY);
+    QuotingFunctions.registerFunctions(REGISTRY);
+    TimeTemplateFormatter.registerFunctions(REGISTRY);
+    TimeTemplateParser.registerFunctions(REGISTRY);
+    NumberTemplate.registerFunctions(REGISTRY);
+    ArrayFunctions.registerFunctions(REGISTRY);
+    QuantifiedComparisons.registerFunctions(REGISTRY);
+    JsonExtraction.registerFunctions(REGISTRY);
+    JsonFunctions.registerFunctions(REGISTRY);
+    JsonConstruction.registerFunctions(REGISTRY);
   }
 
   /** An implementation with the argument types that it requires. */

@@ -6,6 +6,7 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.decimal.Decimals;
 import io.sluice.columnar.decimal.MutableInt128;
@@ -31,6 +32,7 @@ public final class Row {
   private final @Nullable TextFormatter[] formatters;
   private final @Nullable Object[] preparedValues;
   private final byte[] @Nullable [] preparedKeys;
+  private @Nullable FlatVector resultElements;
   private int rowIndex;
 
   Row(Invocation call, FlatVector[] arguments, boolean[] scalars, FlatVector result) {
@@ -156,6 +158,9 @@ public final class Row {
   /** Decodes an array into a buffer that belongs to the argument. NULL has no elements. */
   FlatVector getElements(int index) {
     FlatVector elements = elementBuffers[index];
+    if (elements != null && rowMasks[index] == 0) {
+      return elements;
+    }
     if (elements == null) {
       elements = getType(index).getElementType().createVector();
       elementBuffers[index] = elements;
@@ -200,6 +205,22 @@ public final class Row {
       preparedValues[firstIndex] = prepared;
     }
     return type.cast(prepared);
+  }
+
+  /** Returns the vector to which the {@code return} methods append. */
+  FlatVector getResult() {
+    return result;
+  }
+
+  /** Returns an empty buffer for the elements of an array result, or for the values of a set. */
+  FlatVector startElements() {
+    if (resultElements == null) {
+      DataType type = call.getResultType();
+      resultElements =
+          (type.kind() == TypeKind.ARRAY ? type.getElementType() : type).createVector();
+    }
+    resultElements.clear();
+    return resultElements;
   }
 
   /** Returns an empty buffer for {@link #returnBuffer}. */

@@ -36,6 +36,21 @@ final class ValueSet {
     this.hasNull = foundNull;
   }
 
+  /** Returns the set of the elements of a non-NULL array argument. */
+  static ValueSet getArraySet(Row row, int index) {
+    return row.getPrepared(
+        index,
+        index,
+        ValueSet.class,
+        current ->
+            new ValueSet(current.getType(index).getElementType(), current.getElements(index)));
+  }
+
+  /** Returns whether the value in {@code row} is not NULL and is in the set. */
+  boolean containsRow(FlatVector column, int row) {
+    return !column.isNull(row) && slots[findSlot(column, row)] != 0;
+  }
+
   /** Sets each row of {@code result} to the three-valued membership of that row of a column. */
   void testRows(FlatVector column, Int64Vector result) {
     int count = result.getRowCount();
@@ -54,7 +69,7 @@ final class ValueSet {
       return;
     }
     for (int row = 0; row < count; row++) {
-      boolean found = !column.isNull(row) && slots[findSlot(column, row)] != 0;
+      boolean found = containsRow(column, row);
       target[row] = found ? 1 : 0;
       if (hasNull && !found) {
         result.setNull(row);

@@ -1,0 +1,257 @@
+package io.sluice.execution.function;
+
+import io.sluice.columnar.ArrayCodec;
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.ValueOrder;
+import io.sluice.columnar.text.TextBuffer;
+import io.sluice.columnar.text.TextFormatter;
+import java.util.List;
+import java.util.function.IntPredicate;
+
+/**
+ * Functions on arrays. Arrays start at index 1, and have one dimension whose elements may be
+ * arrays.
+ */
+final class ArrayFunctions {
+  private ArrayFunctions() {}
+
+  static void registerFunctions(Registry registry) {
+    for (String parameters : List.of("()", "(T...)")) {
+      registry.addNonStrictFunction(
+          "array" + parameters + " T[]", row -> joinArguments(row, _ -> false));
+    }
+    registry.addNonStrictFunction("||; array_cat(T[], T[]) T[]", ArrayFunctions::concatenateArrays);
+    registry.addNonStrictFunction(
+        "||; array_append(T[], T) T[]", row -> joinArguments(row, index -> index == 0));
+    registry.addNonStrictFunction(
+        "||; array_prepend(T, T[]) T[]", row -> joinArguments(row, index -> index == 1));
+    for (String index : List.of("int4", "int8")) {
+      registry.addRowFunction("subscript(T[], " + index + ") T", ArrayFunctions::getElement);
+      registry.addRowFunction(
+          "slice(T[], " + index + ", " + index + ") T[]", ArrayFunctions::sliceArray);
+    }
+    registry.addRowFunction("cardinality(T[]) int4", row -> row.returnLong(countElements(row)));
+    registry.addRowFunction(
+        "array_length; array_upper(T[], int4) int4", row -> returnBound(row, countElements(row)));
+    registry.addRowFunction("array_lower(T[], int4) int4", row -> returnBound(row, 1));
+    registry.addRowFunction("array_ndims(T[]) int4", row -> returnBound(row, 1));
+    registry.addRowFunction(
+        "array_dims(T[]) text",
+        row -> row.returnText(countElements(row) == 0 ? null : "[1:" + countElements(row) + "]"));
+    registry.addNonStrictFunction(
+        "array_position(T[], T, int4?) int4", ArrayFunctions::findPosition);
+    registry.addNonStrictFunction("array_positions(T[], T) int4[]", ArrayFunctions::findPositions);
+    registry.addNonStrictFunction("array_remove(T[], T) T[]", ArrayFunctions::replaceElements);
+    registry.addNonStrictFunction("array_replace(T[], T, T) T[]", ArrayFunctions::replaceElements);
+    registry.addRowFunction(
+        "@>(T[], T[]) bool", row -> row.returnBoolean(!hasElement(row, 1, 0, false)));
+    registry.addRowFunction(
+        "<@(T[], T[]) bool", row -> row.returnBoolean(!hasElement(row, 0, 1, false)));
+    registry.addRowFunction(
+        "&&(T[], T[]) bool", row -> row.returnBoolean(hasElement(row, 0, 1, true)));
+    registry.addNonStrictFunction(
+        "array_to_string(T[], text, text?) text", ArrayFunctions::joinElements);
+    registry.addNonStrictFunction(
+        "string_to_array(text, text, text?) text[]", ArrayFunctions::splitText);
+    registry.addSetFunction(
+        "string_to_table(text, text, text?) text", row -> generateRows(listFields(row)));
+    registry.addSetFunction("unnest(T[]) T", row -> generateRows(row.getElements(0)));
+    registry.addSetFunction(
+        "generate_subscripts(T[], int4) int4",
+        row ->
+            SeriesFunctions.createSeries(
+                1, row.getInt(1) == 1 ? countElements(row) : 0, 1, index -> index + 1));
+  }
+
+  static SetFunction.Generator generateRows(FlatVector values) {
+    return new SetFunction.Generator() {
+      private int nextRow;
+
+      @Override
+      public boolean appendNext(FlatVector target) {
+        boolean hasNext = nextRow < values.getRowCount();
+        if (hasNext) {
+          target.appendRow(values, nextRow++);
+        }
+        return hasNext;
+      }
+    };
+  }
+
+  /**
+   * Returns one array of all arguments, with the elements of those that {@code expands} selects.
+   */
+  private static void joinArguments(Row row, IntPredicate expands) {
+    FlatVector joined = row.startElements();
+    for (int index = 0; index < row.getArgumentCount(); index++) {
+      if (expands.test(index)) {
+        FlatVector elements = row.getElements(index);
+        joined.appendRange(elements, 0, elements.getRowCount());
+      } else {
+        joined.appendRow(row.getVector(index), row.getPosition(index));
+      }
+    }
+    row.returnArray(joined);
+  }
+
+  private static void concatenateArrays(Row row) {
+    if (row.isNull(0) && row.isNull(1)) {
+      row.returnNull();
+    } else {
+      joinArguments(row, _ -> true);
+    }
+  }
+
+  private static int countElements(Row row) {
+    return ArrayCodec.getElementCount((BytesVector) row.getVector(0), row.getPosition(0));
+  }
+
+  private static void returnBound(Row row, int bound) {
+    if (countElements(row) == 0 || row.getInt(1, 1) != 1) {
+      row.returnNull();
+    } else {
+      row.returnLong(bound);
+    }
+  }
+
+  private static void getElement(Row row) {
+    if (row.getLong(1) < 1 || row.getLong(1) > countElements(row)) {
+      row.returnNull();
+    } else {
+      row.returnRow(row.getElements(0), row.getInt(1) - 1);
+    }
+  }
+
+  private static void sliceArray(Row row) {
+    FlatVector elements = row.getElements(0);
+    int start = Math.clamp(row.getLong(1), 1, elements.getRowCount() + 1) - 1;
+    row.returnArray(
+        elements, start, Math.clamp(row.getLong(2), start, elements.getRowCount()) - start);
+  }
+
+  /** Returns whether an element is not distinct from argument 1. */
+  private static boolean isSought(Row row, FlatVector elements, int index) {
+    return ValueOrder.compareRows(
+            row.getType(1), elements, index, row.getVector(1), row.getPosition(1))
+        == 0;
+  }
+
+  private static void findPosition(Row row) {
+    FlatVector elements = row.getElements(0);
+    for (int index = Math.max(row.getInt(2, 1), 1) - 1; index < elements.getRowCount(); index++) {
+      if (isSought(row, elements, index)) {
+        row.returnLong(index + 1L);
+        return;
+      }
+    }
+    row.returnNull();
+  }
+
+  private static void findPositions(Row row) {
+    FlatVector elements = row.getElements(0);
+    Int64Vector positions = (Int64Vector) row.startElements();
+    for (int index = 0; index < elements.getRowCount(); index++) {
+      if (isSought(row, elements, index)) {
+        positions.appendLong(index + 1L);
+      }
+    }
+    returnArrayOrNull(row, positions);
+  }
+
+  /** Replaces the elements that equal argument 1 with argument 2, or removes them without one. */
+  private static void replaceElements(Row row) {
+    FlatVector elements = row.getElements(0);
+    FlatVector replaced = row.startElements();
+    for (int index = 0; index < elements.getRowCount(); index++) {
+      if (!isSought(row, elements, index)) {
+        replaced.appendRow(elements, index);
+      } else if (row.getArgumentCount() > 2) {
+        replaced.appendRow(row.getVector(2), row.getPosition(2));
+      }
+    }
+    returnArrayOrNull(row, replaced);
+  }
+
+  private static void returnArrayOrNull(Row row, FlatVector elements) {
+    if (row.isNull(0)) {
+      row.returnNull();
+    } else {
+      row.returnArray(elements);
+    }
+  }
+
+  /** Returns whether some element of one argument has the given membership in another. */
+  private static boolean hasElement(Row row, int elementsIndex, int setIndex, boolean member) {
+    ValueSet set = ValueSet.getArraySet(row, setIndex);
+    FlatVector elements = row.getElements(elementsIndex);
+    for (int index = 0; index < elements.getRowCount(); index++) {
+      if (set.containsRow(elements, index) == member) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static void joinElements(Row row) {
+    if (row.isNull(0) || row.isNull(1)) {
+      row.returnNull();
+      return;
+    }
+    FlatVector elements = row.getElements(0);
+    TextFormatter formatter =
+        TextFormatter.create(row.getType(0).getElementType(), row.getCall().getZone());
+    TextBuffer buffer = row.startBuffer();
+    boolean separates = false;
+    for (int index = 0; index < elements.getRowCount(); index++) {
+      if (elements.isNull(index) && (row.getArgumentCount() < 3 || row.isNull(2))) {
+        continue;
+      }
+      if (separates) {
+        row.appendArgument(1, buffer);
+      }
+      if (elements.isNull(index)) {
+        row.appendArgument(2, buffer);
+      } else {
+        formatter.appendValue(elements, index, buffer);
+      }
+      separates = true;
+    }
+    row.returnBuffer();
+  }
+
+  private static void splitText(Row row) {
+    if (row.isNull(0)) {
+      row.returnNull();
+    } else {
+      row.returnArray(listFields(row));
+    }
+  }
+
+  /**
+   * Splits at argument 1, or into characters if it is NULL. Fields equal to argument 2 are NULL.
+   */
+  private static FlatVector listFields(Row row) {
+    BytesVector fields = (BytesVector) row.startElements();
+    ByteSearcher delimiter = row.isNull(1) ? null : ByteSearcher.getSearcher(row, 1);
+    int start = row.getStart(0);
+    for (int end = start; end < row.getEnd(0); ) {
+      end =
+          delimiter == null
+              ? Utf8.skipCharacters(row.getData(0), start, row.getEnd(0), 1)
+              : StringFunctions.findFieldEnd(row, delimiter, start);
+      fields.appendBytes(row.getData(0), start, end - start);
+      int last = fields.getRowCount() - 1;
+      if (row.getArgumentCount() > 2
+          && ValueOrder.compareRows(
+                  DataType.TEXT, fields, last, row.getVector(2), row.getPosition(2))
+              == 0) {
+        fields.setNull(last);
+      }
+      start = end + (delimiter == null ? 0 : delimiter.getLength());
+    }
+    return fields;
+  }
+}

@@ -1,0 +1,261 @@
+package io.sluice.execution.function;
+
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.text.JsonScanner;
+import io.sluice.columnar.text.JsonTree;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.math.BigDecimal;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Functions that inspect, expand, compare and modify JSON documents. */
+final class JsonFunctions {
+  private JsonFunctions() {}
+
+  static void registerFunctions(Registry registry) {
+    for (String type : List.of("json", "jsonb")) {
+      registry.addRowFunction(type + "_typeof(" + type + ") text", JsonFunctions::describeType);
+      registry.addRowFunction(
+          type + "_array_length(" + type + ") int4", JsonFunctions::countElements);
+      registry.addSetFunction(
+          type + "_array_elements(" + type + ") " + type, row -> generateValues(row, '['));
+      registry.addSetFunction(
+          type + "_array_elements_text(" + type + ") text", row -> generateValues(row, '['));
+      registry.addSetFunction(
+          type + "_each.value(" + type + ") " + type, row -> generateValues(row, '{'));
+      registry.addSetFunction(
+          type + "_each_text.value(" + type + ") text", row -> generateValues(row, '{'));
+      registry.addSetFunction(
+          "%s_object_keys; %s_each.key; %s_each_text.key(%s) text".replace("%s", type),
+          JsonFunctions::generateKeys);
+    }
+    registry.addRowFunction(
+        "@>(jsonb, jsonb) bool",
+        row -> row.returnBoolean(containsDocument(getTree(row, 0), getTree(row, 1))));
+    registry.addRowFunction(
+        "<@(jsonb, jsonb) bool",
+        row -> row.returnBoolean(containsDocument(getTree(row, 1), getTree(row, 0))));
+    registry.addRowFunction(
+        "?; jsonb_exists(jsonb, text) bool",
+        row -> row.returnBoolean(getKeys(getTree(row, 0)).contains(row.getText(1))));
+    registry.addRowFunction(
+        "?|; jsonb_exists_any(jsonb, text[]) bool",
+        row -> row.returnBoolean(!Collections.disjoint(getKeys(getTree(row, 0)), getNames(row))));
+    registry.addRowFunction(
+        "?&; jsonb_exists_all(jsonb, text[]) bool",
+        row -> row.returnBoolean(getKeys(getTree(row, 0)).containsAll(getNames(row))));
+    registry.addRowFunction(
+        "||(jsonb, jsonb) jsonb",
+        row -> returnTree(row, concatenateTrees(getTree(row, 0), getTree(row, 1))));
+    registry.addRowFunction("-(jsonb, text) jsonb", row -> removeKeys(row, Set.of(row.getText(1))));
+    registry.addRowFunction("-(jsonb, text[]) jsonb", row -> removeKeys(row, getNames(row)));
+    registry.addRowFunction(
+        "jsonb_strip_nulls(jsonb) jsonb", row -> returnTree(row, stripNulls(getTree(row, 0))));
+  }
+
+  /** Returns the cast of text or json to json, which only validates, or to jsonb. */
+  static Implementation createCast(boolean canonicalizes) {
+    return new Implementation.Scalar(
+        () -> {
+          JsonScanner scanner = new JsonScanner();
+          return new RowKernel(row -> convertDocument(row, scanner, canonicalizes));
+        },
+        true,
+        false);
+  }
+
+  static void returnTree(Row row, Object tree) {
+    JsonTree.appendJsonb(tree, row.startBuffer());
+    row.returnBuffer();
+  }
+
+  private static void convertDocument(Row row, JsonScanner scanner, boolean canonicalizes) {
+    byte[] data = row.getData(0);
+    scanner.validateDocument(data, row.getStart(0), row.getEnd(0));
+    int start = scanner.getValueStart();
+    int end = scanner.getValueEnd();
+    if (!canonicalizes) {
+      row.returnArgument(0);
+    } else if (isCanonicalScalar(data, start, end)) {
+      row.returnBytes(data, start, end);
+    } else {
+      returnTree(row, JsonTree.parseJson(data, start, end - start));
+    }
+  }
+
+  private static boolean isCanonicalScalar(byte[] data, int start, int end) {
+    return switch (data[start]) {
+      case '{', '[' -> false;
+      case '"', 't', 'f', 'n' -> !JsonScanner.hasEscape(data, start, end);
+      default -> {
+        boolean plain = data[start] != '-' || data[start + 1] != '0';
+        for (int index = start; index < end; index++) {
+          plain &= data[index] <= '9';
+        }
+        yield plain;
+      }
+    };
+  }
+
+  private static Object getTree(Row row, int index) {
+    return row.getPrepared(
+        index,
+        index,
+        Object.class,
+        current ->
+            JsonTree.parseJson(
+                current.getData(index), current.getStart(index), current.getLength(index)));
+  }
+
+  private static void describeType(Row row) {
+    row.returnText(
+        switch (new JsonScanner().openDocument(row.getData(0), row.getStart(0), row.getEnd(0))) {
+          case '{' -> "object";
+          case '[' -> "array";
+          case '"' -> "string";
+          case 't', 'f' -> "boolean";
+          case 'n' -> "null";
+          default -> "number";
+        });
+  }
+
+  private static JsonScanner openContainer(Row row, char bracket) {
+    JsonScanner scanner = new JsonScanner();
+    if (scanner.openDocument(row.getData(0), row.getStart(0), row.getEnd(0)) != bracket) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "expected a JSON %s, but found %.40s"
+              .formatted(bracket == '[' ? "array" : "object", row.getText(0)));
+    }
+    return scanner;
+  }
+
+  private static void countElements(Row row) {
+    int count = 0;
+    for (JsonScanner scanner = openContainer(row, '['); scanner.advanceItem(); ) {
+      count++;
+    }
+    row.returnLong(count);
+  }
+
+  private static SetFunction.Generator generateValues(Row row, char bracket) {
+    JsonScanner scanner = openContainer(row, bracket);
+    return target -> {
+      boolean found = scanner.advanceItem();
+      if (found) {
+        JsonExtraction.appendValue(
+            row.getData(0),
+            scanner.getValueStart(),
+            scanner.getValueEnd(),
+            row.getCall().getResultType(),
+            (BytesVector) target);
+      }
+      return found;
+    };
+  }
+
+  private static SetFunction.Generator generateKeys(Row row) {
+    JsonScanner scanner = openContainer(row, '{');
+    return target -> {
+      boolean found = scanner.advanceItem();
+      if (found) {
+        ((BytesVector) target).appendText(scanner.getKey());
+      }
+      return found;
+    };
+  }
+
+  /** At the top level only, an array also contains each of its scalar elements. */
+  private static boolean containsDocument(Object outer, Object inner) {
+    boolean wraps =
+        outer instanceof List<?> && !(inner instanceof List<?>) && !(inner instanceof Map<?, ?>);
+    return containsNode(outer, wraps ? List.of(inner) : inner);
+  }
+
+  private static boolean containsNode(@Nullable Object outer, Object inner) {
+    return switch (inner) {
+      case Map<?, ?> members ->
+          outer instanceof Map<?, ?> candidates
+              && members.entrySet().stream()
+                  .allMatch(
+                      member -> containsNode(candidates.get(member.getKey()), member.getValue()));
+      case List<?> elements ->
+          outer instanceof List<?> candidates
+              && elements.stream()
+                  .allMatch(element ->
+                      candidates.stream().anyMatch(candidate -> containsNode(candidate, element)));
+      case BigDecimal number -> outer instanceof BigDecimal other && number.compareTo(other) == 0;
+      default -> inner.equals(outer);
+    };
+  }
+
+  /** Returns the keys of an object, the elements of an array, or a scalar itself. */
+  private static Collection<?> getKeys(Object tree) {
+    return tree instanceof Map<?, ?> members ? members.keySet() : getElements(tree);
+  }
+
+  private static List<?> getElements(Object tree) {
+    return tree instanceof List<?> elements ? elements : List.of(tree);
+  }
+
+  private static Set<String> getNames(Row row) {
+    BytesVector names = (BytesVector) row.getElements(1);
+    return IntStream.range(0, names.getRowCount())
+        .filter(index -> !names.isNull(index))
+        .mapToObj(names::getText)
+        .collect(Collectors.toSet());
+  }
+
+  private static Object concatenateTrees(Object left, Object right) {
+    if (left instanceof Map<?, ?> leftMembers && right instanceof Map<?, ?> rightMembers) {
+      Map<String, Object> merged = copyMembers(leftMembers);
+      merged.putAll(copyMembers(rightMembers));
+      return merged;
+    }
+    return Stream.concat(getElements(left).stream(), getElements(right).stream()).toList();
+  }
+
+  private static void removeKeys(Row row, Set<String> keys) {
+    Object tree = getTree(row, 0);
+    if (tree instanceof Map<?, ?> members) {
+      Map<String, Object> remaining = copyMembers(members);
+      remaining.keySet().removeAll(keys);
+      returnTree(row, remaining);
+    } else if (tree instanceof List<?> elements) {
+      returnTree(
+          row,
+          elements.stream()
+              .filter(element -> !(element instanceof String key && keys.contains(key)))
+              .toList());
+    } else {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE, "cannot delete from scalar " + row.getText(0));
+    }
+  }
+
+  private static Object stripNulls(Object tree) {
+    if (tree instanceof Map<?, ?> members) {
+      Map<String, Object> remaining = copyMembers(members);
+      remaining.values().removeIf(JsonTree.NULL::equals);
+      remaining.replaceAll((_, value) -> stripNulls(value));
+      return remaining;
+    }
+    return tree instanceof List<?> elements
+        ? elements.stream().map(JsonFunctions::stripNulls).toList()
+        : tree;
+  }
+
+  private static Map<String, Object> copyMembers(Map<?, ?> members) {
+    Map<String, Object> copy = JsonTree.createObject();
+    members.forEach((key, value) -> copy.put((String) key, value));
+    return copy;
+  }
+}

@@ -1,0 +1,127 @@
+package io.sluice.execution.function;
+
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.ValueOrder;
+import java.util.List;
+import java.util.function.Function;
+
+/** {@code value operator ANY (array)} and {@code ALL (array)}, named like {@code any =}. */
+final class QuantifiedComparisons {
+  /** Tests argument 0 against one non-NULL element. */
+  @FunctionalInterface
+  private interface ElementTest {
+    boolean testElement(Row row, FlatVector elements, int index);
+  }
+
+  private QuantifiedComparisons() {}
+
+  static void registerFunctions(Registry registry) {
+    for (Comparison comparison : Comparison.values()) {
+      ElementTest test =
+          (row, elements, index) ->
+              comparison.testOrder(
+                      ValueOrder.compareRows(
+                          row.getType(0), row.getVector(0), row.getPosition(0), elements, index))
+                  != 0;
+      for (boolean all : new boolean[] {false, true}) {
+        Kernel general = new RowKernel(row -> quantifyRow(row, all, test));
+        boolean membership = comparison == (all ? Comparison.NOT_EQUAL : Comparison.EQUAL);
+        Kernel kernel =
+            call ->
+                membership && call.isScalar(1)
+                    ? testMembership(call, all)
+                    : general.computeRows(call);
+        registry.addOverload(
+            (all ? "all " : "any ") + comparison.getSymbol() + "(T, T[]) bool",
+            null,
+            new Implementation.Scalar(() -> kernel, false, false));
+      }
+    }
+    for (boolean negated : new boolean[] {false, true}) {
+      addPatternTests(
+          registry,
+          negated ? List.of("not like", "!~~") : List.of("like", "~~"),
+          createLikeTest(false, negated));
+      addPatternTests(
+          registry,
+          negated ? List.of("not ilike", "!~~*") : List.of("ilike", "~~*"),
+          createLikeTest(true, negated));
+      addPatternTests(registry, List.of(negated ? "!~" : "~"), createRegexTest("", negated));
+      addPatternTests(registry, List.of(negated ? "!~*" : "~*"), createRegexTest("i", negated));
+    }
+  }
+
+  private static void addPatternTests(Registry registry, List<String> names, ElementTest test) {
+    for (String name : names) {
+      registry.addNonStrictFunction(
+          "any " + name + "(text, text[]) bool", row -> quantifyRow(row, false, test));
+      registry.addNonStrictFunction(
+          "all " + name + "(text, text[]) bool", row -> quantifyRow(row, true, test));
+    }
+  }
+
+  private static ElementTest createLikeTest(boolean ignoresCase, boolean negated) {
+    return (row, elements, index) -> {
+      LikePattern pattern =
+          getPattern(
+              row,
+              elements,
+              index,
+              LikePattern.class,
+              text -> new LikePattern(text, "\\", ignoresCase));
+      row.getCall().chargeWork(pattern.estimateWork(row.getLength(0)));
+      return pattern.matches(row.getData(0), row.getStart(0), row.getEnd(0)) != negated;
+    };
+  }
+
+  private static ElementTest createRegexTest(String flags, boolean negated) {
+    return (row, elements, index) ->
+        getPattern(row, elements, index, Regex.class, text -> new Regex(text, flags))
+                .matchesArgument(row)
+            != negated;
+  }
+
+  private static <T> T getPattern(
+      Row row, FlatVector elements, int index, Class<T> type, Function<String, T> compiler) {
+    Object[] patterns =
+        row.getPrepared(1, 1, Object[].class, _ -> new Object[elements.getRowCount()]);
+    if (patterns[index] == null) {
+      patterns[index] = compiler.apply(((BytesVector) elements).getText(index));
+    }
+    return type.cast(patterns[index]);
+  }
+
+  private static FlatVector testMembership(Invocation call, boolean negated) {
+    if (call.getVector(1).isNull(0)) {
+      return call.createNullResult();
+    }
+    Int64Vector result = call.startInt64Result();
+    ValueSet.getArraySet(call.getRow(), 1).testRows(call.getColumn(0), result);
+    long[] values = result.getValues();
+    for (int row = 0; negated && row < call.getRowCount(); row++) {
+      values[row] ^= 1;
+    }
+    return result;
+  }
+
+  private static void quantifyRow(Row row, boolean all, ElementTest test) {
+    FlatVector elements = row.getElements(1);
+    row.getCall().chargeWork(elements.getRowCount());
+    boolean unknown = row.isNull(1);
+    for (int index = 0; index < elements.getRowCount(); index++) {
+      if (row.isNull(0) || elements.isNull(index)) {
+        unknown = true;
+      } else if (test.testElement(row, elements, index) != all) {
+        row.returnBoolean(!all);
+        return;
+      }
+    }
+    if (unknown) {
+      row.returnNull();
+    } else {
+      row.returnBoolean(all);
+    }
+  }
+}
