@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       GenerateCommand.class,
       VerifyCommand.class,
+      FuzzCommand.class,
       RunCommand.class,
       SlowdownCommand.class
     })

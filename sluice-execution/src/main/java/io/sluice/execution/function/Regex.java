@@ -24,7 +24,8 @@ final class Regex {
   Regex(String source, String flags) {
     RegexTranslator translator = new RegexTranslator(source);
     int options = translator.isGreedy() ? Pattern.LONGEST_MATCH | Pattern.DOTALL : Pattern.DOTALL;
-    for (char flag : flags.toCharArray()) {
+    for (int index = 0; index < flags.length(); index++) {
+      char flag = flags.charAt(index);
       options =
           switch (flag) {
             case 'g', 't' -> options;

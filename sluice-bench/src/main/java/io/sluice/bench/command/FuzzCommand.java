@@ -1,0 +1,66 @@
+package io.sluice.bench.command;
+
+import io.sluice.bench.fuzz.FuzzData;
+import io.sluice.bench.fuzz.Fuzzer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Writes the tables of the random-query check, or runs it. */
+@Command(name = "fuzz", description = "Compares random queries with DuckDB and PostgreSQL.")
+@SuppressWarnings("NullAway.Init") // picocli assigns the required options.
+final class FuzzCommand implements Callable<Integer> {
+  @Mixin final DuckDbOptions duckDb = new DuckDbOptions();
+
+  @Option(names = "--data", required = true, description = "Directory of the tables.")
+  Path dataDirectory;
+
+  @Option(names = "--generate", description = "Only write the tables, for a cluster to serve.")
+  boolean generates;
+
+  @Option(names = "--url", description = "A JDBC URL or http://HOST:PORT.")
+  String url = "jdbc:postgresql://localhost:5433/sluice";
+
+  @Option(
+      names = "--postgres-url",
+      description = "JDBC URL of a PostgreSQL database with the C.UTF-8 locale.")
+  @Nullable String postgresUrl;
+
+  @Option(names = "--seed", description = "Seed of the tables, or of the first query.")
+  long seed = 1;
+
+  @Option(names = "--queries", description = "Number of queries, with consecutive seeds.")
+  int queryCount = 1_000;
+
+  @Option(
+      names = "--partitions",
+      split = ",",
+      description = "Values of sluice.partition_count for every query.")
+  List<Integer> partitionCounts = List.of(0, 1, 3, 64);
+
+  @Option(names = "--clients", description = "Number of queries that are checked at once.")
+  int clientCount = 2;
+
+  @Override
+  public Integer call() throws Exception {
+    if (generates) {
+      FuzzData.writeTables(dataDirectory, seed, duckDb.createLimits());
+      return 0;
+    }
+    Fuzzer.Summary summary =
+        new Fuzzer(
+                url,
+                dataDirectory,
+                postgresUrl,
+                partitionCounts,
+                clientCount,
+                duckDb.createLimits())
+            .checkQueries(seed, queryCount, IO::println);
+    IO.println(summary.counts());
+    return summary.getMismatchCount() == 0 ? 0 : 1;
+  }
+}

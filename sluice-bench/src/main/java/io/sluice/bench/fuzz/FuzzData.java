@@ -1,0 +1,114 @@
+package io.sluice.bench.fuzz;
+
+import io.sluice.bench.duckdb.DuckDb;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.postgresql.PGConnection;
+
+/** The tables that random queries read. They share one schema and differ in size. */
+public final class FuzzData {
+  record Table(String name, int rowCount) {}
+
+  static final List<Table> TABLES =
+      List.of(
+          new Table("facts", 5_000),
+          new Table("items", 200),
+          new Table("labels", 12),
+          new Table("blanks", 0));
+
+  /** The first column is unique and never NULL. */
+  static final List<Operand> COLUMNS =
+      List.of(
+          new Operand("id", ValueType.INT),
+          new Operand("tenant_id", ValueType.INT),
+          new Operand("category", ValueType.INT),
+          new Operand("quantity", ValueType.INT),
+          new Operand("total", ValueType.BIG),
+          new Operand("amount", ValueType.DEC),
+          new Operand("balance", ValueType.DEC),
+          new Operand("score", ValueType.DBL),
+          new Operand("name", ValueType.TEXT),
+          new Operand("path", ValueType.TEXT),
+          new Operand("active", ValueType.BOOL),
+          new Operand("due_date", ValueType.DATE),
+          new Operand("event_time", ValueType.TS),
+          new Operand("update_time", ValueType.TSTZ),
+          new Operand("document", ValueType.JSON));
+
+  private static final int FILE_COUNT = 3;
+
+  private FuzzData() {}
+
+  /** Writes each table as Parquet files in a subdirectory of {@code dataDirectory}. */
+  public static void writeTables(Path dataDirectory, long seed, DuckDb.Limits limits)
+      throws IOException, SQLException {
+    try (DuckDb database = DuckDb.openInMemory(limits)) {
+      for (Table table : TABLES) {
+        database.executeScript(
+            "SET TimeZone = 'UTC';\n"
+                + readResource("table.sql")
+                    .replace("${table}", table.name())
+                    .replace("${row_count}", Integer.toString(table.rowCount()))
+                    .replace("${seed}", Long.toString(seed + table.rowCount())));
+        Path directory = Files.createDirectories(dataDirectory.resolve(table.name()));
+        for (int file = 0; file < FILE_COUNT; file++) {
+          database.executeScript(
+              "COPY (FROM %s WHERE id %% %d = %d) TO %s"
+                  .formatted(
+                      table.name(),
+                      FILE_COUNT,
+                      file,
+                      DuckDb.quoteLiteral(directory.resolve(file + ".parquet").toString())));
+        }
+      }
+    }
+  }
+
+  /** Copies the tables of {@code source} into temporary tables of a PostgreSQL session. */
+  static void copyTables(DuckDb source, Connection postgres) throws IOException, SQLException {
+    String columns =
+        COLUMNS.stream()
+            .map(column ->
+                column.sql()
+                    + " "
+                    + (column.type() == ValueType.DEC ? "numeric" : column.type().getSqlName()))
+            .collect(Collectors.joining(", "));
+    Path file = Files.createTempFile("sluice-fuzz", ".csv");
+    try (Statement statement = postgres.createStatement()) {
+      for (Table table : TABLES) {
+        source.executeScript(
+            "COPY %s TO %s (HEADER false)"
+                .formatted(table.name(), DuckDb.quoteLiteral(file.toString())));
+        statement.execute("CREATE TEMPORARY TABLE %s (%s)".formatted(table.name(), columns));
+        try (InputStream rows = Files.newInputStream(file)) {
+          postgres
+              .unwrap(PGConnection.class)
+              .getCopyAPI()
+              .copyIn("COPY " + table.name() + " FROM STDIN CSV", rows);
+        }
+        statement.execute("ANALYZE " + table.name());
+      }
+    } finally {
+      Files.delete(file);
+    }
+  }
+
+  static String readResource(String name) {
+    try (InputStream input =
+        Objects.requireNonNull(FuzzData.class.getResourceAsStream(name), name)) {
+      return new String(input.readAllBytes(), StandardCharsets.UTF_8);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+}

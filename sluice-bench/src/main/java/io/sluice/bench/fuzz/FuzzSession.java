@@ -1,0 +1,165 @@
+package io.sluice.bench.fuzz;
+
+import io.sluice.bench.client.ClientSettings;
+import io.sluice.bench.client.QueryClient;
+import io.sluice.bench.client.Target;
+import io.sluice.bench.duckdb.DuckDb;
+import io.sluice.bench.result.JdbcRows;
+import io.sluice.bench.result.QueryResult;
+import io.sluice.bench.result.ResultBuilder;
+import java.io.IOException;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The connections of one thread, which checks queries on the target against the oracles. */
+final class FuzzSession implements AutoCloseable {
+  private static final int MAX_RESULT_BYTES = 1 << 28;
+  private static final int TIMEOUT_SECONDS = 30;
+
+  /** How the check of one query ended. */
+  enum Verdict {
+    MATCHES_DUCKDB,
+    MATCHES_POSTGRES,
+    /** No oracle could run the query. Its results on the target agree with each other. */
+    UNCHECKED,
+    /** The target refused the query with SQLSTATE 0A000. */
+    UNSUPPORTED,
+    MISMATCH
+  }
+
+  record Outcome(Verdict verdict, String detail) {}
+
+  private final Map<Integer, QueryClient> clients = new LinkedHashMap<>();
+  private final DuckDb database;
+  private final @Nullable Connection postgres;
+
+  FuzzSession(
+      String url, List<Integer> partitionCounts, DuckDb database, @Nullable String postgresUrl)
+      throws IOException, SQLException {
+    this.database = database;
+    for (int partitionCount : partitionCounts) {
+      var settings =
+          new ClientSettings(
+              ClientSettings.DEFAULT_USER,
+              Map.of("sluice.partition_count", Integer.toString(partitionCount), "TimeZone", "UTC"),
+              Duration.ofSeconds(TIMEOUT_SECONDS),
+              0,
+              true);
+      clients.put(partitionCount, new Target(List.of(url), null, settings).createClient(0, null));
+    }
+    postgres = postgresUrl == null ? null : DriverManager.getConnection(postgresUrl);
+    if (postgres != null) {
+      try (Statement statement = postgres.createStatement()) {
+        statement.execute("SET TimeZone = 'UTC'");
+      }
+      FuzzData.copyTables(database, postgres);
+    }
+  }
+
+  Outcome checkQuery(FuzzQuery query) {
+    QueryResult first = null;
+    for (Map.Entry<Integer, QueryClient> client : clients.entrySet()) {
+      try {
+        QueryResult result = client.getValue().executeQuery(query.sql(), MAX_RESULT_BYTES);
+        first = first == null ? result : first;
+        if (query.ordered()
+            ? result.orderedDigest() != first.orderedDigest()
+            : result.checksum() != first.checksum()) {
+          return new Outcome(
+              Verdict.MISMATCH,
+              "the bytes change at partition_count=%d: %s"
+                  .formatted(client.getKey(), query.findDifference(first, result)));
+        }
+      } catch (SQLException exception) {
+        return judgeFailure(query, client.getKey(), exception);
+      }
+    }
+    return compareWithOracles(query, Objects.requireNonNull(first));
+  }
+
+  @Override
+  public void close() throws SQLException {
+    for (QueryClient client : clients.values()) {
+      client.close();
+    }
+    if (postgres != null) {
+      postgres.close();
+    }
+  }
+
+  /** An error is a mismatch unless it is a user error that the last oracle raises too. */
+  private Outcome judgeFailure(FuzzQuery query, int partitionCount, SQLException exception) {
+    String state = String.valueOf(exception.getSQLState());
+    String detail =
+        "partition_count=%d sqlstate=%s %s"
+            .formatted(partitionCount, state, exception.getMessage());
+    if (state.equals("0A000")) {
+      return new Outcome(Verdict.UNSUPPORTED, detail);
+    }
+    boolean userError = state.startsWith("22") || state.startsWith("42");
+    return new Outcome(
+        userError && (postgres != null ? queryPostgres(query) : queryDuckDb(query)) == null
+            ? Verdict.UNCHECKED
+            : Verdict.MISMATCH,
+        detail);
+  }
+
+  /** PostgreSQL decides whenever DuckDB does not confirm the result. */
+  private Outcome compareWithOracles(FuzzQuery query, QueryResult actual) {
+    QueryResult expected = query.needsPostgres() ? null : queryDuckDb(query);
+    String difference = expected == null ? null : query.findDifference(expected, actual);
+    if (expected != null && difference == null) {
+      return new Outcome(Verdict.MATCHES_DUCKDB, "");
+    }
+    expected = queryPostgres(query);
+    if (expected == null) {
+      return difference == null
+          ? new Outcome(Verdict.UNCHECKED, "no oracle accepts the query")
+          : new Outcome(Verdict.MISMATCH, "DuckDB: " + difference);
+    }
+    difference = query.findDifference(expected, actual);
+    return difference == null
+        ? new Outcome(Verdict.MATCHES_POSTGRES, "")
+        : new Outcome(Verdict.MISMATCH, "PostgreSQL: " + difference);
+  }
+
+  private @Nullable QueryResult queryDuckDb(FuzzQuery query) {
+    try (Connection connection = database.openPostgresCompatibleConnection()) {
+      return readResult(connection, query);
+    } catch (SQLException _) {
+      return null;
+    }
+  }
+
+  private @Nullable QueryResult queryPostgres(FuzzQuery query) {
+    try {
+      return postgres == null ? null : readResult(postgres, query);
+    } catch (SQLException _) {
+      return null;
+    }
+  }
+
+  private QueryResult readResult(Connection connection, FuzzQuery query) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setQueryTimeout(TIMEOUT_SECONDS);
+      try (ResultSet rows = statement.executeQuery(query.sql())) {
+        var builder = new ResultBuilder(MAX_RESULT_BYTES);
+        if (connection == postgres) {
+          JdbcRows.copyWireText(rows, builder);
+        } else {
+          JdbcRows.convertValues(rows, builder);
+        }
+        return builder.buildResult(query.types().size(), null, false);
+      }
+    }
+  }
+}

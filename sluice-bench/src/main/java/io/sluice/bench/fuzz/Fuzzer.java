@@ -1,0 +1,82 @@
+package io.sluice.bench.fuzz;
+
+import io.sluice.bench.duckdb.DuckDb;
+import io.sluice.bench.fuzz.FuzzSession.Outcome;
+import io.sluice.bench.fuzz.FuzzSession.Verdict;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the queries of a range of seeds.
+ *
+ * @param url the target, which serves the tables of {@link FuzzData} in {@code dataDirectory}
+ * @param postgresUrl a PostgreSQL database with the C.UTF-8 locale. It enables further templates,
+ *     so a seed gives another query with it than without
+ * @param partitionCounts each query runs with all of these, and must return the same bytes
+ */
+public record Fuzzer(
+    String url,
+    Path dataDirectory,
+    @Nullable String postgresUrl,
+    List<Integer> partitionCounts,
+    int threadCount,
+    DuckDb.Limits limits) {
+
+  /** The number of queries with each verdict, by its name in lower case. */
+  public record Summary(Map<String, Integer> counts) {
+    public int getMismatchCount() {
+      return counts.getOrDefault("mismatch", 0);
+    }
+  }
+
+  /** Passes a description of each query that no oracle has confirmed to {@code reporter}. */
+  public Summary checkQueries(long firstSeed, int queryCount, Consumer<String> reporter)
+      throws IOException, SQLException, InterruptedException, ExecutionException {
+    Grammar grammar = new Grammar(postgresUrl != null);
+    Map<String, Integer> counts = new ConcurrentHashMap<>();
+    AtomicLong nextSeed = new AtomicLong(firstSeed);
+    try (DuckDb database = DuckDb.openParquetViews(dataDirectory, limits);
+        ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+      Callable<@Nullable Void> task =
+          () -> {
+            try (var session = new FuzzSession(url, partitionCounts, database, postgresUrl)) {
+              for (long seed = nextSeed.getAndIncrement();
+                  seed < firstSeed + queryCount;
+                  seed = nextSeed.getAndIncrement()) {
+                FuzzQuery query = QueryGenerator.generateQuery(grammar, seed);
+                Outcome outcome = session.checkQuery(query);
+                String verdict = outcome.verdict().name().toLowerCase(Locale.ROOT);
+                counts.merge(verdict, 1, Integer::sum);
+                if (outcome.verdict() != Verdict.MATCHES_DUCKDB
+                    && outcome.verdict() != Verdict.MATCHES_POSTGRES) {
+                  reporter.accept(
+                      "%s seed=%d %s%n    %s"
+                          .formatted(
+                              verdict, seed, outcome.detail().replace('\n', ' '), query.sql()));
+                }
+              }
+            }
+            return null;
+          };
+      for (Future<?> future : executor.invokeAll(Collections.nCopies(threadCount, task))) {
+        future.get();
+      }
+    }
+    return new Summary(new TreeMap<>(counts));
+  }
+}

@@ -1,0 +1,61 @@
+package io.sluice.bench.fuzz;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/** The random decisions of one query, and what they have implied so far. */
+final class RandomChoices {
+  private final SplittableRandom random;
+  private final Grammar grammar;
+  private boolean needsPostgres;
+  private int aliasCount;
+
+  RandomChoices(Grammar grammar, long seed) {
+    this.grammar = grammar;
+    this.random = new SplittableRandom(seed);
+  }
+
+  boolean drawChance(int percent) {
+    return random.nextInt(100) < percent;
+  }
+
+  int drawInteger(int minimum, int maximum) {
+    return random.nextInt(minimum, maximum + 1);
+  }
+
+  <T> T chooseItem(List<T> items) {
+    return items.get(random.nextInt(items.size()));
+  }
+
+  String chooseText(String... texts) {
+    return texts[random.nextInt(texts.length)];
+  }
+
+  ValueType chooseType() {
+    return chooseItem(ValueType.WEIGHTED_TYPES);
+  }
+
+  List<ValueType> chooseTypes(int maxCount) {
+    return Stream.generate(this::chooseType).limit(drawInteger(1, maxCount)).toList();
+  }
+
+  boolean hasTemplates(String symbol) {
+    return !grammar.getTemplates(symbol).isEmpty();
+  }
+
+  String chooseTemplate(String symbol) {
+    String template = chooseItem(grammar.getTemplates(symbol));
+    boolean restricted = template.startsWith(Grammar.POSTGRES_PREFIX);
+    needsPostgres |= restricted;
+    return restricted ? template.substring(Grammar.POSTGRES_PREFIX.length()) : template;
+  }
+
+  String createAlias() {
+    return "t" + aliasCount++;
+  }
+
+  boolean needsPostgres() {
+    return needsPostgres;
+  }
+}
