@@ -35,6 +35,7 @@ public final class TpcdsQueries {
         sparkSql
             .replace('`', '"')
             .replaceAll("(?i)interval (\\d+) days?", "INTERVAL '$1 days'")
+            .replace(") at,", ") \"at\",")
             .replace("c_last_review_date", "c_last_review_date_sk");
     // PostgreSQL does not resolve an output column's name inside an ORDER BY expression.
     Matcher alias = HIERARCHY_ALIAS.matcher(sql);
