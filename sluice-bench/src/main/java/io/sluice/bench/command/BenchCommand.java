@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       VerifyCommand.class,
       FuzzCommand.class,
       RunCommand.class,
-      SlowdownCommand.class
+      SlowdownCommand.class,
+      StallCommand.class
     })
 public final class BenchCommand {}

@@ -25,6 +25,9 @@ public final class Member {
   /** The share of a worker's pool that one coordinator's plans and source sets may take. */
   private static final int DICTIONARY_SHARE_DIVISOR = 32;
 
+  /** A dictionary smaller than the working set would be sent again with every query. */
+  private static final long MIN_DICTIONARY_BYTES = 4 << 20;
+
   /** The state of a session. */
   public enum State {
     /** The node has not answered a probe yet. */
@@ -65,7 +68,9 @@ public final class Member {
     this.encoder =
         address.equals(transport.getLocalAddress())
             ? null
-            : new StartEncoder(sessionId, description.poolBytes() / DICTIONARY_SHARE_DIVISOR);
+            : new StartEncoder(
+                sessionId,
+                Math.max(MIN_DICTIONARY_BYTES, description.poolBytes() / DICTIONARY_SHARE_DIVISOR));
   }
 
   public NodeAddress getAddress() {

@@ -1,5 +1,6 @@
 package io.sluice.runtime.transport;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
@@ -19,6 +20,8 @@ import java.util.concurrent.TimeUnit;
  * The network threads of a node, shared by links and client sockets: epoll if available, else NIO.
  */
 public final class EventLoops implements AutoCloseable {
+  private static final int MAX_UNSENT_BYTES = 128 << 10;
+
   private final EventLoopGroup group;
 
   /** Starts {@code threadCount} threads. */
@@ -30,6 +33,16 @@ public final class EventLoops implements AutoCloseable {
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     // Netty starts a thread on first use; starting them now keeps the thread count constant.
     group.forEach(loop -> loop.execute(() -> {}));
+  }
+
+  /**
+   * Bounds the unsent bytes of {@code channel} in the kernel, which lie outside the memory cap and
+   * which an urgent message cannot overtake.
+   */
+  public static void limitUnsentBytes(Channel channel) {
+    if (channel instanceof EpollSocketChannel epollChannel) {
+      epollChannel.config().setTcpNotSentLowAt(MAX_UNSENT_BYTES);
+    }
   }
 
   public EventLoopGroup getGroup() {

@@ -8,7 +8,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
@@ -27,8 +26,6 @@ import org.jspecify.annotations.Nullable;
  * closed, so the peer observes the failure too.
  */
 public final class NettyTransport implements Transport, AutoCloseable {
-  /** Bounds the unsent bytes in the kernel, which an urgent message cannot overtake. */
-  private static final int MAX_UNSENT_BYTES = 128 << 10;
 
   private final EventLoops eventLoops;
   private final TransportConfig config;
@@ -214,8 +211,6 @@ public final class NettyTransport implements Transport, AutoCloseable {
         .setWriteBufferWaterMark(new WriteBufferWaterMark(32 << 10, 64 << 10))
         .setRecvByteBufAllocator(
             new AdaptiveRecvByteBufAllocator(512, 4 << 10, 256 << 10).maxMessagesPerRead(2));
-    if (channel instanceof EpollSocketChannel epollChannel) {
-      epollChannel.config().setTcpNotSentLowAt(MAX_UNSENT_BYTES);
-    }
+    EventLoops.limitUnsentBytes(channel);
   }
 }

@@ -143,6 +143,7 @@ public final class ClientPorts implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
+                    EventLoops.limitUnsentBytes(channel);
                     acceptConnection(channel, pipelineBuilder);
                   }
                 })

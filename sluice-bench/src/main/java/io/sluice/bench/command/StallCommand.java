@@ -1,0 +1,244 @@
+package io.sluice.bench.command;
+
+import io.sluice.bench.client.StalledQuery;
+import io.sluice.bench.result.QueryResult;
+import io.sluice.server.launcher.LocalCluster;
+import io.sluice.server.launcher.NodeDefinition;
+import io.sluice.server.launcher.NodeProcess;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Measures what the parked instances of many queries cost while their clients read nothing. */
+@Command(
+    name = "stall",
+    description =
+        "Starts many wide queries on a local cluster, stalls their clients, measures the workers, and reads the results.")
+final class StallCommand implements Callable<Integer> {
+  /**
+   * Five parallel stages and a final one. The union reads its inputs in turn, so while the first
+   * waits for the client, the scans of the four others wait for their exchanges.
+   */
+  private static final String DEFAULT_SQL =
+      "SELECT event_id, page_path FROM events WHERE event_time < '%1$s'"
+          + Stream.of("event_id", "session_id", "user_id", "duration_ms")
+              .map(key ->
+                  " UNION ALL SELECT key, 'peer count' FROM (SELECT %s AS key, count(*) OVER (PARTITION BY %s)"
+                          .formatted(key, key)
+                      + " AS peer_count FROM events WHERE event_time < '%1$s') AS peers WHERE peer_count = 20")
+              .collect(Collectors.joining());
+
+  private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration MEASUREMENT_DURATION = Duration.ofSeconds(10);
+
+  @Option(names = "--state-directory", description = "State directory of the running cluster.")
+  Path stateDirectory = Path.of(".sluice", "cluster");
+
+  @Option(names = "--queries", description = "Concurrent queries, spread over the coordinators.")
+  int queryCount = 1_000;
+
+  @Option(names = "--partitions", description = "Value of sluice.partition_count.")
+  int partitionCount = 64;
+
+  @Option(
+      names = "--before",
+      description = "The default query reads the dashboard events before this time.")
+  String endTime = "2026-01-10";
+
+  @Option(
+      names = "--sql",
+      description = "Another query. Its result must exceed the socket buffers.")
+  @Nullable String sql;
+
+  @Option(
+      names = "--histogram",
+      description = "File for the first worker's class histogram while stalled.")
+  @Nullable Path histogramFile;
+
+  private final List<URI> coordinators = new ArrayList<>();
+  private final List<ProcessProbe> workers = new ArrayList<>();
+
+  @Override
+  public Integer call() throws Exception {
+    findNodes();
+    String text = sql != null ? sql : DEFAULT_SQL.formatted(endTime);
+    QueryResult expected = startQuery(0, text, 0).readResult(0);
+    startQuery(0, text, partitionCount).readResult(0);
+    int idleThreadCount = countThreads();
+    long idleHeapBytes = workers.getFirst().measureLiveHeapBytes();
+
+    List<StalledQuery> queries = new ArrayList<>();
+    for (int index = 0; index < queryCount; index++) {
+      queries.add(startQuery(index, text, partitionCount));
+    }
+    waitUntilScansStop();
+    System.out.printf(
+        "engine threads on %d workers: %d idle, %d stalled%n",
+        workers.size(), idleThreadCount, countThreads());
+    reportCpuUse();
+    reportMemory(idleHeapBytes);
+    return readResults(queries, expected) ? 0 : 1;
+  }
+
+  private void findNodes() {
+    for (NodeProcess node : new LocalCluster(stateDirectory).listNodes()) {
+      NodeDefinition definition = node.getDefinition();
+      if (definition.role().isCoordinator()) {
+        coordinators.add(URI.create("http://" + definition.host() + ":" + definition.httpPort()));
+      }
+      if (definition.role().isWorker()) {
+        node.findProcess().ifPresent(process -> workers.add(new ProcessProbe(process)));
+      }
+    }
+    if (coordinators.isEmpty() || workers.isEmpty()) {
+      throw new IllegalArgumentException("no cluster runs in --state-directory=" + stateDirectory);
+    }
+  }
+
+  private void waitUntilScansStop() throws IOException, SQLException, InterruptedException {
+    long previousRowCount = -1;
+    for (long rowCount = sumScannedRows();
+        rowCount != previousRowCount;
+        rowCount = sumScannedRows()) {
+      previousRowCount = rowCount;
+      Thread.sleep(SAMPLE_INTERVAL);
+    }
+    System.out.printf(
+        "queries: %d running, %d queued; instances: %d started, %d live%n",
+        sumOverCoordinators("SELECT count(*) FROM system.queries WHERE state = 'running'"),
+        sumOverCoordinators(
+            "SELECT count(*) FROM system.queries WHERE state = 'queued' AND sql NOT LIKE '%system.queries%'"),
+        sumOverCoordinators(
+            "SELECT coalesce(sum(instance_count), 0) FROM system.queries WHERE state = 'running'"),
+        selectNumber(0, "SELECT sum(live_instance_count) FROM system.nodes"));
+  }
+
+  private void reportCpuUse() throws IOException, SQLException, InterruptedException {
+    long startRowCount = sumScannedRows();
+    List<Duration> startTimes = workers.stream().map(ProcessProbe::getCpuTime).toList();
+    Thread.sleep(MEASUREMENT_DURATION);
+    var percents =
+        IntStream.range(0, workers.size())
+            .mapToDouble(index ->
+                (double) workers.get(index).getCpuTime().minus(startTimes.get(index)).toNanos())
+            .map(nanos -> 100 * nanos / MEASUREMENT_DURATION.toNanos())
+            .summaryStatistics();
+    System.out.printf(
+        Locale.ROOT,
+        "stalled for %d s: %d rows scanned; CPU of a worker: mean %.2f%%, max %.2f%% of a core%n",
+        MEASUREMENT_DURATION.toSeconds(),
+        sumScannedRows() - startRowCount,
+        percents.getAverage(),
+        percents.getMax());
+  }
+
+  private void reportMemory(long idleHeapBytes) throws IOException, SQLException {
+    double instanceCount =
+        (double) selectNumber(0, "SELECT sum(live_instance_count) FROM system.nodes")
+            / workers.size();
+    double reservedBytes =
+        (double)
+                selectNumber(
+                    0,
+                    "SELECT sum(query_memory_bytes) FROM system.nodes WHERE role <> 'coordinator'")
+            / workers.size();
+    System.out.printf(
+        Locale.ROOT,
+        "per live instance, buffered rows included: %.0f bytes of heap, %.0f bytes reserved%n",
+        (workers.getFirst().measureLiveHeapBytes() - idleHeapBytes) / instanceCount,
+        reservedBytes / instanceCount);
+    if (histogramFile != null) {
+      Files.writeString(histogramFile, workers.getFirst().takeHeapHistogram());
+    }
+  }
+
+  /** Reads all results at once, because a queued query may wait for the end of any running one. */
+  private static boolean readResults(List<StalledQuery> queries, QueryResult expected)
+      throws InterruptedException, ExecutionException {
+    long startNanos = System.nanoTime();
+    Map<String, Integer> outcomeCounts = new TreeMap<>();
+    try (ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<String> outcome :
+          queries.stream()
+              .map(query -> readers.submit(() -> checkResult(query, expected)))
+              .toList()) {
+        outcomeCounts.merge(outcome.get(), 1, Integer::sum);
+      }
+    }
+    System.out.printf(
+        Locale.ROOT,
+        "results of %d rows read in %.1f s: %s%n",
+        expected.rowCount(),
+        (System.nanoTime() - startNanos) / 1e9,
+        outcomeCounts);
+    return outcomeCounts.keySet().equals(Set.of("correct"));
+  }
+
+  private static String checkResult(StalledQuery query, QueryResult expected) {
+    try {
+      QueryResult result = query.readResult(0);
+      return result.rowCount() == expected.rowCount() && result.checksum() == expected.checksum()
+          ? "correct"
+          : "WRONG";
+    } catch (SQLException exception) {
+      return "error " + exception.getSQLState();
+    } catch (IOException exception) {
+      return exception.toString();
+    }
+  }
+
+  private int countThreads() throws IOException {
+    int threadCount = 0;
+    for (ProcessProbe worker : workers) {
+      threadCount += worker.countEngineThreads();
+    }
+    return threadCount;
+  }
+
+  private long sumScannedRows() throws IOException, SQLException {
+    return sumOverCoordinators(
+        "SELECT coalesce(sum(scanned_row_count), 0) FROM system.queries WHERE state = 'running'");
+  }
+
+  private long sumOverCoordinators(String text) throws IOException, SQLException {
+    long sum = 0;
+    for (int index = 0; index < coordinators.size(); index++) {
+      sum += selectNumber(index, text);
+    }
+    return sum;
+  }
+
+  private long selectNumber(int coordinatorIndex, String text) throws IOException, SQLException {
+    return Long.parseLong(
+        Objects.requireNonNull(
+            startQuery(coordinatorIndex, text, 0).readResult(1024).decodeRows().getFirst()[0]));
+  }
+
+  private StalledQuery startQuery(int index, String text, int partitions) throws IOException {
+    return new StalledQuery(
+        coordinators.get(index % coordinators.size()),
+        text,
+        Map.of("sluice.partition_count", Integer.toString(partitions)));
+  }
+}
