@@ -1,6 +1,7 @@
 package io.sluice.bench;
 
 import io.sluice.bench.command.BenchCommand;
+import io.sluice.bench.demo.DemoCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -10,7 +11,7 @@ import picocli.CommandLine.Command;
     mixinStandardHelpOptions = true,
     scope = CommandLine.ScopeType.INHERIT,
     showDefaultValues = true,
-    subcommands = BenchCommand.class)
+    subcommands = {BenchCommand.class, DemoCommand.class})
 public final class BenchMain {
   private BenchMain() {}
 

@@ -1,0 +1,2 @@
+/** {@code bin/sluice demo}. */
+package io.sluice.bench.demo;

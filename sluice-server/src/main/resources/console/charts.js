@@ -1,0 +1,83 @@
+// Plots the coordinator's throughput and latency from the differences between its counters.
+import { formatCount, formatMillis } from "./elements.js";
+
+const WINDOW_MILLIS = 60_000;
+const MARGIN = { left: 52, right: 8, top: 16, bottom: 18 };
+
+const samples = [];
+let previous = null;
+
+export function updateCharts(totals, latencyBounds) {
+  const time = performance.now();
+  // A smaller count means that the coordinator restarted.
+  if (previous && totals.finished_count >= previous.totals.finished_count) {
+    const seconds = (time - previous.time) / 1000;
+    const counts = totals.latency_counts.map((count, index) => count - previous.totals.latency_counts[index]);
+    samples.push({
+      time,
+      finished: (totals.finished_count - previous.totals.finished_count) / seconds,
+      failed: (totals.failed_count - previous.totals.failed_count) / seconds,
+      p50: estimateQuantile(counts, latencyBounds, 0.5),
+      p99: estimateQuantile(counts, latencyBounds, 0.99),
+    });
+  }
+  previous = { time, totals };
+  while (samples.length > 0 && samples[0].time < time - WINDOW_MILLIS) samples.shift();
+
+  const latest = samples.at(-1);
+  if (latest) {
+    document.getElementById("throughput-value").textContent = `${formatCount(latest.finished)} queries/s`;
+    document.getElementById("latency-value").textContent =
+      latest.p50 === null ? "idle" : `p50 ${formatMillis(latest.p50)}, p99 ${formatMillis(latest.p99)}`;
+  }
+  drawChart(document.getElementById("throughput-chart"), ["finished", "failed"], formatCount, time);
+  drawChart(document.getElementById("latency-chart"), ["p50", "p99"], formatMillis, time);
+}
+
+/** Interpolates within the histogram bucket that holds the quantile. Null if there is no query. */
+function estimateQuantile(counts, bounds, quantile) {
+  let rank = quantile * counts.reduce((sum, count) => sum + count, 0);
+  for (const [index, count] of counts.entries()) {
+    if (count > 0 && rank <= count) {
+      const lower = bounds[index - 1] ?? 0;
+      return 1000 * (lower + (((bounds[index] ?? lower) - lower) * rank) / count);
+    }
+    rank -= count;
+  }
+  return null;
+}
+
+function createShape(tagName, attributes, text = "") {
+  const shape = document.createElementNS("http://www.w3.org/2000/svg", tagName);
+  for (const [name, value] of Object.entries(attributes)) shape.setAttribute(name, value);
+  shape.textContent = text;
+  return shape;
+}
+
+function drawChart(svg, seriesNames, formatValue, now) {
+  const right = svg.clientWidth - MARGIN.right;
+  const bottom = svg.clientHeight - MARGIN.bottom;
+  const peak = Math.max(2, ...samples.flatMap((sample) => seriesNames.map((name) => sample[name] ?? 0)));
+  const magnitude = 10 ** Math.floor(Math.log10(peak));
+  const maximum = magnitude * [2, 4, 6, 10].find((factor) => factor * magnitude >= peak);
+  const getX = (time) => right - ((now - time) / WINDOW_MILLIS) * (right - MARGIN.left);
+  const getY = (value) => bottom - (value / maximum) * (bottom - MARGIN.top);
+
+  const grid = [0, maximum / 2, maximum].flatMap((value) => [
+    createShape("line", { x1: MARGIN.left, x2: right, y1: getY(value), y2: getY(value) }),
+    createShape("text", { x: MARGIN.left - 6, y: getY(value) + 4, "text-anchor": "end" }, formatValue(value)),
+  ]);
+  const series = seriesNames.flatMap((name, index) => {
+    const points = samples.filter((sample) => sample[name] !== null).map((sample) => `${getX(sample.time)},${getY(sample[name])}`);
+    return [
+      createShape("polyline", { class: `series-${index}`, points: points.join(" ") }),
+      createShape("text", { class: `series-${index}`, x: MARGIN.left + 60 * index, y: 10 }, name),
+    ];
+  });
+  svg.replaceChildren(
+    ...grid,
+    ...series,
+    createShape("text", { x: MARGIN.left, y: bottom + 14 }, `${WINDOW_MILLIS / 1000} s ago`),
+    createShape("text", { x: right, y: bottom + 14, "text-anchor": "end" }, "now"),
+  );
+}
