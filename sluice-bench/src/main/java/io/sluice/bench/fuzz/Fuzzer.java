@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Checks the queries of a range of seeds.
  *
  * @param url the target, which serves the tables of {@link FuzzData} in {@code dataDirectory}
- * @param postgresUrl a PostgreSQL database with the C.UTF-8 locale. It enables further templates,
- *     so a seed gives another query with it than without
+ * @param postgresUrl a PostgreSQL database with the C.UTF-8 locale. It enables further templates
+ *     for odd seeds
  * @param partitionCounts each query runs with all of these, and must return the same bytes
  */
 public record Fuzzer(
@@ -47,7 +47,8 @@ public record Fuzzer(
   /** Passes a description of each query that no oracle has confirmed to {@code reporter}. */
   public Summary checkQueries(long firstSeed, int queryCount, Consumer<String> reporter)
       throws IOException, SQLException, InterruptedException, ExecutionException {
-    Grammar grammar = new Grammar(postgresUrl != null);
+    Grammar portable = new Grammar(false);
+    Grammar extended = new Grammar(postgresUrl != null);
     Map<String, Integer> counts = new ConcurrentHashMap<>();
     AtomicLong nextSeed = new AtomicLong(firstSeed);
     try (DuckDb database = DuckDb.openParquetViews(dataDirectory, limits);
@@ -58,7 +59,8 @@ public record Fuzzer(
               for (long seed = nextSeed.getAndIncrement();
                   seed < firstSeed + queryCount;
                   seed = nextSeed.getAndIncrement()) {
-                FuzzQuery query = QueryGenerator.generateQuery(grammar, seed);
+                FuzzQuery query =
+                    QueryGenerator.generateQuery(seed % 2 == 0 ? portable : extended, seed);
                 Outcome outcome = session.checkQuery(query);
                 String verdict = outcome.verdict().name().toLowerCase(Locale.ROOT);
                 counts.merge(verdict, 1, Integer::sum);

@@ -71,7 +71,7 @@ final class QueryGenerator {
           left.rowCount() + right.rowCount());
     }
     Relation query = createSelect(types, depth, outer, maxRowCount, false);
-    if (exact && choices.drawChance(8)) {
+    if (exact && !query.sql().startsWith("(") && choices.drawChance(8)) {
       return createResult(
           "(" + query.sql() + createOrder(types) + createLimit() + ")",
           types,

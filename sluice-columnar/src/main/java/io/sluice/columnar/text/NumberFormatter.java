@@ -3,6 +3,8 @@ package io.sluice.columnar.text;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.decimal.Decimals;
 import io.sluice.columnar.decimal.MutableInt128;
+import java.math.BigDecimal;
+import java.math.MathContext;
 
 /** Formats decimals, and floating-point numbers with the shortest digits that identify them. */
 final class NumberFormatter {
@@ -20,7 +22,14 @@ final class NumberFormatter {
       return;
     }
     javaText.setLength(0);
-    javaText.append(value);
+    // Java writes at least two digits, although one can identify a subnormal number.
+    boolean subnormal = value != 0 && Math.abs(value) < Double.MIN_NORMAL;
+    String oneDigit = subnormal ? new BigDecimal(value, new MathContext(1)).toString() : "";
+    if (subnormal && Double.parseDouble(oneDigit) == value) {
+      javaText.append(oneDigit);
+    } else {
+      javaText.append(value);
+    }
     appendJavaText(value, DOUBLE_PLAIN_DIGITS, target);
   }
 

@@ -25,6 +25,11 @@ public final class VectorRows {
     return vector instanceof DictionaryVector encoded ? encoded.getCodes() : IDENTITY;
   }
 
+  /** Returns the position of one row in {@link #getValues}, for a vector of any length. */
+  public static int getIndex(ColumnVector vector, int row) {
+    return vector instanceof DictionaryVector encoded ? encoded.getCodes()[row] : row;
+  }
+
   /** Returns the shared array 0, 1, 2, ..., which nobody may modify. */
   public static int[] getIdentity() {
     return IDENTITY;

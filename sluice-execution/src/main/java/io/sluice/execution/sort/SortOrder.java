@@ -133,8 +133,8 @@ public final class SortOrder {
     return ValueOrder.compareRows(
         type,
         VectorRows.getValues(left),
-        VectorRows.getIndexes(left)[leftRow],
+        VectorRows.getIndex(left, leftRow),
         VectorRows.getValues(right),
-        VectorRows.getIndexes(right)[rightRow]);
+        VectorRows.getIndex(right, rightRow));
   }
 }

@@ -118,11 +118,21 @@ final class ParameterTable {
     return Objects.requireNonNull(reparseLiteral(untyped, type));
   }
 
-  /** Returns the literal {@code expression} parsed as {@code type}, or null for anything else. */
+  /**
+   * Returns the literal {@code expression} parsed as {@code type}. Returns null for anything else,
+   * and for a literal whose current type may have rounded it.
+   */
   @Nullable Expression reparseLiteral(Expression expression, DataType type) {
-    return findSource(expression) instanceof LiteralToken(int index, _)
-        ? addParameter(new LiteralToken(index, type), type)
-        : null;
+    if (!(findSource(expression) instanceof LiteralToken(int index, DataType currentType))) {
+      return null;
+    }
+    Literal literal = literals.get(index);
+    boolean exact =
+        literal.numeric()
+            ? !currentType.isFloatingPoint()
+                && currentType.scale() >= NumericLiterals.inferType(literal.text()).scale()
+            : currentType.kind() == TypeKind.UNKNOWN;
+    return exact ? addParameter(new LiteralToken(index, type), type) : null;
   }
 
   /** Pins and returns the text of the literal {@code expression}, or null for anything else. */
