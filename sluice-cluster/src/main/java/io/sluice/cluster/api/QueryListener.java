@@ -14,7 +14,7 @@ public interface QueryListener {
   /** Called as soon as the statement is planned. A cached plan passes the same list instance. */
   void onSchema(List<Column> columns);
 
-  /** Delivers rows that {@link QueryHandle#requestChunk} asked for. */
+  /** Delivers one or more rows that {@link QueryHandle#requestChunk} asked for. */
   void onChunk(ResultChunk chunk);
 
   /**

@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -166,64 +165,72 @@ public final class ResultStream implements QueryListener {
   }
 
   @Override
-  public synchronized void onSchema(List<Column> columns) {
-    this.columns = columns;
-    if (isSchemaAwaited) {
-      wakeConsumer();
+  public void onSchema(List<Column> columns) {
+    synchronized (this) {
+      this.columns = columns;
+      if (!isSchemaAwaited) {
+        return;
+      }
     }
-  }
-
-  @Override
-  public synchronized void onChunk(ResultChunk chunk) {
-    if (error == null && chunk.rowCount() > 0) {
-      enqueueChunk(chunk);
-      wakeConsumer();
-    } else if (error == null) {
-      eventLoop.execute(() -> Objects.requireNonNull(handle).requestChunk());
-    }
-  }
-
-  @Override
-  public synchronized void onEnd(ResultChunk lastChunk, long rowCount, long checksum) {
-    if (error != null) {
-      return;
-    }
-    if (lastChunk.rowCount() > 0) {
-      enqueueChunk(lastChunk);
-    }
-    if (rowCount != queuedRowCount || checksum != queuedChecksum) {
-      onError(
-          new QueryException(
-              SqlState.DATA_CORRUPTED,
-              "result has row_count=%d checksum=%016x, but its end has row_count=%d checksum=%016x"
-                  .formatted(queuedRowCount, queuedChecksum, rowCount, checksum)));
-      return;
-    }
-    hasEnded = true;
     wakeConsumer();
   }
 
   @Override
-  public synchronized void onError(QueryException error) {
-    if (this.error == null) {
-      this.error = error;
-      hasEnded = true;
-      chunks.clear();
-      wakeConsumer();
+  public void onChunk(ResultChunk chunk) {
+    synchronized (this) {
+      enqueueChunk(chunk);
     }
+    wakeConsumer();
+  }
+
+  @Override
+  public void onEnd(ResultChunk lastChunk, long rowCount, long checksum) {
+    synchronized (this) {
+      enqueueChunk(lastChunk);
+      hasEnded = true;
+      if (rowCount != queuedRowCount || checksum != queuedChecksum) {
+        storeError(
+            new QueryException(
+                SqlState.DATA_CORRUPTED,
+                "result has row_count=%d checksum=%016x, but its end has row_count=%d checksum=%016x"
+                    .formatted(queuedRowCount, queuedChecksum, rowCount, checksum)));
+      }
+    }
+    wakeConsumer();
+  }
+
+  @Override
+  public void onError(QueryException error) {
+    storeError(error);
+    wakeConsumer();
   }
 
   @GuardedBy("this")
   private void enqueueChunk(ResultChunk chunk) {
-    chunks.add(chunk);
-    queuedRowCount += chunk.rowCount();
-    queuedChecksum += chunk.checksum();
+    if (error == null && chunk.rowCount() > 0) {
+      chunks.add(chunk);
+      queuedRowCount += chunk.rowCount();
+      queuedChecksum += chunk.checksum();
+    }
   }
 
-  @GuardedBy("this")
+  private synchronized void storeError(QueryException failure) {
+    if (error == null) {
+      error = failure;
+      hasEnded = true;
+      chunks.clear();
+    }
+  }
+
+  /** Wakes outside the monitor, for which the woken thread would otherwise spin. */
   private void wakeConsumer() {
-    if (isConsumerWaiting && !eventLoop.isShuttingDown()) {
+    synchronized (this) {
+      if (!isConsumerWaiting) {
+        return;
+      }
       isConsumerWaiting = false;
+    }
+    if (!eventLoop.isShuttingDown()) {
       eventLoop.execute(wakeUpAction);
     }
   }
