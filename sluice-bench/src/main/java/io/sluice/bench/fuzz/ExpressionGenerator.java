@@ -70,6 +70,12 @@ final class ExpressionGenerator {
     return expandSection(type, positional ? ".sequence" : ".window", choices.drawInteger(0, 1));
   }
 
+  /** Creates a predicate of the kind that scans use to prune the table {@code alias}. */
+  String createScanPredicate(String alias) {
+    return expandTemplate(choices.chooseTemplate("scan"), ValueType.BOOL, 0)
+        .replace("@", alias + ".");
+  }
+
   String createDirection() {
     return expandTemplate(choices.chooseTemplate("direction"), ValueType.INT, 0);
   }
@@ -119,7 +125,7 @@ final class ExpressionGenerator {
     Matcher range = RANGE.matcher(name);
     if (range.matches()) {
       return Integer.toString(
-          choices.drawInteger(Integer.parseInt(range.group(1)), Integer.parseInt(range.group(2))));
+          choices.drawLiteral(Integer.parseInt(range.group(1)), Integer.parseInt(range.group(2))));
     }
     if (name.isEmpty() || name.contains("|")) {
       return choices.chooseText(name.split("\\|", -1));

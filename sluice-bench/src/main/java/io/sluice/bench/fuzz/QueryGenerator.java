@@ -85,8 +85,9 @@ final class QueryGenerator {
     Relation from = createFrom(depth, maxRowCount);
     ExpressionGenerator local =
         new ExpressionGenerator(choices, from.columns(), from.uniqueKey(), null);
-    ExpressionGenerator nesting =
-        depth == 0 ? local : createNestingGenerator(from, depth, maxRowCount);
+    List<Operand> visible =
+        choices.drawChance(25) ? concatenateLists(from.columns(), outer) : from.columns();
+    ExpressionGenerator nesting = createNestingGenerator(from, visible, depth, maxRowCount);
     String clauses = " FROM " + from.sql() + createWhere(from, nesting, outer);
     if (scalar || choices.drawChance(35)) {
       return createAggregation(types, from, local, clauses, scalar);
@@ -116,30 +117,33 @@ final class QueryGenerator {
         from.rowCount());
   }
 
-  private ExpressionGenerator createNestingGenerator(Relation from, int depth, long maxRowCount) {
+  private ExpressionGenerator createNestingGenerator(
+      Relation from, List<Operand> visible, int depth, long maxRowCount) {
     return new ExpressionGenerator(
         choices,
-        from.columns(),
+        visible,
         from.uniqueKey(),
-        (type, scalar) -> {
-          boolean correlated = choices.drawChance(60);
-          List<Operand> outer = correlated ? from.columns() : List.of();
-          long innerRowCount = 10 * maxRowCount / Math.max(10, from.rowCount());
-          if (!scalar) {
-            return createQuery(List.of(type), depth - 1, outer, innerRowCount).sql();
-          }
-          boolean aggregates = choices.drawChance(70);
-          String query =
-              createSelect(List.of(type), depth - 1, outer, innerRowCount, aggregates).sql();
-          return aggregates
-              ? query
-              : "SELECT c0 FROM ("
-                  + query
-                  + ") "
-                  + choices.createAlias()
-                  + createOrder(List.of(type))
-                  + " LIMIT 1";
-        });
+        depth == 0
+            ? null
+            : (type, scalar) -> {
+              boolean correlated = choices.drawChance(60);
+              List<Operand> outer = correlated ? visible : List.of();
+              long innerRowCount = 10 * maxRowCount / Math.max(10, from.rowCount());
+              if (!scalar) {
+                return createQuery(List.of(type), depth - 1, outer, innerRowCount).sql();
+              }
+              boolean aggregates = choices.drawChance(70);
+              String query =
+                  createSelect(List.of(type), depth - 1, outer, innerRowCount, aggregates).sql();
+              return aggregates
+                  ? query
+                  : "SELECT c0 FROM ("
+                      + query
+                      + ") "
+                      + choices.createAlias()
+                      + createOrder(List.of(type))
+                      + " LIMIT 1";
+            });
   }
 
   private Relation createAggregation(
@@ -202,7 +206,15 @@ final class QueryGenerator {
     if (!outer.isEmpty()) {
       conditions.add(createLink(from.columns(), outer, choices.drawChance(75)));
     }
-    while (choices.drawChance(40)) {
+    for (String key : from.uniqueKey()) {
+      while (choices.drawChance(25)) {
+        conditions.add(generator.createScanPredicate(key.substring(0, key.indexOf('.'))));
+      }
+    }
+    if (from.sql().contains(" CROSS JOIN ")) {
+      conditions.add(createLink(from.columns(), from.columns(), true));
+    }
+    while (choices.drawChance(35)) {
       conditions.add(generator.createExpression(ValueType.BOOL, choices.drawInteger(1, 2)));
     }
     return conditions.toString();
@@ -249,12 +261,21 @@ final class QueryGenerator {
               : choices.chooseText(
                   "JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN");
       String condition = lateral ? "true" : createLink(left.columns(), right.columns(), equality);
+      if (!left.uniqueKey().isEmpty() && !right.uniqueKey().isEmpty() && choices.drawChance(35)) {
+        String column = choices.chooseText(".id", ".tenant_id", ".tenant_id");
+        String keys =
+            (choices.chooseItem(left.uniqueKey()) + " = " + right.uniqueKey().getFirst())
+                .replace(".id", column);
+        condition = column.equals(".id") ? keys : keys + " AND " + condition;
+      }
       while (!lateral && choices.drawChance(30)) {
         condition += " AND " + createLink(left.columns(), right.columns(), choices.drawChance(40));
       }
       left =
           new Relation(
-              "%s %s %s ON %s".formatted(left.sql(), type, right.sql(), condition),
+              !lateral && !equality && choices.drawChance(25)
+                  ? left.sql() + " CROSS JOIN " + right.sql()
+                  : "%s %s %s ON %s".formatted(left.sql(), type, right.sql(), condition),
               columns,
               left.uniqueKey().isEmpty() || right.uniqueKey().isEmpty()
                   ? List.of()
@@ -349,8 +370,8 @@ final class QueryGenerator {
 
   private String createLimit() {
     return " LIMIT "
-        + choices.drawInteger(0, 50)
-        + (choices.drawChance(30) ? " OFFSET " + choices.drawInteger(0, 20) : "");
+        + choices.drawLiteral(0, 50)
+        + (choices.drawChance(30) ? " OFFSET " + choices.drawLiteral(0, 20) : "");
   }
 
   private static Relation createResult(String sql, List<ValueType> types, long rowCount) {

@@ -7,13 +7,16 @@ import java.util.stream.Stream;
 /** The random decisions of one query, and what they have implied so far. */
 final class RandomChoices {
   private final SplittableRandom random;
+  private final SplittableRandom literalRandom;
   private final Grammar grammar;
   private boolean needsPostgres;
   private int aliasCount;
 
+  /** Some seeds repeat an earlier query with other literals, which tests the plan cache. */
   RandomChoices(Grammar grammar, long seed) {
     this.grammar = grammar;
-    this.random = new SplittableRandom(seed);
+    this.random = new SplittableRandom(seed % 16 >= 14 ? seed - 14 : seed);
+    this.literalRandom = new SplittableRandom(~seed);
   }
 
   boolean drawChance(int percent) {
@@ -22,6 +25,10 @@ final class RandomChoices {
 
   int drawInteger(int minimum, int maximum) {
     return random.nextInt(minimum, maximum + 1);
+  }
+
+  int drawLiteral(int minimum, int maximum) {
+    return literalRandom.nextInt(minimum, maximum + 1);
   }
 
   <T> T chooseItem(List<T> items) {

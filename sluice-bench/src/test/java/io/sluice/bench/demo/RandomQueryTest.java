@@ -1,0 +1,41 @@
+package io.sluice.bench.demo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.bench.duckdb.DuckDb;
+import io.sluice.bench.fuzz.FuzzData;
+import io.sluice.bench.fuzz.Fuzzer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A short run of the random-query check, on two workers and against DuckDB alone. */
+class RandomQueryTest {
+  private static final DuckDb.Limits LIMITS = new DuckDb.Limits(1, "1GB", "1GB");
+  private static final int QUERY_COUNT = 400;
+
+  @TempDir private Path directory;
+
+  @Test
+  void matchesDuckDbAtEveryPartitionCount() throws Exception {
+    Path data = directory.resolve("data");
+    FuzzData.writeTables(data, 1, LIMITS);
+    List<String> reports = Collections.synchronizedList(new ArrayList<>());
+    try (ManagedCluster cluster =
+        ManagedCluster.startCluster(
+            directory.resolve("state"),
+            "--data=" + data,
+            "--workers=2",
+            "--memory=512MB",
+            "--threads=2")) {
+      Fuzzer.Summary summary =
+          new Fuzzer(cluster.getJdbcUrl(), data, null, List.of(0, 1, 3, 64), 2, LIMITS)
+              .checkQueries(1, QUERY_COUNT, reports::add);
+      assertThat(summary.getMismatchCount()).as(String.join("\n", reports)).isZero();
+      assertThat(summary.counts().get("matches_duckdb")).isGreaterThan(QUERY_COUNT * 95 / 100);
+    }
+  }
+}
