@@ -99,6 +99,7 @@ public record Setting(
     define(SESSION_AUTHORIZATION, "", null);
     define("max_identifier_length", "63", null);
     define("max_index_keys", "32", null);
+    define("default_table_access_method", "parquet", null);
     define("lc_collate", "C", null);
     define("lc_ctype", "C.UTF-8", null);
   }

@@ -118,7 +118,12 @@ public sealed interface ExpressionNode {
 
   record ArrayConstructor(List<ExpressionNode> elements, int position) implements ExpressionNode {}
 
-  record Row(List<ExpressionNode> fields, int position) implements ExpressionNode {}
+  record Row(List<ExpressionNode> fields, int position) implements ExpressionNode {
+    /** Returns the fields of {@code node} if it is a row, and otherwise the node itself. */
+    public static List<ExpressionNode> listFields(ExpressionNode node) {
+      return node instanceof Row row ? row.fields() : List.of(node);
+    }
+  }
 
   record Subscript(ExpressionNode operand, ExpressionNode index, int position)
       implements ExpressionNode {}

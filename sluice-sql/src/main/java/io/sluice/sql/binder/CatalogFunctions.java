@@ -64,6 +64,7 @@ final class CatalogFunctions {
           context.getParameters().addParameter(SessionValue.USER, DataType.TEXT);
       case "pg_size_pretty" ->
           first.equals(UNKNOWN_SIZE) ? Expressions.createNull(DataType.TEXT) : null;
+      case "pg_partition_ancestors" -> Expressions.createNull(DataType.BIGINT);
       case "pg_encoding_to_char" -> TypeResolver.createText("UTF8");
       case "pg_table_is_visible" ->
           types.resolveCall(
@@ -183,7 +184,7 @@ final class CatalogFunctions {
     return types.resolveCall("subscript", values, types.resolveCall("array_position", keys, key));
   }
 
-  static <T> Expression createArray(
+  private static <T> Expression createArray(
       DataType elementType, Collection<T> elements, Function<T, Value> converter) {
     return new Constant(
         ArrayCodec.encodeArray(elementType, elements.stream().map(converter).toList()),

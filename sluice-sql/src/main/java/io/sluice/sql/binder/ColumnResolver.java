@@ -1,15 +1,20 @@
 package io.sluice.sql.binder;
 
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.FunctionNames;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.ExpressionNode;
 import io.sluice.sql.ast.ExpressionNode.ColumnName;
 import io.sluice.sql.ast.ExpressionNode.FieldAccess;
+import io.sluice.sql.ast.ExpressionNode.Star;
 import io.sluice.sql.catalog.VisibleCatalog;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +36,35 @@ final class ColumnResolver {
 
   Expression resolveField(FieldAccess access) {
     return resolveField(access, true);
+  }
+
+  /** Binds {@code node}, as a JSON object if it is {@code table} or {@code table.*}. */
+  Expression resolveJsonArgument(ExpressionNode node) {
+    String tableName =
+        switch (node) {
+          case Star star when star.qualifier().size() == 1 -> star.qualifier().getFirst();
+          case ColumnName(List<String> parts, _)
+              when parts.size() == 1 && findColumn(null, parts.getFirst(), false) == null ->
+              parts.getFirst();
+          default -> null;
+        };
+    Scope scope = tableName == null ? null : findScope(tableName);
+    if (scope == null || scope.tables().get(tableName) != Scope.RowKind.ROW) {
+      return binder.bindExpression(node);
+    }
+    TypeResolver types = binder.getContext().getTypes();
+    List<Expression> pieces = new ArrayList<>(List.of(TypeResolver.createText("{")));
+    for (Scope.Field field : scope.listFields(tableName)) {
+      Expression value =
+          types.convertType(
+              types.resolveCall("to_json", resolveColumn(field, node.position())), DataType.TEXT);
+      pieces.add(TypeResolver.createText(pieces.size() == 1 ? "" : ","));
+      pieces.add(types.resolveCall("to_json", TypeResolver.createText(field.name())));
+      pieces.add(TypeResolver.createText(":"));
+      pieces.add(types.resolveCall(FunctionNames.COALESCE, value, TypeResolver.createText("null")));
+    }
+    pieces.add(TypeResolver.createText("}"));
+    return types.convertType(types.resolveCall("concat", pieces), DataType.JSON);
   }
 
   private Expression resolveField(FieldAccess access, boolean asText) {
@@ -61,7 +95,7 @@ final class ColumnResolver {
         }
         return selectFields(column, parts.subList(columnIndex + 1, parts.size()), asText);
       }
-      if (tableName != null && containsTable(tableName)) {
+      if (tableName != null && findScope(tableName) != null) {
         throw new QueryException(
             SqlState.UNDEFINED_COLUMN, "column " + String.join(".", parts) + " does not exist");
       }
@@ -69,10 +103,15 @@ final class ColumnResolver {
     if (parts.size() > 1) {
       throw createMissingTableError(parts.get(parts.size() - 2));
     }
-    throw containsTable(parts.getFirst())
-        ? QueryException.createUnsupported("a whole-row reference")
-        : new QueryException(
-            SqlState.UNDEFINED_COLUMN, "column \"" + parts.getFirst() + "\" does not exist");
+    Scope scope = findScope(parts.getFirst());
+    if (scope == null) {
+      throw new QueryException(
+          SqlState.UNDEFINED_COLUMN, "column \"" + parts.getFirst() + "\" does not exist");
+    }
+    if (scope.tables().get(parts.getFirst()) != Scope.RowKind.SCALAR) {
+      throw QueryException.createUnsupported("a whole-row reference");
+    }
+    return resolveColumn(scope.listFields(parts.getFirst()).getFirst(), name.position());
   }
 
   static QueryException createMissingTableError(String tableName) {
@@ -87,16 +126,21 @@ final class ColumnResolver {
       return field.column();
     }
     OuterScope outerScope = block.environment().outerScope();
-    return outerScope == null
-            || (tableName != null && block.scope().tableNames().contains(tableName))
+    return outerScope == null || (tableName != null && block.scope().containsTable(tableName))
         ? null
         : outerScope.findColumn(tableName, name, ignoreCase);
   }
 
-  private boolean containsTable(String tableName) {
+  private @Nullable Scope findScope(String tableName) {
     OuterScope outerScope = block.environment().outerScope();
-    return block.scope().tableNames().contains(tableName)
-        || (outerScope != null && outerScope.containsTable(tableName));
+    return block.scope().containsTable(tableName)
+        ? block.scope()
+        : outerScope == null ? null : outerScope.findScope(tableName);
+  }
+
+  private Expression resolveColumn(Scope.Field field, int position) {
+    return resolveName(
+        new ColumnName(List.of(Objects.requireNonNull(field.tableName()), field.name()), position));
   }
 
   private Expression selectFields(Expression struct, List<String> fieldNames, boolean asText) {

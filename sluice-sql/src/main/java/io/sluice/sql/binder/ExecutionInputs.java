@@ -3,6 +3,7 @@ package io.sluice.sql.binder;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
+import io.sluice.columnar.text.TextFormatter;
 import io.sluice.columnar.text.TextParser;
 import io.sluice.execution.expression.ConstantEvaluator;
 import io.sluice.plan.Expression;
@@ -10,10 +11,14 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.SessionContext;
 import io.sluice.sql.ast.ExpressionNode.Literal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What differs between the executions of one plan.
@@ -54,8 +59,27 @@ public record ExecutionInputs(
     try {
       return TextParser.parseValue(type, literal.text(), session.timeZone());
     } catch (QueryException e) {
-      throw e.withPosition(literal.position());
+      String resolved = resolveRelativeTime(literal.text());
+      if (resolved == null || e.getSqlState() != SqlState.FEATURE_NOT_SUPPORTED) {
+        throw e.withPosition(literal.position());
+      }
+      return TextParser.parseValue(type, resolved, session.timeZone());
     }
+  }
+
+  /** Returns the text of a date or time that is relative to the start of the statement, or null. */
+  private @Nullable String resolveRelativeTime(String text) {
+    LocalDate today =
+        LocalDate.ofInstant(Instant.EPOCH.plus(nowMicros, ChronoUnit.MICROS), session.timeZone());
+    return switch (text.strip().toLowerCase(Locale.ROOT)) {
+      case "now" ->
+          TextFormatter.formatValue(
+              DataType.TIMESTAMPTZ, Value.fromLong(nowMicros), session.timeZone());
+      case "yesterday" -> today.minusDays(1).toString();
+      case "today" -> today.toString();
+      case "tomorrow" -> today.plusDays(1).toString();
+      default -> null;
+    };
   }
 
   private Value readSetting(Value name, boolean optional) {

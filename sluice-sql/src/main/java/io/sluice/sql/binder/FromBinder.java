@@ -21,6 +21,7 @@ import io.sluice.sql.ast.TableNode.Join;
 import io.sluice.sql.ast.TableNode.JoinKind;
 import io.sluice.sql.ast.TableNode.NamedTable;
 import io.sluice.sql.catalog.CatalogTable;
+import io.sluice.sql.catalog.VisibleCatalog;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.LogicalPlan;
 import java.util.ArrayList;
@@ -28,7 +29,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -89,8 +89,7 @@ final class FromBinder {
   }
 
   private JoinBinder bindRightSide(JoinKind kind, FromItem left, TableNode table) {
-    OuterScope leftScope =
-        new OuterScope(left.scope(), lateralEnvironment.outerScope(), UnaryOperator.identity());
+    OuterScope leftScope = new OuterScope(left.scope(), lateralEnvironment.outerScope(), null);
     FromItem right =
         new FromBinder(environment, lateralEnvironment.withOuterScope(leftScope)).bindTable(table);
     return new JoinBinder(
@@ -150,6 +149,12 @@ final class FromBinder {
 
   private FromItem bindFunction(TableNode.TableFunction function) {
     FunctionCall node = function.call();
+    List<String> tableName = List.of(VisibleCatalog.SYSTEM_SCHEMA, node.name());
+    if (node.arguments().isEmpty()
+        && !function.withOrdinality()
+        && context.getCatalog().findTable(tableName) != null) {
+      return bindNamedTable(new NamedTable(tableName, function.alias(), function.position()));
+    }
     QueryBlock block = QueryBlock.createWithoutInput(lateralEnvironment);
     ExpressionBinder binder = block.createBinder(Clause.FROM_FUNCTION);
     PlanBuilder builder = block.builder();
@@ -180,8 +185,12 @@ final class FromBinder {
       columns.add(ordinality);
       names.add("ordinality");
     }
-    return applyAlias(
-        new Relation(builder.buildPlan(), columns, names), node.name(), function.alias());
+    FromItem item =
+        applyAlias(
+            new Relation(builder.buildPlan(), columns, names), node.name(), function.alias());
+    return columns.size() == 1
+        ? new FromItem(item.plan(), item.scope().withRowKind(Scope.RowKind.SCALAR))
+        : item;
   }
 
   /** Names the table and its columns. A repeated column is copied, since grouping may omit one. */

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Binds function calls of every kind. */
 final class FunctionBinder {
@@ -58,6 +59,9 @@ final class FunctionBinder {
     if (AggregateCatalog.isAggregate(name)) {
       return bindAggregate(call);
     }
+    if (WindowCatalog.hasFunction(name) && call.modifiers().withinGroup()) {
+      throw QueryException.createUnsupported("the hypothetical-set aggregate " + name);
+    }
     if (WindowCatalog.hasFunction(name)) {
       throw new QueryException(
           SqlState.WRONG_OBJECT_TYPE, "window function " + name + " requires an OVER clause");
@@ -85,10 +89,19 @@ final class FunctionBinder {
       TypeName type = new TypeName(name, List.of(), false, call.position());
       return binder.bindExpression(new Cast(call.arguments().getFirst(), type, call.position()));
     }
-    return bindScalar(
-        name,
-        binder.bindAll(
-            name.equals("make_interval") ? orderIntervalArguments(call) : call.arguments()));
+    return switch (name) {
+      case "make_interval" -> bindScalar(name, binder.bindAll(orderIntervalArguments(call)));
+      case "position" -> bindScalar("strpos", binder.bindAll(call.arguments()));
+      case "row_to_json" -> bindScalar("to_json", bindJsonArguments(binder, call));
+      case "to_json",
+          "to_jsonb",
+          "json_build_object",
+          "jsonb_build_object",
+          "json_build_array",
+          "jsonb_build_array" ->
+          bindScalar(name, bindJsonArguments(binder, call));
+      default -> bindScalar(name, binder.bindAll(call.arguments()));
+    };
   }
 
   /** Returns the arguments of an aggregate or window call: none for {@code count(*)}. */
@@ -128,11 +141,20 @@ final class FunctionBinder {
   private Expression bindAggregate(FunctionCall call) {
     ExpressionBinder operandBinder = block.createBinder(Clause.AGGREGATE);
     CallModifiers modifiers = call.modifiers();
+    OuterScope outerScope = block.environment().outerScope();
+    Runnable rollback = outerScope == null ? null : outerScope.createRollback();
     List<Expression> arguments = bindAggregateArguments(operandBinder, call);
-    rejectOuterAggregate(arguments);
+    List<BoundSortItem> order = operandBinder.bindSortItems(modifiers.orderBy());
+    Expression filter =
+        modifiers.filter() == null
+            ? null
+            : operandBinder.bindCondition(modifiers.filter(), "FILTER");
+    if (outerScope != null && rollback != null && readsOnlyOuterColumns(arguments, order, filter)) {
+      rollback.run();
+      return outerScope.bindOuterAggregate(call);
+    }
     requireClause(
         binder.getClause().followsGrouping(), SqlState.GROUPING_ERROR, "aggregate functions");
-    List<BoundSortItem> order = operandBinder.bindSortItems(modifiers.orderBy());
     AggregateSignature signature =
         AggregateCatalog.resolveSignature(
             call.name(),
@@ -164,10 +186,6 @@ final class FunctionBinder {
           SqlState.INVALID_COLUMN_REFERENCE,
           "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
     }
-    Expression filter =
-        modifiers.filter() == null
-            ? null
-            : operandBinder.bindCondition(modifiers.filter(), "FILTER");
     return block
         .grouping()
         .addCall(
@@ -200,19 +218,29 @@ final class FunctionBinder {
       }
       return List.of(types.resolveCall("array", texts));
     }
-    return operandBinder.bindAll(listArguments(call));
+    return call.name().startsWith("json")
+        ? bindJsonArguments(operandBinder, call)
+        : operandBinder.bindAll(listArguments(call));
   }
 
-  /** An aggregate of only outer columns would belong to the outer query. */
-  private void rejectOuterAggregate(List<Expression> arguments) {
+  /** Binds the arguments of a function that converts them to JSON, which may be whole rows. */
+  private static List<Expression> bindJsonArguments(ExpressionBinder binder, FunctionCall call) {
+    return call.arguments().stream().map(new ColumnResolver(binder)::resolveJsonArgument).toList();
+  }
+
+  /** An aggregate belongs to the innermost query whose columns it reads. */
+  private boolean readsOnlyOuterColumns(
+      List<Expression> arguments, List<BoundSortItem> order, @Nullable Expression filter) {
     PlanBuilder builder = block.builder();
     Set<ColumnReference> columns = new HashSet<>();
     arguments.forEach(argument -> Expressions.collectColumns(argument, columns));
-    if (!columns.isEmpty()
-        && columns.stream()
-            .noneMatch(column -> builder.hasColumn(column) || builder.isDeferred(column))) {
-      throw QueryException.createUnsupported("an aggregate of only an outer query's columns");
+    order.forEach(item -> Expressions.collectColumns(item.expression(), columns));
+    if (filter != null) {
+      Expressions.collectColumns(filter, columns);
     }
+    return !columns.isEmpty()
+        && columns.stream()
+            .noneMatch(column -> builder.hasColumn(column) || builder.isDeferred(column));
   }
 
   private static List<ExpressionNode> orderIntervalArguments(FunctionCall call) {

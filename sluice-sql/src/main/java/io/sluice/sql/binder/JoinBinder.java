@@ -48,7 +48,7 @@ final class JoinBinder {
   }
 
   private FromItem joinOnCondition(ExpressionNode node) {
-    Scope scope = left.scope().appendScope(right.scope());
+    Scope scope = combineScopes();
     FromItem product = new FromItem(createJoin(left.plan(), right.plan(), Expressions.TRUE), scope);
     QueryBlock block = QueryBlock.createBlock(environment, product, Map.of());
     Expression condition = block.createBinder(Clause.JOIN).bindCondition(node, "JOIN/ON");
@@ -116,14 +116,28 @@ final class JoinBinder {
     List<Scope.Field> fields =
         new ArrayList<>(
             Scope.createForTable(null, names, builder.projectExpressions(mergedValues)).fields());
-    Scope scope = left.scope().appendScope(right.scope());
+    Scope scope = combineScopes();
     for (Scope.Field field : scope.fields()) {
       fields.add(
           hiddenFields.contains(field)
               ? new Scope.Field(field.tableName(), field.name(), field.column(), true)
               : field);
     }
-    return new FromItem(builder.buildPlan(), new Scope(fields, scope.tableNames()));
+    return new FromItem(builder.buildPlan(), new Scope(fields, scope.tables()));
+  }
+
+  private Scope combineScopes() {
+    JoinType type = JoinType.valueOf(kind.name());
+    return left.scope()
+        .withRowKind(
+            type.keepsUnmatchedRightRows() ? Scope.RowKind.NULLABLE_ROW : Scope.RowKind.ROW)
+        .appendScope(
+            right
+                .scope()
+                .withRowKind(
+                    type.keepsUnmatchedLeftRows()
+                        ? Scope.RowKind.NULLABLE_ROW
+                        : Scope.RowKind.ROW));
   }
 
   private LogicalPlan createJoin(

@@ -1,24 +1,28 @@
 package io.sluice.sql.binder;
 
+import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.function.UnaryOperator;
+import io.sluice.plan.Expressions;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.ExpressionNode.FunctionCall;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An enclosing query's scope as one subquery sees it. Records the columns that it hands out. */
 final class OuterScope {
   private final Scope scope;
   private final @Nullable OuterScope parent;
-  private final UnaryOperator<ColumnReference> columnMapper;
-  private final Set<ColumnReference> capturedColumns = new LinkedHashSet<>();
 
-  /** {@code columnMapper} gives the column that stands for a field where the subquery runs. */
-  OuterScope(
-      Scope scope, @Nullable OuterScope parent, UnaryOperator<ColumnReference> columnMapper) {
+  private final List<ColumnReference> capturedColumns = new ArrayList<>();
+  private final @Nullable ExpressionBinder binder;
+
+  /** {@code binder} binds the expression that has the subquery; it is null for a LATERAL item. */
+  OuterScope(Scope scope, @Nullable OuterScope parent, @Nullable ExpressionBinder binder) {
     this.scope = scope;
     this.parent = parent;
-    this.columnMapper = columnMapper;
+    this.binder = binder;
   }
 
   /**
@@ -28,21 +32,51 @@ final class OuterScope {
       @Nullable String tableName, String name, boolean ignoreCase) {
     Scope.Field field = scope.findField(tableName, name, ignoreCase);
     if (field != null) {
-      ColumnReference column = columnMapper.apply(field.column());
+      ColumnReference column =
+          binder != null && binder.getClause().followsGrouping()
+              ? binder.getBlock().grouping().findKeyColumn(field.column())
+              : field.column();
       capturedColumns.add(column);
       return column;
     }
-    return parent == null || (tableName != null && scope.tableNames().contains(tableName))
+    return parent == null || (tableName != null && scope.containsTable(tableName))
         ? null
         : parent.findColumn(tableName, name, ignoreCase);
   }
 
-  boolean containsTable(String tableName) {
-    return scope.tableNames().contains(tableName)
-        || (parent != null && parent.containsTable(tableName));
+  /** Returns the innermost scope that has {@code tableName}, or null. */
+  @Nullable Scope findScope(String tableName) {
+    return scope.containsTable(tableName)
+        ? scope
+        : parent == null ? null : parent.findScope(tableName);
   }
 
-  Set<ColumnReference> getCapturedColumns() {
+  /** Binds an aggregate call that the subquery contains but that belongs to an enclosing query. */
+  Expression bindOuterAggregate(FunctionCall call) {
+    if (binder == null) {
+      if (parent == null) {
+        throw new QueryException(
+            SqlState.GROUPING_ERROR,
+            "aggregate functions are not allowed in FROM clause of their own query level");
+      }
+      return parent.bindOuterAggregate(call);
+    }
+    Expression result = binder.bindExpression(call);
+    capturedColumns.addAll(Expressions.collectColumns(result));
+    return result;
+  }
+
+  /** Returns an action that forgets the columns that any enclosing scope hands out from now on. */
+  Runnable createRollback() {
+    int columnCount = capturedColumns.size();
+    Runnable parentRollback = parent == null ? () -> {} : parent.createRollback();
+    return () -> {
+      capturedColumns.subList(columnCount, capturedColumns.size()).clear();
+      parentRollback.run();
+    };
+  }
+
+  List<ColumnReference> getCapturedColumns() {
     return capturedColumns;
   }
 }

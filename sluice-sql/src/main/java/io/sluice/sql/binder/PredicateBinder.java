@@ -140,7 +140,7 @@ final class PredicateBinder {
   /** Binds the fields of a row, or any other expression as one field, for repeated use. */
   List<Expression> bindFields(ExpressionNode node) {
     List<Expression> fields = new ArrayList<>();
-    for (ExpressionNode field : node instanceof Row row ? row.fields() : List.of(node)) {
+    for (ExpressionNode field : Row.listFields(node)) {
       fields.add(binder.bindShared(field));
     }
     return fields;

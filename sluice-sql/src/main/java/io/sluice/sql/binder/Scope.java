@@ -5,15 +5,25 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.parser.Identifiers;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The columns that a FROM clause or a part of it makes visible, in the order of {@code *}. */
-record Scope(List<Field> fields, Set<String> tableNames) {
-  static final Scope EMPTY = new Scope(List.of(), Set.of());
+record Scope(List<Field> fields, Map<String, RowKind> tables) {
+  static final Scope EMPTY = new Scope(List.of(), Map.of());
+
+  /** What a table's name means as a value. */
+  enum RowKind {
+    /** The only column of a function's result. */
+    SCALAR,
+    /** A row of all columns. */
+    ROW,
+    /** A row that an outer join may replace with NULL, which its columns do not show. */
+    NULLABLE_ROW
+  }
 
   /**
    * A visible column.
@@ -30,13 +40,24 @@ record Scope(List<Field> fields, Set<String> tableNames) {
     for (int index = 0; index < names.size(); index++) {
       fields.add(new Field(tableName, names.get(index), columns.get(index), false));
     }
-    return new Scope(fields, tableName == null ? Set.of() : Set.of(tableName));
+    return new Scope(fields, tableName == null ? Map.of() : Map.of(tableName, RowKind.ROW));
+  }
+
+  boolean containsTable(String tableName) {
+    return tables.containsKey(tableName);
+  }
+
+  /** Returns this scope with its tables of kind ROW changed to {@code kind}. */
+  Scope withRowKind(RowKind kind) {
+    Map<String, RowKind> changed = new HashMap<>(tables);
+    changed.replaceAll((_, current) -> current == RowKind.ROW ? kind : current);
+    return new Scope(fields, changed);
   }
 
   Scope appendScope(Scope other) {
-    Set<String> names = new HashSet<>(tableNames);
-    for (String name : other.tableNames) {
-      if (!names.add(name)) {
+    Map<String, RowKind> names = new HashMap<>(tables);
+    for (String name : other.tables.keySet()) {
+      if (names.put(name, other.tables.get(name)) != null) {
         throw new QueryException(
             SqlState.DUPLICATE_ALIAS, "table name \"" + name + "\" specified more than once");
       }

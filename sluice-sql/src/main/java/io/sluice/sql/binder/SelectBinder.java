@@ -97,7 +97,11 @@ final class SelectBinder {
 
     List<ColumnReference> columns = builder.projectExpressions(outputs);
     List<SortKey> sortKeys = projectOrder(order, outputs, columns, select.distinct());
-    if (select.distinct() && !columns.isEmpty()) {
+    if (select.distinct() && columns.isEmpty()) {
+      throw createError(
+          SqlState.SYNTAX_ERROR, select.position(), "SELECT DISTINCT needs a select list");
+    }
+    if (select.distinct()) {
       builder.addNode(input ->
           new LogicalPlan.Aggregate(input, columns.stream().distinct().toList(), List.of()));
     } else if (!distinctOn.isEmpty()) {

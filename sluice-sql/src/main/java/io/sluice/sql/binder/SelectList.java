@@ -4,6 +4,7 @@ import static io.sluice.sql.binder.BindErrors.createError;
 
 import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
+import io.sluice.plan.Expressions;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.ExpressionNode;
@@ -11,6 +12,7 @@ import io.sluice.sql.ast.ExpressionNode.ColumnName;
 import io.sluice.sql.ast.ExpressionNode.Literal;
 import io.sluice.sql.ast.ExpressionNode.Star;
 import io.sluice.sql.ast.QueryBody.SelectItem;
+import io.sluice.sql.ast.SyntaxEquality;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -62,6 +64,7 @@ final class SelectList {
   Expression bindGroupingKey(ExpressionNode node) {
     boolean namesInput =
         node instanceof ColumnName name
+            && name.parts().size() == 1
             && block.scope().findField(null, name.parts().getFirst(), false) != null;
     return namesInput
         ? block.createBinder(Clause.GROUP_BY).bindTyped(node)
@@ -76,14 +79,29 @@ final class SelectList {
     } else if (node instanceof ColumnName name && name.parts().size() == 1) {
       item = findItem(name, clause, construct);
     }
-    return item == null
-        ? block.createBinder(clause).bindTyped(node)
-        : block.environment().context().getTypes().resolveUntyped(item);
+    return block
+        .environment()
+        .context()
+        .getTypes()
+        .resolveUntyped(item != null ? item : bindExpression(node, clause));
+  }
+
+  /** Each binding of a subquery has its own column, so a key with one matches an item by syntax. */
+  private Expression bindExpression(ExpressionNode node, Clause clause) {
+    Expression expression = block.createBinder(clause).bindExpression(node);
+    if (Expressions.collectColumns(expression).stream().anyMatch(block.builder()::isDeferred)) {
+      for (int index = 0; index < nodes.size(); index++) {
+        if (SyntaxEquality.isEquivalent(nodes.get(index), node)) {
+          return bindItem(index, clause);
+        }
+      }
+    }
+    return expression;
   }
 
   private void expandStar(Star star) {
     String tableName = star.qualifier().isEmpty() ? null : star.qualifier().getLast();
-    if (tableName != null && !block.scope().tableNames().contains(tableName)) {
+    if (tableName != null && !block.scope().containsTable(tableName)) {
       throw ColumnResolver.createMissingTableError(tableName).withPosition(star.position());
     }
     if (block.scope() == Scope.EMPTY) {

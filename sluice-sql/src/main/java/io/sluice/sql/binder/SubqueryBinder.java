@@ -18,7 +18,6 @@ import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.LogicalPlan;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a subquery in an expression to the deferred columns of a dependent join. */
@@ -32,13 +31,7 @@ final class SubqueryBinder {
     this.binder = binder;
     this.block = binder.getBlock();
     this.context = binder.getContext();
-    this.outerScope =
-        new OuterScope(
-            block.scope(),
-            block.environment().outerScope(),
-            binder.getClause().followsGrouping()
-                ? block.grouping()::findKeyColumn
-                : UnaryOperator.identity());
+    this.outerScope = new OuterScope(block.scope(), block.environment().outerScope(), binder);
   }
 
   Expression bindSubquery(Subquery subquery) {

@@ -1,13 +1,10 @@
 package io.sluice.sql.binder;
 
-import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
-import io.sluice.columnar.Value;
 import io.sluice.execution.function.FunctionCatalog;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.sql.ast.ExpressionNode.FunctionCall;
-import io.sluice.sql.parser.SqlParsing;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,11 +58,6 @@ final class TableFunctions {
       return binder.bindAll(node.arguments()).stream()
           .map(array -> new OutputColumn(name, types.resolveCall(name, array)))
           .toList();
-    }
-    if (name.equals("pg_get_keywords")) {
-      Expression words =
-          CatalogFunctions.createArray(DataType.TEXT, SqlParsing.listKeywords(), Value::fromText);
-      return List.of(new OutputColumn("word", types.resolveCall("unnest", words)));
     }
     if (FunctionCatalog.isSetReturning(name + ".key")) {
       List<Expression> arguments = binder.bindAll(node.arguments());

@@ -8,7 +8,6 @@ import io.sluice.columnar.Values;
 import io.sluice.execution.aggregate.AggregateCatalog;
 import io.sluice.execution.aggregate.AggregateSignature;
 import io.sluice.execution.function.FunctionCatalog;
-import io.sluice.execution.function.TypeCoercion;
 import io.sluice.execution.window.WindowCatalog;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
@@ -83,7 +82,7 @@ final class WindowCalls {
     }
     WindowNode window = mergeBaseWindow(over);
     List<Expression> arguments = binder.bindAll(FunctionBinder.listArguments(call));
-    WindowCatalog.Signature signature = resolveSignature(call, Expressions.getTypes(arguments));
+    WindowCatalog.Signature signature = resolveSignature(call, arguments);
     List<BoundSortItem> order = new ArrayList<>(binder.bindSortItems(window.orderBy()));
     BoundCall bound =
         new BoundCall(
@@ -144,8 +143,8 @@ final class WindowCalls {
         : new FrameBound(bound.kind(), builder.projectExpression(bound.offset()));
   }
 
-  private static WindowCatalog.Signature resolveSignature(
-      FunctionCall call, List<DataType> argumentTypes) {
+  private WindowCatalog.Signature resolveSignature(FunctionCall call, List<Expression> arguments) {
+    List<DataType> argumentTypes = Expressions.getTypes(arguments);
     if (AggregateCatalog.isAggregate(call.name())) {
       AggregateSignature signature =
           AggregateCatalog.resolveSignature(call.name(), argumentTypes, List.of());
@@ -167,7 +166,7 @@ final class WindowCalls {
     return WindowCatalog.resolveCall(
         call.name(),
         argumentTypes,
-        valueTypes -> TypeCoercion.findCommonType(call.name(), valueTypes));
+        _ -> types.findCommonType(call.name(), List.of(arguments.getFirst(), arguments.getLast())));
   }
 
   private WindowNode mergeBaseWindow(WindowNode window) {

@@ -4,6 +4,7 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.PostgresType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.sql.SessionContext;
+import io.sluice.sql.parser.SqlParsing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -68,6 +69,8 @@ public final class CatalogRows {
       case "pg_roles", "pg_user" ->
           rows.add(Map.of("rolname", session.user(), "usename", session.user()));
       case "pg_database", "pg_am", "pg_collation", "pg_tablespace" -> rows.add(Map.of());
+      case "pg_get_keywords" ->
+          SqlParsing.listKeywords().forEach(word -> rows.add(Map.of("word", word)));
       case "pg_settings" ->
           session
               .settings()

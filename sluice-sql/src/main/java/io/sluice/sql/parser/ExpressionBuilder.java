@@ -8,7 +8,6 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.ExpressionNode;
 import io.sluice.sql.ast.ExpressionNode.*;
 import io.sluice.sql.ast.SortItem;
-import io.sluice.sql.ast.TypeName;
 import io.sluice.sql.ast.WindowNode;
 import io.sluice.sql.ast.WindowNode.BoundKind;
 import io.sluice.sql.parser.grammar.SqlBaseVisitor;
@@ -60,9 +59,17 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
   List<SortItem> buildSortItems(@Nullable OrderByContext context) {
     List<SortItem> items = new ArrayList<>();
     for (SortItemContext item : context == null ? List.<SortItemContext>of() : context.sortItem()) {
-      boolean descending = item.DESC() != null;
+      String operator = item.comparison() == null ? "<" : item.comparison().getText();
+      if (!operator.equals("<") && !operator.equals(">")) {
+        throw createUnsupported("ORDER BY USING " + operator, item.comparison().getStart());
+      }
+      boolean descending = item.DESC() != null || operator.equals(">");
       boolean nullsFirst = item.NULLS() == null ? descending : item.FIRST() != null;
-      items.add(new SortItem(visit(item.expression()), descending, nullsFirst));
+      // A row is never null, and its fields sort with the default order of nulls.
+      ExpressionNode key = visit(item.expression());
+      for (ExpressionNode field : Row.listFields(key)) {
+        items.add(new SortItem(field, descending, key instanceof Row ? descending : nullsFirst));
+      }
     }
     return items;
   }
@@ -70,7 +77,9 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
   WindowNode buildWindow(WindowContext context) {
     return new WindowNode(
         context.identifier() == null ? null : context.identifier().getText(),
-        buildList(context.expressionList()),
+        buildList(context.expressionList()).stream()
+            .flatMap(key -> Row.listFields(key).stream())
+            .toList(),
         buildSortItems(context.orderBy()),
         context.frame() == null ? null : buildFrame(context.frame()),
         findPosition(context));
@@ -158,6 +167,11 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
   }
 
   @Override
+  public ExpressionNode visitPropertyTest(PropertyTestContext context) {
+    throw createUnsupported("IS " + context.IDENTIFIER().getText(), context.IS().getSymbol());
+  }
+
+  @Override
   public ExpressionNode visitNegation(NegationContext context) {
     return new Not(visit(context.expression()), findPosition(context));
   }
@@ -212,38 +226,30 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
 
   @Override
   public ExpressionNode visitCast(CastContext context) {
-    return new Cast(visit(context.primary()), buildType(context.dataType()), findPosition(context));
+    return TypeBuilder.buildCast(
+        visit(context.primary()), context.dataType(), findPosition(context));
   }
 
   @Override
   public ExpressionNode visitCastCall(CastCallContext context) {
-    return new Cast(
-        visit(context.expression()), buildType(context.dataType()), findPosition(context));
+    return TypeBuilder.buildCast(
+        visit(context.expression()), context.dataType(), findPosition(context));
   }
 
   @Override
   public ExpressionNode visitTypedLiteral(TypedLiteralContext context) {
     return new Cast(
         ScannedToken.createLiteral(context.STRING().getSymbol()),
-        buildBaseType(context.baseType(), false),
+        TypeBuilder.buildBaseType(context.baseType(), false),
         findPosition(context));
   }
 
-  /** Folds the fields into the text: {@code INTERVAL '3' DAY} is {@code INTERVAL '3 day'}. */
   @Override
   public ExpressionNode visitIntervalLiteral(IntervalLiteralContext context) {
-    Literal literal = ScannedToken.createLiteral(context.STRING().getSymbol());
-    IntervalFieldsContext fields = context.intervalFields();
-    if (fields != null) {
-      if (fields.TO() != null || !literal.text().matches("\\s*[+-]?\\d+\\s*")) {
-        throw createUnsupported(
-            "an interval field list other than one field after an integer", fields.getStart());
-      }
-      String text = literal.text().strip() + " " + fields.getText();
-      literal = new Literal(text, false, Literal.SYNTHETIC, literal.position());
-    }
-    int position = findPosition(context);
-    return new Cast(literal, new TypeName("interval", List.of(), false, position), position);
+    return TypeBuilder.buildInterval(
+        ScannedToken.createLiteral(context.STRING().getSymbol()),
+        context.intervalFields(),
+        findPosition(context));
   }
 
   @Override
@@ -338,7 +344,7 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
   @Override
   public ExpressionNode visitPosition(PositionContext context) {
     return new FunctionCall(
-        "strpos", visitAll(context.operand().reversed()), findPosition(context));
+        "position", visitAll(context.operand().reversed()), findPosition(context));
   }
 
   @Override
@@ -474,32 +480,6 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
             preceding ? BoundKind.UNBOUNDED_PRECEDING : BoundKind.UNBOUNDED_FOLLOWING, null)
         : new WindowNode.Bound(
             preceding ? BoundKind.PRECEDING : BoundKind.FOLLOWING, visit(context.expression()));
-  }
-
-  private static TypeName buildType(DataTypeContext context) {
-    return buildBaseType(context.baseType(), !context.brackets.isEmpty());
-  }
-
-  private static TypeName buildBaseType(BaseTypeContext context, boolean array) {
-    String name;
-    if (context.qualifiedName() != null) {
-      name = buildSystemName(context.qualifiedName());
-      if (context.VARYING() != null) {
-        name = Set.of("char", "character").contains(name) ? "varchar" : name + " varying";
-      }
-    } else {
-      name =
-          context.DOUBLE() != null
-              ? "float8"
-              : context.getStart().getText() + (context.WITH() != null ? "tz" : "");
-    }
-    List<Integer> modifiers =
-        context.typeModifiers() == null
-            ? List.of()
-            : context.typeModifiers().NUMBER().stream()
-                .map(number -> QueryBuilder.parseInteger(number.getSymbol()))
-                .toList();
-    return new TypeName(name, modifiers, array, findPosition(context));
   }
 
   private static String buildSymbol(OperatorNameContext context) {

@@ -1,5 +1,7 @@
 package io.sluice.sql.parser;
 
+import static io.sluice.sql.ast.ExpressionNode.Row.listFields;
+
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.ExpressionNode;
@@ -64,10 +66,6 @@ final class GroupingSetBuilder {
   private static List<ExpressionNode> concatenateSets(
       List<ExpressionNode> left, List<ExpressionNode> right) {
     return Stream.concat(left.stream(), right.stream()).toList();
-  }
-
-  private static List<ExpressionNode> listFields(ExpressionNode unit) {
-    return unit instanceof ExpressionNode.Row row ? row.fields() : List.of(unit);
   }
 
   private static void checkSetCount(int setCount) {

@@ -227,6 +227,10 @@ final class QueryBuilder {
     return switch (primary) {
       case NamedTableContext named when named.TABLESAMPLE() != null ->
           throw createUnsupported("TABLESAMPLE", named.TABLESAMPLE().getSymbol());
+      case RowsFromContext _ -> throw createUnsupported("ROWS FROM", primary.getStart());
+      case TableFunctionContext function when !function.columnDefinition().isEmpty() ->
+          throw createUnsupported(
+              "a column definition list", function.columnDefinition(0).getStart());
       case NamedTableContext named ->
           new TableNode.NamedTable(Identifiers.listParts(named.qualifiedName()), alias, position);
       case DerivedTableContext derived ->

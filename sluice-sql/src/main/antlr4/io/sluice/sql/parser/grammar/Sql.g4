@@ -70,7 +70,7 @@ namedQuery: identifier identifierList? AS (NOT? MATERIALIZED)? '(' query ')';
 
 orderBy: ORDER BY sortItem (',' sortItem)*;
 
-sortItem: expression (ASC | DESC)? (NULLS (FIRST | LAST))?;
+sortItem: expression (ASC | DESC | USING comparison)? (NULLS (FIRST | LAST))?;
 
 limit
   : LIMIT (ALL | expression)
@@ -95,7 +95,10 @@ queryBody
   | queryBody operator=(UNION | EXCEPT) (ALL | DISTINCT)? queryBody    #setOperation
   ;
 
-selectItem: '*' | expression (AS label | identifier)?;
+selectItem
+  : '*'
+  | expression (AS label | identifier | ALL | ASC | DEFAULT | DESC | END | LEFT | RIGHT | USER)?
+  ;
 
 groupingElement
   : (ROLLUP | CUBE) '(' expressionList ')'
@@ -127,13 +130,17 @@ table
 joinType: INNER? | (LEFT | RIGHT | FULL) OUTER?;
 
 tablePrimary
-  : LATERAL? qualifiedName '(' expressionList? ')' (WITH ORDINALITY)? tableAlias?  #tableFunction
+  : LATERAL? qualifiedName '(' expressionList? ')' (WITH ORDINALITY)?
+      (tableAlias | AS? identifier? '(' columnDefinition (',' columnDefinition)* ')')?  #tableFunction
+  | LATERAL? ROWS FROM '(' expressionList ')' (WITH ORDINALITY)? tableAlias?       #rowsFrom
   | ONLY? qualifiedName tableAlias? (TABLESAMPLE identifier '(' expression ')')?   #namedTable
   | LATERAL? '(' query ')' tableAlias?                                             #derivedTable
   | '(' table ')' tableAlias?                                                      #nestedTable
   ;
 
 tableAlias: AS? identifier identifierList?;
+
+columnDefinition: identifier dataType;
 
 // Expressions
 
@@ -144,6 +151,7 @@ expression
   | expression IS NOT? DISTINCT FROM expression                         #distinctTest
   | expression (IS NOT? NULL | ISNULL | NOTNULL)                        #nullTest
   | expression IS NOT? (TRUE | FALSE | UNKNOWN)                         #booleanTest
+  | expression IS NOT? IDENTIFIER                                       #propertyTest
   | NOT expression                                                      #negation
   | expression operator=AND expression                                  #logical
   | expression operator=OR expression                                   #logical
@@ -218,7 +226,7 @@ arrayElements: '[' (expressionList | arrayElements (',' arrayElements)*)? ']';
 
 expressionList: expression (',' expression)*;
 
-dataType: baseType (brackets+='[' NUMBER? ']')*;
+dataType: (INTERVAL intervalFields | baseType) (brackets+='[' NUMBER? ']')* ARRAY?;
 
 baseType
   : DOUBLE PRECISION

@@ -1,0 +1,74 @@
+package io.sluice.sql.parser;
+
+import static io.sluice.sql.parser.QueryBuilder.createUnsupported;
+import static io.sluice.sql.parser.QueryBuilder.findPosition;
+
+import io.sluice.sql.ast.ExpressionNode;
+import io.sluice.sql.ast.ExpressionNode.Cast;
+import io.sluice.sql.ast.ExpressionNode.Literal;
+import io.sluice.sql.ast.TypeName;
+import io.sluice.sql.parser.grammar.SqlParser.BaseTypeContext;
+import io.sluice.sql.parser.grammar.SqlParser.DataTypeContext;
+import io.sluice.sql.parser.grammar.SqlParser.IntervalFieldsContext;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the parse trees of type names, and creates casts to them. */
+final class TypeBuilder {
+  private TypeBuilder() {}
+
+  static ExpressionNode buildCast(ExpressionNode operand, DataTypeContext type, int position) {
+    boolean array = !type.brackets.isEmpty() || type.ARRAY() != null;
+    if (type.baseType() != null) {
+      return new Cast(operand, buildBaseType(type.baseType(), array), position);
+    }
+    if (array || !(operand instanceof Literal literal) || literal.numeric()) {
+      throw createUnsupported(
+          "a cast of an expression to an interval with fields", type.getStart());
+    }
+    return buildInterval(literal, type.intervalFields(), position);
+  }
+
+  /** Folds a field into the text: {@code INTERVAL '3' DAY} is {@code INTERVAL '3 day'}. */
+  static ExpressionNode buildInterval(
+      Literal literal, @Nullable IntervalFieldsContext fields, int position) {
+    TypeName type = new TypeName("interval", List.of(), false, position);
+    if (fields == null) {
+      return new Cast(literal, type, position);
+    }
+    String unit = fields.getText();
+    String quantity = literal.text().strip().replaceFirst("(?i) " + unit + "s?$", "");
+    if (fields.TO() != null
+        || !quantity.matches(unit.equals("second") ? "[+-]?\\d+(\\.\\d+)?" : "[+-]?\\d+")) {
+      throw createUnsupported(
+          "an interval with fields that is not a whole number of one field", fields.getStart());
+    }
+    return new Cast(
+        new Literal(quantity + " " + unit, false, Literal.SYNTHETIC, literal.position()),
+        type,
+        position);
+  }
+
+  static TypeName buildBaseType(BaseTypeContext context, boolean array) {
+    String name;
+    if (context.qualifiedName() != null) {
+      name = ExpressionBuilder.buildSystemName(context.qualifiedName());
+      if (context.VARYING() != null) {
+        name = Set.of("char", "character").contains(name) ? "varchar" : name + " varying";
+      }
+    } else {
+      name =
+          context.DOUBLE() != null
+              ? "float8"
+              : context.getStart().getText() + (context.WITH() != null ? "tz" : "");
+    }
+    List<Integer> modifiers =
+        context.typeModifiers() == null
+            ? List.of()
+            : context.typeModifiers().NUMBER().stream()
+                .map(number -> QueryBuilder.parseInteger(number.getSymbol()))
+                .toList();
+    return new TypeName(name, modifiers, array, findPosition(context));
+  }
+}
