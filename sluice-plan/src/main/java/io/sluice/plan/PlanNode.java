@@ -15,6 +15,12 @@ public sealed interface PlanNode {
 
   List<DataType> getOutputTypes();
 
+  /** Returns whether this node or one below it is a join with {@link TableScope#STAGE}. */
+  default boolean hasStageTable() {
+    return (this instanceof Join join && join.scope() == TableScope.STAGE)
+        || getInputs().stream().anyMatch(PlanNode::hasStageTable);
+  }
+
   /** A node without inputs. */
   sealed interface Leaf extends PlanNode {
     @Override
@@ -164,9 +170,6 @@ public sealed interface PlanNode {
    * @param condition a further requirement for a match, over the left and then the right columns
    * @param outputIndexes positions among the left columns followed by the right columns or, for
    *     MARK, followed by the mark
-   * @param broadcast whether {@code right} is an {@link ExchangeSource} of a BROADCAST stage. Then
-   *     the instances of a node together receive each row once, and share one table. The type does
-   *     not {@linkplain JoinType#tracksRightMatches track right matches}
    */
   record Join(
       JoinType type,
@@ -175,7 +178,7 @@ public sealed interface PlanNode {
       List<JoinKey> keys,
       @Nullable Expression condition,
       List<Integer> outputIndexes,
-      boolean broadcast,
+      TableScope scope,
       List<RuntimeFilter> runtimeFilters)
       implements PlanNode {
     @Override

@@ -12,6 +12,8 @@ import java.util.BitSet;
  *   <li>A merge, which reads its producers in an order that depends on the data, reads only sorts.
  *       A sort has consumed all its input before it emits, so a stalled one holds up nobody.
  *   <li>A broadcast is read only as the build input of a join, which drains it before it probes.
+ *   <li>Instances that wait for each other to build a table all reach that join, because the joins
+ *       above it, which skip their left input if their table is empty, share tables too.
  *   <li>Each distribution agrees with the partition count of its consumer.
  * </ol>
  */
@@ -52,12 +54,17 @@ public final class PlanValidator {
       case PlanNode.ValuesList _, PlanNode.VirtualScan _ ->
           checkRule(!stage.parallel(), stage, "would repeat constant rows in each partition");
       case PlanNode.Join join -> {
+        boolean isBroadcast = join.scope() == TableScope.BROADCAST;
         checkRule(
-            !(join.broadcast() && join.type().tracksRightMatches()),
+            join.scope() == TableScope.STAGE || !join.left().hasStageTable(),
+            stage,
+            "lets some instances skip a join whose table all of them build");
+        checkRule(
+            !(isBroadcast && join.type().tracksRightMatches()),
             stage,
             "tracks the matches of a broadcast input");
         validateNode(stage, join.left(), false);
-        validateNode(stage, join.right(), join.broadcast());
+        validateNode(stage, join.right(), isBroadcast);
       }
       default -> node.getInputs().forEach(input -> validateNode(stage, input, false));
     }

@@ -34,7 +34,14 @@ class PlanValidatorTest {
   void rejectsProducerOfBothJoinInputs() {
     PlanNode join =
         new PlanNode.Join(
-            JoinType.INNER, SOURCE, SOURCE, List.of(), null, List.of(0), false, List.of());
+            JoinType.INNER,
+            SOURCE,
+            SOURCE,
+            List.of(),
+            null,
+            List.of(0),
+            TableScope.INSTANCE,
+            List.of());
     assertThatThrownBy(() -> validateStages(SCAN, new Distribution.Gather(), join))
         .hasMessageContaining("has two consumers");
   }

@@ -2,12 +2,14 @@ package io.sluice.sql;
 
 import io.sluice.columnar.Column;
 import io.sluice.columnar.Value;
+import io.sluice.plan.PlanNode;
 import io.sluice.plan.PlanValidator;
 import io.sluice.plan.QueryPlan;
 import io.sluice.sql.logical.BoundQuery;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.optimizer.CardinalityEstimator;
 import io.sluice.sql.optimizer.LogicalOptimizer;
+import io.sluice.sql.stage.PlanScale;
 import io.sluice.sql.stage.StagePlanner;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import java.util.List;
@@ -26,19 +28,24 @@ public final class QueryOptimizer {
       BoundQuery query, CatalogSnapshot catalog, List<Value> sampleParameters) {
     CardinalityEstimator estimator = new CardinalityEstimator(catalog, sampleParameters);
     LogicalPlan root = LogicalOptimizer.optimizePlan(query.root(), query.allocator(), estimator);
-    return new OptimizedQuery(
-        planStages(query, root, estimator, false), planStages(query, root, estimator, true));
+    QueryPlan singleStagePlan = planStages(query, root, estimator, PlanScale.SINGLE_INSTANCE);
+    QueryPlan distributedPlan = planStages(query, root, estimator, PlanScale.DISTRIBUTED);
+    QueryPlan singleWorkerPlan =
+        singleStagePlan.getFinalStage().listNodes(PlanNode.Join.class).isEmpty()
+            ? distributedPlan
+            : planStages(query, root, estimator, PlanScale.SINGLE_WORKER);
+    return new OptimizedQuery(singleStagePlan, singleWorkerPlan, distributedPlan);
   }
 
   private static QueryPlan planStages(
-      BoundQuery query, LogicalPlan root, CardinalityEstimator estimator, boolean distributed) {
+      BoundQuery query, LogicalPlan root, CardinalityEstimator estimator, PlanScale scale) {
     List<Column> columns =
         IntStream.range(0, query.outputs().size())
             .mapToObj(index ->
                 new Column(query.outputNames().get(index), query.outputs().get(index).type()))
             .toList();
     QueryPlan plan =
-        new StagePlanner(query.allocator(), estimator, distributed)
+        new StagePlanner(query.allocator(), estimator, scale)
             .planStages(root, query.outputs(), columns);
     PlanValidator.validatePlan(plan);
     return plan;

@@ -233,6 +233,7 @@ public final class Coordinator implements QueryService {
     CachedQuery query = new CachedQuery(optimized);
     if (!context.membership().getView().members().stream().allMatch(Member::isLocal)) {
       query.getSingleStageForm().plan().getEncodedPlan();
+      query.getSingleWorkerForm().plan().getEncodedPlan();
       query.getDistributedForm().plan().getEncodedPlan();
     }
     return query;

@@ -22,6 +22,7 @@ public final class CachedQuery {
   private record TableScan(String tableName, ScanConstraints constraints) {}
 
   private final PlanForm singleStageForm;
+  private final PlanForm singleWorkerForm;
   private final PlanForm distributedForm;
   private final List<Column> columns;
   private final List<TableScan> scans;
@@ -31,6 +32,10 @@ public final class CachedQuery {
     QueryPlan plan = query.singleStagePlan();
     singleStageForm = PlanForm.analyzePlan(plan);
     distributedForm = PlanForm.analyzePlan(query.distributedPlan());
+    singleWorkerForm =
+        query.singleWorkerPlan() == query.distributedPlan()
+            ? distributedForm
+            : PlanForm.analyzePlan(query.singleWorkerPlan());
     columns = plan.columns();
     scans =
         plan.listScans().stream()
@@ -45,6 +50,10 @@ public final class CachedQuery {
 
   public PlanForm getSingleStageForm() {
     return singleStageForm;
+  }
+
+  public PlanForm getSingleWorkerForm() {
+    return singleWorkerForm;
   }
 
   public PlanForm getDistributedForm() {

@@ -9,7 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * One of the two plans of a cached statement, with what the coordinator derives from it.
+ * One of the plans of a cached statement, with what the coordinator derives from it.
  *
  * @param parallelScanIds the scans that belong to parallel stages; nobody may modify the set
  * @param isRepeatable whether a second attempt is expected to return the rows in the same order

@@ -56,7 +56,8 @@ public final class QueryPlacer {
     }
     if (forcedPartitionCount > 0) {
       int workerCount = Math.min(forcedPartitionCount, ring.getWorkerCount());
-      return spreadQuery(query, ring, workerCount, forcedPartitionCount, isInteractive, randomBits);
+      return spreadQuery(
+          query, ring, workerCount, forcedPartitionCount, false, isInteractive, randomBits);
     }
     if (fullPartitionCount <= SINGLE_INSTANCE_PARTITIONS || ring.getThreadCount() == 1) {
       return placeSingleInstance(query, view, randomBits);
@@ -74,7 +75,13 @@ public final class QueryPlacer {
     int maxLocalCount = Math.min(threadCount, MAX_PARTITION_COUNT / workerCount);
     int localCount = (int) Math.min(Math.ceilDiv(fullPartitionCount, workerCount), maxLocalCount);
     return spreadQuery(
-        query, ring, workerCount, workerCount * localCount, isInteractive, randomBits);
+        query,
+        ring,
+        workerCount,
+        workerCount * localCount,
+        workerCount == 1,
+        isInteractive,
+        randomBits);
   }
 
   /** Places the single-stage form on one worker. The view must have a worker. */
@@ -121,6 +128,7 @@ public final class QueryPlacer {
       WorkerRing ring,
       int workerCount,
       int partitionCount,
+      boolean sharesTables,
       boolean isInteractive,
       long randomBits) {
     // With all workers, the start only decides which of them runs the final stage.
@@ -128,7 +136,10 @@ public final class QueryPlacer {
         workerCount == ring.getWorkerCount()
             ? Math.floorMod(randomBits, workerCount)
             : ring.findOwners(getKey(query, randomBits)).firstIndex();
-    PlanForm form = query.statement().getDistributedForm();
+    PlanForm form =
+        sharesTables
+            ? query.statement().getSingleWorkerForm()
+            : query.statement().getDistributedForm();
     SplitAssigner assigner = new SplitAssigner(ring, startIndex, workerCount);
     for (int scanId = 0; scanId < query.splits().size(); scanId++) {
       assigner.assignScan(query.splits().get(scanId), form.parallelScanIds().get(scanId));

@@ -17,24 +17,23 @@ import java.lang.invoke.VarHandle;
  */
 final class DenseWordIndex implements WordIndex {
   private static final int BLOCK_SHIFT = 5;
-  private static final VarHandle LONGS = MethodHandles.arrayElementVarHandle(long[].class);
   private static final VarHandle INTS = MethodHandles.arrayElementVarHandle(int[].class);
 
-  private final PagedLongs blocks;
+  private final PagedBits blocks;
   private final PagedInts rowsByRank;
   private final int blockCount;
   private final boolean concurrent;
   private int distinctCount;
 
   DenseWordIndex(long wordCount, boolean concurrent, StateArena arena) {
-    this.blocks = new PagedLongs(arena, 0);
+    this.blocks = new PagedBits(arena, concurrent);
     this.rowsByRank = new PagedInts(arena, NO_ROW);
     this.blockCount = (int) (wordCount >>> BLOCK_SHIFT) + 1;
     this.concurrent = concurrent;
   }
 
   void scheduleAllocation(BuildSchedule schedule) {
-    schedule.addSerialPhase(blockCount, ALLOCATION_STEP_SIZE, (_, end) -> blocks.ensureLength(end));
+    blocks.scheduleAllocation(schedule, blockCount);
   }
 
   /** Records that the words occur. */
@@ -47,13 +46,7 @@ final class DenseWordIndex implements WordIndex {
         bits |= Integer.toUnsignedLong(1 << (int) words[index++]);
       } while (index < count && words[index] >> BLOCK_SHIFT == block);
       if (block >= 0) {
-        long[] page = blocks.getPages()[(int) block >>> PAGE_SHIFT];
-        int offset = (int) block & PAGE_MASK;
-        if (!concurrent) {
-          page[offset] |= bits;
-        } else if ((page[offset] & bits) != bits) {
-          long _ = (long) LONGS.getAndBitwiseOr(page, offset, bits);
-        }
+        blocks.setBits((int) block, bits);
       }
     }
   }

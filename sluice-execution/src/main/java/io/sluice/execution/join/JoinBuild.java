@@ -6,9 +6,11 @@ import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.spill.PartitionedSpiller;
+import io.sluice.plan.TableScope;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.scheduler.WaitReason;
 import io.sluice.runtime.scheduler.Waker;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -16,14 +18,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the right input into a table or into partitions on disk, for one instance or for all
- * instances of a broadcast join on a node. Thread-safe.
+ * instances on a node. Thread-safe.
  *
- * <p>An instance is a <em>reader</em> from its first request for a right batch until its input
- * ends. The rows are complete when one instance has seen the end and no reader remains, so an
- * instance that starts later, or never, delays nobody. A reader that closes may take rows with it.
- * That happens only when the query fails or the stage's consumer has closed, so the build never
- * completes, and the other instances wait for the same event. The last to close releases
- * everything.
+ * <p>The rows are complete when one instance has seen the end of its input and no <em>reader</em>
+ * remains. Every instance is a reader until its input ends; under a broadcast, which any instance
+ * can drain, only from its first request, so that one that starts later or never delays nobody. A
+ * reader that closes may take rows with it. That happens only when the query fails or the stage's
+ * consumer needs no more rows, so the build never completes, and the other instances wait for the
+ * same event. The last instance to close releases everything.
  */
 final class JoinBuild {
   private final JoinFactory join;
@@ -55,6 +57,12 @@ final class JoinBuild {
   @GuardedBy("this")
   private @Nullable BuildSchedule schedule;
 
+  @GuardedBy("this")
+  private int probingInstanceCount;
+
+  @GuardedBy("this")
+  private final List<RowPartitioner> leftPartitioners = new ArrayList<>();
+
   private volatile @Nullable QueryException failure;
 
   JoinBuild(JoinFactory join, QueryContext query, int instanceCount) {
@@ -62,11 +70,13 @@ final class JoinBuild {
     this.query = query;
     this.shared = instanceCount > 1;
     this.openInstanceCount = instanceCount;
+    this.probingInstanceCount = instanceCount;
+    this.readerCount = join.scope == TableScope.STAGE ? instanceCount : 0;
   }
 
   synchronized void addReader(Waker waker) {
     wakers.add(waker);
-    readerCount++;
+    readerCount += join.scope == TableScope.STAGE ? 0 : 1;
   }
 
   synchronized void removeReader() {
@@ -93,7 +103,7 @@ final class JoinBuild {
         return;
       }
       if (table == null) {
-        table = new JoinTable(join, query);
+        table = new JoinTable(join, shared, query);
       }
       table.appendBatch(batch, this::wakeInstances);
     } catch (RuntimeException | Error exception) {
@@ -130,6 +140,23 @@ final class JoinBuild {
     return partitioner == null ? null : partitioner.getSpiller();
   }
 
+  /** Returns where the caller spills its left rows, if the right rows are on disk. */
+  synchronized RowPartitioner getLeftPartitioner() {
+    if (leftPartitioners.isEmpty() || !join.type.tracksRightMatches()) {
+      leftPartitioners.add(
+          new RowPartitioner(join.leftTypes, join.leftKeyIndexes, 0, query, this::wakeInstances));
+    }
+    return leftPartitioners.getLast();
+  }
+
+  /**
+   * Records the end of one instance's left rows, and returns whether that instance does the work
+   * that remains. If the result depends on all left rows together, only the last one does.
+   */
+  synchronized boolean finishLeftRows() {
+    return --probingInstanceCount == 0 || !join.type.tracksRightMatches();
+  }
+
   /** Called once by each instance, when it closes. */
   synchronized void releaseInstance() {
     if (--openInstanceCount > 0) {
@@ -146,6 +173,7 @@ final class JoinBuild {
     if (partitioner != null) {
       partitioner.getSpiller().close();
     }
+    leftPartitioners.forEach(left -> left.getSpiller().close());
     schedule = null;
   }
 
@@ -160,13 +188,13 @@ final class JoinBuild {
       return context.blockOn(WaitReason.JOIN_BUILD);
     }
     if (partitioner != null) {
-      partitioner.getSpiller().flushBuffers();
+      partitioner.flushBuffers();
     } else {
       if (table == null) {
-        table = new JoinTable(join, query);
+        table = new JoinTable(join, shared, query);
       }
       schedule = new BuildSchedule(this::wakeInstances);
-      table.scheduleIndex(schedule, shared, true);
+      table.scheduleIndex(schedule, true);
     }
     complete = true;
     if (shared) {
@@ -186,7 +214,7 @@ final class JoinBuild {
       partitioner =
           new RowPartitioner(join.rightTypes, join.rightKeyIndexes, 0, query, this::wakeInstances);
     }
-    if (!partitioner.getSpiller().isWritable()) {
+    if (!partitioner.isWritable()) {
       return context.blockOn(WaitReason.SPILL);
     }
     if (table == null) {

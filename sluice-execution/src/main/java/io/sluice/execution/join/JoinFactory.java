@@ -9,6 +9,7 @@ import io.sluice.plan.JoinKey;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.RuntimeFilter;
+import io.sluice.plan.TableScope;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ public final class JoinFactory implements OperatorFactory {
   final @Nullable JoinExpression condition;
   final List<RangeBound> rangeBounds;
   final List<RuntimeFilter> runtimeFilters;
-  private final boolean broadcast;
+  final TableScope scope;
 
   public JoinFactory(PlanNode.Join node) {
     type = node.type();
@@ -40,13 +41,13 @@ public final class JoinFactory implements OperatorFactory {
             ? List.of()
             : RangeBound.findBounds(node.condition(), leftTypes.size());
     runtimeFilters = node.runtimeFilters();
-    broadcast = node.broadcast();
+    scope = node.scope();
   }
 
   @Override
   public Operator createOperator(OperatorContext context) {
     QueryContext query = context.getQuery();
-    int instanceCount = broadcast ? context.getInstanceId().localCount() : 1;
+    int instanceCount = scope == TableScope.INSTANCE ? 1 : context.getInstanceId().localCount();
     JoinBuild build =
         instanceCount == 1
             ? new JoinBuild(this, query, 1)

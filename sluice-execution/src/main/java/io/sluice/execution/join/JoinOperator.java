@@ -82,7 +82,9 @@ final class JoinOperator implements Operator {
   private OperatorStatus startProbe() {
     PartitionedSpiller spilledRows = build.getSpilledRows();
     if (spilledRows != null) {
-      probe = new SpilledJoin(join, spilledRows, 0, context);
+      probe =
+          new SpilledJoin(
+              join, build.getLeftPartitioner(), spilledRows, 0, build::finishLeftRows, context);
       return OperatorStatus.IN_PROGRESS;
     }
     JoinTable table = build.getTable();
@@ -93,7 +95,7 @@ final class JoinOperator implements Operator {
       context.publishScanFilter(
           join.runtimeFilters.get(index).filterId(), table.getKeyFilters().get(index));
     }
-    probe = new Prober(join, table, null, context.getQuery());
+    probe = new Prober(join, table, null, build::finishLeftRows, context.getQuery());
     return OperatorStatus.NEEDS_INPUT;
   }
 }

@@ -29,21 +29,26 @@ final class JoinTable {
   private static final long MIN_SPILL_BYTES = 1 << 20;
 
   private final JoinFactory join;
+  private final boolean concurrent;
   private final QueryContext query;
   private final MemoryAccount memory;
   private final StateArena arena;
   private final RowStore rows;
   private final PagedInts nextRows;
   private final List<KeyFilter> keyFilters = new ArrayList<>();
+  private final PagedBits matchedRows;
   private int rowCount;
   private @Nullable JoinIndex index;
 
-  JoinTable(JoinFactory join, QueryContext query) {
+  /** {@code concurrent} tells whether several threads index and probe the table. */
+  JoinTable(JoinFactory join, boolean concurrent, QueryContext query) {
+    this.concurrent = concurrent;
     this.join = join;
     this.query = query;
     this.memory = query.getMemory().createAccount();
     this.arena = new StateArena(memory, query.getMemory().getPool().getPagePool());
     this.rows = new RowStore(join.rightTypes, join::outputsRightColumn, arena);
+    this.matchedRows = new PagedBits(arena, concurrent);
     this.nextRows = new PagedInts(arena, WordIndex.NO_ROW);
   }
 
@@ -65,10 +70,9 @@ final class JoinTable {
   /**
    * Ends appending, and adds to {@code schedule} the work that makes the table readable.
    *
-   * @param concurrent whether several threads run the schedule
    * @param hasAllRows whether the table has the whole right input, as runtime filters require
    */
-  void scheduleIndex(BuildSchedule schedule, boolean concurrent, boolean hasAllRows) {
+  void scheduleIndex(BuildSchedule schedule, boolean hasAllRows) {
     memory.markUnspillable();
     arena.reserveBytes((long) -INDEX_BYTES_PER_ROW * rowCount);
     if (join.type.keepsUnmatchedLeftRows() && join.type.outputsRightColumns()) {
@@ -79,6 +83,9 @@ final class JoinTable {
       index = new KeyIndex(join, this, concurrent, schedule);
     } else {
       index = new RangeIndex(join, this, query, schedule);
+    }
+    if (join.type.tracksRightMatches()) {
+      matchedRows.scheduleAllocation(schedule, rowCount / Long.SIZE + 1);
     }
     if (hasAllRows) {
       for (RuntimeFilter filter : join.runtimeFilters) {
@@ -111,6 +118,11 @@ final class JoinTable {
   /** Returns each row's successor in its chain, or {@link WordIndex#NO_ROW}. */
   PagedInts getNextRows() {
     return nextRows;
+  }
+
+  /** Returns the rows that have matched, if the join type tracks them. */
+  PagedBits getMatchedRows() {
+    return matchedRows;
   }
 
   JoinIndex getIndex() {

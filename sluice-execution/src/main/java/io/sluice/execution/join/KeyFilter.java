@@ -1,8 +1,5 @@
 package io.sluice.execution.join;
 
-import static io.sluice.execution.state.PagedLongs.PAGE_MASK;
-import static io.sluice.execution.state.PagedLongs.PAGE_SHIFT;
-
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
@@ -11,10 +8,7 @@ import io.sluice.execution.hash.VectorRows;
 import io.sluice.execution.operator.ScanFilter;
 import io.sluice.execution.rows.Int64Column;
 import io.sluice.execution.rows.StoredColumn;
-import io.sluice.execution.state.PagedLongs;
 import io.sluice.plan.JoinKey;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 
 /**
  * The values of one key on the right side of a join: their bounds, and a bitmap if they are dense
@@ -29,15 +23,12 @@ final class KeyFilter implements ScanFilter {
   /** A larger Bloom filter misses the cache as often as the join table does. */
   private static final int MAX_BLOOM_ROW_COUNT = 1 << 22;
 
-  private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
-
   private final long lowerBound;
   private final long upperBound;
   private final boolean acceptsNulls;
   private final boolean isBitmap;
-  private final boolean concurrent;
   private final int wordCount;
-  private final PagedLongs words;
+  private final PagedBits words;
 
   /** Creates the filter of {@code key}, which is complete once {@code schedule} has run. */
   KeyFilter(JoinKey key, JoinTable table, boolean concurrent, BuildSchedule schedule) {
@@ -46,8 +37,7 @@ final class KeyFilter implements ScanFilter {
     this.lowerBound = column instanceof Int64Column longs ? longs.getMinValue() : Long.MIN_VALUE;
     this.upperBound = column instanceof Int64Column longs ? longs.getMaxValue() : Long.MAX_VALUE;
     this.acceptsNulls = key.nullsMatch() && column.hasNulls();
-    this.concurrent = concurrent;
-    this.words = new PagedLongs(table.getArena(), 0);
+    this.words = new PagedBits(table.getArena(), concurrent);
     long span = upperBound - lowerBound;
     long maxSpan =
         Math.min(MAX_BITMAP_BITS, (long) BITMAP_BITS_PER_ROW * rowCount + EXTRA_BITMAP_BITS);
@@ -58,8 +48,7 @@ final class KeyFilter implements ScanFilter {
       wordCount = rowCount > MAX_BLOOM_ROW_COUNT ? 0 : rowCount / BLOOM_ROWS_PER_WORD + 1;
     }
     if (wordCount > 0) {
-      schedule.addSerialPhase(
-          wordCount, WordIndex.ALLOCATION_STEP_SIZE, (_, end) -> words.ensureLength(end));
+      words.scheduleAllocation(schedule, wordCount);
       schedule.addParallelPhase(
           rowCount,
           table.getStepRowCount(),
@@ -123,14 +112,14 @@ final class KeyFilter implements ScanFilter {
       return testBit(((Int64Vector) values).getLong(row));
     }
     long hash = VectorHasher.hashRow(values, row);
-    long missingBits = getBloomBits(hash) & ~words.getLong(getBloomWord(hash));
+    long missingBits = getBloomBits(hash) & ~words.getWord(getBloomWord(hash));
     return (Long.bitCount(missingBits) - 1) >>> 31;
   }
 
   private int testBit(long value) {
     long offset = value - lowerBound;
     long insideMask = ~((offset | (upperBound - lowerBound - offset)) >> 63);
-    return (int) ((words.getLong((int) ((offset & insideMask) >>> 6)) >>> offset) & insideMask & 1);
+    return (int) ((words.getWord((int) ((offset & insideMask) >>> 6)) >>> offset) & insideMask & 1);
   }
 
   private void addValues(ColumnVector column) {
@@ -142,21 +131,11 @@ final class KeyFilter implements ScanFilter {
       }
       if (isBitmap) {
         long offset = ((Int64Vector) values).getLong(indexes[row]) - lowerBound;
-        setBits((int) (offset >>> 6), 1L << offset);
+        words.setBits((int) (offset >>> 6), 1L << offset);
       } else {
         long hash = VectorHasher.hashRow(values, indexes[row]);
-        setBits(getBloomWord(hash), getBloomBits(hash));
+        words.setBits(getBloomWord(hash), getBloomBits(hash));
       }
-    }
-  }
-
-  private void setBits(int wordIndex, long bits) {
-    long[] page = words.getPages()[wordIndex >>> PAGE_SHIFT];
-    int offset = wordIndex & PAGE_MASK;
-    if (!concurrent) {
-      page[offset] |= bits;
-    } else if ((page[offset] & bits) != bits) {
-      long _ = (long) WORDS.getAndBitwiseOr(page, offset, bits);
     }
   }
 

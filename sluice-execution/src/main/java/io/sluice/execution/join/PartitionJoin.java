@@ -46,6 +46,7 @@ final class PartitionJoin implements Operator {
   private JoinTable table;
   private @Nullable MatchHistory history;
   private @Nullable RowPartitioner rightPartitioner;
+  private @Nullable RowPartitioner leftPartitioner;
   private @Nullable SpillReader leftReader;
   private @Nullable Operator probe;
 
@@ -67,7 +68,7 @@ final class PartitionJoin implements Operator {
     this.historyArena = new StateArena(historyMemory, query.getMemory().getPool().getPagePool());
     this.schedule = new BuildSchedule(context.getWaker());
     this.rightReader = rightRun.openReader(context.getWaker());
-    this.table = new JoinTable(join, query);
+    this.table = new JoinTable(join, false, query);
   }
 
   @Override
@@ -76,7 +77,7 @@ final class PartitionJoin implements Operator {
       case LOADING -> loadTable();
       case INDEXING ->
           schedule.runStep(context) == OperatorStatus.FINISHED
-              ? startProbe(new Prober(join, table, history, query))
+              ? startProbe(new Prober(join, table, history, () -> true, query))
               : OperatorStatus.IN_PROGRESS;
       case PARTITIONING -> partitionRightRun(Objects.requireNonNull(rightPartitioner));
       case PROBING -> advanceProbe(Objects.requireNonNull(probe));
@@ -93,6 +94,9 @@ final class PartitionJoin implements Operator {
     closePass();
     rightReader.close();
     historyArena.releaseAll();
+    if (leftPartitioner != null) {
+      leftPartitioner.getSpiller().close();
+    }
     if (rightPartitioner != null) {
       rightPartitioner.getSpiller().close();
     }
@@ -123,7 +127,7 @@ final class PartitionJoin implements Operator {
     if (history != null) {
       history.startPass(rightReader.isFinished());
     }
-    table.scheduleIndex(schedule, false, false);
+    table.scheduleIndex(schedule, false);
     state = State.INDEXING;
     return OperatorStatus.IN_PROGRESS;
   }
@@ -131,10 +135,15 @@ final class PartitionJoin implements Operator {
   private OperatorStatus partitionRightRun(RowPartitioner partitioner) {
     if (rightReader.isFinished()) {
       rightReader.close();
-      partitioner.getSpiller().flushBuffers();
-      return startProbe(new SpilledJoin(join, partitioner.getSpiller(), level + 1, context));
+      partitioner.flushBuffers();
+      leftPartitioner =
+          new RowPartitioner(
+              join.leftTypes, join.leftKeyIndexes, level + 1, query, context.getWaker());
+      return startProbe(
+          new SpilledJoin(
+              join, leftPartitioner, partitioner.getSpiller(), level + 1, () -> true, context));
     }
-    Batch batch = partitioner.getSpiller().isWritable() ? rightReader.pollBatch() : null;
+    Batch batch = partitioner.isWritable() ? rightReader.pollBatch() : null;
     if (batch == null) {
       return context.blockOn(WaitReason.SPILL);
     }
@@ -175,6 +184,6 @@ final class PartitionJoin implements Operator {
       leftReader = null;
     }
     table.close();
-    table = new JoinTable(join, query);
+    table = new JoinTable(join, false, query);
   }
 }

@@ -6,13 +6,13 @@ import io.sluice.columnar.Int64Vector;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.execution.operator.QueryContext;
-import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
 import io.sluice.plan.JoinType;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryAccount;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +41,8 @@ final class Prober implements Operator {
   private final PairFilter filter;
   private final ChainCursors cursors;
   private final PairColumns output;
-  private final PagedLongs matchedRightBits;
+  private final PagedBits matchedRightRows;
+  private final BooleanSupplier leftFinisher;
   private final Int64Vector marks = new Int64Vector();
   private final boolean firstRowDecides;
   private final int tableRowLimit;
@@ -57,8 +58,16 @@ final class Prober implements Operator {
   private int[] leftRows = {};
   private int[] rightRows = {};
 
-  /** {@code history} is null if {@code table} has all right rows that the left rows can match. */
-  Prober(JoinFactory join, JoinTable table, @Nullable MatchHistory history, QueryContext query) {
+  /**
+   * @param history null if {@code table} has all right rows that the left rows can match
+   * @param leftFinisher see {@link JoinBuild#finishLeftRows}
+   */
+  Prober(
+      JoinFactory join,
+      JoinTable table,
+      @Nullable MatchHistory history,
+      BooleanSupplier leftFinisher,
+      QueryContext query) {
     this.join = join;
     this.type = join.type;
     this.table = table;
@@ -69,7 +78,8 @@ final class Prober implements Operator {
     this.filter = new PairFilter(join, table, query, arena);
     this.cursors = new ChainCursors(table.getNextRows(), arena);
     this.output = new PairColumns(join.outputIndexes, join.leftTypes.size(), table.getRows());
-    this.matchedRightBits = new PagedLongs(arena, 0);
+    this.matchedRightRows = table.getMatchedRows();
+    this.leftFinisher = leftFinisher;
     this.tableRowLimit = table.getStepRowCount();
     this.firstRowDecides =
         (history == null && table.getIndex().isUnique())
@@ -81,11 +91,7 @@ final class Prober implements Operator {
     if (state == State.AWAITING_INPUT) {
       return OperatorStatus.NEEDS_INPUT;
     }
-    if (type.tracksRightMatches()) {
-      matchedRightBits.ensureLength(table.getRowCount() / Long.SIZE + 1);
-    }
-    if (state == State.EMITTING_RIGHT_ROWS
-        && (!type.tracksRightMatches() || nextRightRow == table.getRowCount())) {
+    if (state == State.EMITTING_RIGHT_ROWS && nextRightRow == table.getRowCount()) {
       return OperatorStatus.FINISHED;
     }
     int outputCount =
@@ -116,6 +122,9 @@ final class Prober implements Operator {
   @Override
   public void finishInput() {
     state = State.EMITTING_RIGHT_ROWS;
+    if (!type.tracksRightMatches() || !leftFinisher.getAsBoolean()) {
+      nextRightRow = table.getRowCount();
+    }
   }
 
   @Override
@@ -185,10 +194,10 @@ final class Prober implements Operator {
   /** Visits each chain once, which suffices if only the marks of its rows matter. */
   private void skipVisitedChains(int rowCount) {
     for (int row = 0; row < rowCount; row++) {
-      if (matches[row] >= 0 && isRightRowMarked(matches[row])) {
+      if (matches[row] >= 0 && matchedRightRows.isSet(matches[row])) {
         matches[row] = WordIndex.NO_ROW;
       } else if (matches[row] >= 0) {
-        markRightRow(matches[row]);
+        matchedRightRows.setBit(matches[row]);
       }
     }
   }
@@ -284,7 +293,7 @@ final class Prober implements Operator {
     int count = 0;
     for (; nextRightRow < endRow; nextRightRow++) {
       rightRows[count] = nextRightRow;
-      count += isRightRowMarked(nextRightRow) == (type == JoinType.RIGHT_SEMI) ? 1 : 0;
+      count += matchedRightRows.isSet(nextRightRow) == (type == JoinType.RIGHT_SEMI) ? 1 : 0;
     }
     Arrays.fill(leftRows, 0, count, 0);
     return emitPairs(count);
@@ -293,17 +302,9 @@ final class Prober implements Operator {
   private void markRightRows(int count) {
     if (type.tracksRightMatches()) {
       for (int pair = 0; pair < count; pair++) {
-        markRightRow(rightRows[pair]);
+        matchedRightRows.setBit(rightRows[pair]);
       }
     }
-  }
-
-  private void markRightRow(int row) {
-    matchedRightBits.setLong(row >>> 6, matchedRightBits.getLong(row >>> 6) | (1L << row));
-  }
-
-  private boolean isRightRowMarked(int row) {
-    return ((matchedRightBits.getLong(row >>> 6) >>> row) & 1) != 0;
   }
 
   private void ensurePairBuffers(int length) {

@@ -11,7 +11,10 @@ import io.sluice.runtime.scheduler.Waker;
 import java.util.Arrays;
 import java.util.List;
 
-/** Spills the rows of one side of a join into partitions by their keys. */
+/**
+ * Spills the rows of one side of a join into partitions by their keys. Thread-safe until it is
+ * read.
+ */
 final class RowPartitioner {
   private final int[] keyIndexes;
   private final PartitionedSpiller spiller;
@@ -27,7 +30,15 @@ final class RowPartitioner {
     return spiller;
   }
 
-  void appendBatch(Batch batch) {
+  synchronized boolean isWritable() {
+    return spiller.isWritable();
+  }
+
+  synchronized void flushBuffers() {
+    spiller.flushBuffers();
+  }
+
+  synchronized void appendBatch(Batch batch) {
     long[] hashes = new long[batch.getRowCount()];
     VectorHasher.hashRows(batch, keyIndexes, hashes);
     spiller.appendBatch(batch, hashes);

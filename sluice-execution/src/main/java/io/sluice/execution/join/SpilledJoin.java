@@ -8,6 +8,7 @@ import io.sluice.execution.spill.PartitionedSpiller;
 import io.sluice.execution.spill.SpillRun;
 import io.sluice.runtime.scheduler.WaitReason;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,26 +21,35 @@ final class SpilledJoin implements Operator {
   private final int level;
   private final OperatorContext context;
   private final RowPartitioner leftPartitioner;
+  private final BooleanSupplier leftFinisher;
   private boolean inputFinished;
   private int nextPartition;
   private @Nullable PartitionJoin partitionJoin;
 
-  /** {@code rightPartitions} was written at {@code level}, and remains the caller's to close. */
+  /**
+   * Creates a join of partitions at {@code level}, which remain the caller's to close.
+   *
+   * @param leftFinisher see {@link JoinBuild#finishLeftRows}
+   */
   SpilledJoin(
-      JoinFactory join, PartitionedSpiller rightPartitions, int level, OperatorContext context) {
+      JoinFactory join,
+      RowPartitioner leftPartitioner,
+      PartitionedSpiller rightPartitions,
+      int level,
+      BooleanSupplier leftFinisher,
+      OperatorContext context) {
     this.join = join;
+    this.leftPartitioner = leftPartitioner;
     this.rightPartitions = rightPartitions;
     this.level = level;
+    this.leftFinisher = leftFinisher;
     this.context = context;
-    this.leftPartitioner =
-        new RowPartitioner(
-            join.leftTypes, join.leftKeyIndexes, level, context.getQuery(), context.getWaker());
   }
 
   @Override
   public OperatorStatus advance() {
     if (!inputFinished) {
-      return leftPartitioner.getSpiller().isWritable()
+      return leftPartitioner.isWritable()
           ? OperatorStatus.NEEDS_INPUT
           : context.blockOn(WaitReason.SPILL);
     }
@@ -73,7 +83,11 @@ final class SpilledJoin implements Operator {
   @Override
   public void finishInput() {
     inputFinished = true;
-    leftPartitioner.getSpiller().flushBuffers();
+    if (leftFinisher.getAsBoolean()) {
+      leftPartitioner.flushBuffers();
+    } else {
+      nextPartition = PartitionedSpiller.PARTITION_COUNT;
+    }
   }
 
   @Override
@@ -86,7 +100,6 @@ final class SpilledJoin implements Operator {
     if (partitionJoin != null) {
       partitionJoin.close();
     }
-    leftPartitioner.getSpiller().close();
   }
 
   /** A partition that received most of the rows has one dominant key, which no hash can split. */

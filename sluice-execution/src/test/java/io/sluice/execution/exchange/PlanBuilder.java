@@ -11,6 +11,7 @@ import io.sluice.plan.PlanNode;
 import io.sluice.plan.QueryPlan;
 import io.sluice.plan.SortKey;
 import io.sluice.plan.Stage;
+import io.sluice.plan.TableScope;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -97,7 +98,7 @@ final class PlanBuilder {
             List.of(new JoinKey(0, 0, false)),
             null,
             List.of(0, 1, 2),
-            broadcast,
+            broadcast ? TableScope.BROADCAST : TableScope.INSTANCE,
             List.of()),
         left.parallel(),
         probe.rows().stream()

@@ -21,6 +21,7 @@ import io.sluice.plan.JoinKey;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.RuntimeFilter;
+import io.sluice.plan.TableScope;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -96,6 +97,7 @@ final class JoinOperatorTest {
     Scenario scenario =
         new Scenario(
             type, List.of(DataType.BIGINT), Condition.values()[type.ordinal() % 2], random);
+    scenario.instanceCount = type.tracksRightMatches() ? 3 : scenario.instanceCount;
     scenario.left =
         createRows(20_000, _ -> List.of(Value.fromLong(random.nextInt(60_000))), 8, random);
     scenario.right = createRows(40_000, row -> List.of(Value.fromLong(row)), 60, random);
@@ -225,6 +227,7 @@ final class JoinOperatorTest {
     final Condition condition;
     final SplittableRandom random;
     final boolean nullsMatch;
+    final TableScope sharedScope;
     int instanceCount;
     List<List<Value>> left;
     List<List<Value>> right;
@@ -236,7 +239,11 @@ final class JoinOperatorTest {
       this.condition = condition;
       this.random = random;
       this.nullsMatch = random.nextInt(3) == 0;
-      this.instanceCount = type.tracksRightMatches() || random.nextBoolean() ? 1 : 3;
+      this.instanceCount = random.nextBoolean() ? 1 : 3;
+      this.sharedScope =
+          type.tracksRightMatches() || random.nextBoolean()
+              ? TableScope.STAGE
+              : TableScope.BROADCAST;
       types.addAll(List.of(DataType.BIGINT, DataType.TEXT));
     }
 
@@ -273,7 +280,7 @@ final class JoinOperatorTest {
           IntStream.range(0, keyCount).mapToObj(key -> new JoinKey(key, key, nullsMatch)).toList(),
           createCondition(),
           IntStream.range(type.outputsLeftColumns() ? 0 : width, outputEnd).boxed().toList(),
-          instanceCount > 1,
+          instanceCount == 1 ? TableScope.INSTANCE : sharedScope,
           keyCount == 0 || type.keepsUnmatchedLeftRows()
               ? List.of()
               : List.of(new RuntimeFilter(0, 0)));

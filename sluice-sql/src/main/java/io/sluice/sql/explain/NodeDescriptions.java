@@ -96,7 +96,11 @@ final class NodeDescriptions {
   private static String describeJoin(PlanNode.Join join) {
     return "Join "
         + describeConstant(join.type())
-        + (join.broadcast() ? " broadcast" : "")
+        + switch (join.scope()) {
+          case INSTANCE -> "";
+          case BROADCAST -> " broadcast";
+          case STAGE -> " shared";
+        }
         + describeNonEmpty(
             "keys", join.keys(), key -> "#%d = #%d".formatted(key.leftIndex(), key.rightIndex()))
         + describeOptional("condition", join.condition());

@@ -8,6 +8,7 @@ import io.sluice.plan.JoinKey;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.RuntimeFilter;
+import io.sluice.plan.TableScope;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Join;
 import io.sluice.sql.optimizer.Equality;
@@ -61,8 +62,12 @@ final class JoinPlanner {
     Side right = planSide(join.right(), equalities.stream().map(Equality::right).toList(), kept);
 
     StageList stages = planner.getStages();
-    boolean broadcast = isBroadcast(join, left, right);
-    if (broadcast) {
+    TableScope scope = chooseScope(join, left, right);
+    if (scope == TableScope.STAGE) {
+      if (!right.fragment().isParallel()) {
+        right = right.withFragment(stages.partitionRows(right.fragment(), List.of()));
+      }
+    } else if (scope == TableScope.BROADCAST) {
       right = right.withFragment(stages.broadcastRows(right.fragment()));
     } else if (equalities.isEmpty() || runsInOnePartition(join, left, right)) {
       left = left.withFragment(stages.gatherRows(left.fragment()));
@@ -104,9 +109,9 @@ final class JoinPlanner {
                 ? null
                 : Fragment.resolveExpression(combineConjuncts(residual), both),
             outputs.stream().map(column -> Fragment.getIndex(layout, column)).toList(),
-            broadcast,
+            scope,
             filters);
-    return new Fragment(node, outputs, derivePartitioning(join.type(), left, right));
+    return new Fragment(node, outputs, derivePartitioning(join.type(), scope, left, right));
   }
 
   private Side planSide(LogicalPlan plan, List<Expression> keyValues, Set<ColumnReference> kept) {
@@ -115,6 +120,17 @@ final class JoinPlanner {
     Fragment input = planner.planInput(plan, StagePlanner.addRequired(kept, keyValues));
     return new Side(
         keyColumns.computeKeys(input).retainColumns(StagePlanner.addRequired(kept, keys)), keys);
+  }
+
+  private TableScope chooseScope(Join join, Side left, Side right) {
+    if (planner.getScale() != PlanScale.SINGLE_WORKER || !left.fragment().isParallel()) {
+      return isBroadcast(join, left, right) ? TableScope.BROADCAST : TableScope.INSTANCE;
+    }
+    List<Integer> positions = left.findPartitionKeys();
+    boolean isCopartitioned = positions != null && positions.equals(right.findPartitionKeys());
+    return isCopartitioned && !left.fragment().node().hasStageTable()
+        ? TableScope.INSTANCE
+        : TableScope.STAGE;
   }
 
   private boolean isBroadcast(Join join, Side left, Side right) {
@@ -154,12 +170,15 @@ final class JoinPlanner {
   }
 
   /** An input's hash keys still hold unless the join fills them with NULLs. */
-  private static Partitioning derivePartitioning(JoinType type, Side left, Side right) {
+  private static Partitioning derivePartitioning(
+      JoinType type, TableScope scope, Side left, Side right) {
     List<List<ColumnReference>> hashKeys = new ArrayList<>();
     if (type.outputsLeftColumns() && !type.keepsUnmatchedRightRows()) {
       hashKeys.addAll(left.fragment().partitioning().hashKeys());
     }
-    if (type.outputsRightColumns() && !type.keepsUnmatchedLeftRows()) {
+    if (scope == TableScope.INSTANCE
+        && type.outputsRightColumns()
+        && !type.keepsUnmatchedLeftRows()) {
       hashKeys.addAll(right.fragment().partitioning().hashKeys());
     }
     return new Partitioning(left.fragment().isParallel(), hashKeys);

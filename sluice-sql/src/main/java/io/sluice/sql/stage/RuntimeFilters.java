@@ -69,7 +69,7 @@ final class RuntimeFilters {
         join.keys(),
         join.condition(),
         join.outputIndexes(),
-        join.broadcast(),
+        join.scope(),
         join.runtimeFilters());
   }
 }

@@ -35,24 +35,24 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Plans each logical node for the columns that its consumer requires. Both forms of a plan visit
- * the scans in the same order, so they give them the same ids.
+ * Plans each logical node for the columns that its consumer requires. All forms of a plan visit the
+ * scans in the same order, so they give them the same ids.
  */
 public final class StagePlanner {
   private final ColumnAllocator allocator;
   private final CardinalityEstimator estimator;
+  private final PlanScale scale;
   private final StageList stages = new StageList();
   private final ScanPlanner scans;
   private int runtimeFilterCount;
 
-  /**
-   * @param distributed false for the form that runs as one instance of one stage
-   */
-  public StagePlanner(
-      ColumnAllocator allocator, CardinalityEstimator estimator, boolean distributed) {
+  public StagePlanner(ColumnAllocator allocator, CardinalityEstimator estimator, PlanScale scale) {
     this.allocator = allocator;
     this.estimator = estimator;
-    this.scans = new ScanPlanner(distributed ? Partitioning.ARBITRARY : Partitioning.SINGLE);
+    this.scale = scale;
+    this.scans =
+        new ScanPlanner(
+            scale == PlanScale.SINGLE_INSTANCE ? Partitioning.SINGLE : Partitioning.ARBITRARY);
   }
 
   /** Plans {@code root}, whose columns {@code outputs} are returned as {@code columns}. */
@@ -60,6 +60,10 @@ public final class StagePlanner {
       LogicalPlan root, List<ColumnReference> outputs, List<Column> columns) {
     Fragment result = planNode(root, Set.copyOf(outputs), true);
     return stages.finishPlan(result.projectColumns(outputs, outputs), columns);
+  }
+
+  PlanScale getScale() {
+    return scale;
   }
 
   StageList getStages() {
