@@ -7,7 +7,7 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.LittleEndian;
 import io.sluice.columnar.TypeKind;
 import io.sluice.execution.hash.VectorRows;
-import io.sluice.execution.state.PagedLongs;
+import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.PagedObjects;
 import io.sluice.execution.state.StateArena;
 import java.util.Arrays;
@@ -32,7 +32,7 @@ final class BytesExtremumAccumulator extends ResultStateAccumulator {
   /** Turns a prefix plus one into a key, which is greater for the string that is to be kept. */
   private final long keyMask;
 
-  private final PagedLongs keys;
+  private final GroupWords keys;
   private final PagedObjects<byte[]> longStrings;
   private int maxStringBytes;
 
@@ -41,7 +41,7 @@ final class BytesExtremumAccumulator extends ResultStateAccumulator {
     this.type = type;
     this.maximum = maximum;
     this.keyMask = maximum ? Long.MIN_VALUE : Long.MAX_VALUE;
-    this.keys = new PagedLongs(arena, EMPTY_KEY);
+    this.keys = new GroupWords(arena, EMPTY_KEY);
     this.longStrings = new PagedObjects<>(arena);
   }
 

@@ -1,21 +1,19 @@
 package io.sluice.execution.aggregate;
 
-import static io.sluice.execution.state.PagedLongs.PAGE_MASK;
-import static io.sluice.execution.state.PagedLongs.PAGE_SHIFT;
-
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
-import io.sluice.execution.state.PagedLongs;
+import io.sluice.execution.hash.RowKernels;
+import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.StateArena;
 
 /** Counts rows or, given a boolean input, the rows in which it is true. */
 final class CountAccumulator extends Accumulator {
-  private final PagedLongs counts;
+  private final GroupWords counts;
 
   CountAccumulator(StateArena arena) {
     super(arena);
-    this.counts = new PagedLongs(arena, 0);
+    this.counts = new GroupWords(arena, 0);
   }
 
   long getCount(int group) {
@@ -48,10 +46,17 @@ final class CountAccumulator extends Accumulator {
       }
       return;
     }
-    long[][] pages = counts.getPages();
+    long[] flat = counts.findFlatArray();
     int[] ids = groups.getGroupIds();
-    for (int row = 0, rowCount = groups.getRowCount(); row < rowCount; row++) {
-      pages[ids[row] >>> PAGE_SHIFT][ids[row] & PAGE_MASK]++;
+    int rowCount = groups.getRowCount();
+    if (flat != null) {
+      for (int row = 0; row < rowCount; row++) {
+        flat[ids[row]]++;
+      }
+    } else {
+      for (int row = 0; row < rowCount; row++) {
+        counts.addLong(ids[row], 1);
+      }
     }
   }
 
@@ -60,18 +65,23 @@ final class CountAccumulator extends Accumulator {
     long[] weights = decodeWords(states[0]);
     if (groups.hasRuns()) {
       for (int run = 0; run < groups.getRunCount(); run++) {
-        long total = 0;
-        for (int row = groups.getRunStart(run), end = groups.getRunEnd(run); row < end; row++) {
-          total += weights[row];
-        }
+        long total =
+            RowKernels.sumValues(weights, groups.getRunStart(run), groups.getRunEnd(run), 0);
         counts.addLong(groups.getRunGroup(run), total);
       }
       return;
     }
-    long[][] pages = counts.getPages();
+    long[] flat = counts.findFlatArray();
     int[] ids = groups.getGroupIds();
-    for (int row = 0, rowCount = groups.getRowCount(); row < rowCount; row++) {
-      pages[ids[row] >>> PAGE_SHIFT][ids[row] & PAGE_MASK] += weights[row];
+    int rowCount = groups.getRowCount();
+    if (flat != null) {
+      for (int row = 0; row < rowCount; row++) {
+        flat[ids[row]] += weights[row];
+      }
+    } else {
+      for (int row = 0; row < rowCount; row++) {
+        counts.addLong(ids[row], weights[row]);
+      }
     }
   }
 

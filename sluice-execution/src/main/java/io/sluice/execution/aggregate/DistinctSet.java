@@ -4,6 +4,7 @@ import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.execution.hash.CodeCache;
 import io.sluice.execution.hash.KeyTable;
+import io.sluice.execution.hash.RowKernels;
 import io.sluice.execution.state.StateArena;
 
 /**
@@ -159,16 +160,15 @@ final class DistinctSet {
     int bias = stamps.getSlotBias();
     int[] entries = stamps.getEntries();
     int[] groupIds = groups.getGroupIds();
-    int[] changedRows = rows;
-    int count = 0;
+    valueIds = arena.ensureBuffer(valueIds, rowCount);
+    int[] changes = valueIds;
     for (int row = 0, end = rowCount; row < end; row++) {
       int slot = slots[row] - bias;
       int stamp = groupIds[row] + 1;
-      changedRows[count] = row;
-      count += -(entries[slot] ^ stamp) >>> 31;
+      changes[row] = -(entries[slot] ^ stamp);
       entries[slot] = stamp;
     }
-    return count;
+    return RowKernels.listNegativeRows(changes, rowCount, rows);
   }
 
   private void applySelection(RowFilter selection) {

@@ -1,15 +1,18 @@
 package io.sluice.execution.aggregate;
 
-import static io.sluice.execution.state.PagedLongs.PAGE_MASK;
-import static io.sluice.execution.state.PagedLongs.PAGE_SHIFT;
 import static java.lang.Double.doubleToRawLongBits;
 import static java.lang.Double.longBitsToDouble;
 
 import io.sluice.columnar.LittleEndian;
 import io.sluice.columnar.decimal.MutableInt128;
-import io.sluice.execution.state.PagedLongs;
+import io.sluice.execution.hash.RowKernels;
+import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.PagedObjects;
 import io.sluice.execution.state.StateArena;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
 
 /**
  * An exact sum of doubles per group.
@@ -37,12 +40,17 @@ final class FloatSums {
   /** The encoding is the exponent, the length of any superaccumulator, both limbs, and then it. */
   private static final int ENCODED_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
 
+  private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Double> DOUBLES = DoubleVector.SPECIES_PREFERRED;
+
   private final StateArena arena;
 
   /** Pairs of high and low limb. */
-  private final PagedLongs limbs;
+  private final GroupWords limbs;
 
   private final PagedObjects<Superaccumulator> remainders;
+  private long[] highParts = {};
+  private long[] lowParts = {};
   private boolean hasRemainders;
   private boolean windowPlaced;
 
@@ -56,7 +64,7 @@ final class FloatSums {
 
   FloatSums(StateArena arena) {
     this.arena = arena;
-    this.limbs = new PagedLongs(arena, 0);
+    this.limbs = new GroupWords(arena, 0);
     this.remainders = new PagedObjects<>(arena);
     setExponent(0);
   }
@@ -82,16 +90,24 @@ final class FloatSums {
     if (!windowPlaced) {
       placeWindow(values, rowCount);
     }
+    highParts = arena.ensureBuffer(highParts, rowCount);
+    lowParts = arena.ensureBuffer(lowParts, rowCount);
+    for (int row = splitValues(values, rowCount); row < rowCount; row++) {
+      if (!trySplitValue(row, longBitsToDouble(values[row]))) {
+        getRemainder(groups.getGroupIds()[row]).addDouble(longBitsToDouble(values[row]));
+      }
+    }
     if (!groups.hasRuns()) {
-      addScattered(values, groups.getGroupIds(), 0, rowCount);
+      addScattered(groups.getGroupIds(), rowCount);
       return;
     }
     for (int run = 0; run < groups.getRunCount(); run++) {
       int start = groups.getRunStart(run);
       int end = groups.getRunEnd(run);
-      if (!tryAddRange(values, start, end, groups.getRunGroup(run))) {
-        addScattered(values, groups.getGroupIds(), start, end);
-      }
+      addLimbs(
+          groups.getRunGroup(run),
+          RowKernels.sumValues(highParts, start, end, 0),
+          RowKernels.sumValues(lowParts, start, end, 0));
     }
   }
 
@@ -192,66 +208,72 @@ final class FloatSums {
     highSplitter = Math.scalb(lowSplitter, LIMB_BITS);
   }
 
-  /** Adds a range if all its values lie in the window. The loop compiles to vector instructions. */
-  private boolean tryAddRange(long[] values, int startRow, int endRow, int group) {
-    double high = highSplitter;
-    double low = lowSplitter;
-    long highBits = doubleToRawLongBits(high);
-    long highSum = 0;
-    long lowSum = 0;
-    long errors = 0;
-    for (int row = startRow; row < endRow; row++) {
-      double value = longBitsToDouble(values[row]);
-      double highPart = value + high;
-      double rest = value - (highPart - high);
-      double lowPart = rest + low;
-      highSum += doubleToRawLongBits(highPart);
-      lowSum += doubleToRawLongBits(lowPart);
-      errors |=
-          (doubleToRawLongBits(highPart) ^ highBits) >>> FRACTION_BITS
-              | doubleToRawLongBits(rest - (lowPart - low)) << 1;
+  /**
+   * Does what {@link #trySplitValue} does for whole vectors of rows. Returns the number of rows
+   * that are split, which is 0 if any of them lies outside the window.
+   */
+  private int splitValues(long[] values, int rowCount) {
+    DoubleVector high = DoubleVector.broadcast(DOUBLES, highSplitter);
+    DoubleVector low = DoubleVector.broadcast(DOUBLES, lowSplitter);
+    LongVector exponentErrors = LongVector.zero(LONGS);
+    LongVector residuals = LongVector.zero(LONGS);
+    long[] highTarget = highParts;
+    long[] lowTarget = lowParts;
+    int endRow = LONGS.loopBound(rowCount);
+    for (int row = 0; row < endRow; row += LONGS.length()) {
+      DoubleVector value = LongVector.fromArray(LONGS, values, row).reinterpretAsDoubles();
+      DoubleVector highPart = value.add(high);
+      DoubleVector rest = value.sub(highPart.sub(high));
+      DoubleVector lowPart = rest.add(low);
+      LongVector highBits = highPart.reinterpretAsLongs();
+      highBits.sub(high.reinterpretAsLongs()).intoArray(highTarget, row);
+      lowPart.reinterpretAsLongs().sub(low.reinterpretAsLongs()).intoArray(lowTarget, row);
+      exponentErrors =
+          exponentErrors.or(highBits.lanewise(VectorOperators.XOR, high.reinterpretAsLongs()));
+      residuals = residuals.or(rest.sub(lowPart.sub(low)).reinterpretAsLongs());
     }
-    if (errors == 0) {
-      int count = endRow - startRow;
-      addLimbs(group, highSum - count * highBits, lowSum - count * doubleToRawLongBits(low));
-    }
-    return errors == 0;
+    boolean exact =
+        exponentErrors.reduceLanes(VectorOperators.OR) >>> FRACTION_BITS == 0
+            && (residuals.reduceLanes(VectorOperators.OR) & Long.MAX_VALUE) == 0;
+    return exact ? endRow : 0;
   }
 
-  private void addScattered(long[] values, int[] ids, int startRow, int endRow) {
-    int row = addUntilException(values, ids, startRow, endRow);
-    while (row < endRow) {
-      addDouble(ids[row], longBitsToDouble(values[row]));
-      row = addUntilException(values, ids, row + 1, endRow);
+  /** Writes the two parts of {@code value} at {@code row}, or zeros if it is outside the window. */
+  private boolean trySplitValue(int row, double value) {
+    double highPart = value + highSplitter;
+    double rest = value - (highPart - highSplitter);
+    double lowPart = rest + lowSplitter;
+    long highBits = doubleToRawLongBits(highSplitter);
+    boolean exact =
+        lowPart - lowSplitter == rest
+            && (doubleToRawLongBits(highPart) ^ highBits) >>> FRACTION_BITS == 0;
+    highParts[row] = exact ? doubleToRawLongBits(highPart) - highBits : 0;
+    lowParts[row] = exact ? doubleToRawLongBits(lowPart) - doubleToRawLongBits(lowSplitter) : 0;
+    return exact;
+  }
+
+  private void addScattered(int[] ids, int rowCount) {
+    long[] flat = limbs.findFlatArray();
+    int row = flat == null ? 0 : addUntilOverflow(flat, highParts, lowParts, ids, rowCount);
+    for (; row < rowCount; row++) {
+      addLimbs(ids[row], highParts[row], lowParts[row]);
     }
   }
 
-  /** Returns the first row that is outside the window or nearly overflows a limb. */
-  private int addUntilException(long[] values, int[] ids, int startRow, int endRow) {
-    long[][] pages = limbs.getPages();
-    double high = highSplitter;
-    double low = lowSplitter;
-    long highBits = doubleToRawLongBits(high);
-    long lowBits = doubleToRawLongBits(low);
-    for (int row = startRow; row < endRow; row++) {
-      double value = longBitsToDouble(values[row]);
-      double highPart = value + high;
-      double rest = value - (highPart - high);
-      double lowPart = rest + low;
+  /** Returns the first row that was not added. The loop has no call, which keeps it tight. */
+  private static int addUntilOverflow(
+      long[] flat, long[] high, long[] low, int[] ids, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
       int index = 2 * ids[row];
-      long[] page = pages[index >>> PAGE_SHIFT];
-      int offset = index & PAGE_MASK;
-      long highSum = page[offset] + (doubleToRawLongBits(highPart) - highBits);
-      long lowSum = page[offset + 1] + (doubleToRawLongBits(lowPart) - lowBits);
-      if (lowPart - low != rest
-          || (doubleToRawLongBits(highPart) ^ highBits) >>> FRACTION_BITS != 0
-          || exceedsLimb(highSum, lowSum)) {
+      long highSum = flat[index] + high[row];
+      long lowSum = flat[index + 1] + low[row];
+      if (exceedsLimb(highSum, lowSum)) {
         return row;
       }
-      page[offset] = highSum;
-      page[offset + 1] = lowSum;
+      flat[index] = highSum;
+      flat[index + 1] = lowSum;
     }
-    return endRow;
+    return rowCount;
   }
 
   /** Limbs stay in {@code [-2^62, 2^62)}, so that the sum of two never overflows. */
@@ -260,16 +282,10 @@ final class FloatSums {
   }
 
   private void addDouble(int group, double value) {
-    double highPart = value + highSplitter;
-    double rest = value - (highPart - highSplitter);
-    double lowPart = rest + lowSplitter;
-    long highBits = doubleToRawLongBits(highSplitter);
-    if (lowPart - lowSplitter == rest
-        && (doubleToRawLongBits(highPart) ^ highBits) >>> FRACTION_BITS == 0) {
-      addLimbs(
-          group,
-          doubleToRawLongBits(highPart) - highBits,
-          doubleToRawLongBits(lowPart) - doubleToRawLongBits(lowSplitter));
+    highParts = arena.ensureBuffer(highParts, 1);
+    lowParts = arena.ensureBuffer(lowParts, 1);
+    if (trySplitValue(0, value)) {
+      addLimbs(group, highParts[0], lowParts[0]);
     } else {
       getRemainder(group).addDouble(value);
     }

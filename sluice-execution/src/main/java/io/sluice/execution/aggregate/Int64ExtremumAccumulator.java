@@ -1,12 +1,11 @@
 package io.sluice.execution.aggregate;
 
-import static io.sluice.execution.state.PagedLongs.PAGE_MASK;
-import static io.sluice.execution.state.PagedLongs.PAGE_SHIFT;
-
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.execution.hash.RowKernels;
+import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
 
@@ -18,22 +17,28 @@ import io.sluice.execution.state.StateArena;
 final class Int64ExtremumAccumulator extends ResultStateAccumulator {
   private static final long LEAST_KEY = Long.MIN_VALUE;
 
+  /** In groups of this mean size a new extremum is rare enough for a branch to beat a store. */
+  private static final int MIN_PREDICTABLE_GROUP_SIZE = 32;
+
   private final long complement;
   private final boolean floatingPoint;
-  private final PagedLongs keys;
+  private final GroupWords keys;
   private final PagedLongs leastKeyFlags;
   private long[] encodedDoubles = {};
+  private int groupCount;
+  private long addedRowCount;
 
   Int64ExtremumAccumulator(boolean maximum, DataType type, StateArena arena) {
     super(arena);
     this.complement = maximum ? 0 : -1;
     this.floatingPoint = type.isFloatingPoint();
-    this.keys = new PagedLongs(arena, LEAST_KEY);
+    this.keys = new GroupWords(arena, LEAST_KEY);
     this.leastKeyFlags = new PagedLongs(arena, 0);
   }
 
   @Override
   void ensureGroupCount(int groupCount) {
+    this.groupCount = groupCount;
     keys.ensureLength(groupCount);
   }
 
@@ -78,13 +83,11 @@ final class Int64ExtremumAccumulator extends ResultStateAccumulator {
 
   /** Returns whether the least key may have occurred. */
   private boolean addRuns(long[] values, GroupAssignment groups) {
-    long mask = complement;
     boolean hasLeastKey = false;
     for (int run = 0; run < groups.getRunCount(); run++) {
-      long greatest = LEAST_KEY;
-      for (int row = groups.getRunStart(run), end = groups.getRunEnd(run); row < end; row++) {
-        greatest = Math.max(greatest, values[row] ^ mask);
-      }
+      long greatest =
+          RowKernels.findGreatest(
+              values, groups.getRunStart(run), groups.getRunEnd(run), complement);
       int group = groups.getRunGroup(run);
       keys.setLong(group, Math.max(keys.getLong(group), greatest));
       hasLeastKey |= greatest == LEAST_KEY;
@@ -92,22 +95,29 @@ final class Int64ExtremumAccumulator extends ResultStateAccumulator {
     return hasLeastKey;
   }
 
-  /** Returns whether the least key may have occurred. */
+  /** Returns whether the least key occurred. */
   private boolean addScattered(long[] values, GroupAssignment groups) {
-    long[][] pages = keys.getPages();
+    long[] flat = keys.findFlatArray();
     int[] ids = groups.getGroupIds();
+    int rowCount = groups.getRowCount();
     long mask = complement;
-    boolean hasLeastKey = false;
-    for (int row = 0, rowCount = groups.getRowCount(); row < rowCount; row++) {
-      long[] page = pages[ids[row] >>> PAGE_SHIFT];
-      int offset = ids[row] & PAGE_MASK;
-      long key = values[row] ^ mask;
-      page[offset] = Math.max(page[offset], key);
-      if (key == LEAST_KEY) {
-        hasLeastKey = true;
+    addedRowCount += rowCount;
+    if (flat == null) {
+      for (int row = 0; row < rowCount; row++) {
+        keys.setLong(ids[row], Math.max(keys.getLong(ids[row]), values[row] ^ mask));
+      }
+    } else if (addedRowCount > (long) MIN_PREDICTABLE_GROUP_SIZE * groupCount) {
+      for (int row = 0; row < rowCount; row++) {
+        if ((values[row] ^ mask) > flat[ids[row]]) {
+          flat[ids[row]] = values[row] ^ mask;
+        }
+      }
+    } else {
+      for (int row = 0; row < rowCount; row++) {
+        flat[ids[row]] = Math.max(flat[ids[row]], values[row] ^ mask);
       }
     }
-    return hasLeastKey;
+    return ~RowKernels.findGreatest(values, 0, rowCount, ~mask) == LEAST_KEY;
   }
 
   private void recordLeastKeys(long[] values, GroupAssignment groups) {

@@ -1,11 +1,9 @@
 package io.sluice.execution.aggregate;
 
-import static io.sluice.execution.state.PagedLongs.PAGE_MASK;
-import static io.sluice.execution.state.PagedLongs.PAGE_SHIFT;
-
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.decimal.MutableInt128;
-import io.sluice.execution.state.PagedLongs;
+import io.sluice.execution.hash.RowKernels;
+import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.StateArena;
 import java.math.BigInteger;
 
@@ -23,17 +21,17 @@ final class IntegerSums {
   static final int NARROW_STATE_COLUMN_COUNT = 3;
 
   /** Pairs of word and count. */
-  private final PagedLongs words;
+  private final GroupWords words;
 
   /** Pairs of low and high half. */
-  private final PagedLongs carries;
+  private final GroupWords carries;
 
   private int groupCount;
   private boolean hasCarries;
 
   IntegerSums(StateArena arena) {
-    this.words = new PagedLongs(arena, 0);
-    this.carries = new PagedLongs(arena, 0);
+    this.words = new GroupWords(arena, 0);
+    this.carries = new GroupWords(arena, 0);
   }
 
   void ensureGroupCount(int count) {
@@ -56,10 +54,10 @@ final class IntegerSums {
     }
     int[] ids = groups.getGroupIds();
     int rowCount = groups.getRowCount();
-    int row = addUntilOverflow(values, ids, 0, rowCount);
-    while (row < rowCount) {
+    long[] flat = words.findFlatArray();
+    int row = flat == null ? 0 : addUntilOverflow(flat, values, ids, rowCount);
+    for (; row < rowCount; row++) {
       addWord(ids[row], values[row], 1);
-      row = addUntilOverflow(values, ids, row + 1, rowCount);
     }
   }
 
@@ -93,7 +91,7 @@ final class IntegerSums {
   void appendStateColumn(int column, int startGroup, int count, Int64Vector target) {
     int firstRow = target.extendRows(count);
     long[] values = target.getValues();
-    PagedLongs source = column < 2 ? words : carries;
+    GroupWords source = column < 2 ? words : carries;
     int offset = column == 0 || column == 3 ? 1 : 0;
     boolean present = column < 2 || hasCarries;
     for (int index = 0; index < count; index++) {
@@ -125,31 +123,24 @@ final class IntegerSums {
   }
 
   /** Returns the first row that was not added. The loop has no call, which keeps it tight. */
-  private int addUntilOverflow(long[] values, int[] ids, int startRow, int endRow) {
-    long[][] pages = words.getPages();
-    for (int row = startRow; row < endRow; row++) {
+  private static int addUntilOverflow(long[] flat, long[] values, int[] ids, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
       int index = 2 * ids[row];
-      long[] page = pages[index >>> PAGE_SHIFT];
-      int offset = index & PAGE_MASK;
-      long word = page[offset];
+      long word = flat[index];
       long sum = word + values[row];
       if (((word ^ sum) & (values[row] ^ sum)) < 0) {
         return row;
       }
-      page[offset] = sum;
-      page[offset + 1]++;
+      flat[index] = sum;
+      flat[index + 1]++;
     }
-    return endRow;
+    return rowCount;
   }
 
   /** Sums the upper halves beside the wrapping total, from which the exact total follows. */
   private void addRange(long[] values, int startRow, int endRow, int group) {
-    long wrappedSum = 0;
-    long upperSum = 0;
-    for (int row = startRow; row < endRow; row++) {
-      wrappedSum += values[row];
-      upperSum += values[row] >> 32;
-    }
+    long wrappedSum = RowKernels.sumValues(values, startRow, endRow, 0);
+    long upperSum = RowKernels.sumValues(values, startRow, endRow, 32);
     addWord(group, wrappedSum, endRow - startRow);
     long carry = (upperSum - (wrappedSum >> 32) + (1L << 31)) >> 32;
     if (carry != 0) {

@@ -1,7 +1,8 @@
 package io.sluice.execution.aggregate;
 
 import io.sluice.execution.hash.LongSet;
-import io.sluice.execution.state.PagedLongs;
+import io.sluice.execution.hash.RowKernels;
+import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.StateArena;
 
 /**
@@ -16,12 +17,11 @@ final class PairSet {
   private static final long BITMAP_MASK = (1L << BITMAP_GROUP_COUNT) - 1;
 
   private final StateArena arena;
-  private final PagedLongs words;
+  private final GroupWords words;
   private final LongSet hashedPairs;
   private int valueCount;
   private long[] pairs = {};
   private int[] pairRows = {};
-  private int[] newPairIndexes = {};
   private int[] newFlags = {};
 
   /** The value whose word {@link #readNextPairs} consumes next. */
@@ -29,7 +29,7 @@ final class PairSet {
 
   PairSet(StateArena arena) {
     this.arena = arena;
-    this.words = new PagedLongs(arena, 0);
+    this.words = new GroupWords(arena, 0);
     this.hashedPairs = new LongSet(arena);
   }
 
@@ -44,23 +44,21 @@ final class PairSet {
   int addPairs(int[] groupIds, int[] valueIds, int rowCount, int newValueCount, int[] newRows) {
     valueCount = newValueCount;
     words.ensureLength(valueCount);
-    pairs = arena.ensureBuffer(pairs, rowCount);
-    pairRows = arena.ensureBuffer(pairRows, rowCount);
     newFlags = arena.ensureBuffer(newFlags, rowCount);
-    int pairCount = updateWords(groupIds, valueIds, rowCount);
+    pairRows = arena.ensureBuffer(pairRows, rowCount);
+    updateWords(groupIds, valueIds, rowCount, newRows);
+    int pairCount = RowKernels.listNegativeRows(newRows, rowCount, pairRows);
     if (pairCount > 0) {
-      newPairIndexes = arena.ensureBuffer(newPairIndexes, pairCount);
-      int newPairCount = hashedPairs.addValues(pairs, pairCount, newPairIndexes);
+      pairs = arena.ensureBuffer(pairs, pairCount);
+      for (int index = 0; index < pairCount; index++) {
+        pairs[index] = (long) groupIds[pairRows[index]] << 32 | valueIds[pairRows[index]];
+      }
+      int newPairCount = hashedPairs.addValues(pairs, pairCount, newRows);
       for (int index = 0; index < newPairCount; index++) {
-        newFlags[pairRows[newPairIndexes[index]]] = 1;
+        newFlags[pairRows[newRows[index]]] = -1;
       }
     }
-    int newCount = 0;
-    for (int row = 0; row < rowCount; row++) {
-      newRows[newCount] = row;
-      newCount += newFlags[row];
-    }
-    return newCount;
+    return RowKernels.listNegativeRows(newFlags, rowCount, newRows);
   }
 
   /**
@@ -93,11 +91,10 @@ final class PairSet {
   }
 
   /**
-   * Flags the pairs that the words take as new, and lists those that they have no room for. The
-   * loop computes with masks, because its conditions are unpredictable.
+   * Writes negative flags for the pairs that the words take as new, and for those that they have no
+   * room for. The loop computes with masks, because its conditions are unpredictable.
    */
-  private int updateWords(int[] groupIds, int[] valueIds, int rowCount) {
-    int pairCount = 0;
+  private void updateWords(int[] groupIds, int[] valueIds, int rowCount, int[] overflowFlags) {
     for (int row = 0; row < rowCount; row++) {
       long group = groupIds[row];
       long word = words.getLong(valueIds[row]);
@@ -108,11 +105,8 @@ final class PairSet {
           (bitmapMask & (1L << group) & ~word)
               | (~bitmapMask & vacantMask & (group << BITMAP_GROUP_COUNT));
       words.setLong(valueIds[row], word | addedBits);
-      newFlags[row] = (int) (-addedBits >>> 63);
-      pairs[pairCount] = group << 32 | valueIds[row];
-      pairRows[pairCount] = row;
-      pairCount += (int) ((~bitmapMask & ~vacantMask & -(firstGroup ^ group)) >>> 63);
+      newFlags[row] = (int) (-addedBits >> 63);
+      overflowFlags[row] = (int) (~bitmapMask & ~vacantMask & -(firstGroup ^ group));
     }
-    return pairCount;
   }
 }

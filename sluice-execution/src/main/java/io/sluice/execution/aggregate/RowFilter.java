@@ -4,6 +4,7 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.RowSelector;
+import io.sluice.execution.hash.RowKernels;
 import io.sluice.execution.hash.VectorRows;
 import io.sluice.execution.state.StateArena;
 
@@ -63,10 +64,7 @@ final class RowFilter {
     int[] target = switchToBuffer();
     int retainedCount = 0;
     if (vector instanceof FlatVector && count == batchRowCount) {
-      for (int row = 0, end = count; row < end; row++) {
-        target[retainedCount] = row;
-        retainedCount += nulls[row] ? 0 : 1;
-      }
+      retainedCount = RowKernels.listFalseRows(nulls, count, target);
     } else {
       int[] indexes = VectorRows.getIndexes(vector);
       for (int index = 0, end = count; index < end; index++) {

@@ -16,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * row and spends it on each entry that it clears, which bounds its cost on any input.
  */
 public final class CodeCache {
-  private static final int MAX_SLOT_COUNT = 1 << 21;
   private static final int CREDIT_PER_ROW = 16;
 
   /** The first batch earns more, because later batches are likely to share its ranges. */
@@ -197,7 +196,7 @@ public final class CodeCache {
 
   private boolean resetRanges(CodeRange[] newRanges) {
     long newCount = 1;
-    for (int column = 0; column < newRanges.length && newCount <= MAX_SLOT_COUNT; column++) {
+    for (int column = 0; column < newRanges.length && newCount <= Integer.MAX_VALUE; column++) {
       newCount *= Math.min(newRanges[column].getSize(), Integer.MAX_VALUE);
     }
     if (!acquireSlots(newCount)) {
@@ -215,7 +214,7 @@ public final class CodeCache {
 
   /** Spends the credit and reserves the memory for {@code count} slots, if both are available. */
   private boolean acquireSlots(long count) {
-    if (count > Math.min(credit, MAX_SLOT_COUNT)
+    if (count > Math.min(credit, arena.getMaxArrayBytes() / Integer.BYTES)
         || !arena.tryReserveBytes(Math.max(0, count - entries.length) * Integer.BYTES)) {
       return false;
     }

@@ -16,6 +16,8 @@ record CodeRange(@Nullable Dictionary dictionary, long min, long max, boolean nu
   /** A range up to this size is taken as declared, so that later batches fit in it too. */
   private static final int SMALL_SIZE = 256;
 
+  private static final int MAX_FAST_GROWTH_SIZE = 1 << 15;
+
   /** Integers beyond this magnitude have no range, which keeps all arithmetic from overflowing. */
   private static final long MAX_MAGNITUDE = 1L << 60;
 
@@ -43,10 +45,8 @@ record CodeRange(@Nullable Dictionary dictionary, long min, long max, boolean nu
           max = Math.max(max, nulls[row] ? Long.MIN_VALUE : values[row]);
         }
       } else {
-        for (int row = 0; row < rowCount; row++) {
-          min = Math.min(min, values[row]);
-          max = Math.max(max, values[row]);
-        }
+        min = ~RowKernels.findGreatest(values, 0, rowCount, -1);
+        max = RowKernels.findGreatest(values, 0, rowCount, 0);
       }
     }
     return min > max || min < -MAX_MAGNITUDE || max > MAX_MAGNITUDE
@@ -67,10 +67,10 @@ record CodeRange(@Nullable Dictionary dictionary, long min, long max, boolean nu
 
   /**
    * Returns a range that contains this one and {@code other}, which has the same dictionary. A side
-   * that moves does so by half of the size or more, so that repeated widening is amortized.
+   * that moves does so by the size or more, so that repeated widening is amortized.
    */
   CodeRange widenRange(CodeRange other) {
-    long margin = (max - min) / 2 + 1;
+    long margin = getSize() * (getSize() < MAX_FAST_GROWTH_SIZE ? 3 : 1);
     long lowest = dictionary == null ? -MAX_MAGNITUDE : 0;
     long highest = dictionary == null ? MAX_MAGNITUDE : dictionary.getEntryCount() - 1;
     return new CodeRange(

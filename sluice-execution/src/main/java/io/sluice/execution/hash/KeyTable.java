@@ -34,6 +34,7 @@ public final class KeyTable {
   /** Whether the cache waits to be reset until the deferred keys are hashed. */
   private boolean resetPending;
 
+  private int[] missingRows = {};
   private int[] listedSlots = {};
   private int[] hashedIds = {};
 
@@ -117,11 +118,16 @@ public final class KeyTable {
   private void insertCoveredKeys(int[] slots, int rowCount, int[] ids) {
     int[] entries = cache.getEntries();
     int bias = cache.getSlotBias();
-    if (keyCount > 0 && lookUpIds(entries, slots, bias, rowCount, ids)) {
+    for (int row = 0; row < rowCount; row++) {
+      ids[row] = entries[slots[row] - bias] - 1;
+    }
+    missingRows = arena.ensureBuffer(missingRows, rowCount);
+    int missingCount = RowKernels.listNegativeRows(ids, rowCount, missingRows);
+    if (missingCount == 0) {
       return;
     }
-    listedSlots = arena.ensureBuffer(listedSlots, rowCount);
-    int newCount = claimEmptySlots(entries, slots, bias, rowCount, ids);
+    listedSlots = arena.ensureBuffer(listedSlots, missingCount);
+    int newCount = claimEmptySlots(entries, slots, bias, missingCount, ids);
     if (deferring) {
       deferredSlots.ensureLength(keyCount + newCount);
       long origin = cache.getSlotOrigin();
@@ -130,38 +136,31 @@ public final class KeyTable {
       }
       keyCount += newCount;
     } else if (!hashClaimedSlots(entries, newCount)) {
-      lookUpIds(entries, slots, bias, rowCount, ids);
+      for (int index = 0; index < missingCount; index++) {
+        ids[missingRows[index]] = entries[slots[missingRows[index]] - bias] - 1;
+      }
     }
-  }
-
-  /** Writes each row's cached id, or -1, and returns whether every row has one. */
-  private static boolean lookUpIds(int[] entries, int[] slots, int bias, int rowCount, int[] ids) {
-    int signs = 0;
-    for (int row = 0; row < rowCount; row++) {
-      int id = entries[slots[row] - bias] - 1;
-      ids[row] = id;
-      signs |= id;
-    }
-    return signs >= 0;
   }
 
   /**
-   * Writes each row's id, giving each empty slot the next one. Lists those slots and returns their
-   * number. The loop has no branch, because new keys arrive unpredictably.
+   * Writes the id of each missing row, giving each empty slot the next one. Lists those slots and
+   * returns their number.
    */
-  private int claimEmptySlots(int[] entries, int[] slots, int bias, int rowCount, int[] ids) {
+  private int claimEmptySlots(int[] entries, int[] slots, int bias, int missingCount, int[] ids) {
+    int[] rows = missingRows;
     int[] newSlots = listedSlots;
     int firstEntry = keyCount + 1;
     int newCount = 0;
-    for (int row = 0; row < rowCount; row++) {
+    for (int index = 0; index < missingCount; index++) {
+      int row = rows[index];
       int slot = slots[row] - bias;
       int entry = entries[slot];
-      int emptyMask = (entry - 1) >> 31;
-      entry |= (firstEntry + newCount) & emptyMask;
-      entries[slot] = entry;
+      if (entry == 0) {
+        entry = firstEntry + newCount;
+        entries[slot] = entry;
+        newSlots[newCount++] = slot;
+      }
       ids[row] = entry - 1;
-      newSlots[newCount] = slot;
-      newCount -= emptyMask;
     }
     return newCount;
   }

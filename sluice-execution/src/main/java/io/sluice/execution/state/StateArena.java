@@ -14,6 +14,9 @@ import java.util.List;
  * never stop in the middle of a batch, and the operator spills between batches.
  */
 public final class StateArena {
+  private static final long MAX_ARRAY_BYTES = 8 << 20;
+  private static final int POOL_BYTES_PER_ARRAY_BYTE = 512;
+
   private final MemoryAccount memory;
   private final PagePool pagePool;
   private final List<long[]> longPages = new ArrayList<>();
@@ -81,6 +84,17 @@ public final class StateArena {
     return buffer.length >= length
         ? buffer
         : new long[reserveBuffer(buffer.length, length, Long.BYTES)];
+  }
+
+  /**
+   * Returns the size up to which state may be one array instead of pages. Such an array is copied
+   * in one step, and is too small a part of the heap to fragment it.
+   */
+  public long getMaxArrayBytes() {
+    return Math.clamp(
+        memory.getPoolCapacityBytes() / POOL_BYTES_PER_ARRAY_BYTE,
+        PagePool.PAGE_BYTES,
+        MAX_ARRAY_BYTES);
   }
 
   public long getReservedBytes() {

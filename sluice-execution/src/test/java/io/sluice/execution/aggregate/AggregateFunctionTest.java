@@ -3,6 +3,7 @@ package io.sluice.execution.aggregate;
 import static io.sluice.columnar.DataType.BIGINT;
 import static io.sluice.columnar.DataType.DOUBLE;
 import static io.sluice.columnar.DataType.INTERVAL;
+import static io.sluice.columnar.DataType.TEXT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -83,6 +84,16 @@ final class AggregateFunctionTest {
         .isEqualTo("1 mon 2 days 03:00:00");
     assertThat(computeInAnyOrder("avg", INTERVAL, "1 mon;1 day")).isEqualTo("15 days 12:00:00");
     assertThat(computeInAnyOrder("max", INTERVAL, "1 day;24:00:00")).isEqualTo("1 day");
+  }
+
+  @Test
+  void buildsJson() {
+    assertThat(computeInAnyOrder("json_agg", TEXT, "b;NULL;a\""))
+        .isEqualTo("[\"a\\\"\", \"b\", null]");
+    assertThat(computeInAnyOrder("json_object_agg", TEXT, "aa/1;b/NULL"))
+        .isEqualTo("{ \"aa\" : \"1\", \"b\" : null }");
+    assertThat(computeInAnyOrder("jsonb_object_agg", TEXT, "aa/1;b/NULL"))
+        .isEqualTo("{\"b\": null, \"aa\": \"1\"}");
   }
 
   @Test

@@ -83,6 +83,10 @@ public final class MemoryAccount {
     release(reservedBytes);
   }
 
+  public long getPoolCapacityBytes() {
+    return query.getPool().getCapacityBytes();
+  }
+
   public long getReservedBytes() {
     return reservedBytes;
   }
