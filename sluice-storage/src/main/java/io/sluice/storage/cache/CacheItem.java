@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * Something that holds cache memory. An item is evicted only while nobody has it pinned, and cannot
  * be pinned afterwards, so memory that a scan references is always accounted for.
  */
-abstract sealed class CacheItem permits Segment, CachedSet {
+abstract sealed class CacheItem permits Segment, CachedSet, SharedDictionary {
   private static final int EVICTED = -1;
 
   /** The creator holds the first pin. */
@@ -24,6 +24,11 @@ abstract sealed class CacheItem permits Segment, CachedSet {
   /** Prevents eviction until {@link #releasePin}. Returns false if the item has been evicted. */
   public final boolean tryPin() {
     return pinCount.getAndUpdate(count -> count == EVICTED ? count : count + 1) != EVICTED;
+  }
+
+  /** Adds a pin to an item that the caller has pinned already. */
+  public final void addPin() {
+    pinCount.incrementAndGet();
   }
 
   public final void releasePin() {

@@ -4,6 +4,7 @@ import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.TenantDirectory;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.SourceData;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
@@ -16,10 +17,12 @@ public final class CachedSet extends CacheItem {
   volatile @Nullable TenantDirectory directory;
 
   private final SourceData data;
+  private final List<ColumnFamily> families;
   private final Consumer<CachedSet> onEviction;
   private final AtomicIntegerArray missCounts;
 
-  CachedSet(SourceData data, Consumer<CachedSet> onEviction) {
+  CachedSet(SourceData data, List<ColumnFamily> families, Consumer<CachedSet> onEviction) {
+    this.families = families;
     this.data = data;
     this.onEviction = onEviction;
     this.missCounts = new AtomicIntegerArray(data.getIndex().getLayout().columns().size());
@@ -49,6 +52,14 @@ public final class CachedSet extends CacheItem {
   /** Counts one tenant's miss that involved a column, and returns the count so far. */
   public int recordMiss(int columnIndex) {
     return missCounts.incrementAndGet(columnIndex);
+  }
+
+  ColumnFamily getFamily(int columnIndex) {
+    return families.get(columnIndex);
+  }
+
+  boolean isReferencedKey(int columnIndex) {
+    return getFamily(columnIndex).isReferencedKey(getIndex().getLayout());
   }
 
   @Override

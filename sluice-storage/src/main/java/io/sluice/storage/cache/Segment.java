@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.SourceRows;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The cached rows of one segment key. Columns are added as scans need them. Thread-safe. */
@@ -15,6 +18,15 @@ public final class Segment extends CacheItem {
 
   /** By table column. The array is replaced, by the one load that has claimed the key. */
   private volatile @Nullable EncodedColumn[] columns;
+
+  /**
+   * The columns that were left without a dictionary before their family was known to be referenced.
+   * Once it is, they count as missing, so that the next scan rebuilds them. Replaced like columns.
+   */
+  private volatile BitSet provisionalColumns = new BitSet(0);
+
+  /** Written by loads, which hold a pin, and read after eviction. */
+  private final List<SharedDictionary> pinnedDictionaries = new ArrayList<>(0);
 
   /** Creates a pinned segment, which takes over one pin of {@code set}. */
   Segment(CachedSet set, SegmentKey key, SourceRows sourceRows) {
@@ -48,22 +60,39 @@ public final class Segment extends CacheItem {
   }
 
   boolean hasColumn(int columnIndex) {
-    return columns[columnIndex] != null || getRowCount() == 0;
+    return columns[columnIndex] == null
+        ? getRowCount() == 0
+        : !provisionalColumns.get(columnIndex) || !set.getFamily(columnIndex).isReferenced();
+  }
+
+  SegmentKey getKey() {
+    return key;
   }
 
   SourceRows getSourceRows() {
     return sourceRows;
   }
 
-  void addColumn(int columnIndex, EncodedColumn column) {
+  void addColumn(int columnIndex, EncodedColumn column, boolean isProvisional) {
     @Nullable EncodedColumn[] extended = columns.clone();
     extended[columnIndex] = column;
     columns = extended;
+    if (isProvisional != provisionalColumns.get(columnIndex)) {
+      BitSet changed = (BitSet) provisionalColumns.clone();
+      changed.flip(columnIndex);
+      provisionalColumns = changed;
+    }
+  }
+
+  /** Takes over one pin of {@code dictionary} until the segment is evicted. */
+  void addPinnedDictionary(SharedDictionary dictionary) {
+    pinnedDictionaries.add(dictionary);
   }
 
   @Override
   void removeFromOwner() {
     set.segments.remove(key, this);
     set.releasePin();
+    pinnedDictionaries.forEach(SharedDictionary::releasePin);
   }
 }

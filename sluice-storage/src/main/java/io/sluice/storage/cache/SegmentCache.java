@@ -1,11 +1,13 @@
 package io.sluice.storage.cache;
 
+import io.sluice.columnar.Column;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.storage.segment.TenantDirectory;
 import io.sluice.storage.source.FooterCache;
+import io.sluice.storage.source.SourceData;
 import io.sluice.storage.source.SourceSet;
 import io.sluice.storage.source.TenantBuckets;
 import java.util.ArrayDeque;
@@ -31,6 +33,7 @@ public final class SegmentCache {
   private final EvictionQueue queue;
   private final SegmentLoader loader;
   private final Map<Long, CachedSet> sets = new ConcurrentHashMap<>();
+  private final Map<Column, ColumnFamily> families = new ConcurrentHashMap<>();
   private volatile LongPredicate ownership = _ -> true;
 
   /** Creates a cache whose background fills run on {@code ioExecutor}. */
@@ -80,7 +83,10 @@ public final class SegmentCache {
       return known;
     }
     long id = sourceSet.id();
-    CachedSet set = new CachedSet(sourceSet.openData(footers), evicted -> sets.remove(id, evicted));
+    SourceData data = sourceSet.openData(footers);
+    List<ColumnFamily> setFamilies =
+        data.getIndex().getLayout().columns().stream().map(this::getFamily).toList();
+    CachedSet set = new CachedSet(data, setFamilies, evicted -> sets.remove(id, evicted));
     long byteCount = set.getData().estimateRetainedBytes();
     if (!queue.tryReserve(byteCount, true)) {
       set.releasePin();
@@ -155,6 +161,10 @@ public final class SegmentCache {
         fillGroups(new ArrayDeque<>(planGroups(set, directory, this::isOwned, columnIndexes)));
       }
     });
+  }
+
+  private ColumnFamily getFamily(Column column) {
+    return families.computeIfAbsent(column, _ -> new ColumnFamily(column.type(), queue));
   }
 
   /** Loads one group per I/O operation, so that reads for queries can run between them. */

@@ -2,6 +2,7 @@ package io.sluice.storage.cache;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.SegmentBuilder;
 import io.sluice.storage.segment.SegmentKey;
@@ -71,7 +72,7 @@ final class SegmentLoader {
         List<Segment> lacking =
             segments.values().stream().filter(segment -> !segment.hasColumn(columnIndex)).toList();
         if (!lacking.isEmpty()) {
-          addColumns(lacking, columnIndex, builder, budget);
+          addColumns(group.set(), lacking, columnIndex, builder, budget);
         }
       }
       isLoaded = true;
@@ -109,7 +110,8 @@ final class SegmentLoader {
     }
     List<SourceRows> located = builder.locateSegments(absentKeys, set.directory);
     budget.reserve((long) SEGMENT_OVERHEAD_BYTES * located.size());
-    for (int position = 0; position < located.size() && set.tryPin(); position++) {
+    for (int position = 0; position < located.size(); position++) {
+      set.addPin();
       SourceRows rows = located.get(position);
       Segment segment = new Segment(set, absentKeys.get(position), rows);
       budget.transferBytes(SEGMENT_OVERHEAD_BYTES + rows.getRetainedBytes(), segment);
@@ -120,12 +122,22 @@ final class SegmentLoader {
   }
 
   private static void addColumns(
-      List<Segment> segments, int columnIndex, SegmentBuilder builder, LoadBudget budget) {
-    List<EncodedColumn> columns =
-        builder.buildColumns(segments.stream().map(Segment::getSourceRows).toList(), columnIndex);
-    for (int position = 0; position < columns.size(); position++) {
-      budget.transferBytes(columns.get(position).getRetainedBytes(), segments.get(position));
-      segments.get(position).addColumn(columnIndex, columns.get(position));
+      CachedSet set,
+      List<Segment> segments,
+      int columnIndex,
+      SegmentBuilder builder,
+      LoadBudget budget) {
+    ColumnFamily family = set.getFamily(columnIndex);
+    boolean isUndecided = !family.isReferenced();
+    boolean isKey = set.isReferencedKey(columnIndex);
+    List<SourceRows> sourceRows = segments.stream().map(Segment::getSourceRows).toList();
+    List<EncodedColumn> built = builder.buildColumns(sourceRows, columnIndex, isKey);
+    for (int position = 0; position < built.size(); position++) {
+      Segment segment = segments.get(position);
+      EncodedColumn local = built.get(position);
+      EncodedColumn column = family.shareColumn(local, segment, set.getIndex().getLayout(), budget);
+      budget.transferBytes(column.getRetainedBytes(), segment);
+      segment.addColumn(columnIndex, column, isUndecided && DictionaryDomain.mayBeKey(column));
     }
   }
 

@@ -192,8 +192,8 @@ final class MissResolver {
       Map<SegmentKey, Segment> segments, List<SegmentRequest> requests, ColdTask.Output output) {
     long nanos = cache.getClock().getNanos();
     for (SegmentRequest request : requests) {
-      // The load's own pin guarantees that a second one succeeds.
-      Segment segment = requireNonNull(set.tryPinSegment(request.key(), columnIndexes));
+      Segment segment = requireNonNull(segments.get(request.key()));
+      segment.addPin();
       segment.recordUse(nanos, context.isSelective());
       RowRun run = request.createRun(set, segment, columnIndexes);
       if (run != null) {

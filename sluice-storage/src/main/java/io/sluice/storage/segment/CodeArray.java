@@ -99,6 +99,15 @@ final class CodeArray {
     }
   }
 
+  /** Returns the codes of all {@code rowCount} rows in a new array. */
+  int[] copyCodes(int rowCount) {
+    RowSelection allRows = new RowSelection();
+    allRows.resetToRange(0, rowCount);
+    int[] codes = new int[rowCount];
+    readCodes(allRows, codes);
+    return codes;
+  }
+
   long getRetainedBytes() {
     return bytes.length
         + (long) Short.BYTES * shorts.length

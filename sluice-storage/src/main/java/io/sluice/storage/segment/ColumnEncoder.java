@@ -15,9 +15,10 @@ final class ColumnEncoder {
   private static final int MIN_RANGE_PER_ROW = 4;
 
   /** A dictionary is abandoned above this many distinct values per row. */
-  private static final double MAX_DISTINCT_INTEGER_SHARE = 0.6;
+  private static final double MAX_DISTINCT_SHARE = 0.6;
 
-  private static final double MAX_DISTINCT_ENTRY_SHARE = 0.9;
+  /** The strings of a small segment may still recur in the tenant's other segments. */
+  private static final double MAX_DISTINCT_SMALL_SHARE = 0.95;
 
   /** It is also abandoned if nearly all of this many first rows are distinct. */
   private static final int SAMPLE_ROW_COUNT = 1 << 16;
@@ -26,6 +27,7 @@ final class ColumnEncoder {
   private static final int INITIAL_DISTINCT_COUNT = 1024;
 
   private final DataType type;
+  private final boolean isKey;
   private final StagedColumn staged;
   private final MemoryBudget budget;
   private final ValueInterner interner;
@@ -35,10 +37,12 @@ final class ColumnEncoder {
   private final int[] codesByEntry;
 
   /** Creates an encoder of segments with at most {@code maxRowCount} rows. */
-  ColumnEncoder(DataType type, StagedColumn staged, int maxRowCount, MemoryBudget budget) {
+  ColumnEncoder(
+      DataType type, StagedColumn staged, int maxRowCount, boolean isKey, MemoryBudget budget) {
     int entryCount = type.getLayout() == Layout.INT64 ? 0 : staged.getEntries().getRowCount();
     budget.reserve((long) Integer.BYTES * (maxRowCount + entryCount));
     this.type = type;
+    this.isKey = isKey;
     this.staged = staged;
     this.budget = budget;
     this.interner = new ValueInterner(type.getLayout(), budget);
@@ -76,7 +80,7 @@ final class ColumnEncoder {
     if (mayIntern
         && type.isInteger()
         && packer.getRange() > minRange
-        && !packer.isSorted()
+        && (isKey || !packer.isSorted())
         && internIntegers(numbers, start, end)) {
       return createDictionaryColumn(end - start);
     }
@@ -94,7 +98,7 @@ final class ColumnEncoder {
         return false;
       }
     }
-    return interner.getValues().getRowCount() <= MAX_DISTINCT_INTEGER_SHARE * (end - start);
+    return isKey || interner.getValues().getRowCount() <= MAX_DISTINCT_SHARE * (end - start);
   }
 
   private EncodedColumn encodeEntries(int start, int end) {
@@ -113,7 +117,9 @@ final class ColumnEncoder {
       codesByEntry[entryIndexes[visited]] = 0;
     }
     int distinctCount = interner.getValues().getRowCount();
-    if (row == end && distinctCount <= Math.max(1, MAX_DISTINCT_ENTRY_SHARE * (end - start))) {
+    double maxShare =
+        end - start < SAMPLE_ROW_COUNT ? MAX_DISTINCT_SMALL_SHARE : MAX_DISTINCT_SHARE;
+    if (row == end && (isKey || distinctCount <= Math.max(1, maxShare * (end - start)))) {
       return createDictionaryColumn(end - start);
     }
     FlatVector values = type.createVector();
@@ -122,7 +128,8 @@ final class ColumnEncoder {
   }
 
   private boolean isSampleDistinct() {
-    return interner.getValues().getRowCount() > MAX_DISTINCT_SAMPLE_SHARE * SAMPLE_ROW_COUNT;
+    return !isKey
+        && interner.getValues().getRowCount() > MAX_DISTINCT_SAMPLE_SHARE * SAMPLE_ROW_COUNT;
   }
 
   private DictionaryColumn createDictionaryColumn(int rowCount) {

@@ -15,55 +15,97 @@ import io.sluice.storage.source.Int64Range;
  */
 final class DictionaryColumn extends EncodedColumn {
   private final CodeArray codes;
-  private final Dictionary dictionary;
+  private final int firstCode;
+  private final DictionaryDomain domain;
+  private final int meanValueBytes;
 
+  /** The size of the dictionary if this column alone uses it, otherwise 0. */
+  private final long ownedBytes;
+
+  /** Creates a column with a dictionary of its own. */
   DictionaryColumn(CodeArray codes, Dictionary dictionary) {
+    this(
+        codes,
+        0,
+        new DictionaryDomain(dictionary),
+        OVERHEAD_BYTES + dictionary.getValues().getRetainedBytes());
+  }
+
+  /** Creates a column whose stored codes are offsets from {@code firstCode} in a shared domain. */
+  DictionaryColumn(CodeArray codes, int firstCode, DictionaryDomain domain) {
+    this(codes, firstCode, domain, 0);
+  }
+
+  private DictionaryColumn(
+      CodeArray codes, int firstCode, DictionaryDomain domain, long ownedBytes) {
     this.codes = codes;
-    this.dictionary = dictionary;
+    this.firstCode = firstCode;
+    this.domain = domain;
+    this.ownedBytes = ownedBytes;
+    this.meanValueBytes = getMeanValueBytes(getEntries());
   }
 
   @Override
   public ColumnVector readRows(RowSelection selection, ColumnBuffer buffer) {
     DictionaryVector vector = buffer.getDictionaryVector();
-    codes.readCodes(selection, vector.resetRows(dictionary, selection.getRowCount()));
+    int count = selection.getRowCount();
+    int[] target = vector.resetRows(domain.getDictionary(), count);
+    codes.readCodes(selection, target);
+    int offset = firstCode;
+    if (offset != 0) {
+      for (int row = 0; row < count; row++) {
+        target[row] += offset;
+      }
+    }
     int firstRow = selection.getFirstRow();
     int lastRow = selection.getLastRow();
-    vector.setCodeBounds(codes.getMinCode(firstRow, lastRow), codes.getMaxCode(firstRow, lastRow));
+    vector.setCodeBounds(
+        offset + codes.getMinCode(firstRow, lastRow), offset + codes.getMaxCode(firstRow, lastRow));
     return vector;
   }
 
   @Override
   public RowFilter createFilter(ColumnConstraint constraint) {
-    FlatVector entries = dictionary.getValues();
-    return CodeFilters.createCodeFilter(codes, code -> constraint.matchesRow(entries, code));
+    FlatVector entries = getEntries();
+    return CodeFilters.createCodeFilter(
+        codes, code -> constraint.matchesRow(entries, firstCode + code));
   }
 
   @Override
   public RowFilter createFilter(Int64Range range) {
-    Int64Vector entries = (Int64Vector) dictionary.getValues();
+    Int64Vector entries = (Int64Vector) getEntries();
     return CodeFilters.createCodeFilter(
-        codes, code -> !entries.isNull(code) && range.containsValue(entries.getLong(code)));
+        codes,
+        code ->
+            !entries.isNull(firstCode + code)
+                && range.containsValue(entries.getLong(firstCode + code)));
   }
 
   @Override
   public boolean mayHaveNulls() {
-    return dictionary.getValues().mayHaveNulls();
+    return getEntries().mayHaveNulls();
   }
 
   @Override
   public int getMeanValueBytes() {
-    return getMeanValueBytes(dictionary.getValues());
+    return meanValueBytes;
   }
 
   @Override
   public long getRetainedBytes() {
-    return 2 * OVERHEAD_BYTES
-        + codes.getRetainedBytes()
-        + dictionary.getValues().getRetainedBytes();
+    return OVERHEAD_BYTES + codes.getRetainedBytes() + ownedBytes;
   }
 
   @Override
   long getInteger(int row) {
-    return ((Int64Vector) dictionary.getValues()).getLong(codes.getCode(row));
+    return ((Int64Vector) getEntries()).getLong(firstCode + codes.getCode(row));
+  }
+
+  CodeArray getCodes() {
+    return codes;
+  }
+
+  FlatVector getEntries() {
+    return domain.getDictionary().getValues();
   }
 }

@@ -88,7 +88,7 @@ public final class RowGroupStream implements AutoCloseable {
         DataType type = index.getLayout().getType(columnIndexes[position]);
         StagedColumn staged = new StagedColumn(type, cursors[position], placement, scratch);
         columns[position] =
-            new ColumnEncoder(type, staged, rowCount, scratch).encodeForStream(rowCount);
+            new ColumnEncoder(type, staged, rowCount, false, scratch).encodeForStream(rowCount);
       }
       return new Chunk(rowCount, columns);
     }

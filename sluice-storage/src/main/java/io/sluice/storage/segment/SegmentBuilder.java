@@ -66,8 +66,13 @@ public final class SegmentBuilder {
     return segments;
   }
 
-  /** Encodes one column of each of the non-empty {@code segments}. */
-  public List<EncodedColumn> buildColumns(List<SourceRows> segments, int columnIndex) {
+  /**
+   * Encodes one column of each of the non-empty {@code segments}.
+   *
+   * @param isKey whether wide values get a dictionary even if they do not repeat
+   */
+  public List<EncodedColumn> buildColumns(
+      List<SourceRows> segments, int columnIndex, boolean isKey) {
     if (placement == null || !segments.equals(placedSegments)) {
       placementBudget.close();
       placement = RowPlacement.placeSegments(segments, placementBudget);
@@ -78,7 +83,7 @@ public final class SegmentBuilder {
       StagedColumn staged = stageColumn(columnIndex, placement, scratch);
       int maxRowCount = segments.stream().mapToInt(SourceRows::getRowCount).max().orElse(0);
       ColumnEncoder encoder =
-          new ColumnEncoder(layout.getType(columnIndex), staged, maxRowCount, scratch);
+          new ColumnEncoder(layout.getType(columnIndex), staged, maxRowCount, isKey, scratch);
       int start = 0;
       for (SourceRows segment : segments) {
         columns.add(encoder.encodeForCache(start, start + segment.getRowCount()));

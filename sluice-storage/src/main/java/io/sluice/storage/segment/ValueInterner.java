@@ -5,6 +5,7 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
+import io.sluice.columnar.LittleEndian;
 import io.sluice.columnar.ValueOrder;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.store.MemoryBudget;
@@ -15,14 +16,13 @@ import java.util.Arrays;
 final class ValueInterner {
   private static final int INITIAL_SLOT_COUNT = 64;
 
-  private final FlatVector values;
   private final ScopedBudget budget;
+  private FlatVector values;
 
   /** Each slot is 0, or the upper half of a hash above a code plus one. */
   private long[] slots = new long[INITIAL_SLOT_COUNT];
 
   private int slotCount = INITIAL_SLOT_COUNT;
-  private int nullCode = -1;
 
   ValueInterner(Layout layout, MemoryBudget budget) {
     this.values = layout.createVector();
@@ -32,7 +32,6 @@ final class ValueInterner {
   /** Removes all values, and sizes the table for {@code expectedCount} of them. */
   void reset(int expectedCount) {
     values.clear();
-    nullCode = -1;
     slotCount = Math.max(INITIAL_SLOT_COUNT, 4 * Integer.highestOneBit(expectedCount));
     if (slotCount > slots.length) {
       slots = allocateSlots();
@@ -41,44 +40,91 @@ final class ValueInterner {
     }
   }
 
+  /** Makes {@code distinctValues} the content without copying it. Only look-ups may follow. */
+  void indexValues(FlatVector distinctValues) {
+    reset(distinctValues.getRowCount());
+    values = distinctValues;
+    for (int code = 0; code < values.getRowCount(); code++) {
+      placeSlot(createSlot(hashRow(values, code), code));
+    }
+  }
+
   /** Returns the values, by code. */
   FlatVector getValues() {
     return values;
   }
 
+  /** Returns the code of a row's value, or -1 if it has none. */
+  int findCode(FlatVector source, int row) {
+    return (int) slots[findSlotIndex(source, row, hashRow(source, row))] - 1;
+  }
+
   int internRow(FlatVector source, int row) {
-    if (source.isNull(row)) {
-      if (nullCode < 0) {
-        nullCode = values.getRowCount();
-        values.appendNull();
-      }
-      return nullCode;
-    }
-    int hash = (int) (VectorHasher.hashRow(source, row) >>> Integer.SIZE);
+    int hash = hashRow(source, row);
+    int index = findSlotIndex(source, row, hash);
+    return slots[index] != 0 ? (int) slots[index] - 1 : insertRow(source, row, hash, index);
+  }
+
+  /** Returns the slot that holds a row's value, or the empty one at which it belongs. */
+  private int findSlotIndex(FlatVector source, int row, int hash) {
     int mask = slotCount - 1;
     for (int index = hash & mask; ; index = (index + 1) & mask) {
       long slot = slots[index];
-      if (slot == 0) {
-        return insertRow(source, row, hash, index);
-      } else if ((int) (slot >>> Integer.SIZE) == hash && isEqual(source, row, (int) slot - 1)) {
-        return (int) slot - 1;
+      if (slot == 0
+          || ((int) (slot >>> Integer.SIZE) == hash && isEqual(source, row, (int) slot - 1))) {
+        return index;
       }
     }
   }
 
   private boolean isEqual(FlatVector source, int row, int code) {
-    if (source instanceof Int64Vector longs) {
+    if (source.isNull(row) || values.isNull(code)) {
+      return source.isNull(row) == values.isNull(code);
+    } else if (source instanceof Int64Vector longs) {
       return longs.getLong(row) == ((Int64Vector) values).getLong(code);
+    } else if (source instanceof BytesVector strings) {
+      BytesVector known = (BytesVector) values;
+      int length = strings.getLength(row);
+      return length == known.getLength(code)
+          && areBytesEqual(
+              strings.getData(),
+              strings.getOffset(row),
+              known.getData(),
+              known.getOffset(code),
+              length);
     }
-    DataType type = source instanceof BytesVector ? DataType.BYTEA : DataType.UUID;
-    return ValueOrder.compareRows(type, source, row, values, code) == 0;
+    return ValueOrder.compareRows(DataType.UUID, source, row, values, code) == 0;
+  }
+
+  /** Compares overlapping words, which is faster than the intrinsic for short, equal strings. */
+  private static boolean areBytesEqual(
+      byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {
+    if (length < Long.BYTES) {
+      return Arrays.equals(
+          left, leftOffset, leftOffset + length, right, rightOffset, rightOffset + length);
+    }
+    int last = length - Long.BYTES;
+    long difference =
+        LittleEndian.readLong(left, leftOffset + last)
+            ^ LittleEndian.readLong(right, rightOffset + last);
+    for (int index = 0; index < last; index += Long.BYTES) {
+      difference |=
+          LittleEndian.readLong(left, leftOffset + index)
+              ^ LittleEndian.readLong(right, rightOffset + index);
+    }
+    return difference == 0;
   }
 
   private int insertRow(FlatVector source, int row, int hash, int index) {
     int code = values.getRowCount();
-    slots[index] = ((long) hash << Integer.SIZE) | (code + 1);
-    if (source instanceof Int64Vector longs) {
+    slots[index] = createSlot(hash, code);
+    if (source.isNull(row)) {
+      values.appendNull();
+    } else if (source instanceof Int64Vector longs) {
       ((Int64Vector) values).appendLong(longs.getLong(row));
+    } else if (source instanceof BytesVector strings) {
+      ((BytesVector) values)
+          .appendBytes(strings.getData(), strings.getOffset(row), strings.getLength(row));
     } else {
       values.appendRow(source, row);
     }
@@ -95,17 +141,29 @@ final class ValueInterner {
     slots = allocateSlots();
     for (int index = 0; index < previousCount; index++) {
       if (previous[index] != 0) {
-        int target = (int) (previous[index] >>> Integer.SIZE) & (slotCount - 1);
-        while (slots[target] != 0) {
-          target = (target + 1) & (slotCount - 1);
-        }
-        slots[target] = previous[index];
+        placeSlot(previous[index]);
       }
     }
+  }
+
+  private void placeSlot(long slot) {
+    int index = (int) (slot >>> Integer.SIZE) & (slotCount - 1);
+    while (slots[index] != 0) {
+      index = (index + 1) & (slotCount - 1);
+    }
+    slots[index] = slot;
   }
 
   private long[] allocateSlots() {
     budget.reserveAtLeast((long) Long.BYTES * slotCount + 2 * values.getRetainedBytes());
     return new long[slotCount];
+  }
+
+  private static long createSlot(int hash, int code) {
+    return ((long) hash << Integer.SIZE) | (code + 1);
+  }
+
+  private static int hashRow(FlatVector source, int row) {
+    return (int) (VectorHasher.hashRow(source, row) >>> Integer.SIZE);
   }
 }

@@ -3,23 +3,35 @@ package io.sluice.storage.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.columnar.Column;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.Layout;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.ValueOrder;
+import io.sluice.columnar.VectorHasher;
 import io.sluice.plan.ScanPredicate.Comparison;
 import io.sluice.storage.DuckDbFiles;
 import io.sluice.storage.TestWorker;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.CatalogSnapshot;
+import io.sluice.storage.catalog.MemoryCatalog;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableSnapshot;
+import io.sluice.storage.segment.ColumnBuffer;
+import io.sluice.storage.segment.RowSelection;
 import io.sluice.storage.source.ColumnConstraint;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -149,6 +161,39 @@ class TableScanTest {
     for (int tenant = 1; tenant < 200; tenant++) {
       assertThat(isCached(worker, table, tenant)).as("tenant %d is cached", tenant).isTrue();
     }
+  }
+
+  @Test
+  void presentsOneDictionaryForTenantAcrossSourceSetsAndTables() {
+    Column key = new Column("user_id", DataType.BIGINT);
+    List<Column> columns = List.of(new Column("tenant_id", DataType.INTEGER), key);
+    IntFunction<List<Value>> createRow =
+        user -> List.of(Value.fromLong(1), Value.fromLong(VectorHasher.hashLong(user)));
+    List<List<Value>> userRows = IntStream.range(0, 400).mapToObj(createRow).toList();
+    List<List<Value>> eventRows = new Random(1).ints(6000, 0, 300).mapToObj(createRow).toList();
+    MemoryCatalog catalog = new MemoryCatalog("tenant_id");
+    catalog.putTable("users", columns, userRows, 1000);
+    catalog.putTable(
+        "events", columns.reversed(), eventRows.stream().map(List::reversed).toList(), 1000);
+    TestWorker worker = createWorker(LARGE_POOL_BYTES);
+    for (String name : List.of("users", "events", "users")) {
+      List<Split> splits = catalog.getSnapshot().findTable(name).selectSplits(List.of());
+      List<List<Value>> rows = worker.readRows(splits, columns, List.of());
+      TestWorker.assertSameRows(rows, name.equals("users") ? userRows : eventRows);
+    }
+    Set<Dictionary> dictionaries = new HashSet<>();
+    for (TableSnapshot table : catalog.getSnapshot().listTables()) {
+      TableScan scan = worker.createScan(table.selectSplits(List.of()), List.of(key), List.of());
+      MorselCursor cursor = scan.openCursor(() -> {});
+      RowSelection firstRow = new RowSelection();
+      firstRow.resetToRange(0, 1);
+      while (scan.advanceCursor(cursor) == TableScan.Status.HAS_MORSEL) {
+        ColumnVector vector =
+            cursor.getRun().getColumns()[0].readRows(firstRow, new ColumnBuffer(Layout.INT64));
+        dictionaries.add(((DictionaryVector) vector).getDictionary());
+      }
+    }
+    assertThat(dictionaries).singleElement().returns(400, Dictionary::getEntryCount);
   }
 
   @Test
