@@ -93,7 +93,9 @@ final class JoinOrderer {
           case FULL -> leftRowCount < rightRowCount ? JoinType.FULL : null;
           default -> null;
         };
-    return swapped == null ? join : new Join(swapped, join.right(), join.left(), join.condition());
+    return swapped == null
+        ? join
+        : new Join(swapped, /* left= */ join.right(), /* right= */ join.left(), join.condition());
   }
 
   /** Returns the deepest input of the joins at the top of {@code plan} that has {@code columns}. */
