@@ -36,12 +36,18 @@ public final class RandomRows {
 
   public static List<Batch> createBatches(
       List<DataType> types, List<List<Value>> rows, SplittableRandom random) {
+    return createSharingBatches(types, List.of(rows), random).getFirst();
+  }
+
+  /** Returns the batches of each of {@code tables}, whose columns share their dictionaries. */
+  public static List<List<Batch>> createSharingBatches(
+      List<DataType> types, List<List<List<Value>>> tables, SplittableRandom random) {
     List<Map<Value, Integer>> codes = new ArrayList<>();
     List<Dictionary> dictionaries = new ArrayList<>();
     for (int column = 0; column < types.size(); column++) {
       Map<Value, Integer> columnCodes = new HashMap<>();
       FlatVector entries = types.get(column).createVector();
-      for (List<Value> row : rows) {
+      for (List<Value> row : tables.stream().flatMap(List::stream).toList()) {
         if (columnCodes.putIfAbsent(row.get(column), columnCodes.size()) == null) {
           entries.appendValue(row.get(column));
         }
@@ -49,8 +55,19 @@ public final class RandomRows {
       codes.add(columnCodes);
       dictionaries.add(new Dictionary(entries, true));
     }
+    return tables.stream()
+        .map(rows -> encodeRows(types, rows, codes, dictionaries, random))
+        .toList();
+  }
+
+  private static List<Batch> encodeRows(
+      List<DataType> types,
+      List<List<Value>> rows,
+      List<Map<Value, Integer>> codes,
+      List<Dictionary> dictionaries,
+      SplittableRandom random) {
     int maxRowCount = rows.size() < 5000 && random.nextBoolean() ? 20 : Batch.MAX_ROW_COUNT;
-    double encodedShare = random.nextInt(3) / 2.0;
+    double encodedShare = new double[] {0, 0.5, 0.9, 1, 1}[random.nextInt(5)];
     List<Batch> batches = new ArrayList<>();
     for (int start = 0; start < rows.size(); ) {
       int count = Math.min(rows.size() - start, 1 + random.nextInt(maxRowCount));
@@ -71,6 +88,17 @@ public final class RandomRows {
       }
       batches.add(batch);
       start += count;
+    }
+    return batches;
+  }
+
+  public static List<Batch> createFlatBatches(List<DataType> types, List<List<Value>> rows) {
+    List<Batch> batches = new ArrayList<>();
+    for (int start = 0; start < rows.size(); start += Batch.MAX_ROW_COUNT / 2) {
+      BatchBuilder builder = new BatchBuilder(types);
+      rows.subList(start, Math.min(rows.size(), start + Batch.MAX_ROW_COUNT / 2))
+          .forEach(builder::appendValues);
+      batches.add(builder.viewBatch());
     }
     return batches;
   }

@@ -28,16 +28,26 @@ public final class RowKernels {
 
   /** Lists the rows whose value is negative, and returns their number. */
   public static int listNegativeRows(int[] values, int rowCount, int[] rows) {
+    return listRowsBySign(values, rowCount, 0, rows);
+  }
+
+  /** Lists the rows whose value is not negative, and returns their number. */
+  public static int listNonNegativeRows(int[] values, int rowCount, int[] rows) {
+    return listRowsBySign(values, rowCount, -1, rows);
+  }
+
+  private static int listRowsBySign(int[] values, int rowCount, int mask, int[] rows) {
     int count = 0;
     int row = 0;
     for (; IS_ENABLED && row <= rowCount - LANES; row += LANES) {
-      VectorMask<Integer> matches = IntVector.fromArray(INTS, values, row).lt(0);
+      VectorMask<Integer> matches =
+          IntVector.fromArray(INTS, values, row).lanewise(VectorOperators.XOR, mask).lt(0);
       IntVector.fromArray(INTS, IDENTITY, row).compress(matches).intoArray(rows, count);
       count += matches.trueCount();
     }
     for (; row < rowCount; row++) {
       rows[count] = row;
-      count += values[row] >>> 31;
+      count += (values[row] ^ mask) >>> 31;
     }
     return count;
   }

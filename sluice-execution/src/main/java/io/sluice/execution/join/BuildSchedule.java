@@ -65,8 +65,9 @@ final class BuildSchedule {
     phases.add(new LoopPhase(step));
   }
 
-  synchronized boolean isFinished() {
-    return phases.isEmpty();
+  /** Adds a phase of one step, which may add further phases. */
+  void addAction(Runnable action) {
+    addSerialPhase(1, 1, (_, _) -> action.run());
   }
 
   /** Runs one step if there is one for the caller, and returns FINISHED after the last phase. */

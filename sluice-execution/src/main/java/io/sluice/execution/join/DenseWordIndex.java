@@ -3,11 +3,8 @@ package io.sluice.execution.join;
 import static io.sluice.execution.state.PagedLongs.PAGE_MASK;
 import static io.sluice.execution.state.PagedLongs.PAGE_SHIFT;
 
-import io.sluice.execution.state.PagedInts;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 
 /**
  * An index without hashing, for exact words in a moderate range. Each block of 32 words is one
@@ -17,19 +14,16 @@ import java.lang.invoke.VarHandle;
  */
 final class DenseWordIndex implements WordIndex {
   private static final int BLOCK_SHIFT = 5;
-  private static final VarHandle INTS = MethodHandles.arrayElementVarHandle(int[].class);
 
   private final PagedBits blocks;
-  private final PagedInts rowsByRank;
+  private final DirectWordIndex rowsByRank;
   private final int blockCount;
-  private final boolean concurrent;
   private int distinctCount;
 
   DenseWordIndex(long wordCount, boolean concurrent, StateArena arena) {
     this.blocks = new PagedBits(arena, concurrent);
-    this.rowsByRank = new PagedInts(arena, NO_ROW);
+    this.rowsByRank = new DirectWordIndex(arena, concurrent);
     this.blockCount = (int) (wordCount >>> BLOCK_SHIFT) + 1;
-    this.concurrent = concurrent;
   }
 
   void scheduleAllocation(BuildSchedule schedule) {
@@ -69,46 +63,28 @@ final class DenseWordIndex implements WordIndex {
 
   @Override
   public void insertRows(long[] words, int count, int startRow, int[] replacedRows) {
-    computeRanks(words, count, replacedRows);
-    int[][] pages = rowsByRank.getPages();
-    for (int index = 0; index < count; index++) {
-      int rank = replacedRows[index];
-      if (rank >= 0) {
-        int[] page = pages[rank >>> PagedInts.PAGE_SHIFT];
-        int offset = rank & PagedInts.PAGE_MASK;
-        if (concurrent) {
-          replacedRows[index] = (int) INTS.getAndSet(page, offset, startRow + index);
-        } else {
-          replacedRows[index] = page[offset];
-          page[offset] = startRow + index;
-        }
-      }
-    }
+    convertToRanks(words, count);
+    rowsByRank.insertRows(words, count, startRow, replacedRows);
   }
 
   @Override
   public void findRows(long[] words, int count, int[] rows, long[] scratch) {
-    computeRanks(words, count, rows);
-    int[][] pages = rowsByRank.getPages();
-    for (int index = 0; index < count; index++) {
-      int missingMask = rows[index] >> 31;
-      int rank = rows[index] & ~missingMask;
-      rows[index] = pages[rank >>> PagedInts.PAGE_SHIFT][rank & PagedInts.PAGE_MASK] | missingMask;
-    }
+    convertToRanks(words, count);
+    rowsByRank.findRows(words, count, rows, scratch);
   }
 
-  /** Writes the rank of each word, or -1 if it does not occur. */
-  private void computeRanks(long[] words, int count, int[] ranks) {
+  /** Replaces each word with its rank, or with {@link KeyEncoder#NO_WORD} if it does not occur. */
+  private void convertToRanks(long[] words, int count) {
     long[][] pages = blocks.getPages();
     for (int index = 0; index < count; index++) {
       long word = words[index];
       long invalidMask = word >> 63;
       int blockIndex = (int) ((word & ~invalidMask) >>> BLOCK_SHIFT);
       long block = pages[blockIndex >>> PAGE_SHIFT][blockIndex & PAGE_MASK];
-      int bitmap = (int) block;
-      int rank =
-          (int) (block >>> Integer.SIZE) + Integer.bitCount(bitmap & ((1 << (int) word) - 1));
-      ranks[index] = rank | (((bitmap >>> (int) word) & 1) - 1) | (int) invalidMask;
+      // The shift drops the bits of greater words, and leaves that of this word in the sign.
+      int bits = (int) block << ~(int) word;
+      words[index] =
+          ((block >>> Integer.SIZE) + Integer.bitCount(bits) - 1) | (~bits >> 31) | invalidMask;
     }
   }
 
@@ -121,6 +97,6 @@ final class DenseWordIndex implements WordIndex {
       rank += Long.bitCount(bitmap);
     }
     distinctCount = (int) rank;
-    rowsByRank.ensureLength(distinctCount + 1);
+    rowsByRank.ensureWordCount(distinctCount);
   }
 }

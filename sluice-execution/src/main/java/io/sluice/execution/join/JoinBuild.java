@@ -95,17 +95,18 @@ final class JoinBuild {
     }
   }
 
-  synchronized void appendBatch(Batch batch) {
+  /** Appends {@code batch}, or returns false if the caller must try again. */
+  synchronized boolean tryAppendBatch(Batch batch) {
     checkNotFailed();
     try {
       if (partitioner != null) {
         partitioner.appendBatch(batch);
-        return;
+        return true;
       }
       if (table == null) {
         table = new JoinTable(join, shared, query);
       }
-      table.appendBatch(batch, this::wakeInstances);
+      return table.tryAppendBatch(batch, this::wakeInstances);
     } catch (RuntimeException | Error exception) {
       throw recordFailure(exception);
     }
@@ -161,9 +162,7 @@ final class JoinBuild {
   synchronized void releaseInstance() {
     if (--openInstanceCount > 0) {
       // The instance may have been the one that was doing serial work.
-      if (!complete || (schedule != null && !schedule.isFinished())) {
-        wakeInstances();
-      }
+      wakeInstances();
       return;
     }
     if (table != null) {
@@ -194,7 +193,7 @@ final class JoinBuild {
         table = new JoinTable(join, shared, query);
       }
       schedule = new BuildSchedule(this::wakeInstances);
-      table.scheduleIndex(schedule, true);
+      table.scheduleIndex(schedule);
     }
     complete = true;
     if (shared) {
@@ -228,7 +227,7 @@ final class JoinBuild {
     return OperatorStatus.IN_PROGRESS;
   }
 
-  private void wakeInstances() {
+  void wakeInstances() {
     wakers.forEach(Waker::wake);
   }
 

@@ -5,12 +5,15 @@ import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorFactory;
 import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.rows.ColumnEncoding;
 import io.sluice.plan.JoinKey;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.RuntimeFilter;
 import io.sluice.plan.TableScope;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled join. Column indexes count the left columns and then the right ones. */
@@ -26,6 +29,7 @@ public final class JoinFactory implements OperatorFactory {
   final List<RangeBound> rangeBounds;
   final List<RuntimeFilter> runtimeFilters;
   final TableScope scope;
+  final List<ColumnEncoding> rightEncodings;
 
   public JoinFactory(PlanNode.Join node) {
     type = node.type();
@@ -42,6 +46,7 @@ public final class JoinFactory implements OperatorFactory {
             : RangeBound.findBounds(node.condition(), leftTypes.size());
     runtimeFilters = node.runtimeFilters();
     scope = node.scope();
+    rightEncodings = IntStream.range(0, rightTypes.size()).mapToObj(this::chooseEncoding).toList();
   }
 
   @Override
@@ -66,12 +71,17 @@ public final class JoinFactory implements OperatorFactory {
     return !type.outputsRightColumns() && condition == null;
   }
 
-  boolean outputsRightColumn(int rightIndex) {
-    for (int index : outputIndexes) {
-      if (index == leftTypes.size() + rightIndex) {
-        return type.outputsRightColumns();
-      }
-    }
-    return false;
+  /** Returns whether unmatched left rows are paired with a right row of NULLs. */
+  boolean needsNullRow() {
+    return type.keepsUnmatchedLeftRows() && type.outputsRightColumns();
+  }
+
+  private ColumnEncoding chooseEncoding(int rightIndex) {
+    boolean isOutput =
+        type.outputsRightColumns()
+            && Arrays.stream(outputIndexes)
+                .anyMatch(index -> index == leftTypes.size() + rightIndex);
+    boolean isOnlyKey = keys.size() == 1 && rightKeyIndexes[0] == rightIndex;
+    return new ColumnEncoding(isOutput ? !needsNullRow() : isOnlyKey, isOutput);
   }
 }

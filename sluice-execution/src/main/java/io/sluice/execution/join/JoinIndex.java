@@ -2,6 +2,7 @@ package io.sluice.execution.join;
 
 import io.sluice.columnar.Batch;
 import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.state.PagedInts;
 import io.sluice.execution.state.StateArena;
 
 /** Leads from a left row to a chain of right rows that includes all its matches. */
@@ -21,6 +22,9 @@ sealed interface JoinIndex permits KeyIndex, RangeIndex {
   }
 
   Finder createFinder(QueryContext query, StateArena arena);
+
+  /** Returns each row's successor in its chain, or {@link WordIndex#NO_ROW}. */
+  PagedInts getNextRows();
 
   /** Returns whether no chain has more than one row. */
   boolean isUnique();

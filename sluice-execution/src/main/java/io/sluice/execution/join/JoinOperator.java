@@ -18,6 +18,7 @@ final class JoinOperator implements Operator {
   private final OperatorContext context;
   private boolean readingRight;
   private boolean rightFinished;
+  private @Nullable Batch rightBatch;
   private @Nullable Operator probe;
 
   JoinOperator(JoinFactory join, JoinBuild build, OperatorContext context) {
@@ -36,6 +37,10 @@ final class JoinOperator implements Operator {
         readingRight = true;
         build.addReader(context.getWaker());
       }
+      if (rightBatch != null && !build.tryAppendBatch(rightBatch)) {
+        return OperatorStatus.IN_PROGRESS;
+      }
+      rightBatch = null;
       return build.prepareForRows(context);
     }
     OperatorStatus status = build.advanceBuild(context);
@@ -52,7 +57,7 @@ final class JoinOperator implements Operator {
     if (probe != null) {
       probe.addInput(input);
     } else {
-      build.appendBatch(input);
+      rightBatch = input;
     }
   }
 
@@ -93,9 +98,9 @@ final class JoinOperator implements Operator {
     }
     for (int index = 0; index < join.runtimeFilters.size(); index++) {
       context.publishScanFilter(
-          join.runtimeFilters.get(index).filterId(), table.getKeyFilters().get(index));
+          join.runtimeFilters.get(index).filterId(), new JoinScanFilter(table, index));
     }
-    probe = new Prober(join, table, null, build::finishLeftRows, context.getQuery());
+    probe = new TableProbe(join, build, context);
     return OperatorStatus.NEEDS_INPUT;
   }
 }

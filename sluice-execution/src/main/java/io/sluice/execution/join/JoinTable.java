@@ -1,25 +1,27 @@
 package io.sluice.execution.join;
 
 import io.sluice.columnar.Batch;
-import io.sluice.columnar.BatchBuilder;
-import io.sluice.columnar.DataType;
-import io.sluice.columnar.Values;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.rows.CodedColumn;
+import io.sluice.execution.rows.ReadableColumn;
 import io.sluice.execution.rows.RowStore;
-import io.sluice.execution.state.PagedInts;
 import io.sluice.execution.state.StateArena;
 import io.sluice.plan.RuntimeFilter;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.scheduler.Waker;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The right rows of a join, and their index. It is filled by one thread at a time, indexed through
- * a {@link BuildSchedule}, and then only read.
+ * The right rows of a join, and their indexes. It is filled by one thread at a time, indexed
+ * through a {@link BuildSchedule}, and then only read.
+ *
+ * <p>If the only key arrived as codes of one dictionary, the table indexes those codes, which needs
+ * no hashing. Its index of values is then built only if a left key has another encoding.
  */
 final class JoinTable {
   /** The memory that indexing needs for each row, which is reserved along with the row. */
@@ -34,11 +36,16 @@ final class JoinTable {
   private final MemoryAccount memory;
   private final StateArena arena;
   private final RowStore rows;
-  private final PagedInts nextRows;
-  private final List<KeyFilter> keyFilters = new ArrayList<>();
   private final PagedBits matchedRows;
   private int rowCount;
-  private @Nullable JoinIndex index;
+  private @Nullable CodedColumn codedKey;
+  private @Nullable JoinIndex codeIndex;
+  private @Nullable KeyFilter codeFilter;
+  private @Nullable BuildSchedule valueSchedule;
+  private @Nullable JoinIndex valueIndex;
+
+  /** One for each runtime filter, once they are complete. */
+  private volatile List<KeyFilter> valueFilters = List.of();
 
   /** {@code concurrent} tells whether several threads index and probe the table. */
   JoinTable(JoinFactory join, boolean concurrent, QueryContext query) {
@@ -47,19 +54,26 @@ final class JoinTable {
     this.query = query;
     this.memory = query.getMemory().createAccount();
     this.arena = new StateArena(memory, query.getMemory().getPool().getPagePool());
-    this.rows = new RowStore(join.rightTypes, join::outputsRightColumn, arena);
+    this.rows = new RowStore(join.rightTypes, join.rightEncodings::get, arena);
     this.matchedRows = new PagedBits(arena, concurrent);
-    this.nextRows = new PagedInts(arena, WordIndex.NO_ROW);
   }
 
-  /** Appends {@code batch}. {@code spillWaker} is called if the pool asks for a spill. */
-  void appendBatch(Batch batch, Waker spillWaker) {
+  /**
+   * Appends {@code batch}, or returns false after a bounded amount of preparation for it.
+   *
+   * @param spillWaker called if the pool asks for a spill
+   */
+  boolean tryAppendBatch(Batch batch, Waker spillWaker) {
+    if (!rows.prepareAppend(batch)) {
+      return false;
+    }
     arena.reserveBytes((long) INDEX_BYTES_PER_ROW * batch.getRowCount());
     rows.appendBatch(batch);
     rowCount += batch.getRowCount();
     if (arena.getReservedBytes() >= MIN_SPILL_BYTES) {
       memory.markSpillable(spillWaker);
     }
+    return true;
   }
 
   boolean mustSpill() {
@@ -67,37 +81,38 @@ final class JoinTable {
         || rowCount >= RowStore.MAX_ROW_COUNT;
   }
 
-  /**
-   * Ends appending, and adds to {@code schedule} the work that makes the table readable.
-   *
-   * @param hasAllRows whether the table has the whole right input, as runtime filters require
-   */
-  void scheduleIndex(BuildSchedule schedule, boolean hasAllRows) {
+  /** Ends appending, and adds to {@code schedule} the work that makes the table readable. */
+  void scheduleIndex(BuildSchedule schedule) {
     memory.markUnspillable();
     arena.reserveBytes((long) -INDEX_BYTES_PER_ROW * rowCount);
-    if (join.type.keepsUnmatchedLeftRows() && join.type.outputsRightColumns()) {
-      rows.appendBatch(createNullRow(join.rightTypes));
+    if (join.needsNullRow()) {
+      rows.appendNullRow();
     }
     rows.finishAppends();
-    if (!join.keys.isEmpty()) {
-      index = new KeyIndex(join, this, concurrent, schedule);
-    } else {
-      index = new RangeIndex(join, this, query, schedule);
-    }
     if (join.type.tracksRightMatches()) {
       matchedRows.scheduleAllocation(schedule, rowCount / Long.SIZE + 1);
     }
-    if (hasAllRows) {
-      for (RuntimeFilter filter : join.runtimeFilters) {
-        keyFilters.add(new KeyFilter(join.keys.get(filter.index()), this, concurrent, schedule));
+    if (join.keys.isEmpty()) {
+      valueIndex = new RangeIndex(join, this, query, schedule);
+    } else if (join.keys.size() == 1
+        && rows.getColumn(join.rightKeyIndexes[0]) instanceof CodedColumn key) {
+      codedKey = key;
+      codeIndex = new KeyIndex(join, this, new ReadableColumn[] {key.viewCodes()}, true, schedule);
+      if (!join.runtimeFilters.isEmpty()) {
+        codeFilter = new KeyFilter(join.keys.getFirst(), key.viewCodes(), this, schedule);
       }
+    } else {
+      scheduleValueIndex(schedule);
     }
   }
 
-  /** Adds the phase after which {@link #getNextRows} has an entry for each row. */
-  void scheduleChainAllocation(BuildSchedule schedule) {
-    schedule.addSerialPhase(
-        rowCount, WordIndex.ALLOCATION_STEP_SIZE, (_, end) -> nextRows.ensureLength(end));
+  /** Returns the work that adds the index of values to a table with an index of codes. */
+  synchronized BuildSchedule getValueSchedule(Waker phaseWaker) {
+    if (valueSchedule == null) {
+      valueSchedule = new BuildSchedule(phaseWaker);
+      scheduleValueIndex(valueSchedule);
+    }
+    return valueSchedule;
   }
 
   /** Returns the rows. In an outer join, the row after the last one has only NULLs. */
@@ -115,9 +130,14 @@ final class JoinTable {
         Batch.TARGET_BYTE_COUNT / Math.max(1, rows.getMaxStringBytes()), 1, Batch.MAX_ROW_COUNT);
   }
 
-  /** Returns each row's successor in its chain, or {@link WordIndex#NO_ROW}. */
-  PagedInts getNextRows() {
-    return nextRows;
+  boolean isConcurrent() {
+    return concurrent;
+  }
+
+  ReadableColumn[] getColumns(int[] indexes) {
+    ReadableColumn[] columns = new ReadableColumn[indexes.length];
+    Arrays.setAll(columns, index -> rows.getColumn(indexes[index]));
+    return columns;
   }
 
   /** Returns the rows that have matched, if the join type tracks them. */
@@ -125,13 +145,27 @@ final class JoinTable {
     return matchedRows;
   }
 
-  JoinIndex getIndex() {
-    return Objects.requireNonNull(index);
+  /** Returns whether {@link #getCodeIndex} and {@link #getCodeFilter} apply to {@code leftKey}. */
+  boolean sharesKeyDictionary(ColumnVector leftKey) {
+    return codedKey != null && codedKey.sharesDictionary(leftKey);
   }
 
-  /** Returns one filter for each of the join's runtime filters. */
-  List<KeyFilter> getKeyFilters() {
-    return keyFilters;
+  @Nullable JoinIndex getCodeIndex() {
+    return codeIndex;
+  }
+
+  @Nullable KeyFilter getCodeFilter() {
+    return codeFilter;
+  }
+
+  JoinIndex getValueIndex() {
+    return Objects.requireNonNull(valueIndex);
+  }
+
+  /** Returns the filter for a position in the join's runtime filters, if it is built. */
+  @Nullable KeyFilter getValueFilter(int filterIndex) {
+    List<KeyFilter> filters = valueFilters;
+    return filters.isEmpty() ? null : filters.get(filterIndex);
   }
 
   /** Returns the arena, which only serial phases of the schedule may use. */
@@ -144,9 +178,22 @@ final class JoinTable {
     memory.releaseAll();
   }
 
-  static Batch createNullRow(List<DataType> types) {
-    BatchBuilder builder = new BatchBuilder(types);
-    builder.appendValues(Collections.nCopies(types.size(), Values.NULL));
-    return builder.viewBatch();
+  private void scheduleValueIndex(BuildSchedule schedule) {
+    ReadableColumn[] keyColumns = getColumns(join.rightKeyIndexes);
+    for (ReadableColumn column : keyColumns) {
+      if (column instanceof CodedColumn coded) {
+        schedule.addSerialPhase(rowCount, 4 * Batch.MAX_ROW_COUNT, coded::extendBounds);
+      }
+    }
+    schedule.addAction(() -> {
+      valueIndex = new KeyIndex(join, this, keyColumns, false, schedule);
+      List<KeyFilter> filters = new ArrayList<>();
+      for (RuntimeFilter filter : join.runtimeFilters) {
+        filters.add(
+            new KeyFilter(
+                join.keys.get(filter.index()), keyColumns[filter.index()], this, schedule));
+      }
+      schedule.addAction(() -> valueFilters = filters);
+    });
   }
 }

@@ -5,8 +5,8 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.execution.hash.VectorRows;
-import io.sluice.execution.rows.Int64Column;
-import io.sluice.execution.rows.RowStore;
+import io.sluice.execution.rows.IntegerBounds;
+import io.sluice.execution.rows.ReadableColumn;
 import io.sluice.plan.JoinKey;
 import java.util.List;
 
@@ -29,7 +29,7 @@ final class KeyEncoder {
   /** The number of exact words, or -1. */
   private final long wordCount;
 
-  KeyEncoder(List<JoinKey> keys, RowStore rows, long maxWordCount) {
+  KeyEncoder(List<JoinKey> keys, ReadableColumn[] columns, long maxWordCount) {
     this.keys = keys;
     this.minValues = new long[keys.size()];
     this.valueCounts = new long[keys.size()];
@@ -37,17 +37,13 @@ final class KeyEncoder {
     long product = 1;
     for (int key = 0; key < keys.size(); key++) {
       keyIndexes[key] = key;
-      if (product > 0 && rows.getColumn(keys.get(key).rightIndex()) instanceof Int64Column column) {
-        long span =
-            column.getMinValue() > column.getMaxValue()
-                ? 0
-                : column.getMaxValue() - column.getMinValue();
-        minValues[key] = column.getMinValue();
-        valueCounts[key] = span + 1;
-        product = span >= 0 && span < maxWordCount / product - 1 ? product * getRadix(key) : -1;
-      } else {
-        product = -1;
-      }
+      IntegerBounds bounds = columns[key].getBounds();
+      minValues[key] = bounds.min();
+      valueCounts[key] = bounds.getSpan() + 1;
+      product =
+          product > 0 && bounds.getSpan() < maxWordCount / product - 1
+              ? product * getRadix(key)
+              : -1;
     }
     this.wordCount = product;
   }

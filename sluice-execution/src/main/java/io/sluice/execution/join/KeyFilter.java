@@ -1,125 +1,161 @@
 package io.sluice.execution.join;
 
+import static io.sluice.execution.state.PagedLongs.PAGE_MASK;
+import static io.sluice.execution.state.PagedLongs.PAGE_SHIFT;
+
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.execution.hash.VectorRows;
-import io.sluice.execution.operator.ScanFilter;
-import io.sluice.execution.rows.Int64Column;
-import io.sluice.execution.rows.StoredColumn;
+import io.sluice.execution.rows.IntegerBounds;
+import io.sluice.execution.rows.ReadableColumn;
 import io.sluice.plan.JoinKey;
 
 /**
  * The values of one key on the right side of a join: their bounds, and a bitmap if they are dense
  * enough, or else a Bloom filter that sets three bits of one word. Immutable after the build.
  */
-final class KeyFilter implements ScanFilter {
+final class KeyFilter {
+  /** A bitmap that fits in the L2 cache may be this sparse, and a larger one less so. */
+  private static final int SMALL_BITMAP_BITS_PER_ROW = 4096;
+
   private static final int BITMAP_BITS_PER_ROW = 256;
-  private static final int EXTRA_BITMAP_BITS = 1 << 18;
-  private static final long MAX_BITMAP_BITS = 1L << 28;
+  private static final long MAX_SMALL_BITMAP_BITS = 1 << 23;
+  private static final long MAX_BITMAP_BITS = 1 << 28;
   private static final int BLOOM_ROWS_PER_WORD = 4;
+
+  /** Up to this size, a Bloom filter has one word for each row. */
+  private static final int SPARSE_BLOOM_WORD_COUNT = 1 << 13;
 
   /** A larger Bloom filter misses the cache as often as the join table does. */
   private static final int MAX_BLOOM_ROW_COUNT = 1 << 22;
 
-  private final long lowerBound;
-  private final long upperBound;
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
+  private final IntegerBounds bounds;
   private final boolean acceptsNulls;
   private final boolean isBitmap;
+
+  /** 0 if there are only bounds. */
   private final int wordCount;
+
   private final PagedBits words;
 
-  /** Creates the filter of {@code key}, which is complete once {@code schedule} has run. */
-  KeyFilter(JoinKey key, JoinTable table, boolean concurrent, BuildSchedule schedule) {
-    StoredColumn column = table.getRows().getColumn(key.rightIndex());
-    int rowCount = table.getRowCount();
-    this.lowerBound = column instanceof Int64Column longs ? longs.getMinValue() : Long.MIN_VALUE;
-    this.upperBound = column instanceof Int64Column longs ? longs.getMaxValue() : Long.MAX_VALUE;
-    this.acceptsNulls = key.nullsMatch() && column.hasNulls();
-    this.words = new PagedBits(table.getArena(), concurrent);
-    long span = upperBound - lowerBound;
-    long maxSpan =
-        Math.min(MAX_BITMAP_BITS, (long) BITMAP_BITS_PER_ROW * rowCount + EXTRA_BITMAP_BITS);
-    isBitmap = lowerBound <= upperBound && span >= 0 && span < maxSpan;
+  /** Creates the filter of {@code column}, which is complete once {@code schedule} has run. */
+  KeyFilter(JoinKey key, ReadableColumn column, JoinTable table, BuildSchedule schedule) {
+    long rowCount = table.getRowCount();
+    bounds = column.getBounds();
+    acceptsNulls = key.nullsMatch() && column.mayHaveNulls();
+    words = new PagedBits(table.getArena(), table.isConcurrent());
+    isBitmap =
+        bounds.getSpan()
+            < Math.max(
+                Math.min(MAX_SMALL_BITMAP_BITS, SMALL_BITMAP_BITS_PER_ROW * rowCount),
+                Math.min(MAX_BITMAP_BITS, BITMAP_BITS_PER_ROW * rowCount));
     if (isBitmap) {
-      wordCount = (int) (span / Long.SIZE) + 1;
+      wordCount = (int) (bounds.getSpan() / Long.SIZE) + 1;
+    } else if (rowCount <= MAX_BLOOM_ROW_COUNT) {
+      wordCount =
+          (int)
+              Math.max(
+                  rowCount / BLOOM_ROWS_PER_WORD, Math.min(rowCount + 1, SPARSE_BLOOM_WORD_COUNT));
     } else {
-      wordCount = rowCount > MAX_BLOOM_ROW_COUNT ? 0 : rowCount / BLOOM_ROWS_PER_WORD + 1;
+      wordCount = 0;
+      return;
     }
-    if (wordCount > 0) {
-      words.scheduleAllocation(schedule, wordCount);
-      schedule.addParallelPhase(
-          rowCount,
-          table.getStepRowCount(),
-          (start, end) -> {
-            RightColumns values = new RightColumns(table.getRows(), key.rightIndex());
-            addValues(values.gatherRange(start, end, new int[end - start]).getColumn(0));
-          });
-    }
+    words.scheduleAllocation(schedule, wordCount);
+    schedule.addParallelPhase(
+        table.getRowCount(),
+        table.getStepRowCount(),
+        (start, end) ->
+            addValues(
+                new RightColumns(column)
+                    .gatherRange(start, end, new int[end - start])
+                    .getColumn(0)));
   }
 
-  @Override
-  public long getLowerBound() {
-    return lowerBound;
+  IntegerBounds getBounds() {
+    return bounds;
   }
 
-  @Override
-  public long getUpperBound() {
-    return upperBound;
-  }
-
-  @Override
-  public boolean acceptsNulls() {
+  boolean acceptsNulls() {
     return acceptsNulls;
   }
 
-  @Override
-  public boolean testsRows() {
-    return wordCount > 0;
+  /**
+   * Lists the rows whose value may be among the keys, and returns their count. The tests of 64 rows
+   * go to a mask first, because stores at a position that depends on a test would serialize them.
+   */
+  int selectRows(ColumnVector column, int rowCount, int[] rows) {
+    int count = 0;
+    for (int start = 0; start < rowCount; start += Long.SIZE) {
+      int length = Math.min(Long.SIZE, rowCount - start);
+      long mask;
+      if (wordCount == 0) {
+        mask = -1L >>> -length;
+      } else if (column instanceof Int64Vector longs && !longs.mayHaveNulls()) {
+        mask =
+            isBitmap
+                ? testBitmap(longs.getValues(), start, length)
+                : testBloom(longs.getValues(), start, length);
+      } else {
+        mask = testValues(column, start, length);
+      }
+      for (; mask != 0; mask &= mask - 1) {
+        rows[count++] = start + Long.numberOfTrailingZeros(mask);
+      }
+    }
+    return count;
   }
 
-  @Override
-  public int selectRows(ColumnVector column, int rowCount, int[] rows) {
-    if (isBitmap && column instanceof Int64Vector longs && !longs.mayHaveNulls()) {
-      return selectByBitmap(longs.getValues(), rowCount, rows);
+  private long testBitmap(long[] values, int start, int length) {
+    long[][] pages = words.getPages();
+    long min = bounds.min();
+    long span = bounds.getSpan();
+    long mask = 0;
+    for (int index = 0; index < length; index++) {
+      long offset = values[start + index] - min;
+      if (Long.compareUnsigned(offset, span) <= 0) {
+        int word = (int) offset >>> 6;
+        mask |= ((pages[word >>> PAGE_SHIFT][word & PAGE_MASK] >>> offset) & 1) << index;
+      }
     }
+    return mask;
+  }
+
+  private long testBloom(long[] values, int start, int length) {
+    long mask = 0;
+    for (int index = 0; index < length; index++) {
+      mask |= testHash(hashLong(values[start + index])) << index;
+    }
+    return mask;
+  }
+
+  private long testValues(ColumnVector column, int start, int length) {
     FlatVector values = VectorRows.getValues(column);
     int[] indexes = VectorRows.getIndexes(column);
-    int count = 0;
-    for (int row = 0; row < rowCount; row++) {
-      rows[count] = row;
-      count += testValue(values, indexes[row]);
+    long mask = 0;
+    for (int index = 0; index < length; index++) {
+      int row = indexes[start + index];
+      long accepted;
+      if (values.isNull(row)) {
+        accepted = acceptsNulls ? 1 : 0;
+      } else {
+        accepted =
+            isBitmap
+                ? testBitmap(((Int64Vector) values).getValues(), row, 1)
+                : testHash(hashRow(values, row));
+      }
+      mask |= accepted << index;
     }
-    return count;
+    return mask;
   }
 
-  private int selectByBitmap(long[] values, int rowCount, int[] rows) {
-    int count = 0;
-    for (int row = 0; row < rowCount; row++) {
-      rows[count] = row;
-      count += testBit(values[row]);
-    }
-    return count;
-  }
-
-  /** Returns 1 if the value may be among the keys, and otherwise 0. */
-  private int testValue(FlatVector values, int row) {
-    if (values.isNull(row)) {
-      return acceptsNulls ? 1 : 0;
-    }
-    if (isBitmap) {
-      return testBit(((Int64Vector) values).getLong(row));
-    }
-    long hash = VectorHasher.hashRow(values, row);
-    long missingBits = getBloomBits(hash) & ~words.getWord(getBloomWord(hash));
-    return (Long.bitCount(missingBits) - 1) >>> 31;
-  }
-
-  private int testBit(long value) {
-    long offset = value - lowerBound;
-    long insideMask = ~((offset | (upperBound - lowerBound - offset)) >> 63);
-    return (int) ((words.getWord((int) ((offset & insideMask) >>> 6)) >>> offset) & insideMask & 1);
+  /** Returns 1 if the Bloom filter has all bits of {@code hash}, and otherwise 0. */
+  private long testHash(long hash) {
+    long word = words.getWord(getBloomWord(hash));
+    return (word >>> hash) & (word >>> (hash >>> 6)) & (word >>> (hash >>> 12)) & 1;
   }
 
   private void addValues(ColumnVector column) {
@@ -130,11 +166,11 @@ final class KeyFilter implements ScanFilter {
         continue;
       }
       if (isBitmap) {
-        long offset = ((Int64Vector) values).getLong(indexes[row]) - lowerBound;
-        words.setBits((int) (offset >>> 6), 1L << offset);
+        words.setBit((int) (((Int64Vector) values).getLong(indexes[row]) - bounds.min()));
       } else {
-        long hash = VectorHasher.hashRow(values, indexes[row]);
-        words.setBits(getBloomWord(hash), getBloomBits(hash));
+        long hash = hashRow(values, indexes[row]);
+        words.setBits(
+            getBloomWord(hash), (1L << hash) | (1L << (hash >>> 6)) | (1L << (hash >>> 12)));
       }
     }
   }
@@ -143,7 +179,15 @@ final class KeyFilter implements ScanFilter {
     return (int) (((hash >>> Integer.SIZE) * wordCount) >>> Integer.SIZE);
   }
 
-  private static long getBloomBits(long hash) {
-    return (1L << hash) | (1L << (hash >>> 6)) | (1L << (hash >>> 12));
+  private static long hashRow(FlatVector values, int row) {
+    return values instanceof Int64Vector longs
+        ? hashLong(longs.getLong(row))
+        : VectorHasher.hashRow(values, row);
+  }
+
+  /** A cheaper mix than the one that exchanges need. */
+  private static long hashLong(long value) {
+    long product = value * GOLDEN_RATIO;
+    return product ^ (product >>> Integer.SIZE);
   }
 }

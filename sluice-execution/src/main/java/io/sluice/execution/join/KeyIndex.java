@@ -1,12 +1,23 @@
 package io.sluice.execution.join;
 
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.Int64Vector;
 import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.rows.CodedColumn;
+import io.sluice.execution.rows.ReadableColumn;
+import io.sluice.execution.state.PagedInts;
 import io.sluice.execution.state.StateArena;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** The index of a join with keys: rows with the same word form a chain. */
 final class KeyIndex implements JoinIndex {
+  /** A direct index may have this many possible words for each row, and a few more in all. */
+  private static final int DIRECT_WORDS_PER_ROW = 4;
+
+  private static final int EXTRA_DIRECT_WORDS = 1 << 11;
+
   /** A dense index may have this many possible words for each row: 16 bytes, like a hash table. */
   private static final int DENSE_WORDS_PER_ROW = 64;
 
@@ -15,6 +26,9 @@ final class KeyIndex implements JoinIndex {
 
   private final JoinFactory join;
   private final JoinTable table;
+  private final ReadableColumn[] keyColumns;
+  private final boolean indexesCodes;
+  private final PagedInts nextRows;
   private final KeyEncoder encoder;
   private final WordIndex wordIndex;
   private final boolean hasRows;
@@ -29,45 +43,65 @@ final class KeyIndex implements JoinIndex {
     void processWords(Buffers buffers, Batch keys, int startRow);
   }
 
-  /** Creates the index of {@code table}, which is complete once {@code schedule} has run. */
-  KeyIndex(JoinFactory join, JoinTable table, boolean concurrent, BuildSchedule schedule) {
+  /**
+   * Creates the index of {@code keyColumns}, which is complete once {@code schedule} has run.
+   *
+   * @param indexesCodes whether the only key column is a view of dictionary codes
+   */
+  KeyIndex(
+      JoinFactory join,
+      JoinTable table,
+      ReadableColumn[] keyColumns,
+      boolean indexesCodes,
+      BuildSchedule schedule) {
     this.join = join;
     this.table = table;
+    this.keyColumns = keyColumns;
+    this.indexesCodes = indexesCodes;
+    this.nextRows = new PagedInts(table.getArena(), WordIndex.NO_ROW);
     int rowCount = table.getRowCount();
-    encoder =
-        new KeyEncoder(join.keys, table.getRows(), HashedWordIndex.getExactWordLimit(rowCount));
-    if (encoder.isExact()
-        && encoder.getWordCount() <= (long) DENSE_WORDS_PER_ROW * rowCount + EXTRA_DENSE_WORDS) {
-      DenseWordIndex dense =
-          new DenseWordIndex(encoder.getWordCount(), concurrent, table.getArena());
+    encoder = new KeyEncoder(join.keys, keyColumns, HashedWordIndex.getExactWordLimit(rowCount));
+    long wordCount = encoder.isExact() ? encoder.getWordCount() : Long.MAX_VALUE;
+    boolean isDense = wordCount <= (long) DENSE_WORDS_PER_ROW * rowCount + EXTRA_DENSE_WORDS;
+    hasRows = !(isDense && join.testsOnlyKeys());
+    if (hasRows && wordCount <= (long) DIRECT_WORDS_PER_ROW * rowCount + EXTRA_DIRECT_WORDS) {
+      DirectWordIndex direct = new DirectWordIndex(table.getArena(), table.isConcurrent());
+      schedule.addSerialPhase(
+          (int) wordCount, WordIndex.ALLOCATION_STEP_SIZE, (_, end) -> direct.ensureWordCount(end));
+      wordIndex = direct;
+    } else if (isDense) {
+      DenseWordIndex dense = new DenseWordIndex(wordCount, table.isConcurrent(), table.getArena());
       dense.scheduleAllocation(schedule);
       scheduleWords(
           schedule, (buffers, keys, _) -> dense.addWords(buffers.words(), keys.getRowCount()));
-      hasRows = !join.testsOnlyKeys();
       if (hasRows) {
         dense.scheduleRanking(schedule);
       }
       wordIndex = dense;
     } else {
-      HashedWordIndex hashed = new HashedWordIndex(rowCount, concurrent, table.getArena());
+      HashedWordIndex hashed =
+          new HashedWordIndex(rowCount, table.isConcurrent(), table.getArena());
       hashed.scheduleAllocation(schedule);
-      hasRows = true;
       wordIndex = hashed;
     }
     if (hasRows) {
-      table.scheduleChainAllocation(schedule);
+      schedule.addSerialPhase(
+          rowCount, WordIndex.ALLOCATION_STEP_SIZE, (_, end) -> nextRows.ensureLength(end));
       scheduleWords(schedule, this::insertRows);
     }
-    schedule.addLoopPhase(() -> {
-      idleBuffers.clear();
-      return true;
-    });
+    schedule.addAction(idleBuffers::clear);
   }
 
   @Override
   public Finder createFinder(QueryContext query, StateArena arena) {
-    return new KeyFinder(
-        join, this, new RightColumns(table.getRows(), join.rightKeyIndexes), arena);
+    return indexesCodes
+        ? new CodeFinder(arena)
+        : new KeyFinder(join, this, new RightColumns(keyColumns), arena);
+  }
+
+  @Override
+  public PagedInts getNextRows() {
+    return nextRows;
   }
 
   @Override
@@ -104,7 +138,7 @@ final class KeyIndex implements JoinIndex {
         (start, end) -> {
           Buffers buffers = idleBuffers.poll();
           if (buffers == null) {
-            RightColumns keys = new RightColumns(table.getRows(), join.rightKeyIndexes);
+            RightColumns keys = new RightColumns(keyColumns);
             buffers = new Buffers(keys, new long[stepSize], new int[stepSize], new int[stepSize]);
           }
           Batch keys = buffers.keys().gatherRange(start, end, buffers.rows());
@@ -126,14 +160,40 @@ final class KeyIndex implements JoinIndex {
       return;
     }
     unique = false;
-    table.getNextRows().writeRange(startRow, count, replacedRows);
+    nextRows.writeRange(startRow, count, replacedRows);
     if (!encoder.isExact() && !keyCollisions) {
       int[] rows = buffers.rows();
       int pairCount = RowPairs.listPairs(replacedRows, count, rows, replacedRows);
-      RightColumns replacedKeys = new RightColumns(table.getRows(), join.rightKeyIndexes);
+      RightColumns replacedKeys = new RightColumns(keyColumns);
       if (replacedKeys.retainEqualPairs(keys, rows, replacedRows, pairCount) < pairCount) {
         keyCollisions = true;
       }
+    }
+  }
+
+  /** Looks up left keys that are codes of the indexed dictionary. */
+  private final class CodeFinder implements Finder {
+    private final StateArena arena;
+    private final Int64Vector codes = new Int64Vector();
+    private final Batch keys = new Batch(0, new ColumnVector[] {codes});
+    private long[] words = {};
+    private long[] scratch = {};
+
+    CodeFinder(StateArena arena) {
+      this.arena = arena;
+    }
+
+    @Override
+    public void findFirstRows(Batch left, int[] firstRows) {
+      int rowCount = left.getRowCount();
+      CodedColumn.convertCodes(
+          (DictionaryVector) left.getColumn(join.leftKeyIndexes[0]), rowCount, codes);
+      keys.setRowCount(rowCount);
+      words = arena.ensureBuffer(words, rowCount);
+      if (wordIndex instanceof HashedWordIndex) {
+        scratch = arena.ensureBuffer(scratch, rowCount);
+      }
+      findRows(keys, firstRows, words, scratch);
     }
   }
 }

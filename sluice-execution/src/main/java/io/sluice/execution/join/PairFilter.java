@@ -16,13 +16,12 @@ final class PairFilter {
 
   private record Condition(Evaluator evaluator, PairColumns columns) {}
 
-  PairFilter(JoinFactory join, JoinTable table, QueryContext query, StateArena arena) {
+  PairFilter(
+      JoinFactory join, JoinTable table, JoinIndex index, QueryContext query, StateArena arena) {
     this.join = join;
     this.arena = arena;
     this.rightKeys =
-        table.getIndex().hasKeyCollisions()
-            ? new RightColumns(table.getRows(), join.rightKeyIndexes)
-            : null;
+        index.hasKeyCollisions() ? new RightColumns(table.getColumns(join.rightKeyIndexes)) : null;
     this.condition =
         join.condition == null
             ? null

@@ -77,7 +77,8 @@ final class PartitionJoin implements Operator {
       case LOADING -> loadTable();
       case INDEXING ->
           schedule.runStep(context) == OperatorStatus.FINISHED
-              ? startProbe(new Prober(join, table, history, () -> true, query))
+              ? startProbe(
+                  new Prober(join, table, table.getValueIndex(), history, () -> true, query))
               : OperatorStatus.IN_PROGRESS;
       case PARTITIONING -> partitionRightRun(Objects.requireNonNull(rightPartitioner));
       case PROBING -> advanceProbe(Objects.requireNonNull(probe));
@@ -108,7 +109,8 @@ final class PartitionJoin implements Operator {
       if (batch == null) {
         return context.blockOn(WaitReason.SPILL);
       }
-      table.appendBatch(batch, context.getWaker());
+      // A spilled batch is flat, and therefore needs no preparation.
+      table.tryAppendBatch(batch, context.getWaker());
       return OperatorStatus.IN_PROGRESS;
     }
     if (history == null && !rightReader.isFinished()) {
@@ -127,7 +129,7 @@ final class PartitionJoin implements Operator {
     if (history != null) {
       history.startPass(rightReader.isFinished());
     }
-    table.scheduleIndex(schedule, false);
+    table.scheduleIndex(schedule);
     state = State.INDEXING;
     return OperatorStatus.IN_PROGRESS;
   }

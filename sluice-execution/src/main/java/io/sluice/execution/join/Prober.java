@@ -1,8 +1,11 @@
 package io.sluice.execution.join;
 
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Values;
+import io.sluice.execution.hash.RowKernels;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.execution.operator.QueryContext;
@@ -12,6 +15,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryAccount;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +69,7 @@ final class Prober implements Operator {
   Prober(
       JoinFactory join,
       JoinTable table,
+      JoinIndex index,
       @Nullable MatchHistory history,
       BooleanSupplier leftFinisher,
       QueryContext query) {
@@ -74,15 +79,15 @@ final class Prober implements Operator {
     this.history = history;
     this.memory = query.getMemory().createAccount();
     this.arena = new StateArena(memory, query.getMemory().getPool().getPagePool());
-    this.finder = table.getIndex().createFinder(query, arena);
-    this.filter = new PairFilter(join, table, query, arena);
-    this.cursors = new ChainCursors(table.getNextRows(), arena);
+    this.finder = index.createFinder(query, arena);
+    this.filter = new PairFilter(join, table, index, query, arena);
+    this.cursors = new ChainCursors(index.getNextRows(), arena);
     this.output = new PairColumns(join.outputIndexes, join.leftTypes.size(), table.getRows());
     this.matchedRightRows = table.getMatchedRows();
     this.leftFinisher = leftFinisher;
     this.tableRowLimit = table.getStepRowCount();
     this.firstRowDecides =
-        (history == null && table.getIndex().isUnique())
+        (history == null && index.isUnique())
             || (filter.acceptsAllPairs() && !type.outputsRightColumns());
   }
 
@@ -262,12 +267,10 @@ final class Prober implements Operator {
     if (type != JoinType.SEMI && !type.keepsUnmatchedLeftRows()) {
       return 0;
     }
-    int inversionMask = type == JoinType.SEMI ? -1 : 0;
-    int count = 0;
-    for (int row = 0; row < rowCount; row++) {
-      leftRows[count] = row;
-      count += (matches[row] ^ inversionMask) >>> 31;
-    }
+    int count =
+        type == JoinType.SEMI
+            ? RowKernels.listNonNegativeRows(matches, rowCount, leftRows)
+            : RowKernels.listNegativeRows(matches, rowCount, leftRows);
     output.setLeftRows(left, count == rowCount ? null : leftRows, count);
     if (type.outputsRightColumns()) {
       Arrays.fill(rightRows, 0, count, table.getRowCount());
@@ -288,7 +291,9 @@ final class Prober implements Operator {
     int endRow = Math.min(table.getRowCount(), nextRightRow + tableRowLimit);
     ensurePairBuffers(endRow - nextRightRow);
     if (nextRightRow == 0) {
-      left = JoinTable.createNullRow(join.leftTypes);
+      BatchBuilder nullRow = new BatchBuilder(join.leftTypes);
+      nullRow.appendValues(Collections.nCopies(join.leftTypes.size(), Values.NULL));
+      left = nullRow.viewBatch();
     }
     int count = 0;
     for (; nextRightRow < endRow; nextRightRow++) {

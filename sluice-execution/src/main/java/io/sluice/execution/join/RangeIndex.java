@@ -33,6 +33,7 @@ final class RangeIndex implements JoinIndex {
   private final List<RangeBound> bounds;
   private final JoinTable table;
   private final int rowCount;
+  private final PagedInts nextRows;
   private final RowStore rightValues;
   private final PagedLongs[] envelopes;
   private @Nullable RowSorter sorter;
@@ -43,6 +44,7 @@ final class RangeIndex implements JoinIndex {
     this.table = table;
     this.rowCount = table.getRowCount();
     List<DataType> types = bounds.stream().map(RangeBound::type).toList();
+    this.nextRows = new PagedInts(table.getArena(), WordIndex.NO_ROW);
     this.rightValues = new RowStore(types, table.getArena());
     this.envelopes = new PagedLongs[bounds.size()];
     Arrays.setAll(envelopes, _ -> new PagedLongs(table.getArena(), 0));
@@ -52,13 +54,19 @@ final class RangeIndex implements JoinIndex {
       schedule.addLoopPhase(() -> sortRows(types));
       schedule.addSerialPhase(rowCount, Batch.MAX_ROW_COUNT, this::extendEnvelopes);
     }
-    table.scheduleChainAllocation(schedule);
+    schedule.addSerialPhase(
+        rowCount, WordIndex.ALLOCATION_STEP_SIZE, (_, end) -> nextRows.ensureLength(end));
     schedule.addParallelPhase(rowCount, Batch.MAX_ROW_COUNT, this::linkRows);
   }
 
   @Override
   public Finder createFinder(QueryContext query, StateArena arena) {
     return new SectionFinder(query, arena);
+  }
+
+  @Override
+  public PagedInts getNextRows() {
+    return nextRows;
   }
 
   @Override
@@ -80,7 +88,7 @@ final class RangeIndex implements JoinIndex {
               .map(column -> column - join.leftTypes.size())
               .toArray();
       Batch columns =
-          new RightColumns(table.getRows(), columnIndexes)
+          new RightColumns(table.getColumns(columnIndexes))
               .gatherRange(start, end, new int[end - start]);
       values.setColumn(index, right.expression().createEvaluator(query).evaluate(columns));
       envelopes[index].ensureLength(end);
@@ -124,7 +132,6 @@ final class RangeIndex implements JoinIndex {
   }
 
   private void linkRows(int start, int end) {
-    PagedInts nextRows = table.getNextRows();
     for (int position = start; position < end; position++) {
       nextRows.setInt(getRow(position), getRow(position + 1));
     }

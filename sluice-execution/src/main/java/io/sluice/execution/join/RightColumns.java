@@ -7,20 +7,18 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.execution.hash.VectorRows;
-import io.sluice.execution.rows.RowStore;
-import io.sluice.execution.rows.StoredColumn;
+import io.sluice.execution.rows.ReadableColumn;
 import java.util.Arrays;
 
 /** Reusable vectors for some columns of a join table, such as its keys. */
 final class RightColumns {
-  private final StoredColumn[] columns;
+  private final ReadableColumn[] columns;
   private final Batch batch;
 
-  RightColumns(RowStore rows, int... columnIndexes) {
-    columns = new StoredColumn[columnIndexes.length];
-    batch = new Batch(columnIndexes.length);
+  RightColumns(ReadableColumn... columns) {
+    this.columns = columns;
+    this.batch = new Batch(columns.length);
     for (int index = 0; index < columns.length; index++) {
-      columns[index] = rows.getColumn(columnIndexes[index]);
       batch.setColumn(index, columns[index].createOutputVector());
     }
   }
@@ -56,16 +54,19 @@ final class RightColumns {
     return count;
   }
 
-  long getRetainedBytes() {
-    return batch.getRetainedBytes();
-  }
-
   private static int retainEqualValues(
       ColumnVector other, int[] otherRows, ColumnVector right, int[] rightRows, int count) {
     FlatVector otherValues = VectorRows.getValues(other);
     FlatVector rightValues = VectorRows.getValues(right);
     int[] otherIndexes = VectorRows.getIndexes(other);
     int[] rightIndexes = VectorRows.getIndexes(right);
+    if (other instanceof Int64Vector longs
+        && right instanceof Int64Vector rightLongs
+        && !other.mayHaveNulls()
+        && !right.mayHaveNulls()
+        && areAllEqual(longs.getValues(), otherRows, rightLongs.getValues(), count)) {
+      return count;
+    }
     int retainedCount = 0;
     for (int pair = 0; pair < count; pair++) {
       int otherRow = otherRows[pair];
@@ -75,6 +76,14 @@ final class RightColumns {
       }
     }
     return retainedCount;
+  }
+
+  private static boolean areAllEqual(long[] others, int[] otherRows, long[] values, int count) {
+    long differences = 0;
+    for (int pair = 0; pair < count; pair++) {
+      differences |= others[otherRows[pair]] ^ values[pair];
+    }
+    return differences == 0;
   }
 
   private static boolean areEqual(FlatVector left, int leftRow, FlatVector right, int rightRow) {

@@ -1,5 +1,6 @@
 package io.sluice.execution.join;
 
+import io.sluice.execution.hash.RowKernels;
 import java.util.Arrays;
 
 /** Conversions between one right row for each left row, and lists of pairs of rows. */
@@ -11,12 +12,9 @@ final class RowPairs {
    * count. {@code rightRows} may be {@code matches}.
    */
   static int listPairs(int[] matches, int rowCount, int[] leftRows, int[] rightRows) {
-    int count = 0;
-    for (int row = 0; row < rowCount; row++) {
-      int match = matches[row];
-      leftRows[count] = row;
-      rightRows[count] = match;
-      count += ~match >>> 31;
+    int count = RowKernels.listNonNegativeRows(matches, rowCount, leftRows);
+    for (int pair = 0; pair < count; pair++) {
+      rightRows[pair] = matches[leftRows[pair]];
     }
     return count;
   }

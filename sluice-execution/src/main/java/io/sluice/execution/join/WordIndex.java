@@ -2,8 +2,11 @@ package io.sluice.execution.join;
 
 import io.sluice.execution.state.PagedLongs;
 
-/** Maps each word of a {@link KeyEncoder} to the right row that was last inserted with it. */
-sealed interface WordIndex permits DenseWordIndex, HashedWordIndex {
+/**
+ * Maps each word of a {@link KeyEncoder} to the right row that was last inserted with it. Both
+ * methods may overwrite {@code words}.
+ */
+sealed interface WordIndex permits DirectWordIndex, DenseWordIndex, HashedWordIndex {
   int NO_ROW = -1;
 
   /** The number of elements that one step of a build allocates. */

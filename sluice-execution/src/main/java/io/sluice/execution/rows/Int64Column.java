@@ -3,6 +3,7 @@ package io.sluice.execution.rows;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.execution.hash.RowKernels;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
 
@@ -21,13 +22,9 @@ public final class Int64Column extends PlainColumn {
     return values;
   }
 
-  /** Returns the least value that is not NULL; it exceeds the greatest if there is none. */
-  public long getMinValue() {
-    return minValue;
-  }
-
-  public long getMaxValue() {
-    return maxValue;
+  @Override
+  public IntegerBounds getBounds() {
+    return new IntegerBounds(minValue, maxValue);
   }
 
   @Override
@@ -81,13 +78,7 @@ public final class Int64Column extends PlainColumn {
   private void extendBounds(int startRow, int count) {
     long[] page = values.getPages()[startRow >>> PagedLongs.PAGE_SHIFT];
     int start = startRow & PagedLongs.PAGE_MASK;
-    long min = minValue;
-    long max = maxValue;
-    for (int index = start; index < start + count; index++) {
-      min = Math.min(min, page[index]);
-      max = Math.max(max, page[index]);
-    }
-    minValue = min;
-    maxValue = max;
+    minValue = Math.min(minValue, ~RowKernels.findGreatest(page, start, start + count, -1));
+    maxValue = Math.max(maxValue, RowKernels.findGreatest(page, start, start + count, 0));
   }
 }

@@ -79,8 +79,8 @@ final class InternedColumn implements StoredColumn {
   }
 
   @Override
-  public boolean hasNulls() {
-    return entries.hasNulls();
+  public boolean mayHaveNulls() {
+    return entries.mayHaveNulls();
   }
 
   @Override

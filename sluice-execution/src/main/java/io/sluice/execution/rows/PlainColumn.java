@@ -29,7 +29,7 @@ public abstract sealed class PlainColumn implements StoredColumn
   }
 
   @Override
-  public final boolean hasNulls() {
+  public final boolean mayHaveNulls() {
     return nullBits != null;
   }
 

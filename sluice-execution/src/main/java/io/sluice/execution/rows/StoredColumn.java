@@ -2,17 +2,13 @@ package io.sluice.execution.rows;
 
 import io.sluice.columnar.ColumnVector;
 
-/**
- * The values of one column of a {@link RowStore}. After {@link #finishAppends}, any number of
- * threads may read.
- */
-public sealed interface StoredColumn permits PlainColumn, InternedColumn {
+/** One column of a {@link RowStore}. It is readable after {@link #finishAppends}. */
+public sealed interface StoredColumn extends ReadableColumn
+    permits PlainColumn, InternedColumn, CodedColumn {
   /** Appends the first {@code count} rows of {@code source}. */
   void appendVector(ColumnVector source, int count);
 
   default void finishAppends() {}
-
-  boolean hasNulls();
 
   /** Returns the length of the longest string that {@link #gatherRows} copies. */
   default int getMaxLength() {
@@ -23,10 +19,4 @@ public sealed interface StoredColumn permits PlainColumn, InternedColumn {
   default int getLength(int row) {
     return 0;
   }
-
-  /** Creates a target for {@link #gatherRows}. */
-  ColumnVector createOutputVector();
-
-  /** Replaces the content of {@code target} with the rows at {@code rows[0, count)}. */
-  void gatherRows(int[] rows, int count, ColumnVector target);
 }

@@ -302,7 +302,7 @@ public final class RowSorter {
     int index = firstWordIndex;
     while (index < sortWords.length
         && sortWords[index].kind() == SortWord.Kind.NULL_FLAG
-        && !store.getColumn(sortWords[index].columnIndex()).hasNulls()) {
+        && !store.getColumn(sortWords[index].columnIndex()).mayHaveNulls()) {
       index++;
     }
     if (index == sortWords.length) {

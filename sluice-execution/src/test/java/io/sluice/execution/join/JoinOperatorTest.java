@@ -263,9 +263,17 @@ final class JoinOperatorTest {
     }
 
     SimulatedStage createStage(long memoryBytes) {
+      // Codes would make the right rows too small to spill.
+      boolean spills = memoryBytes < AMPLE_MEMORY_BYTES;
+      List<List<Batch>> inputs =
+          spills
+              ? List.of(
+                  RandomRows.createBatches(types, left, random),
+                  RandomRows.createFlatBatches(types, right))
+              : RandomRows.createSharingBatches(types, List.of(left, right), random);
       return new SimulatedStage(random.nextLong(), memoryBytes)
-          .setInput(0, RandomRows.createBatches(types, left, random))
-          .setInput(1, RandomRows.createBatches(types, right, random))
+          .setInput(0, inputs.getFirst())
+          .setInput(1, inputs.getLast())
           .setInputTransform(this::applyRuntimeFilter);
     }
 

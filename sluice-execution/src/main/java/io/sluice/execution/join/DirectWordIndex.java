@@ -1,0 +1,53 @@
+package io.sluice.execution.join;
+
+import static io.sluice.execution.state.PagedInts.PAGE_MASK;
+import static io.sluice.execution.state.PagedInts.PAGE_SHIFT;
+
+import io.sluice.execution.state.PagedInts;
+import io.sluice.execution.state.StateArena;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+
+/** An array with the row of each exact word, after one entry for {@link KeyEncoder#NO_WORD}. */
+final class DirectWordIndex implements WordIndex {
+  private static final VarHandle ROWS = MethodHandles.arrayElementVarHandle(int[].class);
+
+  private final PagedInts rowsByWord;
+  private final boolean concurrent;
+
+  DirectWordIndex(StateArena arena, boolean concurrent) {
+    this.rowsByWord = new PagedInts(arena, NO_ROW);
+    this.concurrent = concurrent;
+  }
+
+  /** Adds entries for the words below {@code wordCount}. */
+  void ensureWordCount(int wordCount) {
+    rowsByWord.ensureLength(wordCount + 1);
+  }
+
+  @Override
+  public void insertRows(long[] words, int count, int startRow, int[] replacedRows) {
+    int[][] pages = rowsByWord.getPages();
+    for (int index = 0; index < count; index++) {
+      int slot = (int) words[index] + 1;
+      int[] page = pages[slot >>> PAGE_SHIFT];
+      if (slot == 0) {
+        replacedRows[index] = NO_ROW;
+      } else if (concurrent) {
+        replacedRows[index] = (int) ROWS.getAndSet(page, slot & PAGE_MASK, startRow + index);
+      } else {
+        replacedRows[index] = page[slot & PAGE_MASK];
+        page[slot & PAGE_MASK] = startRow + index;
+      }
+    }
+  }
+
+  @Override
+  public void findRows(long[] words, int count, int[] rows, long[] scratch) {
+    int[][] pages = rowsByWord.getPages();
+    for (int index = 0; index < count; index++) {
+      int slot = (int) words[index] + 1;
+      rows[index] = pages[slot >>> PAGE_SHIFT][slot & PAGE_MASK];
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.sluice.execution.join;
+
+import io.sluice.columnar.Batch;
+import io.sluice.execution.operator.Operator;
+import io.sluice.execution.operator.OperatorContext;
+import io.sluice.execution.operator.OperatorStatus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins left batches with a table in memory, through its index of dictionary codes while the left
+ * keys share that dictionary, and otherwise through its index of values, which it builds on demand.
+ */
+final class TableProbe implements Operator {
+  private final JoinFactory join;
+  private final JoinBuild build;
+  private final JoinTable table;
+  private final OperatorContext context;
+  private @Nullable Prober codeProber;
+  private @Nullable Prober valueProber;
+  private Prober prober;
+
+  /** A batch that waits for the index of values. */
+  private @Nullable Batch waitingBatch;
+
+  TableProbe(JoinFactory join, JoinBuild build, OperatorContext context) {
+    this.join = join;
+    this.build = build;
+    this.table = build.getTable();
+    this.context = context;
+    JoinIndex codeIndex = table.getCodeIndex();
+    if (codeIndex != null) {
+      prober = codeProber = createProber(codeIndex);
+    } else {
+      prober = valueProber = createProber(table.getValueIndex());
+    }
+  }
+
+  @Override
+  public OperatorStatus advance() {
+    if (waitingBatch != null) {
+      OperatorStatus status = table.getValueSchedule(build::wakeInstances).runStep(context);
+      if (status != OperatorStatus.FINISHED) {
+        return status;
+      }
+      prober = valueProber = createProber(table.getValueIndex());
+      prober.addInput(waitingBatch);
+      waitingBatch = null;
+    }
+    return prober.advance();
+  }
+
+  @Override
+  public void addInput(Batch input) {
+    if (codeProber != null && table.sharesKeyDictionary(input.getColumn(join.leftKeyIndexes[0]))) {
+      prober = codeProber;
+    } else if (valueProber != null) {
+      prober = valueProber;
+    } else {
+      waitingBatch = input;
+      return;
+    }
+    prober.addInput(input);
+  }
+
+  @Override
+  public void finishInput() {
+    prober.finishInput();
+  }
+
+  @Override
+  public Batch getOutput() {
+    return prober.getOutput();
+  }
+
+  @Override
+  public void close() {
+    if (codeProber != null) {
+      codeProber.close();
+    }
+    if (valueProber != null) {
+      valueProber.close();
+    }
+  }
+
+  private Prober createProber(JoinIndex index) {
+    return new Prober(join, table, index, null, build::finishLeftRows, context.getQuery());
+  }
+}
