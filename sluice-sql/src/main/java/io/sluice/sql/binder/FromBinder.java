@@ -24,6 +24,7 @@ import io.sluice.sql.catalog.CatalogTable;
 import io.sluice.sql.catalog.VisibleCatalog;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.parser.SqlParsing;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,6 +50,7 @@ final class FromBinder {
     if (tables.isEmpty()) {
       return FromItem.SINGLE_ROW;
     }
+    SqlParsing.checkDepth(tables.size(), tables.getLast().position());
     FromItem result = bindTable(tables.getFirst());
     for (TableNode table : tables.subList(1, tables.size())) {
       JoinBinder join = bindRightSide(JoinKind.INNER, result, table);

@@ -19,6 +19,7 @@ import io.sluice.sql.ast.ExpressionNode.OperatorCall;
 import io.sluice.sql.ast.ExpressionNode.QuantifiedArray;
 import io.sluice.sql.ast.ExpressionNode.Row;
 import io.sluice.sql.ast.ExpressionNode.Subquery;
+import io.sluice.sql.parser.SqlParsing;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -158,6 +159,7 @@ final class PredicateBinder {
     if (!symbol.matches("[<>]=?")) {
       throw QueryException.createUnsupported("the row operator " + symbol);
     }
+    SqlParsing.checkDepth(2 * left.size(), 0);
     List<Expression> strict = compareFields(symbol.substring(0, 1), left, right);
     List<Expression> equal = compareFields(FunctionNames.EQUAL, left, right);
     Expression result = compareFields(symbol, left, right).getLast();

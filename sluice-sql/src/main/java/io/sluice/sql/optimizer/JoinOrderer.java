@@ -7,8 +7,6 @@ import static io.sluice.plan.Expressions.splitConjuncts;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.JoinType;
-import io.sluice.runtime.error.QueryException;
-import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Join;
 import io.sluice.sql.logical.LogicalPlan.Project;
@@ -58,21 +56,18 @@ final class JoinOrderer {
     }
     List<LogicalPlan> relations = new ArrayList<>();
     List<Expression> conditions = new ArrayList<>();
-    flattenJoins(join, relations, conditions);
-    if (relations.size() > JoinGraph.MAX_RELATION_COUNT) {
-      throw new QueryException(
-          SqlState.STATEMENT_TOO_COMPLEX,
-          "an inner join has relation_count=%d, above the limit of %d"
-              .formatted(relations.size(), JoinGraph.MAX_RELATION_COUNT));
-    }
+    flattenJoins(join, JoinGraph.MAX_RELATION_COUNT, relations, conditions);
     return new JoinEnumerator(new JoinGraph(relations, conditions, estimator)).createCheapestPlan();
   }
 
+  /** Joins that would grow {@code relations} past {@code maxCount} are ordered as one relation. */
   private void flattenJoins(
-      LogicalPlan plan, List<LogicalPlan> relations, List<Expression> conditions) {
-    if (plan instanceof Join join && join.type() == JoinType.INNER) {
-      flattenJoins(join.left(), relations, conditions);
-      flattenJoins(join.right(), relations, conditions);
+      LogicalPlan plan, int maxCount, List<LogicalPlan> relations, List<Expression> conditions) {
+    if (plan instanceof Join join
+        && join.type() == JoinType.INNER
+        && relations.size() + 2 <= maxCount) {
+      flattenJoins(join.left(), maxCount - 1, relations, conditions);
+      flattenJoins(join.right(), maxCount, relations, conditions);
       conditions.addAll(splitConjuncts(join.condition()));
     } else {
       relations.add(orderJoins(plan));

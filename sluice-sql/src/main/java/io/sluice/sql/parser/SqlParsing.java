@@ -107,7 +107,8 @@ public final class SqlParsing {
     return ScannedToken.listKeywords();
   }
 
-  static void checkDepth(int depth, int position) {
+  /** Fails if a construct at {@code position} is nested more than the limit allows. */
+  public static void checkDepth(int depth, int position) {
     if (depth > MAX_NESTING_DEPTH) {
       throw new QueryException(
               SqlState.STATEMENT_TOO_COMPLEX,
