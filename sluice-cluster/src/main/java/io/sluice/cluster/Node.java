@@ -50,7 +50,8 @@ public final class Node implements NodeMonitor {
                 runtime.seed(),
                 role,
                 threadCount,
-                runtime.pool().getCapacityBytes()));
+                runtime.pool().getCapacityBytes()),
+            workerRuntime == null ? null : workerRuntime.segmentCache());
     this.coordinator =
         catalog == null
             ? null

@@ -39,10 +39,9 @@ class FailureHandlingTest {
   void hedgesLightQueriesAroundAPausedWorker() {
     cluster.getProcess("w2").host().pause();
     List<RecordedQuery> queries = startLightQueries();
-    queries.add(cluster.startQuery(SHUFFLE_QUERY, 8));
+    queries.add(cluster.startQuery(LIGHT_QUERY + 1, 8));
 
     assertThat(simulation.runUntil(() -> haveEnded(queries), Duration.ofSeconds(1))).isTrue();
-    assertThat(queries.removeLast().getRows()).containsExactly("1009");
     queries.forEach(query -> assertThat(query.getRows()).containsExactly("1000"));
     cluster.getProcess("w2").host().resume();
     cluster.assertReleasedWithin(Duration.ofSeconds(2));

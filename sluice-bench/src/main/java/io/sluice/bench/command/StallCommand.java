@@ -23,9 +23,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -37,17 +35,23 @@ import picocli.CommandLine.Option;
         "Starts many wide queries on a local cluster, stalls their clients, measures the workers, and reads the results.")
 final class StallCommand implements Callable<Integer> {
   /**
-   * Five parallel stages and a final one. The union reads its inputs in turn, so while the first
-   * waits for the client, the scans of the four others wait for their exchanges.
+   * A scan of the dashboard's events and four shuffled joins, all streaming. The union first
+   * returns 1.2 MB, so a stalled client blocks each of these five stages in turn, back to the scan.
    */
   private static final String DEFAULT_SQL =
-      "SELECT event_id, page_path FROM events WHERE event_time < '%1$s'"
-          + Stream.of("event_id", "session_id", "user_id", "duration_ms")
-              .map(key ->
-                  " UNION ALL SELECT key, 'peer count' FROM (SELECT %s AS key, count(*) OVER (PARTITION BY %s)"
-                          .formatted(key, key)
-                      + " AS peer_count FROM events WHERE event_time < '%1$s') AS peers WHERE peer_count = 20")
-              .collect(Collectors.joining());
+      """
+      SELECT repeat('x', 1000) FROM generate_series(1, 1200) AS numbers
+      UNION ALL
+      SELECT count(event_id)::text
+      FROM (
+        SELECT event_id
+        FROM events
+        FULL JOIN (VALUES (-1)) AS a (key) ON a.key = event_id % KEY_COUNT
+        FULL JOIN (VALUES (-1)) AS b (key) ON b.key = event_id % KEY_COUNT + 1000
+        FULL JOIN (VALUES (-1)) AS c (key) ON c.key = event_id % KEY_COUNT + 2000
+        FULL JOIN (VALUES (-1)) AS d (key) ON d.key = event_id % KEY_COUNT + 3000
+        LIMIT 20000) AS joined
+      """;
 
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(2);
   private static final Duration MEASUREMENT_DURATION = Duration.ofSeconds(10);
@@ -62,14 +66,14 @@ final class StallCommand implements Callable<Integer> {
   int partitionCount = 64;
 
   @Option(
-      names = "--before",
-      description = "The default query reads the dashboard events before this time.")
-  String endTime = "2026-01-10";
-
-  @Option(
       names = "--sql",
       description = "Another query. Its result must exceed the socket buffers.")
-  @Nullable String sql;
+  @Nullable String customSql;
+
+  @Option(
+      names = "--join-keys",
+      description = "Distinct join keys of the default query. Each keeps one partition busy.")
+  int joinKeyCount = 4;
 
   @Option(
       names = "--histogram",
@@ -82,15 +86,15 @@ final class StallCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     findNodes();
-    String text = sql != null ? sql : DEFAULT_SQL.formatted(endTime);
-    QueryResult expected = startQuery(0, text, 0).readResult(0);
-    startQuery(0, text, partitionCount).readResult(0);
+    String sql = customSql != null ? customSql : DEFAULT_SQL.replace("KEY_COUNT", Integer.toString(joinKeyCount));
+    QueryResult expected = startQuery(0, sql, 0).readResult(0);
+    startQuery(0, sql, partitionCount).readResult(0);
     int idleThreadCount = countThreads();
     long idleHeapBytes = workers.getFirst().measureLiveHeapBytes();
 
     List<StalledQuery> queries = new ArrayList<>();
     for (int index = 0; index < queryCount; index++) {
-      queries.add(startQuery(index, text, partitionCount));
+      queries.add(startQuery(index, sql, partitionCount));
     }
     waitUntilScansStop();
     System.out.printf(
@@ -202,7 +206,9 @@ final class StallCommand implements Callable<Integer> {
           ? "correct"
           : "WRONG";
     } catch (SQLException exception) {
-      return "error " + exception.getSQLState();
+      return exception.getSQLState()
+          + " "
+          + String.valueOf(exception.getMessage()).replaceAll("[0-9]+", "N");
     } catch (IOException exception) {
       return exception.toString();
     }

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * only live attempt. A later attempt first verifies that it reproduces {@code deliveredTotals}.
  */
 final class AttemptSupervisor {
-  /** A query that has used more is not hedged: it waits until the worker answers or is evicted. */
+  /** Only an interactive attempt that has used less is hedged. Others wait for the eviction. */
   private static final long MAX_HEDGED_CPU_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final int MAX_HEDGE_COUNT = 3;
@@ -213,7 +213,9 @@ final class AttemptSupervisor {
       return;
     }
     for (Attempt attempt : liveAttempts) {
-      if (!attempt.waitsForSuspect() || attempt.getCpuNanos() > MAX_HEDGED_CPU_NANOS) {
+      if (!attempt.waitsForSuspect()
+          || !attempt.getPlacement().isInteractive()
+          || attempt.getCpuNanos() > MAX_HEDGED_CPU_NANOS) {
         return;
       }
     }

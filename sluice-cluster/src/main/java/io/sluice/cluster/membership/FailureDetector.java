@@ -17,12 +17,15 @@ final class FailureDetector {
   /** 8 s. An eviction restarts long queries, so it waits out any pause of a healthy node. */
   static final int EVICTION_TICKS = 160;
 
-  /** Bounds the effect of one slow round trip on the mean. */
-  private static final int MAX_SAMPLE_TICKS = 20;
+  /** 2 s. A slower round trip shows a pause that has ended, and not the node's load. */
+  private static final int MAX_SAMPLE_TICKS = 40;
+
+  /** The slowest recent round trip decays by this factor with each probe. */
+  private static final double PEAK_DECAY = 0.97;
 
   private int ticksSinceProbe;
   private boolean isProbePending;
-  private double meanRoundTripTicks;
+  private double peakRoundTripTicks;
 
   void recordTick() {
     ticksSinceProbe++;
@@ -36,7 +39,8 @@ final class FailureDetector {
   void recordAnswer() {
     if (isProbePending) {
       isProbePending = false;
-      meanRoundTripTicks += (Math.min(ticksSinceProbe, MAX_SAMPLE_TICKS) - meanRoundTripTicks) / 8;
+      int sampleTicks = ticksSinceProbe > MAX_SAMPLE_TICKS ? 0 : ticksSinceProbe;
+      peakRoundTripTicks = Math.max(sampleTicks, peakRoundTripTicks * PEAK_DECAY);
     }
   }
 
@@ -45,7 +49,8 @@ final class FailureDetector {
   }
 
   boolean isSuspected() {
-    return isProbePending && ticksSinceProbe >= MIN_SUSPICION_TICKS + 2 * meanRoundTripTicks;
+    return isProbePending
+        && ticksSinceProbe >= Math.max(MIN_SUSPICION_TICKS, 3 * peakRoundTripTicks);
   }
 
   boolean hasFailed() {

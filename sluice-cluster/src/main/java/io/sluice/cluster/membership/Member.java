@@ -13,6 +13,7 @@ import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,6 +48,8 @@ public final class Member {
   volatile State state = State.JOINING;
   volatile boolean isDraining;
   volatile NodeUsage usage = NodeUsage.NONE;
+
+  private @Nullable BitSet sentBuckets;
 
   private final Transport transport;
   private final NodeAddress address;
@@ -161,13 +164,18 @@ public final class Member {
     return attemptCount.get() > 0 || usage.liveInstanceCount() > 0;
   }
 
-  void sendProbe() {
+  /** Sends a probe. {@code ownedBuckets} is null if the node is not among the current workers. */
+  void sendProbe(@Nullable BitSet ownedBuckets) {
     List<ProbeMessage.RemoteCpu> times = new ArrayList<>();
     remoteCpuNanos.forEach((attemptId, cpuNanos) -> {
       times.add(new ProbeMessage.RemoteCpu(attemptId, cpuNanos));
       remoteCpuNanos.remove(attemptId, cpuNanos);
     });
     detector.recordProbe();
-    sendMessage(new ProbeMessage(sessionId, state == State.JOINING, times));
+    boolean isChanged = ownedBuckets != null && !ownedBuckets.equals(sentBuckets);
+    sentBuckets = isChanged ? ownedBuckets : sentBuckets;
+    sendMessage(
+        new ProbeMessage(
+            sessionId, state == State.JOINING, isChanged ? ownedBuckets : null, times));
   }
 }

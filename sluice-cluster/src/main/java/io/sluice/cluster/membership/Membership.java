@@ -8,6 +8,7 @@ import io.sluice.columnar.VectorHasher;
 import io.sluice.runtime.io.EventLoop;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,6 +37,7 @@ public final class Membership {
   private final Map<NodeAddress, Member> members = new LinkedHashMap<>();
   private final Map<String, Member> membersById = new HashMap<>();
   private final FailedLinks failedLinks = new FailedLinks();
+  private @Nullable Map<Member, BitSet> ownedBuckets;
   private long sessionCount;
   private long tickCount;
   private boolean isViewRefreshPending;
@@ -84,7 +86,7 @@ public final class Membership {
     Member member = new Member(runtime.transport(), sender, join, sessionId);
     members.put(sender, member);
     membersById.put(member.getNodeId(), member);
-    member.sendProbe();
+    member.sendProbe(null);
   }
 
   private void handleStatus(NodeAddress sender, StatusMessage status) {
@@ -122,10 +124,11 @@ public final class Membership {
         Math.clamp(members.size() / BUSY_PROBES_PER_TICK, BUSY_PROBE_TICKS, MAX_PROBE_TICKS);
     int idleTicks =
         Math.clamp(members.size() / IDLE_PROBES_PER_TICK, IDLE_PROBE_TICKS, MAX_PROBE_TICKS);
+    boolean isViewNew = ownedBuckets == null;
     for (Member member : List.copyOf(members.values())) {
       member.detector.recordTick();
-      if (member.detector.isProbeDue(member.isBusy() ? busyTicks : idleTicks)) {
-        member.sendProbe();
+      if (member.detector.isProbeDue(member.isBusy() || isViewNew ? busyTicks : idleTicks)) {
+        member.sendProbe(getOwnedBuckets().get(member));
       } else {
         checkPendingProbe(member);
       }
@@ -178,5 +181,13 @@ public final class Membership {
 
   private void refreshView() {
     view = ClusterView.createView(members.values(), failedLinks);
+    ownedBuckets = null;
+  }
+
+  private Map<Member, BitSet> getOwnedBuckets() {
+    if (ownedBuckets == null) {
+      ownedBuckets = view.workers().assignBuckets();
+    }
+    return ownedBuckets;
   }
 }

@@ -1,9 +1,14 @@
 package io.sluice.cluster.membership;
 
 import io.sluice.columnar.VectorHasher;
+import io.sluice.storage.source.TenantBuckets;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +62,21 @@ public final class WorkerRing {
       cachedOwners[slot] = owners;
     }
     return owners;
+  }
+
+  /** Returns the tenant buckets of which each worker is the first or the second owner. */
+  Map<Member, BitSet> assignBuckets() {
+    Map<Member, BitSet> buckets = new HashMap<>();
+    for (Member worker : workers) {
+      buckets.put(worker, new BitSet());
+    }
+    for (int bucket = 0; bucket < TenantBuckets.COUNT && workers.length > 0; bucket++) {
+      Owners owners = findOwners(TenantBuckets.getPlacementKey(bucket));
+      for (int index : List.of(owners.firstIndex, owners.secondIndex)) {
+        Objects.requireNonNull(buckets.get(workers[index])).set(bucket);
+      }
+    }
+    return buckets;
   }
 
   private Owners computeOwners(long key) {

@@ -19,6 +19,7 @@ public record Placement(
   private static final long BASE_BYTES = 256 << 10;
   private static final long STAGE_BYTES = 32 << 10;
   private static final long INSTANCE_BYTES = 2 << 10;
+  private static final long BASE_ROW_COUNT = 1 << 19;
   private static final long BYTES_PER_ROW = 2;
   private static final long MAX_STATE_BYTES_PER_PARTITION = 4 << 20;
   private static final int STATE_POOL_DIVISOR = 20;
@@ -38,7 +39,7 @@ public record Placement(
 
   /**
    * Returns the memory with which a worker admits its share: fixed buffers, and some operator state
-   * for the rows that it scans. The attempt may grow beyond it, and spills if it cannot.
+   * if it scans many rows. The attempt may grow beyond it, and spills if it cannot.
    *
    * @param scale multiplies the estimate, after an attempt has run out of memory
    */
@@ -53,7 +54,9 @@ public record Placement(
     long maxStateBytes =
         Math.min(
             MAX_STATE_BYTES_PER_PARTITION * localPartitionCount, poolBytes / STATE_POOL_DIVISOR);
-    long stateBytes = Math.min(BYTES_PER_ROW * share.estimatedRowCount, maxStateBytes);
+    long stateBytes =
+        Math.min(
+            BYTES_PER_ROW * Math.max(0, share.estimatedRowCount - BASE_ROW_COUNT), maxStateBytes);
     return Math.min((fixedBytes + stateBytes) * scale, poolBytes / MINIMUM_POOL_DIVISOR);
   }
 }

@@ -4,14 +4,22 @@ import io.netty.buffer.ByteBuf;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
 import io.sluice.storage.source.WireFormat;
+import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Renews a session's lease and asks for a {@link StatusMessage}.
  *
  * @param opensSession whether the session is new, so that nothing was sent in it yet
+ * @param ownedBuckets the tenant buckets of which the node is the first or second owner, or null if
+ *     they are unchanged; nobody may modify the set
  */
-public record ProbeMessage(long sessionId, boolean opensSession, List<RemoteCpu> remoteCpuTimes)
+public record ProbeMessage(
+    long sessionId,
+    boolean opensSession,
+    @Nullable BitSet ownedBuckets,
+    List<RemoteCpu> remoteCpuTimes)
     implements Message {
   public static final MessageType<ProbeMessage> TYPE =
       new MessageType<>(MessageCodes.PROBE, ProbeMessage::decode);
@@ -26,7 +34,10 @@ public record ProbeMessage(long sessionId, boolean opensSession, List<RemoteCpu>
 
   @Override
   public void encode(ByteBuf output) {
-    output.writeLong(sessionId).writeBoolean(opensSession);
+    output.writeLong(sessionId).writeBoolean(opensSession).writeBoolean(ownedBuckets != null);
+    if (ownedBuckets != null) {
+      WireFormat.writeBytes(output, ownedBuckets.toByteArray());
+    }
     WireFormat.writeList(
         output, remoteCpuTimes, time -> output.writeLong(time.attemptId).writeLong(time.cpuNanos));
   }
@@ -35,6 +46,7 @@ public record ProbeMessage(long sessionId, boolean opensSession, List<RemoteCpu>
     return new ProbeMessage(
         input.readLong(),
         input.readBoolean(),
+        input.readBoolean() ? BitSet.valueOf(WireFormat.readBytes(input)) : null,
         WireFormat.readList(input, () -> new RemoteCpu(input.readLong(), input.readLong())));
   }
 }

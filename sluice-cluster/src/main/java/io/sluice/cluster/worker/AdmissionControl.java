@@ -1,9 +1,13 @@
 package io.sluice.cluster.worker;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.NodeSettings;
+import io.sluice.cluster.config.QueryLimits;
 import io.sluice.cluster.config.TenantPolicy;
 import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.runtime.memory.MemoryQuota;
 import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.runtime.scheduler.Waker;
 import java.util.Objects;
@@ -25,12 +29,20 @@ final class AdmissionControl {
   /** The share of a budget that one tenant may take. */
   private static final double TENANT_SHARE = 0.85;
 
+  /** The minimums of a tenant's attempts leave most of its memory limit for their growth. */
+  private static final int TENANT_LIMIT_DIVISOR = 4;
+
   private final MemoryPool pool;
   private final long queryLimitBytes;
   private final FairSemaphore smallMinimums;
   private final FairSemaphore largeMinimums;
   private final FairSemaphore tenantSlots;
   private final Waker memoryWaker;
+  private final TenantPolicy tenants;
+
+  /** The memory of a tenant's queries refers to its quota, and so keeps the entry. */
+  private final Cache<String, MemoryQuota> quotas =
+      Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
   /** A granted or waiting claim on memory or on a tenant slot. */
   final class Reservation extends FairSemaphore.Request {
@@ -72,10 +84,11 @@ final class AdmissionControl {
       if (semaphore == tenantSlots) {
         return true;
       }
-      memory = pool.tryAdmitQuery(amount, queryLimitBytes);
+      MemoryQuota quota = findQuota(tenant);
+      memory = pool.tryAdmitQuery(amount, queryLimitBytes, quota);
       if (memory == null) {
         pool.addWaiter(memoryWaker);
-        memory = pool.tryAdmitQuery(amount, queryLimitBytes);
+        memory = pool.tryAdmitQuery(amount, queryLimitBytes, quota);
       }
       return memory != null;
     }
@@ -95,7 +108,7 @@ final class AdmissionControl {
   }
 
   AdmissionControl(NodeSettings settings, NodeRuntime runtime) {
-    TenantPolicy tenants = settings.tenants();
+    tenants = settings.tenants();
     pool = runtime.pool();
     queryLimitBytes = settings.limits().maxMemoryBytes();
     smallMinimums = createMemorySemaphore(pool.getCapacityBytes() * SMALL_BUDGET_SHARE, tenants);
@@ -120,6 +133,13 @@ final class AdmissionControl {
         + tenantSlots.getWaitingCount();
   }
 
+  private @Nullable MemoryQuota findQuota(String tenant) {
+    long limitBytes = tenants.getMemoryLimit(tenant);
+    return limitBytes == QueryLimits.NO_LIMIT
+        ? null
+        : quotas.get(tenant, _ -> new MemoryQuota(limitBytes));
+  }
+
   private void grantWaitingRequests() {
     largeMinimums.grantWaitingRequests();
     smallMinimums.grantWaitingRequests();
@@ -128,6 +148,7 @@ final class AdmissionControl {
   private static FairSemaphore createMemorySemaphore(double budgetBytes, TenantPolicy tenants) {
     long tenantBytes = (long) (budgetBytes * TENANT_SHARE);
     return new FairSemaphore(
-        (long) budgetBytes, tenant -> Math.min(tenantBytes, tenants.getMemoryLimit(tenant)));
+        (long) budgetBytes,
+        tenant -> Math.min(tenantBytes, tenants.getMemoryLimit(tenant) / TENANT_LIMIT_DIVISOR));
   }
 }

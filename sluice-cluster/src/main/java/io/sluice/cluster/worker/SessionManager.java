@@ -12,12 +12,16 @@ import io.sluice.cluster.protocol.StatusMessage;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
+import io.sluice.storage.cache.SegmentCache;
+import io.sluice.storage.source.TenantBuckets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,12 +41,18 @@ public final class SessionManager {
 
   private final NodeRuntime runtime;
   private final NodeDescription description;
+  private final @Nullable SegmentCache segmentCache;
   private final Map<NodeAddress, CoordinatorSession> sessions = new ConcurrentHashMap<>();
   private final LongAdder liveInstanceCount = new LongAdder();
   private volatile boolean isDraining;
   private volatile boolean isClosed;
 
-  public SessionManager(NodeRuntime runtime, NodeDescription description) {
+  /**
+   * Creates a manager that tells {@code segmentCache}, if there is one, which tenants to preload.
+   */
+  public SessionManager(
+      NodeRuntime runtime, NodeDescription description, @Nullable SegmentCache segmentCache) {
+    this.segmentCache = segmentCache;
     this.runtime = runtime;
     this.description = description;
   }
@@ -110,6 +120,13 @@ public final class SessionManager {
       }
     }
     session.renewLease();
+    if (segmentCache != null && probe.ownedBuckets() != null) {
+      Set<Long> keys =
+          probe.ownedBuckets().stream()
+              .mapToObj(TenantBuckets::getPlacementKey)
+              .collect(Collectors.toSet());
+      segmentCache.setOwnership(keys::contains);
+    }
     for (ProbeMessage.RemoteCpu remoteCpu : probe.remoteCpuTimes()) {
       WorkerAttempt attempt = session.findAttempt(remoteCpu.attemptId());
       if (attempt != null) {

@@ -69,13 +69,19 @@ public final class MemoryPool {
    * @param limitBytes the most that the query may reserve on this node
    */
   public @Nullable QueryMemory tryAdmitQuery(long minimumBytes, long limitBytes) {
-    QueryMemory query = new QueryMemory(this, minimumBytes, limitBytes);
+    return tryAdmitQuery(minimumBytes, limitBytes, null);
+  }
+
+  /** Admits a query whose reservations also count toward {@code quota}, or returns null. */
+  public @Nullable QueryMemory tryAdmitQuery(
+      long minimumBytes, long limitBytes, @Nullable MemoryQuota quota) {
+    QueryMemory query = new QueryMemory(this, minimumBytes, limitBytes, quota);
     return tryReserveQuery(query, minimumBytes, ReservationKind.DEFERRABLE) ? query : null;
   }
 
   /** Creates a reservation with no minimum and no limit, for node services and tests. */
   public QueryMemory createQueryMemory() {
-    return new QueryMemory(this, 0, Long.MAX_VALUE);
+    return new QueryMemory(this, 0, Long.MAX_VALUE, null);
   }
 
   /** Registers a cache. Caches are asked to evict in the order of their registration. */

@@ -24,6 +24,7 @@ public final class QueryMemory {
 
   private final MemoryPool pool;
   private final long limitBytes;
+  private final @Nullable MemoryQuota quota;
 
   @GuardedBy("this")
   private long minimumBytes;
@@ -39,7 +40,8 @@ public final class QueryMemory {
 
   private volatile long grantedBytes;
 
-  QueryMemory(MemoryPool pool, long minimumBytes, long limitBytes) {
+  QueryMemory(MemoryPool pool, long minimumBytes, long limitBytes, @Nullable MemoryQuota quota) {
+    this.quota = quota;
     this.pool = pool;
     this.minimumBytes = minimumBytes;
     this.grantedBytes = minimumBytes;
@@ -82,7 +84,7 @@ public final class QueryMemory {
 
   /** Adds {@code bytes} to the account's grant, and up to {@code slackBytes} more. */
   boolean tryGrowAccount(MemoryAccount account, long bytes, long slackBytes, ReservationKind kind) {
-    long missingBytes = tryTransfer(account, bytes, slackBytes, 0);
+    long missingBytes = tryTransfer(account, bytes, slackBytes, 0, kind);
     while (missingBytes > 0) {
       long requestBytes = missingBytes + Math.max(GRANULE_BYTES, slackBytes);
       if (!pool.tryReserveQuery(this, requestBytes, kind)) {
@@ -91,7 +93,7 @@ public final class QueryMemory {
           return false;
         }
       }
-      missingBytes = tryTransfer(account, bytes, slackBytes, requestBytes);
+      missingBytes = tryTransfer(account, bytes, slackBytes, requestBytes, kind);
     }
     return missingBytes == 0;
   }
@@ -101,6 +103,9 @@ public final class QueryMemory {
     synchronized (this) {
       account.addGrantedBytes(-bytes);
       usedBytes -= bytes;
+      if (quota != null) {
+        quota.releaseBytes(bytes);
+      }
       surplusBytes = removeSurplus();
     }
     pool.releaseQuery(this, surplusBytes);
@@ -155,7 +160,9 @@ public final class QueryMemory {
     String limit =
         requestedBytes > limitBytes - reservedBytes
             ? "max_query_memory_bytes=" + limitBytes
-            : "the node's memory_limit_bytes=" + pool.getCapacityBytes();
+            : quota != null && requestedBytes > quota.getFreeBytes()
+                ? "tenant_memory_bytes=" + quota.getLimitBytes()
+                : "the node's memory_limit_bytes=" + pool.getCapacityBytes();
     return new QueryException(
         SqlState.OUT_OF_MEMORY,
         "out of memory: query exceeds %s: reserved_bytes=%d, requested_bytes=%d"
@@ -167,10 +174,10 @@ public final class QueryMemory {
    * success, the shortfall if the query holds too little, or -1 if it would exceed its limit.
    */
   private synchronized long tryTransfer(
-      MemoryAccount account, long bytes, long slackBytes, long addedBytes) {
+      MemoryAccount account, long bytes, long slackBytes, long addedBytes, ReservationKind kind) {
     long heldBytes = grantedBytes + addedBytes;
     grantedBytes = heldBytes;
-    if (bytes > limitBytes - usedBytes) {
+    if (bytes > computeLimit(limitBytes, kind) - usedBytes) {
       return -1;
     }
     long freeBytes = Math.min(heldBytes, limitBytes) - usedBytes;
@@ -178,10 +185,22 @@ public final class QueryMemory {
       return bytes - freeBytes;
     }
     long transferredBytes = Math.min(bytes + slackBytes, freeBytes);
+    if (quota != null
+        && !quota.tryCharge(transferredBytes, computeLimit(quota.getLimitBytes(), kind))) {
+      transferredBytes = bytes;
+      if (!quota.tryCharge(bytes, computeLimit(quota.getLimitBytes(), kind))) {
+        return -1;
+      }
+    }
     account.addGrantedBytes(transferredBytes);
     usedBytes += transferredBytes;
     peakBytes = Math.max(peakBytes, usedBytes);
     return 0;
+  }
+
+  /** The last quarter of a limit is for required memory, such as the buffers of a spill. */
+  private static long computeLimit(long limitBytes, ReservationKind kind) {
+    return kind == ReservationKind.REQUIRED ? limitBytes : limitBytes - limitBytes / 4;
   }
 
   @GuardedBy("this")

@@ -1,0 +1,32 @@
+package io.sluice.runtime.memory;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/** A limit on the memory that several queries hold together. Thread-safe. */
+public final class MemoryQuota {
+  private final long limitBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
+
+  public MemoryQuota(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  long getLimitBytes() {
+    return limitBytes;
+  }
+
+  long getFreeBytes() {
+    return limitBytes - usedBytes.get();
+  }
+
+  /** Adds {@code bytes}, unless that would bring the total above {@code maxUsedBytes}. */
+  boolean tryCharge(long bytes, long maxUsedBytes) {
+    return usedBytes.getAndUpdate(used -> used + bytes <= maxUsedBytes ? used + bytes : used)
+            + bytes
+        <= maxUsedBytes;
+  }
+
+  void releaseBytes(long bytes) {
+    usedBytes.addAndGet(-bytes);
+  }
+}
