@@ -86,7 +86,10 @@ final class StallCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     findNodes();
-    String sql = customSql != null ? customSql : DEFAULT_SQL.replace("KEY_COUNT", Integer.toString(joinKeyCount));
+    String sql =
+        customSql != null
+            ? customSql
+            : DEFAULT_SQL.replace("KEY_COUNT", Integer.toString(joinKeyCount));
     QueryResult expected = startQuery(0, sql, 0).readResult(0);
     startQuery(0, sql, partitionCount).readResult(0);
     int idleThreadCount = countThreads();
