@@ -51,23 +51,19 @@ public final class ArrayCodec {
 
   /** Appends the elements of the array encoded at {@code offset} to {@code target}. */
   public static void appendElements(byte[] data, int offset, FlatVector target) {
-    int count = readInt(data, offset);
     int position = offset + Integer.BYTES;
-    for (int index = 0; index < count; index++) {
-      int length = readInt(data, position);
-      position += Integer.BYTES;
-      if (length == NULL_LENGTH) {
-        target.appendNull();
-        continue;
-      }
-      switch (target) {
-        case Int64Vector longs -> longs.appendLong(readLong(data, position));
-        case Int128Vector words ->
-            words.appendWords(readLong(data, position), readLong(data, position + Long.BYTES));
-        case BytesVector strings -> strings.appendBytes(data, position, length);
-      }
-      position += length;
+    for (int remaining = readInt(data, offset); remaining > 0; remaining--) {
+      position = readElement(data, position, target);
     }
+  }
+
+  /** Appends the element with the zero-based {@code index} of the array at {@code offset}. */
+  public static void appendElement(byte[] data, int offset, int index, FlatVector target) {
+    int position = offset + Integer.BYTES;
+    for (int skipped = 0; skipped < index; skipped++) {
+      position += Integer.BYTES + Math.max(readInt(data, position), 0);
+    }
+    readElement(data, position, target);
   }
 
   public static Value encodeArray(DataType elementType, List<Value> elements) {
@@ -86,6 +82,25 @@ public final class ArrayCodec {
       elements.add(vector.getValue(row));
     }
     return elements;
+  }
+
+  /** Appends the element at {@code position}, and returns the position of the next one. */
+  private static int readElement(byte[] data, int position, FlatVector target) {
+    int length = readInt(data, position);
+    int start = position + Integer.BYTES;
+    if (length == NULL_LENGTH) {
+      target.appendNull();
+      return start;
+    }
+    if (target instanceof Int64Vector longs) {
+      longs.appendLong(readLong(data, start));
+    } else if (target instanceof BytesVector strings) {
+      strings.appendBytes(data, start, length);
+    } else {
+      ((Int128Vector) target)
+          .appendWords(readLong(data, start), readLong(data, start + Long.BYTES));
+    }
+    return start + length;
   }
 
   private static int writeElement(FlatVector elements, int row, byte[] data, int position) {

@@ -54,11 +54,17 @@ final class SetCall {
     generator = row.hasNullArgument() ? null : factory.function().createGenerator(row);
   }
 
-  /** Appends the next value for the current input row, or returns false if none remains. */
-  boolean appendNext() {
-    if (generator != null && !generator.appendNext(output)) {
-      generator = null;
+  /** Appends values for the current input row up to {@code maxRowCount} output rows. */
+  void appendValues(int maxRowCount) {
+    if (generator != null) {
+      generator.appendValues(output, maxRowCount);
+      generator = output.getRowCount() < maxRowCount ? null : generator;
     }
-    return generator != null;
+  }
+
+  /** Restarts the work limit, which applies to one output batch. */
+  void clearOutput(int inputRowCount) {
+    output.clear();
+    invocation.startBatch(inputRowCount);
   }
 }

@@ -80,7 +80,7 @@ final class TableFunctionOperator implements Operator {
 
   private int generateRows(Batch batch) {
     for (SetCall call : calls) {
-      call.getOutput().clear();
+      call.clearOutput(batch.getRowCount());
     }
     if (ordinals != null) {
       ordinals.clear();
@@ -89,9 +89,8 @@ final class TableFunctionOperator implements Operator {
     inputRows = Evaluator.ensureLength(inputRows, maxRowCount);
     int rowCount = 0;
     while (inputRow < batch.getRowCount() && rowCount < maxRowCount) {
-      if (appendValues(rowCount)) {
-        inputRows[rowCount++] = inputRow;
-      } else {
+      rowCount = appendRows(rowCount, maxRowCount);
+      if (rowCount < maxRowCount) {
         inputRow++;
         ordinal = 0;
       }
@@ -110,28 +109,29 @@ final class TableFunctionOperator implements Operator {
         (long) Batch.TARGET_BYTE_COUNT * batch.getRowCount() / inputBytes, 1, Batch.MAX_ROW_COUNT);
   }
 
-  /** Appends output row {@code rowIndex}, or returns false if all calls have ended. */
-  private boolean appendValues(int rowIndex) {
-    boolean appended = false;
+  /** Appends rows for the current input row after {@code rowCount}; returns the new row count. */
+  private int appendRows(int rowCount, int maxRowCount) {
+    int endRow = rowCount;
     for (SetCall call : calls) {
       if (ordinal == 0) {
         call.startRow(inputRow);
       }
-      appended |= call.appendNext();
-    }
-    if (!appended) {
-      return false;
+      call.appendValues(maxRowCount);
+      endRow = Math.max(endRow, call.getOutput().getRowCount());
     }
     for (SetCall call : calls) {
-      if (call.getOutput().getRowCount() == rowIndex) {
+      while (call.getOutput().getRowCount() < endRow) {
         call.getOutput().appendNull();
       }
     }
-    ordinal++;
-    if (ordinals != null) {
-      ordinals.appendLong(ordinal);
+    for (int row = rowCount; row < endRow; row++) {
+      inputRows[row] = inputRow;
+      if (ordinals != null) {
+        ordinals.appendLong(ordinal + row - rowCount + 1);
+      }
     }
-    return true;
+    ordinal += endRow - rowCount;
+    return endRow;
   }
 
   private Batch assembleOutput(Batch batch, int rowCount) {

@@ -8,8 +8,10 @@ import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.ValueOrder;
 import io.sluice.columnar.text.TextBuffer;
 import io.sluice.columnar.text.TextFormatter;
+import io.sluice.columnar.text.Utf8;
 import java.util.List;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Functions on arrays. Arrays start at index 1, and have one dimension whose elements may be
@@ -57,26 +59,28 @@ final class ArrayFunctions {
     registry.addNonStrictFunction(
         "string_to_array(text, text, text?) text[]", ArrayFunctions::splitText);
     registry.addSetFunction(
-        "string_to_table(text, text, text?) text", row -> generateRows(listFields(row)));
-    registry.addSetFunction("unnest(T[]) T", row -> generateRows(row.getElements(0)));
+        "string_to_table(text, text, text?) text", row -> SetFunction.copyRows(listFields(row)));
+    registry.addSetFunction("unnest(T[]) T", ArrayFunctions::generateElements);
     registry.addSetFunction(
         "generate_subscripts(T[], int4) int4",
         row ->
-            SeriesFunctions.createSeries(
-                1, row.getInt(1) == 1 ? countElements(row) : 0, 1, index -> index + 1));
+            SeriesFunctions.createProgression(1, row.getInt(1) == 1 ? countElements(row) : 0, 1));
   }
 
-  static SetFunction.Generator generateRows(FlatVector values) {
+  private static SetFunction.Generator generateElements(Row row) {
     return new SetFunction.Generator() {
-      private int nextRow;
+      private SetFunction.@Nullable Generator partial;
 
       @Override
-      public boolean appendNext(FlatVector target) {
-        boolean hasNext = nextRow < values.getRowCount();
-        if (hasNext) {
-          target.appendRow(values, nextRow++);
+      public void appendValues(FlatVector target, int maxRowCount) {
+        if (partial == null && countElements(row) < maxRowCount - target.getRowCount()) {
+          ArrayCodec.appendElements(row.getData(0), row.getStart(0), target);
+          return;
         }
-        return hasNext;
+        if (partial == null) {
+          partial = SetFunction.copyRows(row.getElements(0));
+        }
+        partial.appendValues(target, maxRowCount);
       }
     };
   }
@@ -121,7 +125,7 @@ final class ArrayFunctions {
     if (row.getLong(1) < 1 || row.getLong(1) > countElements(row)) {
       row.returnNull();
     } else {
-      row.returnRow(row.getElements(0), row.getInt(1) - 1);
+      ArrayCodec.appendElement(row.getData(0), row.getStart(0), row.getInt(1) - 1, row.getResult());
     }
   }
 

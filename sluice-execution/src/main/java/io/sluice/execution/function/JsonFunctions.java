@@ -1,6 +1,7 @@
 package io.sluice.execution.function;
 
 import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.text.JsonScanner;
 import io.sluice.columnar.text.JsonTree;
 import io.sluice.runtime.error.QueryException;
@@ -148,29 +149,22 @@ final class JsonFunctions {
 
   private static SetFunction.Generator generateValues(Row row, char bracket) {
     JsonScanner scanner = openContainer(row, bracket);
-    return target -> {
-      boolean found = scanner.advanceItem();
-      if (found) {
-        JsonExtraction.appendValue(
-            row.getData(0),
-            scanner.getValueStart(),
-            scanner.getValueEnd(),
-            row.getCall().getResultType(),
-            (BytesVector) target);
-      }
-      return found;
-    };
+    DataType type = row.getCall().getResultType();
+    return SetFunction.iterateValues(
+        scanner::advanceItem,
+        target ->
+            JsonExtraction.appendValue(
+                row.getData(0),
+                scanner.getValueStart(),
+                scanner.getValueEnd(),
+                type,
+                (BytesVector) target));
   }
 
   private static SetFunction.Generator generateKeys(Row row) {
     JsonScanner scanner = openContainer(row, '{');
-    return target -> {
-      boolean found = scanner.advanceItem();
-      if (found) {
-        ((BytesVector) target).appendText(scanner.getKey());
-      }
-      return found;
-    };
+    return SetFunction.iterateValues(
+        scanner::advanceItem, target -> ((BytesVector) target).appendText(scanner.getKey()));
   }
 
   /** At the top level only, an array also contains each of its scalar elements. */

@@ -1,6 +1,7 @@
 package io.sluice.execution.function;
 
 import io.sluice.columnar.text.TextBuffer;
+import io.sluice.columnar.text.Utf8;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.util.ArrayList;

@@ -4,6 +4,7 @@ import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.ValueOrder;
+import io.sluice.execution.regex.Regex;
 import java.util.List;
 import java.util.function.Function;
 
@@ -78,8 +79,14 @@ final class QuantifiedComparisons {
 
   private static ElementTest createRegexTest(String flags, boolean negated) {
     return (row, elements, index) ->
-        getPattern(row, elements, index, Regex.class, text -> new Regex(text, flags))
-                .matchesArgument(row)
+        RegexFunctions.matchText(
+                row,
+                getPattern(
+                    row,
+                    elements,
+                    index,
+                    Regex.class,
+                    text -> RegexFunctions.compileRegex(row, text, flags)))
             != negated;
   }
 

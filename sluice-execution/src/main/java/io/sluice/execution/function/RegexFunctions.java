@@ -1,12 +1,11 @@
 package io.sluice.execution.function;
 
-import com.google.re2j.Matcher;
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.FlatVector;
-import io.sluice.columnar.Value;
-import io.sluice.columnar.Values;
-import java.util.Objects;
+import io.sluice.columnar.text.TextBuffer;
+import io.sluice.columnar.text.Utf8;
+import io.sluice.execution.regex.Regex;
 import java.util.function.Function;
 
 /**
@@ -22,16 +21,18 @@ final class RegexFunctions {
     addOperator(registry, "!~*", "i", true);
     Function<Row, Regex> similarCompiler =
         row ->
-            new Regex(
-                RegexTranslator.convertSimilarPattern(row.getText(1), row.getText(2, "\\")), "");
+            compileRegex(
+                row,
+                Regex.convertSimilarPattern(
+                    row.getText(1), LikePattern.parseEscape(row.getText(2, "\\"))),
+                "");
     registry.addRowFunction(
         "similar_to(text, text, text?) bool",
         row ->
-            row.returnBoolean(
-                row.getPrepared(1, 2, Regex.class, similarCompiler).matchesArgument(row)));
+            row.returnBoolean(matchText(row, row.getPrepared(1, 2, Regex.class, similarCompiler))));
     registry.addRowFunction(
         "regexp_like(text, text, text?) bool",
-        row -> row.returnBoolean(getRegex(row, 2).matchesArgument(row)));
+        row -> row.returnBoolean(matchText(row, getRegex(row, 2))));
     registry.addRowFunction("substring(text, text) text", row -> findSubstring(row, true));
     registry.addRowFunction("regexp_substr(text, text) text", row -> findSubstring(row, false));
     registry.addRowFunction("regexp_instr(text, text) int4", RegexFunctions::findPosition);
@@ -45,16 +46,24 @@ final class RegexFunctions {
         "regexp_split_to_array(text, text, text?) text[]", row -> row.returnArray(splitText(row)));
     registry.addSetFunction(
         "regexp_split_to_table(text, text, text?) text",
-        row -> ArrayFunctions.generateRows(splitText(row)));
+        row -> SetFunction.copyRows(splitText(row)));
+  }
+
+  static Regex compileRegex(Row row, String pattern, String flags) {
+    return new Regex(pattern, flags, row.getCall()::chargeWork);
+  }
+
+  static boolean matchText(Row row, Regex regex) {
+    return regex.matches(row.getData(0), row.getStart(0), row.getEnd(0));
   }
 
   private static void addOperator(Registry registry, String symbol, String flags, boolean negated) {
-    Function<Row, Regex> compiler = row -> new Regex(row.getText(1), flags);
+    Function<Row, Regex> compiler = row -> compileRegex(row, row.getText(1), flags);
     registry.addRowFunction(
         symbol + "(text, text) bool",
         row ->
             row.returnBoolean(
-                row.getPrepared(1, 1, Regex.class, compiler).matchesArgument(row) != negated));
+                matchText(row, row.getPrepared(1, 1, Regex.class, compiler)) != negated));
   }
 
   private static Regex getRegex(Row row, int flagsIndex) {
@@ -62,123 +71,132 @@ final class RegexFunctions {
         1,
         flagsIndex,
         Regex.class,
-        current -> new Regex(current.getText(1), current.getText(flagsIndex, "")));
+        current -> compileRegex(current, current.getText(1), current.getText(flagsIndex, "")));
+  }
+
+  private static boolean findFirstMatch(Row row, Regex regex) {
+    return regex.findFirst(row.getData(0), row.getStart(0), row.getEnd(0));
   }
 
   private static void findSubstring(Row row, boolean prefersGroup) {
-    Matcher matcher = getRegex(row, 2).createMatcher(row);
-    row.returnText(
-        matcher.find() ? matcher.group(prefersGroup && matcher.groupCount() > 0 ? 1 : 0) : null);
-  }
-
-  private static void findPosition(Row row) {
-    Matcher matcher = getRegex(row, 2).createMatcher(row);
-    row.returnLong(matcher.find() ? row.getText(0).codePointCount(0, matcher.start()) + 1L : 0);
-  }
-
-  private static void countMatches(Row row) {
-    int count = 0;
-    for (Matcher matcher = getRegex(row, 2).createMatcher(row); findNextMatch(row, matcher); ) {
-      count++;
-    }
-    row.returnLong(count);
-  }
-
-  /** A search may read to the end of the text before it settles on a short match. */
-  private static boolean findNextMatch(Row row, Matcher matcher) {
-    row.getCall().chargeWork(1 + row.getLength(0) / 16);
-    return matcher.find();
-  }
-
-  private static void findGroups(Row row) {
-    Matcher matcher = getRegex(row, 2).createMatcher(row);
-    if (matcher.find()) {
-      row.returnArray(listGroups(row, matcher));
+    Regex regex = getRegex(row, 2);
+    if (findFirstMatch(row, regex)) {
+      appendGroup(
+          row,
+          regex,
+          prefersGroup && regex.getGroupCount() > 0 ? 1 : 0,
+          (BytesVector) row.getResult());
     } else {
       row.returnNull();
     }
   }
 
-  private static FlatVector listGroups(Row row, Matcher matcher) {
+  private static void findPosition(Row row) {
+    Regex regex = getRegex(row, 2);
+    row.returnLong(
+        findFirstMatch(row, regex)
+            ? Utf8.countCharacters(row.getData(0), row.getStart(0), regex.getStart(0)) + 1L
+            : 0);
+  }
+
+  private static void countMatches(Row row) {
+    Regex regex = getRegex(row, 2);
+    int count = 0;
+    for (boolean found = findFirstMatch(row, regex); found; found = regex.findNext()) {
+      count++;
+    }
+    row.returnLong(count);
+  }
+
+  private static void findGroups(Row row) {
+    Regex regex = getRegex(row, 2);
+    if (findFirstMatch(row, regex)) {
+      row.returnArray(listGroups(row, regex));
+    } else {
+      row.returnNull();
+    }
+  }
+
+  private static FlatVector listGroups(Row row, Regex regex) {
     BytesVector groups = (BytesVector) row.startElements();
-    for (int index = Math.min(1, matcher.groupCount()); index <= matcher.groupCount(); index++) {
-      String group = matcher.group(index);
-      groups.appendValue(group == null ? Values.NULL : Value.fromText(group));
+    for (int group = Math.min(1, regex.getGroupCount()); group <= regex.getGroupCount(); group++) {
+      appendGroup(row, regex, group, groups);
+      row.checkResultSize(groups.getDataLength());
     }
     return groups;
   }
 
+  private static void appendGroup(Row row, Regex regex, int group, BytesVector target) {
+    if (regex.getStart(group) < 0) {
+      target.appendNull();
+    } else {
+      target.appendBytes(
+          row.getData(0), regex.getStart(group), regex.getEnd(group) - regex.getStart(group));
+    }
+  }
+
   private static SetFunction.Generator generateMatches(Row row) {
     Regex regex = getRegex(row, 2);
-    Matcher matcher = regex.createMatcher(row);
     return new SetFunction.Generator() {
-      private boolean searches = true;
+      private boolean found = findFirstMatch(row, regex);
 
       @Override
-      public boolean appendNext(FlatVector target) {
-        if (!searches || !findNextMatch(row, matcher)) {
-          return false;
+      public void appendValues(FlatVector target, int maxRowCount) {
+        for (;
+            found && target.getRowCount() < maxRowCount;
+            found = regex.isGlobal() && regex.findNext()) {
+          FlatVector groups = listGroups(row, regex);
+          ArrayCodec.appendArray(groups, 0, groups.getRowCount(), (BytesVector) target);
         }
-        searches = regex.isGlobal();
-        FlatVector groups = listGroups(row, matcher);
-        ArrayCodec.appendArray(groups, 0, groups.getRowCount(), (BytesVector) target);
-        return true;
       }
     };
   }
 
   private static void replaceMatches(Row row) {
     Regex regex = getRegex(row, 3);
-    Matcher matcher = regex.createMatcher(row);
-    if (!matcher.find()) {
-      row.returnArgument(0);
-      return;
+    TextBuffer buffer = row.startBuffer();
+    int copiedEnd = row.getStart(0);
+    for (boolean found = findFirstMatch(row, regex);
+        found;
+        found = regex.isGlobal() && regex.findNext()) {
+      buffer.appendBytes(row.getData(0), copiedEnd, regex.getStart(0) - copiedEnd);
+      appendReplacement(row, regex, buffer);
+      copiedEnd = regex.getEnd(0);
     }
-    String text = row.getText(0);
-    String replacement = row.getText(2);
-    StringBuilder replaced = new StringBuilder();
-    int copiedEnd = 0;
-    do {
-      replaced.append(text, copiedEnd, matcher.start());
-      appendReplacement(row, replacement, matcher, replaced);
-      copiedEnd = matcher.end();
-    } while (regex.isGlobal() && findNextMatch(row, matcher));
-    row.returnText(replaced.append(text, copiedEnd, text.length()).toString());
+    buffer.appendBytes(row.getData(0), copiedEnd, row.getEnd(0) - copiedEnd);
+    row.returnBuffer();
   }
 
-  private static void appendReplacement(
-      Row row, String replacement, Matcher matcher, StringBuilder target) {
-    for (int index = 0; index < replacement.length(); index++) {
-      char character = replacement.charAt(index);
-      int group =
-          character == '\\' && index + 1 < replacement.length()
-              ? "&123456789".indexOf(replacement.charAt(index + 1))
-              : -1;
-      if (group >= 0) {
-        target.append(
-            group <= matcher.groupCount()
-                ? Objects.requireNonNullElse(matcher.group(group), "")
-                : "");
-      } else {
-        target.append(character);
+  private static void appendReplacement(Row row, Regex regex, TextBuffer target) {
+    byte[] replacement = row.getData(2);
+    row.getCall().chargeWork(row.getLength(2));
+    for (int index = row.getStart(2), end = row.getEnd(2); index < end; index++) {
+      int escaped = replacement[index] == '\\' && index + 1 < end ? replacement[index + 1] : 0;
+      int group = "&123456789".indexOf(escaped);
+      if (group < 0) {
+        target.appendByte(replacement[index]);
+      } else if (group <= regex.getGroupCount() && regex.getStart(group) >= 0) {
+        target.appendBytes(
+            row.getData(0), regex.getStart(group), regex.getEnd(group) - regex.getStart(group));
+        row.checkResultSize(target.getLength());
       }
-      index += group >= 0 || replacement.startsWith("\\\\", index) ? 1 : 0;
-      row.checkResultSize(target.length());
+      index += group >= 0 || escaped == '\\' ? 1 : 0;
     }
+    row.checkResultSize(target.getLength());
   }
 
   /** An empty match at either end, or directly after the previous match, does not split. */
   private static FlatVector splitText(Row row) {
-    String text = row.getText(0);
+    Regex regex = getRegex(row, 2);
     BytesVector fields = (BytesVector) row.startElements();
-    int fieldStart = 0;
-    for (Matcher matcher = getRegex(row, 2).createMatcher(row); findNextMatch(row, matcher); ) {
-      if (matcher.start() < text.length() && matcher.end() > fieldStart) {
-        fields.appendText(text.substring(fieldStart, matcher.start()));
-        fieldStart = matcher.end();
+    int fieldStart = row.getStart(0);
+    for (boolean found = findFirstMatch(row, regex); found; found = regex.findNext()) {
+      if (regex.getStart(0) < row.getEnd(0) && regex.getEnd(0) > fieldStart) {
+        fields.appendBytes(row.getData(0), fieldStart, regex.getStart(0) - fieldStart);
+        fieldStart = regex.getEnd(0);
       }
     }
-    fields.appendText(text.substring(fieldStart));
+    fields.appendBytes(row.getData(0), fieldStart, row.getEnd(0) - fieldStart);
     return fields;
   }
 }

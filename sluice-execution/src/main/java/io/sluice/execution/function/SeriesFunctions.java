@@ -39,22 +39,47 @@ final class SeriesFunctions {
       private boolean ended = Long.compare(start, stop) == direction;
 
       @Override
-      public boolean appendNext(FlatVector target) {
-        if (ended) {
-          return false;
+      public void appendValues(FlatVector target, int maxRowCount) {
+        while (!ended && target.getRowCount() < maxRowCount) {
+          long value = next;
+          ((Int64Vector) target).appendLong(value);
+          next = successor.applyAsLong(value);
+          ended = Long.compare(next, stop) == direction || Long.compare(next, value) != direction;
         }
-        long value = next;
-        ((Int64Vector) target).appendLong(value);
-        next = successor.applyAsLong(value);
-        ended = Long.compare(next, stop) == direction || Long.compare(next, value) != direction;
-        return true;
+      }
+    };
+  }
+
+  /** Creates the integers from {@code start} to {@code stop} that are {@code step} apart. */
+  static SetFunction.Generator createProgression(long start, long stop, long step) {
+    checkDirection(Long.signum(step));
+    return new SetFunction.Generator() {
+      private long next = start;
+      private boolean ended = Long.compare(start, stop) == Long.signum(step);
+
+      @Override
+      public void appendValues(FlatVector target, int maxRowCount) {
+        if (ended) {
+          return;
+        }
+        long stepCount = Long.divideUnsigned(step > 0 ? stop - next : next - stop, Math.abs(step));
+        int capacity = maxRowCount - target.getRowCount();
+        ended = Long.compareUnsigned(stepCount, capacity) < 0;
+        int count = ended ? (int) stepCount + 1 : capacity;
+        int firstRow = target.extendRows(count);
+        long[] values = ((Int64Vector) target).getValues();
+        long first = next;
+        for (int index = 0; index < count; index++) {
+          values[firstRow + index] = first + index * step;
+        }
+        next += count * step;
       }
     };
   }
 
   private static SetFunction.Generator generateIntegers(Row row) {
-    long step = row.getArgumentCount() > 2 ? row.getLong(2) : 1;
-    return createSeries(row.getLong(0), row.getLong(1), Long.signum(step), value -> value + step);
+    return createProgression(
+        row.getLong(0), row.getLong(1), row.getArgumentCount() > 2 ? row.getLong(2) : 1);
   }
 
   private static SetFunction.Generator generateDecimals(Row row) {
@@ -66,7 +91,9 @@ final class SeriesFunctions {
                 row.getDecimal(0), value -> value.compareTo(stop) != step.signum(), step::add)
             .iterator();
     DataType type = row.getCall().getResultType();
-    return SetFunction.iterateValues(values, value -> Decimals.fromBigDecimal(value, type));
+    return SetFunction.iterateValues(
+        values::hasNext,
+        target -> target.appendValue(Decimals.fromBigDecimal(values.next(), type)));
   }
 
   private static void checkDirection(int direction) {

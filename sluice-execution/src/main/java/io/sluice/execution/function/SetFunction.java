@@ -1,9 +1,8 @@
 package io.sluice.execution.function;
 
 import io.sluice.columnar.FlatVector;
-import io.sluice.columnar.Value;
-import java.util.Iterator;
-import java.util.function.Function;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** A function that returns any number of values for one row of non-NULL arguments. */
 @FunctionalInterface
@@ -11,21 +10,36 @@ public interface SetFunction {
   /** Reads the arguments in {@code row}. The generator is valid until the row moves. */
   Generator createGenerator(Row row);
 
-  /** Returns a generator of the values to which {@code converter} maps {@code items}. */
-  static <T> Generator iterateValues(Iterator<T> items, Function<T, Value> converter) {
-    return target -> {
-      boolean hasNext = items.hasNext();
-      if (hasNext) {
-        target.appendValue(converter.apply(items.next()));
-      }
-      return hasNext;
-    };
-  }
-
   /** The values of one call. */
   @FunctionalInterface
   interface Generator {
-    /** Appends the next value to {@code target}, or returns false if none remains. */
-    boolean appendNext(FlatVector target);
+    /**
+     * Appends values until {@code target} has {@code maxRowCount} rows. If it has fewer afterwards,
+     * no value remains and no further call follows.
+     */
+    void appendValues(FlatVector target, int maxRowCount);
+  }
+
+  /** Returns a generator that calls {@code appender} for as long as {@code advancer} is true. */
+  static Generator iterateValues(BooleanSupplier advancer, Consumer<FlatVector> appender) {
+    return (target, maxRowCount) -> {
+      while (target.getRowCount() < maxRowCount && advancer.getAsBoolean()) {
+        appender.accept(target);
+      }
+    };
+  }
+
+  /** Returns a generator of the rows of {@code values}. */
+  static Generator copyRows(FlatVector values) {
+    return new Generator() {
+      private int nextRow;
+
+      @Override
+      public void appendValues(FlatVector target, int maxRowCount) {
+        int count = Math.min(values.getRowCount() - nextRow, maxRowCount - target.getRowCount());
+        target.appendRange(values, nextRow, count);
+        nextRow += count;
+      }
+    };
   }
 }

@@ -5,6 +5,7 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.text.TextBuffer;
+import io.sluice.columnar.text.Utf8;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.util.Arrays;

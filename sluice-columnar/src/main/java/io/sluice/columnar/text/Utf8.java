@@ -1,16 +1,15 @@
-package io.sluice.execution.function;
+package io.sluice.columnar.text;
 
 import io.sluice.columnar.LittleEndian;
-import io.sluice.columnar.text.TextBuffer;
 import java.nio.charset.StandardCharsets;
 
 /** Character positions in UTF-8 bytes. */
-final class Utf8 {
+public final class Utf8 {
   private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
 
   private Utf8() {}
 
-  static boolean isAscii(byte[] data, int start, int end) {
+  public static boolean isAscii(byte[] data, int start, int end) {
     long bits = 0;
     int index = start;
     for (; index + Long.BYTES <= end; index += Long.BYTES) {
@@ -22,7 +21,7 @@ final class Utf8 {
     return (bits & HIGH_BITS) == 0;
   }
 
-  static int countCharacters(byte[] data, int start, int end) {
+  public static int countCharacters(byte[] data, int start, int end) {
     int count = end - start;
     int index = start;
     for (; index + Long.BYTES <= end; index += Long.BYTES) {
@@ -35,10 +34,28 @@ final class Utf8 {
     return count;
   }
 
+  /** Returns the code point at {@code offset}, which is before {@code end}. */
+  public static int decodeCharacter(byte[] data, int offset, int end) {
+    int first = data[offset];
+    if (first >= 0) {
+      return first;
+    }
+    int length = Math.min(Integer.numberOfLeadingZeros(~first << 24), 4);
+    int character = first & (0x7F >> length);
+    for (int index = offset + 1; index < Math.min(offset + length, end); index++) {
+      character = (character << 6) | (data[index] & 0x3F);
+    }
+    // Malformed bytes must not decode to ASCII, which callers take to be one byte long.
+    return character < 0x80 ? 0xFFFD : character;
+  }
+
   /** Returns the offset {@code count} characters after {@code start}, at most {@code end}. */
-  static int skipCharacters(byte[] data, int start, int end, long count) {
+  public static int skipCharacters(byte[] data, int start, int end, long count) {
     if (count >= end - start) {
       return end;
+    }
+    if (count > 1 && isAscii(data, start, start + (int) count)) {
+      return start + (int) count;
     }
     int index = start;
     for (long remaining = count; remaining > 0 && index < end; remaining--) {
@@ -50,7 +67,7 @@ final class Utf8 {
   }
 
   /** Returns the offset {@code count} characters before {@code end}, at least {@code start}. */
-  static int skipCharactersBackward(byte[] data, int start, int end, long count) {
+  public static int skipCharactersBackward(byte[] data, int start, int end, long count) {
     int index = end;
     for (long remaining = count; remaining > 0 && index > start; remaining--) {
       do {
@@ -61,7 +78,7 @@ final class Utf8 {
   }
 
   /** Appends the text with each character mapped to upper or lower case. */
-  static void appendConverted(
+  public static void appendConverted(
       byte[] data, int start, int end, boolean uppercase, TextBuffer target) {
     if (isAscii(data, start, end)) {
       int offset = target.getLength();
@@ -78,7 +95,7 @@ final class Utf8 {
   }
 
   /** Converts the case of ASCII text, eight bytes at a time. */
-  static void convertAscii(
+  public static void convertAscii(
       byte[] data, int start, int end, boolean uppercase, byte[] target, int offset) {
     int first = uppercase ? 'a' : 'A';
     long toFirst = (0x80L - first) * (HIGH_BITS >>> 7);

@@ -1,0 +1,119 @@
+package io.sluice.execution.regex;
+
+import io.sluice.columnar.text.Utf8;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+
+/** A compiled regular expression, with the state of its last search. Not thread-safe. */
+public final class Regex {
+  private final LazyDfa dfa;
+  private final Backtracker backtracker;
+  private final int groupCount;
+  private final boolean global;
+  private byte[] data = {};
+  private int start;
+  private int end;
+
+  /**
+   * Compiles {@code pattern} with PostgreSQL's single-letter {@code flags}.
+   *
+   * @param workMeter receives the work done, in steps of about 10 ns, and may throw to end it
+   */
+  public Regex(String pattern, String flags, LongConsumer workMeter) {
+    workMeter.accept(200L * pattern.length());
+    RegexParser parser = new RegexParser(pattern, flags);
+    RegexNode root = parser.parsePattern();
+    RegexProgram program = new RegexProgram(root);
+    workMeter.accept(50L * program.getInstructionCount());
+    groupCount = parser.getGroupCount();
+    global = flags.contains("g");
+    dfa = new LazyDfa(program, workMeter);
+    backtracker =
+        new Backtracker(program, groupCount, findGreediness(root).orElse(true), workMeter);
+  }
+
+  /** Returns the regular expression that is equivalent to a SIMILAR TO pattern. */
+  public static String convertSimilarPattern(String pattern, int escapeCharacter) {
+    StringBuilder regex = new StringBuilder("^(?:");
+    boolean escaped = false;
+    boolean inClass = false;
+    for (int character : pattern.codePoints().toArray()) {
+      String text = Character.toString(character);
+      if (escaped || character == escapeCharacter) {
+        regex.append(escaped ? "\\" + text : "");
+        escaped = !escaped;
+      } else if (inClass || character == '[') {
+        regex.append(character == '\\' ? "\\\\" : text);
+        inClass = character != ']' || regex.charAt(regex.length() - 2) == ':';
+      } else {
+        regex.append(
+            switch (character) {
+              case '%' -> ".*";
+              case '_' -> ".";
+              case '(' -> "(?:";
+              case '\\', '.', '^', '$' -> "\\" + text;
+              default -> text;
+            });
+      }
+    }
+    return regex.append(")$").toString();
+  }
+
+  /** Returns whether the flags ask for all matches. */
+  public boolean isGlobal() {
+    return global;
+  }
+
+  public int getGroupCount() {
+    return groupCount;
+  }
+
+  /** Returns whether there is a match within the UTF-8 text {@code data[start, end)}. */
+  public boolean matches(byte[] data, int start, int end) {
+    return dfa.matches(data, start, end);
+  }
+
+  /** Like {@link #matches}, and makes the bounds of the first match available. */
+  public boolean findFirst(byte[] data, int start, int end) {
+    this.data = data;
+    this.start = start;
+    this.end = end;
+    return dfa.matches(data, start, end) && backtracker.findMatch(data, start, end, start);
+  }
+
+  /** After a match, finds the next one that does not overlap it. */
+  public boolean findNext() {
+    int from = getEnd(0);
+    if (from == getStart(0)) {
+      if (from == end) {
+        return false;
+      }
+      from = Utf8.skipCharacters(data, from, end, 1);
+    }
+    return backtracker.findMatch(data, start, end, from);
+  }
+
+  /** Returns the offset of a group, or -1 if it took no part. Group 0 is the whole match. */
+  public int getStart(int group) {
+    return backtracker.getBound(2 * group);
+  }
+
+  public int getEnd(int group) {
+    return backtracker.getBound(2 * group + 1);
+  }
+
+  /** In PostgreSQL the first quantifier decides whether the whole match is longest or shortest. */
+  private static Optional<Boolean> findGreediness(RegexNode node) {
+    return switch (node) {
+      case RegexNode.Alternatives _ -> Optional.of(true);
+      case RegexNode.Group group -> findGreediness(group.content());
+      case RegexNode.Sequence sequence ->
+          sequence.items().stream().flatMap(item -> findGreediness(item).stream()).findFirst();
+      case RegexNode.Repetition repetition ->
+          repetition.minimum() == repetition.maximum()
+              ? findGreediness(repetition.operand())
+              : Optional.of(repetition.greedy());
+      default -> Optional.empty();
+    };
+  }
+}
