@@ -47,6 +47,10 @@ final class ClusterCommand {
       throws Exception {
     LocalCluster cluster = state.openCluster();
     cluster.checkNotRunning();
+    common.validateOptions();
+    if (common.profile == CommonOptions.Profile.SMALL) {
+      AotCacheCommand.createIfMissing(spec.commandLine().getErr());
+    }
     List<NodeDefinition> nodes = options.defineNodes(common, listCommonArguments());
     cluster.startCluster(nodes);
     PrintWriter output = spec.commandLine().getOut();

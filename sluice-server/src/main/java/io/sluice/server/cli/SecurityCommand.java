@@ -55,7 +55,7 @@ final class SecurityCommand {
               paramLabel = "HOST",
               description = "Names and addresses by which clients reach the coordinators.")
           @Nullable List<String> extraHosts)
-      throws IOException, GeneralSecurityException {
+      throws IOException, GeneralSecurityException, InterruptedException {
     SecurityDirectory files = options.getFiles();
     if (Files.exists(files.getNodeKey()) || Files.exists(files.getUserFile())) {
       throw new ConfigurationException(

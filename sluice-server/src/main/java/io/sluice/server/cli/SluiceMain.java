@@ -24,7 +24,8 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       ClusterCommand.class,
       QueryCommand.class,
-      SecurityCommand.class
+      SecurityCommand.class,
+      AotCacheCommand.class
     })
 public final class SluiceMain {
   @Option(

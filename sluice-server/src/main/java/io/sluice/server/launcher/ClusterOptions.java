@@ -87,7 +87,6 @@ public final class ClusterOptions {
    */
   public List<NodeDefinition> defineNodes(CommonOptions common, List<String> commonArguments) {
     validateOptions();
-    common.validateOptions();
     PortAllocator ports = new PortAllocator(common.listenAddress);
     int[] coordinatorPorts = new int[coordinatorCount];
     List<String> coordinatorAddresses = new ArrayList<>(remoteCoordinatorAddresses);

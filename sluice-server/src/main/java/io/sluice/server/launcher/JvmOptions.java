@@ -13,7 +13,14 @@ public final class JvmOptions {
   /** Below this heap size the serial collector's pauses are short, and it needs no side tables. */
   private static final long SERIAL_COLLECTOR_HEAP_BYTES = 512 * ByteSize.MEBIBYTE;
 
+  /** The system property in which {@code bin/sluice} names the directory that holds lib/. */
+  static final String BUILD_PROPERTY = "sluice.build";
+
   private JvmOptions() {}
+
+  static String getJavaExecutable() {
+    return Path.of(System.getProperty("java.home"), "bin", "java").toString();
+  }
 
   /** Returns the options that precede the main class, the class path included. */
   public static List<String> createOptions(
@@ -30,7 +37,10 @@ public final class JvmOptions {
         "-XX:+UseCompactObjectHeaders",
         "-XX:+ExitOnOutOfMemoryError",
         "-XX:-UsePerfData",
+        // Netty passes TLS keys through a key store that exists only in memory.
+        "-Dkeystore.pkcs12.keyPbeIterationCount=1",
         "-Dio.netty.leakDetection.level=disabled");
+    options.addAll(AotCache.listJvmOptions(layout.heapBytes()));
     if (profile == CommonOptions.Profile.SMALL) {
       Collections.addAll(
           options,
@@ -38,6 +48,9 @@ public final class JvmOptions {
           "-Xms24m",
           "-Xmn12m",
           "-XX:ReservedCodeCacheSize=48m",
+          // Relocating the class archive would give each process a private copy of it.
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:ArchiveRelocationMode=0",
           "-XX:CICompilerCount=2",
           "-XX:ActiveProcessorCount=" + threadCount,
           "-XX:TrimNativeHeapInterval=5000");
@@ -69,7 +82,7 @@ public final class JvmOptions {
 
   /** Returns the jars of the build that {@code bin/sluice} selected, else this JVM's class path. */
   private static String getClassPath() {
-    String buildDirectory = System.getProperty("sluice.build");
+    String buildDirectory = System.getProperty(BUILD_PROPERTY);
     return buildDirectory == null
         ? System.getProperty("java.class.path")
         : Path.of(buildDirectory, "lib") + "/*";

@@ -80,7 +80,7 @@ public final class NodeProcess {
     if (Files.isExecutable(SETSID)) {
       command.add(SETSID.toString());
     }
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(JvmOptions.getJavaExecutable());
     command.add(getMarker());
     command.addAll(definition.jvmOptions());
     command.addAll(List.of("io.sluice.server.cli.SluiceMain", "node"));

@@ -1,119 +1,98 @@
 package io.sluice.server.security;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
 import io.netty.util.NetUtil;
+import io.sluice.server.config.ConfigurationException;
 import java.io.IOException;
-import java.math.BigInteger;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyPair;
-import java.security.KeyPairGenerator;
-import java.security.PublicKey;
-import java.security.SecureRandom;
-import java.security.spec.ECGenParameterSpec;
-import java.time.Duration;
-import java.time.Instant;
+import java.security.KeyStore;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
-import java.util.Date;
-import org.bouncycastle.asn1.x500.X500Name;
-import org.bouncycastle.asn1.x509.BasicConstraints;
-import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
-import org.bouncycastle.asn1.x509.Extension;
-import org.bouncycastle.asn1.x509.GeneralName;
-import org.bouncycastle.asn1.x509.GeneralNames;
-import org.bouncycastle.asn1.x509.KeyPurposeId;
-import org.bouncycastle.asn1.x509.KeyUsage;
-import org.bouncycastle.cert.X509v3CertificateBuilder;
-import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
-import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.operator.OperatorCreationException;
-import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import java.util.Collections;
+import java.util.List;
+import java.util.UUID;
 
 /**
- * Creates a certificate authority and the one node certificate that it signs. The authority's key
- * is never stored, so nothing else can be issued under it.
+ * Creates a certificate authority and the one node certificate that it signs, with the JDK's
+ * keytool. The authority's key is discarded, so nothing else can be issued under it.
  */
 public final class CertificateGenerator {
-  private static final X500Name AUTHORITY_NAME = new X500Name("CN=Sluice cluster authority");
-  private static final Duration VALIDITY = Duration.ofDays(3650);
-  private static final Duration CLOCK_SKEW = Duration.ofDays(1);
+  private static final String PASSWORD_VARIABLE = "KEY_STORE_PASSWORD";
 
-  private final KeyPair authorityKeys;
+  private final Path keyStoreFile;
+  private final String password = UUID.randomUUID().toString();
 
-  private CertificateGenerator() throws GeneralSecurityException {
-    authorityKeys = generateKeys();
+  private CertificateGenerator(Path keyStoreFile) {
+    this.keyStoreFile = keyStoreFile;
   }
 
   /** Writes the certificates and the node key. Clients may verify any of {@code hosts}. */
   public static void writeCertificates(SecurityDirectory files, Collection<String> hosts)
-      throws IOException, GeneralSecurityException {
-    CertificateGenerator generator = new CertificateGenerator();
-    KeyPair nodeKeys = generateKeys();
-    X509v3CertificateBuilder authority =
-        generator
-            .createBuilder(AUTHORITY_NAME, generator.authorityKeys.getPublic())
-            .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
-            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-    GeneralName[] names =
-        hosts.stream().map(CertificateGenerator::createName).toArray(GeneralName[]::new);
-    KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
-    X509v3CertificateBuilder node =
-        generator
-            .createBuilder(new X500Name("CN=Sluice node"), nodeKeys.getPublic())
-            .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
-            .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
-            .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
-            .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
-    Files.writeString(files.getAuthorityCertificate(), generator.signCertificate(authority));
-    Files.writeString(files.getNodeCertificate(), generator.signCertificate(node));
-    SecurityDirectory.writeSecret(
-        files.getNodeKey(), formatPem("PRIVATE KEY", nodeKeys.getPrivate().getEncoded()));
-  }
-
-  private static KeyPair generateKeys() throws GeneralSecurityException {
-    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-    generator.initialize(new ECGenParameterSpec("secp256r1"));
-    return generator.generateKeyPair();
-  }
-
-  private static GeneralName createName(String host) {
-    boolean isAddress = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
-    return new GeneralName(isAddress ? GeneralName.iPAddress : GeneralName.dNSName, host);
-  }
-
-  private X509v3CertificateBuilder createBuilder(X500Name subject, PublicKey key)
-      throws IOException, GeneralSecurityException {
-    Instant now = Instant.now();
-    JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
-    return new JcaX509v3CertificateBuilder(
-            AUTHORITY_NAME,
-            new BigInteger(120, new SecureRandom()),
-            Date.from(now.minus(CLOCK_SKEW)),
-            Date.from(now.plus(VALIDITY)),
-            subject,
-            key)
-        .addExtension(
-            Extension.subjectKeyIdentifier, false, identifiers.createSubjectKeyIdentifier(key))
-        .addExtension(
-            Extension.authorityKeyIdentifier,
-            false,
-            identifiers.createAuthorityKeyIdentifier(authorityKeys.getPublic()));
-  }
-
-  private String signCertificate(X509v3CertificateBuilder builder)
-      throws IOException, GeneralSecurityException {
+      throws IOException, GeneralSecurityException, InterruptedException {
+    Path keyStoreFile = files.directory().resolve("." + UUID.randomUUID() + ".p12");
     try {
-      var signer = new JcaContentSignerBuilder("SHA256withECDSA").build(authorityKeys.getPrivate());
-      return formatPem("CERTIFICATE", builder.build(signer).getEncoded());
-    } catch (OperatorCreationException e) {
-      throw new GeneralSecurityException(e);
+      new CertificateGenerator(keyStoreFile).generateFiles(files, hosts);
+    } finally {
+      Files.deleteIfExists(keyStoreFile);
     }
   }
 
+  private void generateFiles(SecurityDirectory files, Collection<String> hosts)
+      throws IOException, GeneralSecurityException, InterruptedException {
+    String names = hosts.stream().map(CertificateGenerator::formatName).collect(joining(","));
+    generateKeyPair("authority", "-ext", "bc:critical=ca:true,pathlen:0", "-ext", "ku=keyCertSign");
+    generateKeyPair(
+        "node",
+        "-signer",
+        "authority",
+        "-ext",
+        "eku=serverAuth,clientAuth",
+        "-ext",
+        "san=" + names);
+    KeyStore keys = KeyStore.getInstance(keyStoreFile.toFile(), password.toCharArray());
+    Files.writeString(
+        files.getAuthorityCertificate(),
+        formatPem("CERTIFICATE", keys.getCertificate("authority").getEncoded()));
+    Files.writeString(
+        files.getNodeCertificate(),
+        formatPem("CERTIFICATE", keys.getCertificate("node").getEncoded()));
+    SecurityDirectory.writeSecret(
+        files.getNodeKey(),
+        formatPem("PRIVATE KEY", keys.getKey("node", password.toCharArray()).getEncoded()));
+  }
+
+  private void generateKeyPair(String alias, String... options)
+      throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    Collections.addAll(command, "-genkeypair", "-keyalg", "EC", "-groupname", "secp256r1");
+    // Validity starts a day early, for machines whose clocks are behind.
+    Collections.addAll(command, "-startdate", "-1d", "-validity", "3650");
+    Collections.addAll(command, "-alias", alias, "-dname", "CN=Sluice " + alias);
+    Collections.addAll(command, "-keystore", keyStoreFile.toString());
+    Collections.addAll(command, "-storepass:env", PASSWORD_VARIABLE);
+    Collections.addAll(command, options);
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().put(PASSWORD_VARIABLE, password);
+    Process process = builder.start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    if (process.waitFor() != 0) {
+      throw new ConfigurationException("cannot generate a certificate: " + output.strip());
+    }
+  }
+
+  private static String formatName(String host) {
+    boolean isAddress = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
+    return (isAddress ? "ip:" : "dns:") + host;
+  }
+
   private static String formatPem(String label, byte[] content) {
-    String base64 =
-        Base64.getMimeEncoder(64, "\n".getBytes(StandardCharsets.US_ASCII)).encodeToString(content);
+    String base64 = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(content);
     return "-----BEGIN %s-----\n%s\n-----END %s-----\n".formatted(label, base64, label);
   }
 }

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,18 +31,22 @@ import org.junit.jupiter.api.io.TempDir;
 class SecurityTest {
   private static final String PASSWORD = "pässword\u00A0with spaces";
 
-  @TempDir private Path directory;
+  @TempDir private static Path directory;
   @AutoClose private TestServer server;
+
+  @BeforeAll
+  static void createCertificates() {
+    runSecurityCommand("init");
+  }
 
   @BeforeEach
   void startServer() throws IOException {
     Path passwordFile = Files.writeString(directory.resolve("acme.password"), PASSWORD);
-    runSecurityCommand("init");
     runSecurityCommand("set-user", "acme", "--tenant=7", "--password-file=" + passwordFile);
     server = new TestServer(options -> options.common.securityDirectory = directory);
   }
 
-  private void runSecurityCommand(String... arguments) {
+  private static void runSecurityCommand(String... arguments) {
     var command = new ArrayList<>(List.of(arguments));
     command.addFirst("security");
     command.add("--security-directory=" + directory);

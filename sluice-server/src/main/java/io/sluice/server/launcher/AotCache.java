@@ -1,0 +1,74 @@
+package io.sluice.server.launcher;
+
+import io.sluice.server.config.ByteSize;
+import io.sluice.server.config.CommonOptions;
+import io.sluice.server.config.ConfigurationException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The JDK's ahead-of-time cache of a build's parsed classes. Nodes that map it start faster and
+ * share those pages (journal/jvm-options.md).
+ */
+public final class AotCache {
+  /** The cache holds compressed pointers, which a larger heap does not use. */
+  private static final long MAX_HEAP_BYTES = 30 * ByteSize.GIBIBYTE;
+
+  private static final ByteSize TRAINING_CAP = new ByteSize(512 * ByteSize.MEBIBYTE);
+
+  private AotCache() {}
+
+  /** Returns the options that make a node with {@code heapBytes} use the cache, if it exists. */
+  static List<String> listJvmOptions(long heapBytes) {
+    String buildDirectory = System.getProperty(JvmOptions.BUILD_PROPERTY);
+    if (buildDirectory == null || heapBytes > MAX_HEAP_BYTES) {
+      return List.of();
+    }
+    Path file = getFile(buildDirectory);
+    return Files.exists(file) ? List.of("-XX:AOTCache=" + file) : List.of();
+  }
+
+  /** Returns whether the build has no cache for this JDK yet, and one can be written. */
+  public static boolean isMissing() {
+    String buildDirectory = System.getProperty(JvmOptions.BUILD_PROPERTY);
+    return buildDirectory != null
+        && Files.isWritable(Path.of(buildDirectory))
+        && !Files.exists(getFile(buildDirectory));
+  }
+
+  /** Creates the {@linkplain #isMissing missing} cache from a training run in another process. */
+  public static void createCache() throws IOException, InterruptedException {
+    Path file = getFile(System.getProperty(JvmOptions.BUILD_PROPERTY));
+    Path partialFile = Path.of(file + "." + ProcessHandle.current().pid());
+    Path logFile = Path.of(file + ".log");
+    List<String> command = new ArrayList<>(List.of(JvmOptions.getJavaExecutable()));
+    command.addAll(JvmOptions.createOptions(CommonOptions.Profile.STANDARD, TRAINING_CAP, 2, ""));
+    Collections.addAll(
+        command,
+        "-XX:AOTCacheOutput=" + partialFile,
+        // The training queries are too small for their method profiles to guide the compiler.
+        "-XX:+UnlockDiagnosticVMOptions",
+        "-XX:-AOTRecordTraining",
+        "io.sluice.server.cli.TrainingRun");
+    Process process =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(logFile.toFile())
+            .start();
+    if (process.waitFor() != 0 || !Files.exists(partialFile)) {
+      Files.deleteIfExists(partialFile);
+      throw new ConfigurationException("cannot create the AOT cache; see " + logFile);
+    }
+    Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+    Files.deleteIfExists(logFile);
+  }
+
+  private static Path getFile(String buildDirectory) {
+    return Path.of(buildDirectory, "node-" + Runtime.version() + ".aot");
+  }
+}
