@@ -108,6 +108,7 @@
           <argLine>-Xmx4g --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
+            <aws.disableEc2Metadata>true</aws.disableEc2Metadata>
             <sluice.home>${maven.multiModuleProjectDirectory}</sluice.home>
             <junit.jupiter.execution.timeout.default>10m</junit.jupiter.execution.timeout.default>
           </systemPropertyVariables>

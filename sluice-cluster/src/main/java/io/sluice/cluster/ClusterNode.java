@@ -20,7 +20,7 @@ import io.sluice.runtime.transport.NettyTransport;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.storage.Storage;
 import io.sluice.storage.catalog.Catalog;
-import io.sluice.storage.catalog.DirectoryCatalog;
+import io.sluice.storage.catalog.RefreshingCatalog;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -67,7 +67,8 @@ public final class ClusterNode implements AutoCloseable {
     closeActions.push(transport::close);
 
     EventLoop eventLoop = eventLoops.chooseEventLoop();
-    Storage storage = new Storage(config.dataLocation(), pool, Clock.SYSTEM, ioExecutor);
+    Storage storage = new Storage(config.storage(), pool, Clock.SYSTEM, ioExecutor);
+    closeActions.push(storage::close);
     Executor backgroundExecutor = action -> ioExecutor.execute(null, action);
     NodeRuntime runtime =
         new NodeRuntime(
@@ -166,9 +167,10 @@ public final class ClusterNode implements AutoCloseable {
   }
 
   private Catalog openCatalog(Storage storage, Timer timer) {
-    DirectoryCatalog catalog = storage.openCatalog(config.tenantColumn());
+    RefreshingCatalog catalog = storage.openCatalog(config.tenantColumn());
     closeActions.push(catalog::close);
-    catalog.startRefreshing(config.refreshInterval(), timer, ioExecutor);
+    catalog.startRefreshing(
+        config.refreshInterval(), timer, action -> ioExecutor.execute(null, action));
     return catalog;
   }
 

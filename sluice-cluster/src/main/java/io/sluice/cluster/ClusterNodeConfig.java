@@ -3,6 +3,7 @@ package io.sluice.cluster;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.NodeSettings;
 import io.sluice.runtime.transport.TransportConfig;
+import io.sluice.storage.StorageConfig;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -19,7 +20,7 @@ import java.util.List;
 public record ClusterNodeConfig(
     NodeSettings settings,
     NodeRole role,
-    String dataLocation,
+    StorageConfig storage,
     String tenantColumn,
     Duration refreshInterval,
     int threadCount,

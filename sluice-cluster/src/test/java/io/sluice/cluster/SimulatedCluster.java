@@ -25,6 +25,7 @@ import io.sluice.runtime.simulation.Simulation;
 import io.sluice.runtime.stream.StreamService;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.storage.Storage;
+import io.sluice.storage.StorageConfig;
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.MemoryCatalog;
 import java.time.Duration;
@@ -198,7 +199,8 @@ public final class SimulatedCluster {
         new ExchangeService(
             new StreamService(host.getTransport(), host), pool, threadCount, exchangeBufferBytes),
         new SpillSpace(host.getDisk(), ioExecutor, 1L << 30),
-        new Storage("simulated", pool, simulation, ioExecutor).getSegmentCache());
+        new Storage(StorageConfig.forDirectory("simulated"), pool, simulation, ioExecutor)
+            .getSegmentCache());
   }
 
   /**

@@ -3,33 +3,50 @@ package io.sluice.storage;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.storage.cache.DiskTier;
 import io.sluice.storage.cache.SegmentCache;
-import io.sluice.storage.catalog.DirectoryCatalog;
+import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.source.FooterCache;
-import io.sluice.storage.store.LocalObjectStore;
+import io.sluice.storage.store.RoutingObjectStore;
 import java.nio.file.Path;
 
 /** A node's access to a data location: its catalog if it coordinates, its cache if it scans. */
-public final class Storage {
+public final class Storage implements AutoCloseable {
   private final String location;
   private final Clock clock;
+  private final RoutingObjectStore store;
   private final FooterCache footers;
   private final SegmentCache segmentCache;
 
-  /** Creates the storage of the local directory {@code location}. This reads nothing. */
-  public Storage(String location, MemoryPool pool, Clock clock, IoExecutor ioExecutor) {
-    this.location = Path.of(location).toAbsolutePath().normalize().toString();
+  /** Creates the storage. This lists the disk tier, and reads nothing from the data location. */
+  public Storage(StorageConfig config, MemoryPool pool, Clock clock, IoExecutor ioExecutor) {
+    String configured = config.dataLocation();
+    this.location =
+        configured.contains("://")
+            ? configured.replaceAll("/+$", "")
+            : Path.of(configured).toAbsolutePath().normalize().toString();
     this.clock = clock;
-    this.footers = new FooterCache(new LocalObjectStore(), pool);
-    this.segmentCache = new SegmentCache(footers, pool, clock, ioExecutor);
+    this.store = new RoutingObjectStore(config.s3());
+    this.footers = new FooterCache(store, pool);
+    Path directory = config.diskCacheDirectory();
+    DiskTier diskTier =
+        directory == null || config.diskCacheBytes() == 0
+            ? null
+            : new DiskTier(directory, config.diskCacheBytes(), pool.getCapacityBytes());
+    this.segmentCache = new SegmentCache(footers, diskTier, pool, clock, ioExecutor);
   }
 
   /** Lists all tables and reads their footers. Blocks. */
-  public DirectoryCatalog openCatalog(String tenantColumn) {
-    return DirectoryCatalog.openCatalog(location, tenantColumn, footers, clock);
+  public RefreshingCatalog openCatalog(String tenantColumn) {
+    return RefreshingCatalog.openCatalog(location, tenantColumn, footers, clock);
   }
 
   public SegmentCache getSegmentCache() {
     return segmentCache;
+  }
+
+  @Override
+  public void close() {
+    store.close();
   }
 }

@@ -35,9 +35,13 @@ public final class TestWorker implements Clock {
   private final Storage storage;
   private long nanos;
 
-  public TestWorker(String location, long capacityBytes) {
+  public TestWorker(String directory, long capacityBytes) {
+    this(StorageConfig.forDirectory(directory), capacityBytes);
+  }
+
+  public TestWorker(StorageConfig config, long capacityBytes) {
     this.pool = new MemoryPool(capacityBytes);
-    this.storage = new Storage(location, pool, this, executor);
+    this.storage = new Storage(config, pool, this, executor);
   }
 
   public Storage getStorage() {

@@ -14,11 +14,13 @@ import picocli.CommandLine.Option;
 /** The options that {@code cluster start} passes unchanged to every node. */
 public final class CommonOptions {
   @Mixin public LimitOptions limits = new LimitOptions();
+  @Mixin public StorageOptions storage = new StorageOptions();
 
   @Option(
       names = "--data",
       paramLabel = "LOCATION",
-      description = "Each subdirectory is a table made of the Parquet files below it.")
+      description =
+          "A directory or s3://bucket/prefix with one subdirectory per table, or iceberg+https://...")
   public @Nullable String dataLocation;
 
   @Option(

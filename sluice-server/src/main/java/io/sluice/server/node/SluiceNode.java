@@ -135,7 +135,7 @@ public final class SluiceNode implements AutoCloseable {
             common.limits.createTenantPolicy(),
             common.rowsPerPartition),
         options.role,
-        common.getDataLocation(),
+        common.storage.createStorageConfig(options),
         common.tenantColumn,
         common.refreshInterval,
         options.threadCount,

@@ -16,12 +16,14 @@ public final class CachedSet extends CacheItem {
   final Map<SegmentKey, Segment> segments = new ConcurrentHashMap<>();
   volatile @Nullable TenantDirectory directory;
 
+  private final long id;
   private final SourceData data;
   private final List<ColumnFamily> families;
   private final Consumer<CachedSet> onEviction;
   private final AtomicIntegerArray missCounts;
 
-  CachedSet(SourceData data, List<ColumnFamily> families, Consumer<CachedSet> onEviction) {
+  CachedSet(long id, SourceData data, List<ColumnFamily> families, Consumer<CachedSet> onEviction) {
+    this.id = id;
     this.families = families;
     this.data = data;
     this.onEviction = onEviction;
@@ -52,6 +54,10 @@ public final class CachedSet extends CacheItem {
   /** Counts one tenant's miss that involved a column, and returns the count so far. */
   public int recordMiss(int columnIndex) {
     return missCounts.incrementAndGet(columnIndex);
+  }
+
+  long getId() {
+    return id;
   }
 
   ColumnFamily getFamily(int columnIndex) {

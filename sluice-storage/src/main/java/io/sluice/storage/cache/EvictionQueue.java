@@ -39,6 +39,8 @@ final class EvictionQueue {
   @GuardedBy("this")
   private long lastSweepNanos;
 
+  private volatile boolean hasBeenFull;
+
   EvictionQueue(MemoryPool pool, Clock clock) {
     this.pool = pool;
     this.clock = clock;
@@ -71,9 +73,15 @@ final class EvictionQueue {
   /** Returns whether {@code bytes} fit without displacing anything that is in use. */
   boolean hasFreeBytes(long bytes) {
     if (!fitsInFreeMemory(bytes)) {
+      hasBeenFull = true;
       release(evictIdleItems());
     }
     return fitsInFreeMemory(bytes);
+  }
+
+  /** Returns whether memory has ever been too small for what was to be cached. */
+  boolean hasBeenFull() {
+    return hasBeenFull;
   }
 
   private boolean fitsInFreeMemory(long bytes) {
@@ -81,6 +89,7 @@ final class EvictionQueue {
   }
 
   private long evictBytes(long bytes, boolean includeProtected) {
+    hasBeenFull = true;
     long evictedBytes;
     synchronized (this) {
       evictedBytes = evictFromQueue(probationaryItems, bytes);

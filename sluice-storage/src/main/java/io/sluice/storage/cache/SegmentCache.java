@@ -5,12 +5,14 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.TenantDirectory;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.SourceData;
 import io.sluice.storage.source.SourceSet;
 import io.sluice.storage.source.TenantBuckets;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -18,15 +20,18 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The segments in one worker's memory. Thread-safe. Methods that block say so. */
 public final class SegmentCache {
   /** All running loads together use at most one part in this many of the pool. */
   private static final int LOAD_CAPACITY_DIVISOR = 4;
 
-  private static final System.Logger LOGGER = System.getLogger(SegmentCache.class.getName());
+  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentCache.class);
 
   private final FooterCache footers;
+  private final @Nullable DiskTier diskTier;
   private final Clock clock;
   private final IoExecutor ioExecutor;
   private final long capacityBytes;
@@ -37,13 +42,19 @@ public final class SegmentCache {
   private volatile LongPredicate ownership = _ -> true;
 
   /** Creates a cache whose background fills run on {@code ioExecutor}. */
-  public SegmentCache(FooterCache footers, MemoryPool pool, Clock clock, IoExecutor ioExecutor) {
+  public SegmentCache(
+      FooterCache footers,
+      @Nullable DiskTier diskTier,
+      MemoryPool pool,
+      Clock clock,
+      IoExecutor ioExecutor) {
+    this.diskTier = diskTier;
     this.footers = footers;
     this.clock = clock;
     this.ioExecutor = ioExecutor;
     this.capacityBytes = pool.getCapacityBytes();
     this.queue = new EvictionQueue(pool, clock);
-    this.loader = new SegmentLoader(queue, capacityBytes / LOAD_CAPACITY_DIVISOR);
+    this.loader = new SegmentLoader(queue, diskTier, capacityBytes / LOAD_CAPACITY_DIVISOR);
   }
 
   /**
@@ -72,6 +83,16 @@ public final class SegmentCache {
     return queue.hasFreeBytes(bytes);
   }
 
+  public boolean hasDiskTier() {
+    return diskTier != null;
+  }
+
+  /** Returns whether the disk tier lists the given columns of all {@code keys}. Blocks. */
+  public boolean isOnDisk(CachedSet set, Collection<SegmentKey> keys, int[] columnIndexes) {
+    DiskTier tier = diskTier;
+    return tier != null && keys.stream().allMatch(key -> tier.hasColumns(set, key, columnIndexes));
+  }
+
   public @Nullable CachedSet findSet(SourceSet sourceSet) {
     return sets.get(sourceSet.id());
   }
@@ -86,7 +107,7 @@ public final class SegmentCache {
     SourceData data = sourceSet.openData(footers);
     List<ColumnFamily> setFamilies =
         data.getIndex().getLayout().columns().stream().map(this::getFamily).toList();
-    CachedSet set = new CachedSet(data, setFamilies, evicted -> sets.remove(id, evicted));
+    CachedSet set = new CachedSet(id, data, setFamilies, evicted -> sets.remove(id, evicted));
     long byteCount = set.getData().estimateRetainedBytes();
     if (!queue.tryReserve(byteCount, true)) {
       set.releasePin();
@@ -189,7 +210,7 @@ public final class SegmentCache {
             operation.run();
           } catch (QueryException failure) {
             // A query that needs the same data reports the failure to its client.
-            LOGGER.log(System.Logger.Level.WARNING, "cache fill failed: " + failure.getMessage());
+            LOGGER.warn("cache fill failed: " + failure.getMessage());
           }
         });
   }

@@ -19,6 +19,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Tracks the table that is made of the Parquet files below one directory. Not thread-safe.
@@ -29,10 +31,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class DirectoryTable {
   static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
+  static final int CONCURRENT_FOOTER_READS = 16;
 
-  private static final System.Logger LOGGER = System.getLogger(DirectoryTable.class.getName());
+  private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryTable.class);
   private static final Pattern PARQUET_EXTENSION = Pattern.compile("(?i)parquet|parq|pq");
-  private static final int CONCURRENT_FOOTER_READS = 16;
 
   private final String location;
   private final FooterCache footers;
@@ -55,12 +57,11 @@ final class DirectoryTable {
   private record Unreadable(StoredObject object, QueryException failure, boolean wasReadable)
       implements FileState {}
 
-  DirectoryTable(
-      String name, String location, String tenantColumn, FooterCache footers, Clock clock) {
+  DirectoryTable(String location, TableAssembler assembler, FooterCache footers, Clock clock) {
     this.location = location;
     this.footers = footers;
     this.clock = clock;
-    this.assembler = new TableAssembler(name, location, tenantColumn, footers);
+    this.assembler = assembler;
   }
 
   /**
@@ -111,14 +112,14 @@ final class DirectoryTable {
       failure = exception;
     }
     if (failure != null) {
-      LOGGER.log(System.Logger.Level.WARNING, failure.getMessage());
+      LOGGER.warn(failure.getMessage());
       return assembler.assembleFailedTable(columns, failure);
     }
     if (files.isEmpty()) {
       // A table whose files were all deleted keeps its columns while its directory exists.
       columns = snapshot == null ? List.of() : snapshot.getColumns();
     }
-    return columns.isEmpty() ? null : assembler.assembleTable(columns, files);
+    return columns.isEmpty() ? null : assembler.assembleTable(columns, List.of(), files);
   }
 
   private FileState readState(StoredObject object, boolean isFirstListing) {
@@ -128,7 +129,12 @@ final class DirectoryTable {
             || (previous instanceof Unreadable unreadable && unreadable.wasReadable());
     try {
       ParquetFooter footer = footers.getFooter(object);
-      return new Complete(object, CatalogFile.summarizeFooter(object, footer, schemas));
+      List<Column> columns =
+          footer.schema().members().stream()
+              .map(member -> new Column(member.name(), member.field().getDataType()))
+              .toList();
+      List<Column> sharedColumns = schemas.computeIfAbsent(columns, _ -> columns);
+      return new Complete(object, CatalogFile.summarizeFooter(object, footer, sharedColumns));
     } catch (QueryException failure) {
       boolean isChanging = failure.getSqlState() == SqlState.UNDEFINED_FILE;
       if (!wasReadable && (isChanging || (!isFirstListing && lacksTrailer(object)))) {
@@ -139,7 +145,7 @@ final class DirectoryTable {
   }
 
   private boolean lacksTrailer(StoredObject object) {
-    try (ParquetFile file = new ParquetFile(footers.getStore(), object)) {
+    try (ParquetFile file = new ParquetFile(object, footers.getStore().openObject(object))) {
       return !file.hasTrailer();
     } catch (QueryException failure) {
       return failure.getSqlState() == SqlState.UNDEFINED_FILE;
@@ -153,10 +159,14 @@ final class DirectoryTable {
         : state;
   }
 
+  /** Returns whether reading the same version of a file again may succeed. */
+  static boolean isTransient(QueryException failure) {
+    return failure.getSqlState() == SqlState.IO_ERROR
+        || failure.getSqlState() == SqlState.UNDEFINED_FILE;
+  }
+
   private static boolean hasTransientFailure(FileState state) {
-    return state instanceof Unreadable unreadable
-        && (unreadable.failure().getSqlState() == SqlState.IO_ERROR
-            || unreadable.failure().getSqlState() == SqlState.UNDEFINED_FILE);
+    return state instanceof Unreadable unreadable && isTransient(unreadable.failure());
   }
 
   /** Hive and Trino write Parquet files without an extension; empty ones are markers. */

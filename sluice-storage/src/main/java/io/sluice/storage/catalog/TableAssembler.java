@@ -2,6 +2,8 @@ package io.sluice.storage.catalog;
 
 import io.sluice.columnar.Column;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.storage.source.FieldIdentity;
+import io.sluice.storage.source.FileBinder;
 import io.sluice.storage.source.FileSlice;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.SourceSet;
@@ -30,7 +32,8 @@ final class TableAssembler {
   }
 
   /** Builds the snapshot of {@code files}, which are sorted by location. Blocks. */
-  TableSnapshot assembleTable(List<Column> columns, List<CatalogFile> files) {
+  TableSnapshot assembleTable(
+      List<Column> columns, List<FieldIdentity> identities, List<CatalogFile> files) {
     int tenantColumnIndex = TableLayout.findTenantColumn(columns, tenantColumn);
     boolean isClustered =
         tenantColumnIndex >= 0
@@ -43,7 +46,7 @@ final class TableAssembler {
             : SourceSetPlanner.UNCLUSTERED_TARGET_WEIGHT;
     Map<Long, SourceSetSummary> sets = new LinkedHashMap<>();
     for (List<FileSlice> slices : SourceSetPlanner.planSets(files, targetWeight)) {
-      SourceSet set = SourceSet.describeFiles(layout, location, slices);
+      SourceSet set = SourceSet.describeFiles(new FileBinder(layout, location, identities), slices);
       SourceSetSummary summary = setsById.get(set.id());
       sets.put(
           set.id(),
@@ -52,6 +55,7 @@ final class TableAssembler {
     setsById = sets;
     List<SourceSetSummary> byTime =
         sets.values().stream()
+            .filter(set -> set.getIndex().getRowCount() > 0)
             .sorted(Comparator.comparingLong(SourceSetSummary::getMaxTime))
             .toList();
     return new TableSnapshot(name, layout, tenantColumnIndex, byTime, null);

@@ -25,9 +25,10 @@ public final class ParquetFile implements AutoCloseable {
   private final StoredObject object;
   private final ReadableObject input;
 
-  public ParquetFile(ObjectStore store, StoredObject object) {
+  /** Creates a file that reads {@code object} through {@code input}, and closes that. */
+  public ParquetFile(StoredObject object, ReadableObject input) {
     this.object = object;
-    this.input = store.openObject(object);
+    this.input = input;
   }
 
   public ParquetFooter readFooter() {

@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.PrimitiveIterator;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -43,6 +44,9 @@ final class MissResolver {
 
   /** Each group of an unclustered set decodes all of it, so more groups are not worth loading. */
   private static final int MAX_UNCLUSTERED_GROUP_COUNT = 8;
+
+  /** A stream takes this many remote row groups at once, so that it can read ahead in them. */
+  private static final int REMOTE_ROW_GROUPS_PER_BATCH = 16;
 
   private final Context context;
   private final SegmentCache cache;
@@ -96,8 +100,7 @@ final class MissResolver {
     TenantDirectory directory = fitsInPool() ? cache.loadDirectory(set) : set.findDirectory();
     List<SegmentRequest> requests = missing != null ? missing : selection.listRequests(directory);
     if (requests == null || directory == null) {
-      BitSet rowGroups = new BitSet();
-      rowGroups.set(0, index.getRowGroupCount());
+      BitSet rowGroups = index.selectAllRowGroups();
       boolean hasAllBuckets = buckets.cardinality() == TenantBuckets.COUNT;
       return createStreams(
           rowGroups, hasAllBuckets ? null : tenant -> buckets.get(TenantBuckets.getBucket(tenant)));
@@ -125,11 +128,15 @@ final class MissResolver {
 
   /**
    * Loading any tenant decodes the whole set. So the first miss of a column streams, which can
-   * prune by time, and a later one loads as many owned tenants from that one pass as fit.
+   * prune by time, and a later one loads as many owned tenants from that one pass as fit in memory
+   * or on disk.
    */
   private List<ColdTask> planUnclusteredTenants(List<SegmentRequest> requests) {
     int missCount = Arrays.stream(columnIndexes).map(set::recordMiss).min().orElse(0);
-    boolean isLoaded = missCount > 1 || index.getRowCount() <= MAX_EAGER_ROW_COUNT;
+    boolean isLoaded =
+        missCount > 1
+            || index.getRowCount() <= MAX_EAGER_ROW_COUNT
+            || cache.isOnDisk(set, listKeys(requests), columnIndexes);
     TenantDirectory directory = isLoaded ? cache.loadDirectory(set) : null;
     if (directory == null) {
       return planStreams(requests);
@@ -138,14 +145,16 @@ final class MissResolver {
         requests.stream().map(request -> request.relocate(directory)).toList();
     Set<SegmentKey> keys = Set.copyOf(listKeys(located));
     Predicate<TenantDirectory.Entry> isRequested = entry -> keys.contains(entry.key());
-    List<SegmentGroup> groups =
-        cache.planGroups(set, directory, isRequested.or(cache::isOwned), columnIndexes).stream()
-            .filter(group -> !Collections.disjoint(keys, group.keys()))
-            .toList();
-    if (!cache.hasFreeBytes(estimateResultBytes(groups))) {
-      groups = cache.planGroups(set, directory, isRequested, columnIndexes);
+    if (!cache.isOnDisk(set, keys, columnIndexes)) {
+      List<SegmentGroup> groups =
+          cache.planGroups(set, directory, isRequested.or(cache::isOwned), columnIndexes).stream()
+              .filter(group -> !Collections.disjoint(keys, group.keys()))
+              .toList();
+      if (cache.hasFreeBytes(estimateResultBytes(groups)) || cache.hasDiskTier()) {
+        return createLoads(groups, located);
+      }
     }
-    return createLoads(groups, located);
+    return createLoads(cache.planGroups(set, directory, isRequested, columnIndexes), located);
   }
 
   /** A scan larger than the pool would only evict its own segments before their next use. */
@@ -222,10 +231,19 @@ final class MissResolver {
 
   private List<ColdTask> createStreams(BitSet rowGroups, @Nullable Predicate<Value> tenantFilter) {
     context.conditions().pruneRowGroups(index, rowGroups);
-    Queue<Integer> queue = new ConcurrentLinkedQueue<>(rowGroups.stream().boxed().toList());
+    Queue<BitSet> queue = new ConcurrentLinkedQueue<>();
+    int batchSize = set.getData().isRemote() ? REMOTE_ROW_GROUPS_PER_BATCH : 1;
+    for (PrimitiveIterator.OfInt remaining = rowGroups.stream().iterator(); remaining.hasNext(); ) {
+      BitSet batch = new BitSet();
+      for (int count = 0; count < batchSize && remaining.hasNext(); count++) {
+        batch.set(remaining.nextInt());
+      }
+      queue.add(batch);
+    }
+    int taskCount = Math.min(context.streamCount(), queue.size());
     MemoryBudget budget = context.streamBudget();
     List<ColdTask> tasks = new ArrayList<>();
-    while (tasks.size() < Math.min(context.streamCount(), rowGroups.cardinality())) {
+    while (tasks.size() < taskCount) {
       RowGroupStream stream =
           new RowGroupStream(set.getData(), columnIndexes, tenantFilter, budget);
       tasks.add(new StreamTask(stream, queue, budget));

@@ -3,17 +3,18 @@ package io.sluice.storage.scan;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.segment.RowGroupStream;
 import io.sluice.storage.store.MemoryBudget;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 
 /** Streams row groups from a queue that it shares with other tasks, one chunk in each run. */
 final class StreamTask implements ColdTask {
   private final RowGroupStream stream;
-  private final Queue<Integer> rowGroups;
+  private final Queue<BitSet> rowGroups;
   private final MemoryBudget budget;
 
-  /** Creates a task that takes from the thread-safe, ascending {@code rowGroups}. */
-  StreamTask(RowGroupStream stream, Queue<Integer> rowGroups, MemoryBudget budget) {
+  /** Creates a task that takes batches from the thread-safe, ascending {@code rowGroups}. */
+  StreamTask(RowGroupStream stream, Queue<BitSet> rowGroups, MemoryBudget budget) {
     this.stream = stream;
     this.rowGroups = rowGroups;
     this.budget = budget;
@@ -22,12 +23,12 @@ final class StreamTask implements ColdTask {
   @Override
   public void run(Output output) {
     if (!stream.hasRemainingRows()) {
-      Integer rowGroup = rowGroups.poll();
-      if (rowGroup == null) {
+      BitSet next = rowGroups.poll();
+      if (next == null) {
         stream.close();
         return;
       }
-      stream.startRowGroup(rowGroup);
+      stream.addRowGroups(next);
     }
     RowGroupStream.Chunk chunk = stream.readChunk();
     if (chunk != null) {

@@ -1,5 +1,6 @@
 package io.sluice.storage.segment;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Non-negative ints stored in 0, 1, 2 or 4 bytes each, with the bounds of each block. */
@@ -45,7 +46,31 @@ final class CodeArray {
     }
   }
 
-  static int getWidth(int maxCode) {
+  static CodeArray decode(ByteBuffer input, int rowCount) {
+    int maxCode = input.getInt();
+    int width = getWidth(maxCode);
+    int[] codes = new int[rowCount];
+    if (width == Byte.BYTES) {
+      VectorKernels.widenBytes(
+          input.array(), input.arrayOffset() + input.position(), rowCount, codes);
+    } else if (width == Short.BYTES) {
+      short[] narrow = new short[rowCount];
+      input.asShortBuffer().get(narrow);
+      VectorKernels.widenShorts(narrow, 0, rowCount, codes);
+    } else if (width == Integer.BYTES) {
+      input.asIntBuffer().get(codes);
+    }
+    input.position(input.position() + width * rowCount);
+    return new CodeArray(codes, rowCount, maxCode);
+  }
+
+  void encode(ByteBuffer output) {
+    output.putInt(maxCode).put(bytes).asShortBuffer().put(shorts);
+    output.asIntBuffer().put(ints);
+    output.position(output.position() + Short.BYTES * shorts.length + Integer.BYTES * ints.length);
+  }
+
+  private static int getWidth(int maxCode) {
     if (maxCode <= 0xFF) {
       return maxCode == 0 ? 0 : Byte.BYTES;
     }

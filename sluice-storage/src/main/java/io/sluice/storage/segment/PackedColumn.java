@@ -1,10 +1,12 @@
 package io.sluice.storage.segment;
 
 import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.plan.ScanPredicate;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.Int64Range;
+import java.nio.ByteBuffer;
 
 /**
  * Numbers as narrow offsets from their minimum. An integer is {@code base + code * step}. A double
@@ -35,6 +37,22 @@ final class PackedColumn extends EncodedColumn {
     this.maxValueCode = maxValueCode;
     this.isFloatingPoint = isFloatingPoint;
     this.isSorted = isSorted;
+  }
+
+  static PackedColumn decode(ByteBuffer input, DataType type, int rowCount) {
+    CodeArray codes = CodeArray.decode(input, rowCount);
+    return new PackedColumn(
+        codes,
+        input.getLong(),
+        input.getLong(),
+        input.getInt(),
+        type.isFloatingPoint(),
+        input.get() != 0);
+  }
+
+  void encode(ByteBuffer output) {
+    codes.encode(output);
+    output.putLong(base).putLong(step).putInt(maxValueCode).put((byte) (isSorted ? 1 : 0));
   }
 
   @Override

@@ -121,6 +121,10 @@ final class PlainColumn extends EncodedColumn {
     return OVERHEAD_BYTES + values.getRetainedBytes() + (long) Long.BYTES * blockBounds.length;
   }
 
+  FlatVector getValues() {
+    return values;
+  }
+
   @Override
   long getInteger(int row) {
     return ((Int64Vector) values).getLong(row);

@@ -7,6 +7,7 @@ import io.sluice.storage.source.SourceReader;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.ToIntFunction;
 
 /** Collects the source rows of selected tenants, each with the slot assigned to its tenant. */
@@ -48,6 +49,10 @@ final class RowCollector {
       rowCount = end;
       row += count;
     }
+  }
+
+  void announceRowGroups(BitSet rowGroups) {
+    cursor.announceRowGroups(rowGroups);
   }
 
   void clear() {

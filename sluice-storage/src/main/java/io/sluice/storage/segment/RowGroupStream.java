@@ -8,6 +8,7 @@ import io.sluice.storage.source.SourceReader;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,13 +29,13 @@ public final class RowGroupStream implements AutoCloseable {
   private final ScopedBudget budget;
   private final SourceReader reader;
   private final SetCursor[] cursors;
-  private final @Nullable Predicate<Value> tenantFilter;
+  private final BitSet queuedRowGroups = new BitSet();
   private final int stepRowCount;
 
   /** The tenant column has a reader of its own, since it may also be one of the columns. */
   private final SourceReader tenantReader;
 
-  private @Nullable RowCollector collector;
+  private final @Nullable RowCollector collector;
   private int nextRow;
   private int endRow;
 
@@ -53,10 +54,15 @@ public final class RowGroupStream implements AutoCloseable {
       MemoryBudget budget) {
     this.index = data.getIndex();
     this.columnIndexes = columnIndexes;
-    this.tenantFilter = tenantFilter;
+
     this.budget = new ScopedBudget(budget);
     this.reader = data.createReader(this.budget);
     this.tenantReader = data.createReader(this.budget);
+    this.collector =
+        tenantFilter == null
+            ? null
+            : new RowCollector(
+                tenantReader, index, tenant -> tenantFilter.test(tenant) ? 0 : -1, this.budget);
     this.cursors = new SetCursor[columnIndexes.length];
     Arrays.setAll(cursors, position -> new SetCursor(reader, index, columnIndexes[position]));
     this.stepRowCount =
@@ -64,21 +70,30 @@ public final class RowGroupStream implements AutoCloseable {
             TARGET_CHUNK_BYTES / index.estimateRowBytes(columnIndexes), 1, MAX_CHUNK_ROW_COUNT);
   }
 
-  /** Starts {@code rowGroup}, which follows every row group that the stream has read. */
-  public void startRowGroup(int rowGroup) {
-    nextRow = index.getFirstRow(rowGroup);
-    endRow = index.getFirstRow(rowGroup + 1);
+  /** Queues {@code rowGroups}, which follow every row group that the stream has been given. */
+  public void addRowGroups(BitSet rowGroups) {
+    queuedRowGroups.or(rowGroups);
+    reader.announceReads(rowGroups, columnIndexes);
+    if (collector != null) {
+      collector.announceRowGroups(rowGroups);
+    }
   }
 
   public boolean hasRemainingRows() {
-    return nextRow < endRow;
+    return nextRow < endRow || !queuedRowGroups.isEmpty();
   }
 
-  /** Reads the next part of the row group, or returns null if none of its rows is selected. */
+  /** Reads the next part of a row group, or returns null if none of its rows is selected. */
   public @Nullable Chunk readChunk() {
+    if (nextRow == endRow) {
+      int rowGroup = queuedRowGroups.nextSetBit(0);
+      queuedRowGroups.clear(rowGroup);
+      nextRow = index.getFirstRow(rowGroup);
+      endRow = index.getFirstRow(rowGroup + 1);
+    }
     try (ScopedBudget scratch = new ScopedBudget(budget)) {
       RowPlacement placement =
-          tenantFilter == null ? placeAll(scratch) : placeSelected(tenantFilter, scratch);
+          collector == null ? placeAll(scratch) : placeSelected(collector, scratch);
       int rowCount = placement.rowCount();
       if (rowCount == 0) {
         return null;
@@ -99,7 +114,7 @@ public final class RowGroupStream implements AutoCloseable {
     try (budget;
         reader;
         tenantReader) {
-      collector = null;
+      queuedRowGroups.clear();
     }
   }
 
@@ -110,15 +125,11 @@ public final class RowGroupStream implements AutoCloseable {
         IntStream.range(firstRow, nextRow).toArray(), nextRow - firstRow, scratch);
   }
 
-  private RowPlacement placeSelected(Predicate<Value> filter, MemoryBudget scratch) {
-    if (collector == null) {
-      collector =
-          new RowCollector(tenantReader, index, tenant -> filter.test(tenant) ? 0 : -1, budget);
-    }
+  private RowPlacement placeSelected(RowCollector collector, MemoryBudget scratch) {
     collector.clear();
     for (int step = 0;
         step < MAX_STEPS_PER_CHUNK
-            && hasRemainingRows()
+            && nextRow < endRow
             && 2 * collector.getRowCount() < stepRowCount;
         step++) {
       int firstRow = nextRow;

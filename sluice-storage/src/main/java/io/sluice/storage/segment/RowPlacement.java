@@ -1,8 +1,10 @@
 package io.sluice.storage.segment;
 
+import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -53,6 +55,19 @@ record RowPlacement(int[] sourceRows, int[] destinations, int rowCount) {
       }
     }
     return placement;
+  }
+
+  /** Returns the row groups that hold the source rows. */
+  BitSet findRowGroups(RowGroupIndex index) {
+    BitSet rowGroups = new BitSet();
+    for (int position = 0; position < rowCount; ) {
+      int rowGroup = index.findRowGroup(sourceRows[position]);
+      rowGroups.set(rowGroup);
+      int found =
+          Arrays.binarySearch(sourceRows, position, rowCount, index.getFirstRow(rowGroup + 1));
+      position = found >= 0 ? found : -found - 1;
+    }
+    return rowGroups;
   }
 
   private void orderThroughTable(int firstRow, int tableSize, MemoryBudget budget) {

@@ -105,7 +105,9 @@ public final class SegmentBuilder {
         int rowCount = keys.stream().mapToInt(directory::getRowCount).sum();
         collector.ensureCapacity(rowCount + ColumnCursor.MAX_ROW_COUNT);
       }
-      findRowGroups(index, keys).stream()
+      BitSet rowGroups = findRowGroups(index, keys);
+      collector.announceRowGroups(rowGroups);
+      rowGroups.stream()
           .forEach(rowGroup ->
               collector.collectRows(index.getFirstRow(rowGroup), index.getFirstRow(rowGroup + 1)));
       return collector;
@@ -167,6 +169,7 @@ public final class SegmentBuilder {
 
   private StagedColumn stageColumn(int columnIndex, RowPlacement rows, MemoryBudget scratch) {
     try (SourceReader reader = data.createReader(scratch)) {
+      reader.announceReads(rows.findRowGroups(index), columnIndex);
       SetCursor cursor = new SetCursor(reader, index, columnIndex);
       return new StagedColumn(layout.getType(columnIndex), cursor, rows, scratch);
     }

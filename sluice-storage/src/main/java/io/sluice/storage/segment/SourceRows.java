@@ -1,5 +1,6 @@
 package io.sluice.storage.segment;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -32,6 +33,23 @@ public final class SourceRows {
       entries[run] = rows[runStart];
       entries[run + 1] = index - runStart;
     }
+  }
+
+  private SourceRows(int rowCount, int[] entries) {
+    this.rowCount = rowCount;
+    this.entries = entries;
+  }
+
+  static SourceRows decode(ByteBuffer input) {
+    int rowCount = input.getInt();
+    int[] entries = new int[input.remaining() / Integer.BYTES];
+    input.asIntBuffer().get(entries);
+    return new SourceRows(rowCount, entries);
+  }
+
+  void encode(ByteBuffer output) {
+    output.putInt(rowCount).asIntBuffer().put(entries);
+    output.position(output.position() + Integer.BYTES * entries.length);
   }
 
   public int getRowCount() {

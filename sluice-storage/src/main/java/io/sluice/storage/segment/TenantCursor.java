@@ -11,10 +11,12 @@ import io.sluice.storage.source.SourceReader;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.MemoryBudget;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the tenant column of a source set as consecutive codes, one for each distinct tenant. */
 final class TenantCursor {
+  private final SourceReader reader;
   private final RowGroupIndex index;
   private final SetCursor cursor;
   private final ValueInterner interner;
@@ -25,6 +27,7 @@ final class TenantCursor {
   private int[] codesByEntry = {};
 
   TenantCursor(SourceReader reader, RowGroupIndex index, MemoryBudget budget) {
+    this.reader = reader;
     TableLayout layout = index.getLayout();
     this.index = index;
     this.cursor = new SetCursor(reader, index, layout.tenantColumnIndex());
@@ -32,13 +35,20 @@ final class TenantCursor {
         new ValueInterner(layout.getType(layout.tenantColumnIndex()).getLayout(), budget);
   }
 
+  /** Hints that {@code rowGroups} will be read next. */
+  void announceRowGroups(BitSet rowGroups) {
+    BitSet stored = new BitSet();
+    rowGroups.stream().filter(rowGroup -> !isDetermined(rowGroup)).forEach(stored::set);
+    reader.announceReads(stored, index.getLayout().tenantColumnIndex());
+  }
+
   /** Reads some rows of one row group from {@code firstRow} and returns how many. */
   int readCodes(int firstRow, int maxRowCount) {
     int rowGroup = index.findRowGroup(firstRow);
-    ColumnBounds bounds = index.getTenantBounds();
-    if (bounds.isConstant(rowGroup) && !bounds.mayHaveNulls(rowGroup)) {
+
+    if (isDetermined(rowGroup)) {
       int count = Math.min(maxRowCount, codes.length);
-      Arrays.fill(codes, 0, count, interner.internRow(bounds.getMins(), rowGroup));
+      Arrays.fill(codes, 0, count, interner.internRow(index.getTenantBounds().getMins(), rowGroup));
       return count;
     }
     ColumnVector tenants = cursor.readRows(firstRow, maxRowCount);
@@ -60,6 +70,12 @@ final class TenantCursor {
   /** Returns the tenants that have been read, by code. */
   FlatVector getTenants() {
     return interner.getValues();
+  }
+
+  /** Returns whether statistics give the tenant of every row of {@code rowGroup}. */
+  private boolean isDetermined(int rowGroup) {
+    ColumnBounds bounds = index.getTenantBounds();
+    return bounds.isConstant(rowGroup) && !bounds.mayHaveNulls(rowGroup);
   }
 
   private void translateCodes(DictionaryVector tenants) {

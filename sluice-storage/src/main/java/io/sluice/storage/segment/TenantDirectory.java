@@ -40,6 +40,7 @@ public final class TenantDirectory {
     RowGroupIndex index = data.getIndex();
     try (SourceReader reader = data.createReader(budget)) {
       TenantCursor cursor = new TenantCursor(reader, index, budget);
+      cursor.announceRowGroups(index.selectAllRowGroups());
       int[] rowCounts = {};
       for (int row = 0; row < index.getRowCount(); ) {
         int count = cursor.readCodes(row, index.getFirstRow(index.findRowGroup(row) + 1) - row);

@@ -10,7 +10,8 @@ import java.util.List;
  *
  * @param footerHash lets a worker verify that its copy of the file is the coordinator's
  */
-public record FileSlice(StoredObject object, long footerHash, int firstRowGroup, int endRowGroup) {
+public record FileSlice(
+    StoredObject object, long footerHash, int firstRowGroup, int endRowGroup, FileOverlay overlay) {
 
   static void encodeSlices(ByteBuf output, String tableLocation, List<FileSlice> slices) {
     output.writeInt(slices.size());
@@ -20,6 +21,7 @@ public record FileSlice(StoredObject object, long footerHash, int firstRowGroup,
       output.writeLong(slice.object.size());
       WireFormat.writeText(output, slice.object.version());
       output.writeLong(slice.footerHash).writeInt(slice.firstRowGroup).writeInt(slice.endRowGroup);
+      slice.overlay.encode(output);
       previousLocation = slice.object.location();
     }
   }
@@ -31,7 +33,13 @@ public record FileSlice(StoredObject object, long footerHash, int firstRowGroup,
       location = WireFormat.readTextSuffix(input, location);
       StoredObject object =
           new StoredObject(location, input.readLong(), WireFormat.readText(input));
-      slices.add(new FileSlice(object, input.readLong(), input.readInt(), input.readInt()));
+      slices.add(
+          new FileSlice(
+              object,
+              input.readLong(),
+              input.readInt(),
+              input.readInt(),
+              FileOverlay.decode(input)));
     }
     return slices;
   }

@@ -44,7 +44,7 @@ public final class FooterCache {
   public ParquetFooter getFooter(StoredObject object) {
     ParquetFooter footer = footers.getIfPresent(object);
     if (footer == null) {
-      try (ParquetFile file = new ParquetFile(store, object)) {
+      try (ParquetFile file = new ParquetFile(object, store.openObject(object))) {
         footer = file.readFooter();
       }
       if (memory.tryReserve(getWeight(footer))) {

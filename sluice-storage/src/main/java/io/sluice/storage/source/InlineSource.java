@@ -56,6 +56,11 @@ public final class InlineSource implements SourceData {
   }
 
   @Override
+  public boolean isRemote() {
+    return false;
+  }
+
+  @Override
   public long estimateRetainedBytes() {
     return batches.stream().mapToLong(Batch::getRetainedBytes).sum();
   }

@@ -1,10 +1,8 @@
 package io.sluice.storage.source;
 
-import io.sluice.columnar.Column;
-import io.sluice.columnar.Values;
-import io.sluice.columnar.text.TextParser;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.parquet.ColumnChunk;
 import io.sluice.storage.parquet.ColumnCursor;
 import io.sluice.storage.parquet.ColumnReader;
 import io.sluice.storage.parquet.ParquetField;
@@ -13,54 +11,82 @@ import io.sluice.storage.parquet.ParquetFooter;
 import io.sluice.storage.parquet.RowGroup;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ObjectStore;
+import io.sluice.storage.store.ReadAhead;
 import io.sluice.storage.store.ScopedBudget;
-import java.time.ZoneOffset;
+import io.sluice.storage.store.StoredObject;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
-/** A source set of Parquet row groups, with each file's fields bound to the table's columns. */
+/** A source set of Parquet row groups, without the rows that delete files remove. */
 final class ParquetSource implements SourceData {
+  private static final int CONCURRENT_FOOTER_READS = 16;
+
   private final ObjectStore store;
+  private final boolean isRemote;
   private final List<BoundRowGroup> rowGroups = new ArrayList<>();
   private final RowGroupIndex index;
-  private final long retainedBytes;
+  private long retainedBytes;
 
   private record BoundFile(FileSlice slice, ColumnBinding[] bindings) {}
 
-  private record BoundRowGroup(BoundFile file, RowGroup rowGroup) {}
+  private record BoundRowGroup(BoundFile file, RowGroup rowGroup, @Nullable BitSet deletedRows) {
+    int getLiveRowCount() {
+      return rowGroup.rowCount() - (deletedRows == null ? 0 : deletedRows.cardinality());
+    }
 
-  ParquetSource(TableLayout layout, String location, List<FileSlice> slices, FooterCache footers) {
+    ChunkStatistics getStatistics(int column) {
+      ChunkStatistics stored = file.bindings()[column].getStatistics(rowGroup);
+      return deletedRows == null
+          ? stored
+          : stored.describeSubset(rowGroup.rowCount(), getLiveRowCount());
+    }
+  }
+
+  ParquetSource(FileBinder binder, List<FileSlice> slices, FooterCache footers) {
     this.store = footers.getStore();
-    long footerBytes = 0;
-    for (FileSlice slice : slices) {
-      ParquetFooter footer = readFooter(slice, footers);
-      BoundFile file = new BoundFile(slice, bindColumns(layout, location, slice, footer));
-      for (int rowGroup = slice.firstRowGroup(); rowGroup < slice.endRowGroup(); rowGroup++) {
-        rowGroups.add(new BoundRowGroup(file, footer.rowGroups().get(rowGroup)));
+    this.isRemote = slices.stream().allMatch(slice -> store.isRemote(slice.object().location()));
+    Function<FileSlice, ParquetFooter> reader = slice -> readFooter(slice, footers);
+    List<ParquetFooter> sliceFooters =
+        isRemote
+            ? slices.stream()
+                .gather(Gatherers.mapConcurrent(CONCURRENT_FOOTER_READS, reader))
+                .toList()
+            : slices.stream().map(reader).toList();
+    DeleteResolver deletes = null;
+    for (int position = 0; position < slices.size(); position++) {
+      FileSlice slice = slices.get(position);
+      ParquetFooter footer = sliceFooters.get(position);
+      BoundFile file =
+          new BoundFile(slice, binder.bindColumns(slice.object(), footer, slice.overlay()));
+      List<BitSet> deletedRows = List.of();
+      if (!slice.overlay().deletes().isEmpty()) {
+        deletes = deletes == null ? new DeleteResolver(binder, footers) : deletes;
+        deletedRows = deletes.findDeletedRows(slice, footer, file.bindings());
       }
-      footerBytes +=
-          footer.estimateRetainedBytes()
-              * (slice.endRowGroup() - slice.firstRowGroup())
-              / footer.rowGroups().size();
+      addRowGroups(file, footer, deletedRows);
     }
     this.index =
         new RowGroupIndex(
-            layout,
-            rowGroups.stream().mapToInt(bound -> bound.rowGroup().rowCount()).toArray(),
-            (rowGroup, column) -> {
-              BoundRowGroup bound = rowGroups.get(rowGroup);
-              return bound.file().bindings()[column].getStatistics(bound.rowGroup());
-            });
-    this.retainedBytes = footerBytes + index.estimateRetainedBytes();
+            binder.layout(),
+            rowGroups.stream().mapToInt(BoundRowGroup::getLiveRowCount).toArray(),
+            (rowGroup, column) -> rowGroups.get(rowGroup).getStatistics(column));
+    retainedBytes += index.estimateRetainedBytes();
   }
 
   @Override
   public RowGroupIndex getIndex() {
     return index;
+  }
+
+  @Override
+  public boolean isRemote() {
+    return isRemote;
   }
 
   @Override
@@ -71,6 +97,22 @@ final class ParquetSource implements SourceData {
   @Override
   public SourceReader createReader(MemoryBudget budget) {
     return new Reader(budget);
+  }
+
+  private void addRowGroups(BoundFile file, ParquetFooter footer, List<BitSet> deletedRows) {
+    int first = file.slice().firstRowGroup();
+    for (int rowGroup = first; rowGroup < file.slice().endRowGroup(); rowGroup++) {
+      BitSet deleted =
+          deletedRows.isEmpty() || deletedRows.get(rowGroup - first).isEmpty()
+              ? null
+              : deletedRows.get(rowGroup - first);
+      BoundRowGroup bound = new BoundRowGroup(file, footer.rowGroups().get(rowGroup), deleted);
+      if (bound.getLiveRowCount() > 0) {
+        rowGroups.add(bound);
+        retainedBytes += footer.estimateRetainedBytes() / footer.rowGroups().size();
+        retainedBytes += deleted == null ? 0 : deleted.size() / Byte.SIZE;
+      }
+    }
   }
 
   private static ParquetFooter readFooter(FileSlice slice, FooterCache footers) {
@@ -88,54 +130,71 @@ final class ParquetSource implements SourceData {
     throw ObjectStore.createVanishedError(slice.object().location());
   }
 
-  private static ColumnBinding[] bindColumns(
-      TableLayout layout, String location, FileSlice slice, ParquetFooter footer) {
-    Map<String, ParquetField> fields = new HashMap<>();
-    footer.schema().members().forEach(member -> fields.putIfAbsent(member.name(), member.field()));
-    Map<String, Optional<String>> partitions =
-        HivePartitions.parsePath(location, slice.object().location());
-    ColumnBinding[] bindings = new ColumnBinding[layout.columns().size()];
-    for (int index = 0; index < bindings.length; index++) {
-      Column column = layout.columns().get(index);
-      ParquetField field = fields.get(column.name());
-      bindings[index] =
-          field != null
-              ? new ColumnBinding.Stored(field, column.type())
-              : new ColumnBinding.Constant(
-                  partitions
-                      .getOrDefault(column.name(), Optional.empty())
-                      .map(text -> TextParser.parseValue(column.type(), text, ZoneOffset.UTC))
-                      .orElse(Values.NULL),
-                  column.type());
-    }
-    return bindings;
-  }
-
   /** Keeps one file open, with a reader for each column that has been read from it. */
   private final class Reader implements SourceReader {
     private final ScopedBudget fileBudget;
+    private final ReadAhead readAhead;
     private final Map<Integer, ColumnReader> readers = new HashMap<>();
     private @Nullable BoundFile boundFile;
     private @Nullable ParquetFile file;
 
     Reader(MemoryBudget budget) {
       this.fileBudget = new ScopedBudget(budget);
+      this.readAhead = new ReadAhead(store, budget);
+    }
+
+    @Override
+    public void announceReads(BitSet expectedRowGroups, int... columnIndexes) {
+      if (isRemote) {
+        expectedRowGroups.stream().forEach(rowGroup -> announceChunks(rowGroup, columnIndexes));
+        readAhead.advanceTo(0);
+      }
     }
 
     @Override
     public ColumnCursor openColumn(int rowGroup, int columnIndex) {
       BoundRowGroup bound = rowGroups.get(rowGroup);
+      readAhead.advanceTo(rowGroup);
       ParquetFile openFile = openFile(bound.file());
       ColumnReader reader =
           readers.computeIfAbsent(
               columnIndex,
               _ -> bound.file().bindings()[columnIndex].createReader(openFile, fileBudget));
       reader.openRowGroup(bound.rowGroup());
-      return reader;
+      return bound.deletedRows() == null ? reader : new LiveRowCursor(reader, bound.deletedRows());
     }
 
     @Override
     public void close() {
+      readAhead.advanceTo(Integer.MAX_VALUE);
+      closeFile();
+    }
+
+    private void announceChunks(int rowGroup, int[] columnIndexes) {
+      BoundRowGroup bound = rowGroups.get(rowGroup);
+      for (int columnIndex : columnIndexes) {
+        if (bound.file().bindings()[columnIndex] instanceof ColumnBinding.Stored stored) {
+          for (ParquetField.Primitive leaf : stored.field().listLeaves()) {
+            ColumnChunk chunk = bound.rowGroup().chunks()[leaf.leafIndex()];
+            readAhead.announceRange(
+                rowGroup, bound.file().slice().object(), chunk.offset(), chunk.length());
+          }
+        }
+      }
+    }
+
+    private ParquetFile openFile(BoundFile expectedFile) {
+      if (file == null || boundFile != expectedFile) {
+        closeFile();
+        StoredObject object = expectedFile.slice().object();
+        boundFile = expectedFile;
+        file = new ParquetFile(object, readAhead.openObject(object));
+        file.verifyIdentity(expectedFile.slice().footerHash());
+      }
+      return file;
+    }
+
+    private void closeFile() {
       ParquetFile openFile = file;
       file = null;
       readers.clear();
@@ -143,16 +202,6 @@ final class ParquetSource implements SourceData {
       if (openFile != null) {
         openFile.close();
       }
-    }
-
-    private ParquetFile openFile(BoundFile expectedFile) {
-      if (file == null || boundFile != expectedFile) {
-        close();
-        boundFile = expectedFile;
-        file = new ParquetFile(store, expectedFile.slice().object());
-        file.verifyIdentity(expectedFile.slice().footerHash());
-      }
-      return file;
     }
   }
 }

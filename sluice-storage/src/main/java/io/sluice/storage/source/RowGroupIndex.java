@@ -7,6 +7,7 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.ValueOrder;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +93,13 @@ public final class RowGroupIndex {
     return firstRows[rowGroup + 1] - firstRows[rowGroup];
   }
 
+  /** Returns a new set of all row groups. */
+  public BitSet selectAllRowGroups() {
+    BitSet rowGroups = new BitSet();
+    rowGroups.set(0, getRowGroupCount());
+    return rowGroups;
+  }
+
   /** Returns the row group that holds {@code row}. */
   public int findRowGroup(int row) {
     int index = Arrays.binarySearch(firstRows, row);
@@ -127,7 +135,9 @@ public final class RowGroupIndex {
     for (int column : columnIndexes) {
       long fileBytes = Math.ceilDiv(summaries[column].byteCount(), getRowCount());
       byteCount +=
-          layout.getType(column).getLayout() == Layout.INT64 ? Math.min(fileBytes, 5) : fileBytes;
+          layout.getType(column).getLayout() == Layout.INT64
+              ? Math.min(fileBytes, Integer.BYTES)
+              : Math.ceilDiv(2 * fileBytes, 3);
     }
     return byteCount;
   }

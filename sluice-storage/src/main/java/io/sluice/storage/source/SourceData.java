@@ -6,6 +6,9 @@ import io.sluice.storage.store.MemoryBudget;
 public interface SourceData {
   RowGroupIndex getIndex();
 
+  /** Returns whether reads have the latency of a network store. */
+  boolean isRemote();
+
   /** Returns the memory that this object holds. */
   long estimateRetainedBytes();
 

@@ -1,6 +1,7 @@
 package io.sluice.storage.source;
 
 import io.sluice.storage.parquet.ColumnCursor;
+import java.util.BitSet;
 
 /** Reads the row groups of a source set, in the table's types. Calls block. */
 public interface SourceReader extends AutoCloseable {
@@ -9,6 +10,9 @@ public interface SourceReader extends AutoCloseable {
    * column or with another row group.
    */
   ColumnCursor openColumn(int rowGroup, int columnIndex);
+
+  /** Hints that these chunks will be read next, in the order of their row groups. */
+  default void announceReads(BitSet rowGroups, int... columnIndexes) {}
 
   @Override
   void close();

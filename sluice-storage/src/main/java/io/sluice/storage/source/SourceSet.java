@@ -17,12 +17,11 @@ public record SourceSet(long id, byte[] descriptor) {
   private static final int PARQUET_KIND = 0;
   private static final int INLINE_KIND = 1;
 
-  /** Describes {@code slices} of the files of a table that is stored below {@code location}. */
-  public static SourceSet describeFiles(
-      TableLayout layout, String location, List<FileSlice> slices) {
-    ByteBuf output = startDescriptor(layout, PARQUET_KIND);
-    WireFormat.writeText(output, location);
-    FileSlice.encodeSlices(output, location, slices);
+  /** Describes {@code slices} of the files of the table that {@code binder} describes. */
+  public static SourceSet describeFiles(FileBinder binder, List<FileSlice> slices) {
+    ByteBuf output = startDescriptor(binder.layout(), PARQUET_KIND);
+    binder.encode(output);
+    FileSlice.encodeSlices(output, binder.location(), slices);
     return finishDescriptor(output);
   }
 
@@ -40,8 +39,8 @@ public record SourceSet(long id, byte[] descriptor) {
     if (input.readByte() == INLINE_KIND) {
       return InlineSource.decode(layout, input);
     }
-    String location = WireFormat.readText(input);
-    return new ParquetSource(layout, location, FileSlice.decodeSlices(input, location), footers);
+    FileBinder binder = FileBinder.decode(layout, input);
+    return new ParquetSource(binder, FileSlice.decodeSlices(input, binder.location()), footers);
   }
 
   private static ByteBuf startDescriptor(TableLayout layout, int kind) {

@@ -1,7 +1,5 @@
 package io.sluice.storage.store;
 
-import io.sluice.runtime.error.QueryException;
-import io.sluice.runtime.error.SqlState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -16,19 +14,19 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** The local file system. Symbolic links are followed. */
-public final class LocalObjectStore implements ObjectStore {
+final class LocalObjectStore implements ObjectStore {
   private static final int PREFERRED_READ_BYTES = 256 * 1024;
 
   @Override
   public List<String> listDirectories(String location) {
-    try (Stream<Path> children = Files.list(Path.of(location))) {
+    try (Stream<Path> children = Files.list(toPath(location))) {
       return children
           .filter(Files::isDirectory)
           .map(path -> path.getFileName().toString())
           .filter(name -> !ObjectStore.isHiddenName(name))
           .toList();
     } catch (IOException exception) {
-      throw createIoError(location, exception);
+      throw ObjectStore.createIoError(location, exception);
     }
   }
 
@@ -36,16 +34,32 @@ public final class LocalObjectStore implements ObjectStore {
   public List<StoredObject> listObjects(String location) {
     List<StoredObject> objects = new ArrayList<>();
     try {
-      collectObjects(Path.of(location), objects);
+      if (Files.isDirectory(toPath(location))) {
+        collectObjects(toPath(location), objects);
+      }
     } catch (IOException exception) {
-      throw createIoError(location, exception);
+      throw ObjectStore.createIoError(location, exception);
     }
     return objects;
   }
 
   @Override
+  public long readSize(String location) {
+    try {
+      return Files.size(toPath(location));
+    } catch (IOException exception) {
+      throw ObjectStore.createIoError(location, exception);
+    }
+  }
+
+  @Override
+  public boolean isRemote(String location) {
+    return false;
+  }
+
+  @Override
   public ReadableObject openObject(StoredObject object) {
-    Path path = Path.of(object.location());
+    Path path = toPath(object.location());
     try {
       BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
       if (attributes.size() != object.size()) {
@@ -55,7 +69,7 @@ public final class LocalObjectStore implements ObjectStore {
     } catch (NoSuchFileException exception) {
       throw ObjectStore.createVanishedError(object.location());
     } catch (IOException exception) {
-      throw createIoError(object.location(), exception);
+      throw ObjectStore.createIoError(object.location(), exception);
     }
   }
 
@@ -86,9 +100,9 @@ public final class LocalObjectStore implements ObjectStore {
         attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS), Character.MAX_RADIX);
   }
 
-  private static QueryException createIoError(String location, IOException cause) {
-    return new QueryException(
-        SqlState.IO_ERROR, "could not read \"%s\": %s".formatted(location, cause), cause);
+  /** Iceberg writes local paths as {@code file:/path} or {@code file:///path}, without escapes. */
+  private static Path toPath(String location) {
+    return Path.of(location.startsWith("file:") ? location.substring("file:".length()) : location);
   }
 
   private record LocalObject(StoredObject object, String openedVersion, FileChannel channel)
@@ -107,7 +121,7 @@ public final class LocalObjectStore implements ObjectStore {
           readBytes += byteCount;
         }
       } catch (IOException exception) {
-        throw createIoError(object.location(), exception);
+        throw ObjectStore.createIoError(object.location(), exception);
       }
     }
 
@@ -118,14 +132,14 @@ public final class LocalObjectStore implements ObjectStore {
 
     @Override
     public boolean hasListedVersion() {
-      return openedVersion.equals(object.version());
+      return object.isImmutable() || openedVersion.equals(object.version());
     }
 
     @Override
     public void close() {
       try {
         channel.close();
-        Path path = Path.of(object.location());
+        Path path = toPath(object.location());
         if (!getVersion(Files.readAttributes(path, BasicFileAttributes.class))
             .equals(openedVersion)) {
           throw ObjectStore.createVanishedError(object.location());
@@ -133,7 +147,7 @@ public final class LocalObjectStore implements ObjectStore {
       } catch (NoSuchFileException _) {
         // An open file keeps its content after it is unlinked, so the reads were valid.
       } catch (IOException exception) {
-        throw createIoError(object.location(), exception);
+        throw ObjectStore.createIoError(object.location(), exception);
       }
     }
   }

@@ -12,10 +12,20 @@ public interface ObjectStore {
   /** Returns the names of the directories directly below {@code location}, except hidden ones. */
   List<String> listDirectories(String location);
 
-  /** Returns the objects at any depth below {@code location}, except hidden ones, in any order. */
+  /** Returns the objects below {@code location}, if that exists, except hidden ones. */
   List<StoredObject> listObjects(String location);
 
+  long readSize(String location);
+
+  /** Returns whether reads of {@code location} have a latency that is worth hiding. */
+  boolean isRemote(String location);
+
   ReadableObject openObject(StoredObject object);
+
+  static QueryException createIoError(String location, Exception cause) {
+    return new QueryException(
+        SqlState.IO_ERROR, "could not read \"%s\": %s".formatted(location, cause), cause);
+  }
 
   /**
    * Returns whether listings omit the path element {@code name}. Writers use such names for markers

@@ -2,6 +2,7 @@ package io.sluice.storage.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.storage.source.FileOverlay;
 import io.sluice.storage.source.FileSlice;
 import io.sluice.storage.store.StoredObject;
 import java.util.Arrays;
@@ -59,6 +60,7 @@ class SourceSetPlannerTest {
 
   private static CatalogFile createFile(int index, int... weights) {
     StoredObject object = new StoredObject("/data/t/" + (1_000_000 + index) + ".parquet", 1, "1");
-    return new CatalogFile(object, 0, List.of(), Arrays.stream(weights).sum(), weights);
+    return new CatalogFile(
+        object, 0, List.of(), FileOverlay.NONE, Arrays.stream(weights).sum(), weights);
   }
 }

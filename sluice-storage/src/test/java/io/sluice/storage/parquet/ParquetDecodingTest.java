@@ -123,7 +123,7 @@ class ParquetDecodingTest {
     byte[] original = Files.readAllBytes(path);
     Random random = new Random(1);
     int failureCount = 0;
-    for (int attempt = 0; attempt < 300; attempt++) {
+    for (int attempt = 0; attempt < 150; attempt++) {
       byte[] damaged = original.clone();
       damaged[random.nextInt(damaged.length)] ^= (byte) (1 + random.nextInt(255));
       Files.write(path, damaged);

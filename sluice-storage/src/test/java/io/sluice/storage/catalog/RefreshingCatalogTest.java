@@ -20,7 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class DirectoryCatalogTest {
+class RefreshingCatalogTest {
   @TempDir Path directory;
   private DuckDbFiles files;
   private TestWorker worker;
@@ -93,7 +93,7 @@ class DirectoryCatalogTest {
   @Test
   void showsNewReplacedAndDeletedFilesAfterRefresh() throws Exception {
     Path first = files.writeFile("t/a.parquet", "SELECT 1 AS id");
-    DirectoryCatalog catalog = openCatalog();
+    RefreshingCatalog catalog = openCatalog();
     CatalogSnapshot initial = catalog.getSnapshot();
     catalog.refreshSnapshot();
     assertThat(catalog.getSnapshot()).isSameAs(initial);
@@ -115,7 +115,7 @@ class DirectoryCatalogTest {
   @Test
   void toleratesHalfWrittenFileOnlyUntilWriteTimeout() throws Exception {
     byte[] content = Files.readAllBytes(files.writeFile("t/a.parquet", "SELECT 1 AS id"));
-    DirectoryCatalog catalog = openCatalog();
+    RefreshingCatalog catalog = openCatalog();
     Path partial = Files.write(directory.resolve("t/b.parquet"), Arrays.copyOf(content, 40));
     assertThat(refreshAndReadIds(catalog)).containsExactly(1L);
     worker.advanceTime(DirectoryTable.WRITE_TIMEOUT);
@@ -128,7 +128,7 @@ class DirectoryCatalogTest {
   void neverSkipsFileThatWasTruncated() throws Exception {
     files.writeFile("t/a.parquet", "SELECT 1 AS id");
     Path second = files.writeFile("t/b.parquet", "SELECT 2 AS id");
-    DirectoryCatalog catalog = openCatalog();
+    RefreshingCatalog catalog = openCatalog();
     Files.write(second, Arrays.copyOf(Files.readAllBytes(second), 40));
     assertThatThrownBy(() -> refreshAndReadIds(catalog)).hasMessageContaining("b.parquet");
     assertThatThrownBy(() -> refreshAndReadIds(openCatalog())).hasMessageContaining("b.parquet");
@@ -158,11 +158,11 @@ class DirectoryCatalogTest {
         .isEqualTo(new ColumnStatistics(Value.fromText("v0"), Value.fromText("v6"), 0.25, 7));
   }
 
-  private DirectoryCatalog openCatalog() {
+  private RefreshingCatalog openCatalog() {
     return worker.getStorage().openCatalog("tenant_id");
   }
 
-  private List<Long> refreshAndReadIds(DirectoryCatalog catalog) {
+  private List<Long> refreshAndReadIds(RefreshingCatalog catalog) {
     catalog.refreshSnapshot();
     return worker.readTable(catalog.getSnapshot().findTable("t")).stream()
         .map(row -> row.getFirst().toLong())

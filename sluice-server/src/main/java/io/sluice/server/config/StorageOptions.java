@@ -1,0 +1,59 @@
+package io.sluice.server.config;
+
+import io.sluice.storage.StorageConfig;
+import io.sluice.storage.store.S3Config;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Access to S3, and the disk tier of the segment cache. */
+public final class StorageOptions {
+  private static final int DISK_CACHE_BYTES_PER_MEMORY_BYTE = 4;
+  private static final int FREE_SPACE_DIVISOR = 4;
+
+  @Option(
+      names = "--s3-endpoint",
+      paramLabel = "URL",
+      description = "An S3-compatible server. Default: AWS.")
+  @Nullable URI s3Endpoint;
+
+  @Option(
+      names = "--s3-region",
+      paramLabel = "NAME",
+      description = "Default: AWS_REGION, or else us-east-1.")
+  @Nullable String s3Region;
+
+  @Option(
+      names = "--s3-instance-role",
+      arity = "0..1",
+      fallbackValue = "true",
+      paramLabel = "BOOLEAN",
+      description = "Also takes S3 credentials from the container or instance metadata service.")
+  boolean usesInstanceRole;
+
+  @Option(
+      names = "--disk-cache-size",
+      paramLabel = "SIZE",
+      description =
+          "Segments on a worker's disk. Default: 4 times --memory, or 1/4 of the free space.")
+  @Nullable ByteSize diskCacheSize;
+
+  /** Creates the configuration of a node; only a worker has a disk tier. */
+  public StorageConfig createStorageConfig(NodeOptions node) throws IOException {
+    Path directory = node.stateDirectory;
+    long diskCacheBytes =
+        diskCacheSize != null
+            ? diskCacheSize.bytes()
+            : Math.min(
+                DISK_CACHE_BYTES_PER_MEMORY_BYTE * node.getMemoryCap().bytes(),
+                Files.getFileStore(directory).getUsableSpace() / FREE_SPACE_DIVISOR);
+    return new StorageConfig(
+        node.common.getDataLocation(),
+        new S3Config(s3Endpoint, s3Region, usesInstanceRole, null),
+        node.role.isWorker() ? directory.resolve("cache") : null,
+        diskCacheBytes);
+  }
+}

@@ -1,0 +1,20 @@
+package io.sluice.storage;
+
+import io.sluice.storage.store.S3Config;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a node's tables are, and how it caches them.
+ *
+ * @param dataLocation a directory, {@code s3://bucket/prefix}, or {@code iceberg+http(s)://...}
+ * @param diskCacheDirectory null for no disk tier
+ */
+public record StorageConfig(
+    String dataLocation, S3Config s3, @Nullable Path diskCacheDirectory, long diskCacheBytes) {
+
+  /** Returns the configuration of a local directory that is cached only in memory. */
+  public static StorageConfig forDirectory(String directory) {
+    return new StorageConfig(directory, new S3Config(null, null, false, null), null, 0);
+  }
+}

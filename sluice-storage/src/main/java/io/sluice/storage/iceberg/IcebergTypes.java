@@ -1,0 +1,64 @@
+package io.sluice.storage.iceberg;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.Values;
+import io.sluice.runtime.error.QueryException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.UUID;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.ByteBuffers;
+import org.jspecify.annotations.Nullable;
+
+/** Maps Iceberg's types and constants to those under which their Parquet columns are read. */
+final class IcebergTypes {
+  private IcebergTypes() {}
+
+  static DataType convertType(Type type) {
+    return switch (type.typeId()) {
+      case BOOLEAN -> DataType.BOOLEAN;
+      case INTEGER, UNKNOWN -> DataType.INTEGER;
+      case LONG -> DataType.BIGINT;
+      case FLOAT -> DataType.REAL;
+      case DOUBLE -> DataType.DOUBLE;
+      case DATE -> DataType.DATE;
+      case TIME -> DataType.TIME;
+      case TIMESTAMP -> getTimestampType(((Types.TimestampType) type).shouldAdjustToUTC());
+      case TIMESTAMP_NANO -> getTimestampType(((Types.TimestampNanoType) type).shouldAdjustToUTC());
+      case STRING -> DataType.TEXT;
+      case UUID -> DataType.UUID;
+      case FIXED, BINARY -> DataType.BYTEA;
+      case DECIMAL ->
+          DataType.createDecimal(
+              ((Types.DecimalType) type).precision(), ((Types.DecimalType) type).scale());
+      case LIST -> DataType.createArray(convertType(type.asListType().elementType()));
+      case STRUCT, MAP -> DataType.JSON;
+      default -> throw QueryException.createUnsupported("Iceberg type " + type);
+    };
+  }
+
+  /** Converts a partition or default value from iceberg-core's internal representation. */
+  static Value convertValue(Type type, @Nullable Object value) {
+    return switch (value) {
+      case null -> Values.NULL;
+      case Boolean flag -> Value.fromBoolean(flag);
+      case Integer number -> Value.fromLong(number);
+      case Long number ->
+          Value.fromLong(
+              type.typeId() == Type.TypeID.TIMESTAMP_NANO ? Math.floorDiv(number, 1000) : number);
+      case BigDecimal number -> Value.fromUnscaled(number.unscaledValue(), convertType(type));
+      case Number number -> Value.fromDouble(number.doubleValue());
+      case CharSequence text -> Value.fromText(text.toString());
+      case UUID uuid ->
+          new Value.Int128(uuid.getMostSignificantBits(), uuid.getLeastSignificantBits());
+      case ByteBuffer bytes -> new Value.Bytes(ByteBuffers.toByteArray(bytes));
+      default -> throw QueryException.createUnsupported("Iceberg constant of type " + type);
+    };
+  }
+
+  private static DataType getTimestampType(boolean isAdjustedToUtc) {
+    return isAdjustedToUtc ? DataType.TIMESTAMPTZ : DataType.TIMESTAMP;
+  }
+}

@@ -1,0 +1,80 @@
+package io.sluice.storage.source;
+
+import io.netty.buffer.ByteBuf;
+import io.sluice.columnar.Value;
+import io.sluice.storage.store.StoredObject;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * What a table format adds to the content of one data file.
+ *
+ * @param partitionValues by column position, for columns that the file may omit
+ */
+public record FileOverlay(Map<Integer, Value> partitionValues, List<DeleteFile> deletes) {
+  public static final FileOverlay NONE = new FileOverlay(Map.of(), List.of());
+
+  /** A file that deletes rows of the data file. */
+  public sealed interface DeleteFile {
+    StoredObject object();
+  }
+
+  /** Parquet rows of a data file's location and a row position. */
+  public record PositionDeletes(StoredObject object) implements DeleteFile {}
+
+  /**
+   * Parquet rows that delete all rows with the same values in the table's {@code columnIndexes}.
+   */
+  public record EqualityDeletes(StoredObject object, List<Integer> columnIndexes)
+      implements DeleteFile {}
+
+  /** A bitmap of row positions within a Puffin file. */
+  public record DeletionVector(StoredObject object, long offset, int length)
+      implements DeleteFile {}
+
+  void encode(ByteBuf output) {
+    output.writeBoolean(equals(NONE));
+    if (!equals(NONE)) {
+      WireFormat.writeList(
+          output,
+          List.copyOf(new TreeMap<>(partitionValues).entrySet()),
+          entry -> WireFormat.writeValue(output.writeInt(entry.getKey()), entry.getValue()));
+      WireFormat.writeList(output, deletes, file -> encodeDeleteFile(output, file));
+    }
+  }
+
+  static FileOverlay decode(ByteBuf input) {
+    if (input.readBoolean()) {
+      return NONE;
+    }
+    Map<Integer, Value> values = new HashMap<>();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      values.put(input.readInt(), WireFormat.readValue(input));
+    }
+    return new FileOverlay(values, WireFormat.readList(input, () -> decodeDeleteFile(input)));
+  }
+
+  private static void encodeDeleteFile(ByteBuf output, DeleteFile file) {
+    WireFormat.writeText(output, file.object().location());
+    output.writeLong(file.object().size());
+    switch (file) {
+      case PositionDeletes _ -> output.writeByte(0);
+      case EqualityDeletes(_, List<Integer> columns) ->
+          WireFormat.writeList(output.writeByte(1), columns, output::writeInt);
+      case DeletionVector(_, long offset, int length) ->
+          output.writeByte(2).writeLong(offset).writeInt(length);
+    }
+  }
+
+  private static DeleteFile decodeDeleteFile(ByteBuf input) {
+    StoredObject object =
+        StoredObject.createImmutable(WireFormat.readText(input), input.readLong());
+    return switch (input.readByte()) {
+      case 0 -> new PositionDeletes(object);
+      case 1 -> new EqualityDeletes(object, WireFormat.readList(input, input::readInt));
+      default -> new DeletionVector(object, input.readLong(), input.readInt());
+    };
+  }
+}

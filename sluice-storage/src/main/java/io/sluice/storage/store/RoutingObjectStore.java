@@ -1,0 +1,69 @@
+package io.sluice.storage.store;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.runtime.error.QueryException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the store by a location's scheme. The S3 client is created on first use. */
+public final class RoutingObjectStore implements ObjectStore, AutoCloseable {
+  private static final List<String> S3_SCHEMES = List.of("s3://", "s3a://", "s3n://");
+
+  private final LocalObjectStore local = new LocalObjectStore();
+  private final S3Config s3Config;
+
+  @GuardedBy("this")
+  private @Nullable S3ObjectStore s3;
+
+  public RoutingObjectStore(S3Config s3Config) {
+    this.s3Config = s3Config;
+  }
+
+  @Override
+  public List<String> listDirectories(String location) {
+    return chooseStore(location).listDirectories(location);
+  }
+
+  @Override
+  public List<StoredObject> listObjects(String location) {
+    return chooseStore(location).listObjects(location);
+  }
+
+  @Override
+  public long readSize(String location) {
+    return chooseStore(location).readSize(location);
+  }
+
+  @Override
+  public boolean isRemote(String location) {
+    return chooseStore(location).isRemote(location);
+  }
+
+  @Override
+  public ReadableObject openObject(StoredObject object) {
+    return chooseStore(object.location()).openObject(object);
+  }
+
+  @Override
+  public synchronized void close() {
+    if (s3 != null) {
+      s3.close();
+    }
+  }
+
+  private ObjectStore chooseStore(String location) {
+    if (location.startsWith("/") || location.startsWith("file:")) {
+      return local;
+    } else if (S3_SCHEMES.stream().anyMatch(location::startsWith)) {
+      return getS3Store();
+    }
+    throw QueryException.createUnsupported("the scheme of location \"" + location + "\"");
+  }
+
+  private synchronized S3ObjectStore getS3Store() {
+    if (s3 == null) {
+      s3 = new S3ObjectStore(s3Config);
+    }
+    return s3;
+  }
+}

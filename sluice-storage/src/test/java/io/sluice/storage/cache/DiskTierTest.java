@@ -1,0 +1,104 @@
+package io.sluice.storage.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.columnar.Value;
+import io.sluice.storage.DuckDbFiles;
+import io.sluice.storage.StorageConfig;
+import io.sluice.storage.TestWorker;
+import io.sluice.storage.catalog.TableSnapshot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskTierTest {
+  private static final long POOL_BYTES = 1 << 28;
+
+  @TempDir Path directory;
+  private Path parquetFile;
+  private TableSnapshot table;
+  private List<List<Value>> expectedRows;
+
+  @BeforeEach
+  void writeTable() throws Exception {
+    try (DuckDbFiles files = new DuckDbFiles(directory)) {
+      parquetFile =
+          files.writeFile(
+              "data/t/a.parquet",
+              """
+              SELECT 'tenant-' || floor(pow(30, hash(i) % 100 / 100)) AS tenant_id,
+                     TIMESTAMP '2026-01-01' + to_seconds((hash(i + 1) % 90000)::BIGINT) AS event_time,
+                     CASE WHEN i % 3 > 0 THEN (hash(i) >> 1)::BIGINT END AS wide, md5(i::VARCHAR) AS text,
+                     nullif(i % 300, 7) AS narrow, i % 50 / 4 AS score, md5((i % 9)::VARCHAR)::UUID AS identifier
+              FROM range(10000) t(i)\
+              """);
+      table = startWorker(0).getStorage().openCatalog("tenant_id").getSnapshot().findTable("t");
+      expectedRows = files.readRows("'" + parquetFile + "'", table.getColumns());
+    }
+  }
+
+  @Test
+  void writesNothingWhileMemorySuffices() throws IOException {
+    startWorker(1 << 30).readTable(table);
+    assertThat(listCacheFiles()).isEmpty();
+  }
+
+  @Test
+  void servesSegmentsAfterRestartWithoutDecodingParquet() throws IOException {
+    fillDiskTier(1 << 30);
+    TestWorker restarted = startWorker(1 << 30);
+    restarted.readRows(table.selectSplits(List.of()), List.of(), List.of());
+    Files.delete(parquetFile);
+    TestWorker.assertSameRows(restarted.readTable(table), expectedRows);
+  }
+
+  @Test
+  void rebuildsDamagedTruncatedAndMisplacedFiles() throws IOException {
+    fillDiskTier(1 << 30);
+    Random random = new Random(1);
+    byte[] previous = {};
+    for (Path path : listCacheFiles()) {
+      byte[] content = Files.readAllBytes(path);
+      byte[] flipped = content.clone();
+      flipped[random.nextInt(flipped.length)] ^= 1;
+      byte[] truncated = Arrays.copyOf(content, random.nextInt(content.length));
+      Files.write(path, List.of(flipped, truncated, previous).get(random.nextInt(3)));
+      previous = content;
+    }
+    TestWorker.assertSameRows(startWorker(1 << 30).readTable(table), expectedRows);
+  }
+
+  @Test
+  void staysWithinItsCapacity() throws IOException {
+    fillDiskTier(200_000);
+    assertThat(listCacheFiles().stream().mapToLong(path -> path.toFile().length()).sum())
+        .isBetween(1L, 200_000L);
+  }
+
+  private void fillDiskTier(long capacityBytes) {
+    TestWorker worker = startWorker(capacityBytes);
+    assertThat(worker.getStorage().getSegmentCache().hasFreeBytes(POOL_BYTES)).isFalse();
+    TestWorker.assertSameRows(worker.readTable(table), expectedRows);
+  }
+
+  private TestWorker startWorker(long capacityBytes) {
+    StorageConfig local = StorageConfig.forDirectory(directory.resolve("data").toString());
+    return new TestWorker(
+        new StorageConfig(
+            local.dataLocation(), local.s3(), directory.resolve("cache"), capacityBytes),
+        POOL_BYTES);
+  }
+
+  private List<Path> listCacheFiles() throws IOException {
+    try (Stream<Path> paths = Files.list(directory.resolve("cache"))) {
+      return paths.sorted().toList();
+    }
+  }
+}

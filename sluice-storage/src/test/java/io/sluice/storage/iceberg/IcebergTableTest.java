@@ -1,0 +1,244 @@
+package io.sluice.storage.iceberg;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.DuckDbFiles;
+import io.sluice.storage.TestWorker;
+import io.sluice.storage.catalog.RefreshingCatalog;
+import io.sluice.storage.catalog.TableSnapshot;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Map;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.deletes.BaseDVFileWriter;
+import org.apache.iceberg.expressions.Literal;
+import org.apache.iceberg.io.OutputFileFactory;
+import org.apache.iceberg.mapping.MappingUtil;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class IcebergTableTest {
+  private static final String FIELD_IDS = "FIELD_IDS {id: 1, tenant_id: 2, name: 3}";
+  private static final String ROWS =
+      "SELECT i::INTEGER AS id, (i % 7)::INTEGER AS tenant_id, 'n' || nullif(i % 5, 0) AS name FROM range(12000) t(i)";
+  private static final Schema SCHEMA =
+      new Schema(
+          NestedField.optional(1, "id", Types.IntegerType.get()),
+          NestedField.optional(2, "tenant_id", Types.IntegerType.get()),
+          NestedField.optional(3, "name", Types.StringType.get()));
+
+  @TempDir Path directory;
+  private DuckDbFiles files;
+  private TestWorker worker;
+  private BaseTable table;
+
+  @BeforeEach
+  void createWorker() throws SQLException {
+    files = new DuckDbFiles(directory);
+    worker = new TestWorker(directory.toString(), 1 << 28);
+  }
+
+  @AfterEach
+  void closeDuckDb() throws SQLException {
+    files.close();
+  }
+
+  @Test
+  void followsSnapshotsAndResolvesColumnsById() throws Exception {
+    createTable(3, PartitionSpec.unpartitioned());
+    RefreshingCatalog catalog = worker.getStorage().openCatalog("tenant_id");
+    assertRows(catalog, ROWS + " WHERE false");
+    files.writeFile("t/data/uncommitted.parquet", ROWS, FIELD_IDS);
+    Path first = appendFile("a", ROWS, "", FIELD_IDS);
+    assertRows(catalog, ROWS);
+
+    table
+        .updateSchema()
+        .renameColumn("name", "label")
+        .updateColumn("id", Types.LongType.get())
+        .commit();
+    table.updateSchema().addColumn("name", Types.StringType.get(), Literal.of("none")).commit();
+    assertRows(catalog, "SELECT id, tenant_id, name AS label, 'none' AS name FROM (" + ROWS + ")");
+
+    table.newDelete().deleteFile(first.toString()).commit();
+    assertRows(catalog, "SELECT *, name AS label FROM (" + ROWS + ") WHERE false");
+  }
+
+  @Test
+  void appliesPositionAndEqualityDeletesToOlderFilesOnly() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    Path first = appendFile("a", ROWS, "", FIELD_IDS);
+    Path positions =
+        files.writeFile(
+            "t/data/positions.parquet",
+            "SELECT '%s' AS file_path, i AS pos FROM range(12000) t(i) WHERE i %% 3 = 0 OR i BETWEEN 2000 AND 4200"
+                .formatted(first));
+    Path keys =
+        files.writeFile(
+            "t/data/keys.parquet",
+            "FROM (VALUES (1, 'n2'), (3, NULL)) t(tenant_id, name)",
+            "FIELD_IDS {tenant_id: 2, name: 3}");
+    table
+        .newRowDelta()
+        .addDeletes(describeDeletes(positions).ofPositionDeletes().build())
+        .addDeletes(describeDeletes(keys).ofEqualityDeletes(2, 3).build())
+        .commit();
+    appendFile("b", ROWS + " LIMIT 100", "", FIELD_IDS);
+    assertRows(
+        worker.getStorage().openCatalog("tenant_id"),
+        """
+        FROM (%1$s) WHERE id %% 3 > 0 AND id NOT BETWEEN 2000 AND 4200
+          AND (tenant_id, id %% 5) NOT IN ((1, 2), (3, 0))
+        UNION ALL (%1$s LIMIT 100)\
+        """
+            .formatted(ROWS));
+  }
+
+  @Test
+  void appliesDeletionVectors() throws Exception {
+    createTable(3, PartitionSpec.unpartitioned());
+    Path first = appendFile("a", ROWS, "", FIELD_IDS);
+    BaseDVFileWriter writer =
+        new BaseDVFileWriter(
+            OutputFileFactory.builderFor(table, 1, 1).format(FileFormat.PUFFIN).build(), _ -> null);
+    try (writer) {
+      for (int position = 5; position < 12000; position += 11) {
+        writer.delete(first.toString(), position, table.spec(), null);
+      }
+    }
+    table.newRowDelta().addDeletes(writer.result().deleteFiles().getFirst()).commit();
+    assertRows(worker.getStorage().openCatalog("tenant_id"), ROWS + " WHERE i % 11 <> 5");
+  }
+
+  @Test
+  void readsMigratedFilesThroughNameMappingAndPartitionValues() throws Exception {
+    createTable(2, PartitionSpec.builderFor(SCHEMA).identity("tenant_id").build());
+    appendFile("a", "SELECT 1 AS id, 'x' AS name", "tenant_id=42", "COMPRESSION snappy");
+    RefreshingCatalog catalog = worker.getStorage().openCatalog("tenant_id");
+    assertThatThrownBy(() -> catalog.getSnapshot().findTable("t"))
+        .hasMessageContaining("name mapping");
+    String mapping = NameMappingParser.toJson(MappingUtil.create(SCHEMA));
+    table.updateProperties().set(TableProperties.DEFAULT_NAME_MAPPING, mapping).commit();
+    assertRows(catalog, "SELECT 1 AS id, 42 AS tenant_id, 'x' AS name");
+  }
+
+  @Test
+  void rejectsDataFileInAnotherFormat() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    RefreshingCatalog catalog = worker.getStorage().openCatalog("tenant_id");
+    table
+        .newAppend()
+        .appendFile(
+            DataFiles.builder(table.spec())
+                .withPath(directory + "/t/data/a.orc")
+                .withFileSizeInBytes(9)
+                .withRecordCount(1)
+                .build())
+        .commit();
+    catalog.refreshSnapshot();
+    assertThatThrownBy(() -> worker.readTable(catalog.getSnapshot().findTable("t")))
+        .isInstanceOfSatisfying(
+            QueryException.class,
+            failure -> assertThat(failure.getSqlState()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED));
+  }
+
+  @Test
+  void listsTablesOfRestCatalog() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    appendFile("a", ROWS, "", FIELD_IDS);
+    TableMetadata metadata = table.operations().current();
+    Map<String, String> responses =
+        Map.of(
+            "/v1/config", "{\"defaults\": {}, \"overrides\": {}}",
+            "/v1/namespaces/web/tables",
+                "{\"identifiers\": [{\"namespace\": [\"web\"], \"name\": \"t\"}]}",
+            "/v1/namespaces/web/tables/t",
+                "{\"metadata-location\": \"%s\", \"metadata\": %s}"
+                    .formatted(
+                        metadata.metadataFileLocation(), TableMetadataParser.toJson(metadata)));
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          byte[] body =
+              responses.get(exchange.getRequestURI().getPath()).getBytes(StandardCharsets.UTF_8);
+          exchange.sendResponseHeaders(200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    server.start();
+    worker =
+        new TestWorker(
+            "iceberg+http://127.0.0.1:%d?namespace=web".formatted(server.getAddress().getPort()),
+            1 << 28);
+    try (RefreshingCatalog catalog = worker.getStorage().openCatalog("tenant_id")) {
+      assertRows(catalog, ROWS);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  private void createTable(int formatVersion, PartitionSpec spec) {
+    LocalTableOperations operations = new LocalTableOperations();
+    Map<String, String> properties =
+        Map.of(TableProperties.FORMAT_VERSION, Integer.toString(formatVersion));
+    operations.commit(
+        null, TableMetadata.newTableMetadata(SCHEMA, spec, directory + "/t", properties));
+    table = new BaseTable(operations, "t");
+  }
+
+  private Path appendFile(String name, String query, String partitionPath, String option)
+      throws Exception {
+    Path path =
+        files.writeFile("t/data/" + name + ".parquet", query, option, "ROW_GROUP_SIZE 2048");
+    table
+        .newAppend()
+        .appendFile(
+            DataFiles.builder(table.spec())
+                .withPath(path.toString())
+                .withPartitionPath(partitionPath)
+                .withFileSizeInBytes(Files.size(path))
+                .withRecordCount(12000)
+                .build())
+        .commit();
+    return path;
+  }
+
+  private FileMetadata.Builder describeDeletes(Path path) throws IOException {
+    return FileMetadata.deleteFileBuilder(table.spec())
+        .withPath(path.toString())
+        .withFileSizeInBytes(Files.size(path))
+        .withRecordCount(1);
+  }
+
+  private void assertRows(RefreshingCatalog catalog, String expectedQuery) throws SQLException {
+    catalog.refreshSnapshot();
+    TableSnapshot snapshot = catalog.getSnapshot().findTable("t");
+    TestWorker.assertSameRows(
+        worker.readTable(snapshot),
+        files.readRows("(" + expectedQuery + ")", snapshot.getColumns()));
+  }
+}
