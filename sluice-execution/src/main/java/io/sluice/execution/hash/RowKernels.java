@@ -31,7 +31,7 @@ public final class RowKernels {
     return listRowsBySign(values, rowCount, 0, rows);
   }
 
-  /** Lists the rows whose value is not negative, and returns their number. */
+  /** Lists the rows whose value is not negative, possibly in place, and returns their number. */
   public static int listNonNegativeRows(int[] values, int rowCount, int[] rows) {
     return listRowsBySign(values, rowCount, -1, rows);
   }
@@ -46,8 +46,9 @@ public final class RowKernels {
       count += matches.trueCount();
     }
     for (; row < rowCount; row++) {
+      int value = values[row];
       rows[count] = row;
-      count += (values[row] ^ mask) >>> 31;
+      count += (value ^ mask) >>> 31;
     }
     return count;
   }

@@ -9,6 +9,7 @@ import io.sluice.execution.state.StateArena;
  */
 final class ChainCursors {
   private final PagedInts nextRows;
+  private final boolean unique;
   private final StateArena arena;
   private int[] leftRows = {};
   private int[] rightRows = {};
@@ -21,8 +22,9 @@ final class ChainCursors {
   /** The number of cursors before {@code readPosition} that continue in the next round. */
   private int keptCount;
 
-  ChainCursors(PagedInts nextRows, StateArena arena) {
-    this.nextRows = nextRows;
+  ChainCursors(JoinIndex index, StateArena arena) {
+    this.nextRows = index.getNextRows();
+    this.unique = index.isUnique();
     this.arena = arena;
   }
 
@@ -50,7 +52,7 @@ final class ChainCursors {
         int leftRow = leftRows[cursor];
         int rightRow = rightRows[cursor];
         int endRow = endRows[cursor];
-        int nextRow = nextRows.getInt(rightRow);
+        int nextRow = unique ? endRow : nextRows.getInt(rightRow);
         pairLeftRows[count] = leftRow;
         pairRightRows[count++] = rightRow;
         leftRows[kept] = leftRow;

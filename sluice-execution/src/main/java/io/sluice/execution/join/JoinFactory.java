@@ -28,6 +28,10 @@ public final class JoinFactory implements OperatorFactory {
   final @Nullable JoinExpression condition;
   final List<RangeBound> rangeBounds;
   final List<RuntimeFilter> runtimeFilters;
+
+  /** The positions among the right columns of those in the output, in ascending order. */
+  final int[] rightOutputIndexes;
+
   final TableScope scope;
   final List<ColumnEncoding> rightEncodings;
 
@@ -45,6 +49,13 @@ public final class JoinFactory implements OperatorFactory {
             ? List.of()
             : RangeBound.findBounds(node.condition(), leftTypes.size());
     runtimeFilters = node.runtimeFilters();
+    rightOutputIndexes =
+        Arrays.stream(outputIndexes)
+            .map(index -> index - leftTypes.size())
+            .filter(index -> index >= 0 && type.outputsRightColumns())
+            .distinct()
+            .sorted()
+            .toArray();
     scope = node.scope();
     rightEncodings = IntStream.range(0, rightTypes.size()).mapToObj(this::chooseEncoding).toList();
   }
@@ -77,10 +88,7 @@ public final class JoinFactory implements OperatorFactory {
   }
 
   private ColumnEncoding chooseEncoding(int rightIndex) {
-    boolean isOutput =
-        type.outputsRightColumns()
-            && Arrays.stream(outputIndexes)
-                .anyMatch(index -> index == leftTypes.size() + rightIndex);
+    boolean isOutput = Arrays.binarySearch(rightOutputIndexes, rightIndex) >= 0;
     boolean isOnlyKey = keys.size() == 1 && rightKeyIndexes[0] == rightIndex;
     return new ColumnEncoding(isOutput ? !needsNullRow() : isOnlyKey, isOutput);
   }

@@ -2,6 +2,7 @@ package io.sluice.execution.join;
 
 import io.sluice.columnar.Batch;
 import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.rows.ReadableColumn;
 import io.sluice.execution.state.PagedInts;
 import io.sluice.execution.state.StateArena;
 
@@ -23,7 +24,13 @@ sealed interface JoinIndex permits KeyIndex, RangeIndex {
 
   Finder createFinder(QueryContext query, StateArena arena);
 
-  /** Returns each row's successor in its chain, or {@link WordIndex#NO_ROW}. */
+  /** Returns a right column that the join reads, by the row numbers of this index. */
+  ReadableColumn getColumn(int rightIndex);
+
+  /**
+   * Returns each row's successor in its chain, or {@link WordIndex#NO_ROW}, unless the index is
+   * unique.
+   */
   PagedInts getNextRows();
 
   /** Returns whether no chain has more than one row. */

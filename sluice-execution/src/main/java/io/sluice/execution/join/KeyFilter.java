@@ -1,16 +1,15 @@
 package io.sluice.execution.join;
 
-import static io.sluice.execution.state.PagedLongs.PAGE_MASK;
-import static io.sluice.execution.state.PagedLongs.PAGE_SHIFT;
-
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.execution.hash.RowKernels;
 import io.sluice.execution.hash.VectorRows;
 import io.sluice.execution.rows.IntegerBounds;
 import io.sluice.execution.rows.ReadableColumn;
 import io.sluice.plan.JoinKey;
+import java.util.Arrays;
 
 /**
  * The values of one key on the right side of a join: their bounds, and a bitmap if they are dense
@@ -54,7 +53,7 @@ final class KeyFilter {
                 Math.min(MAX_SMALL_BITMAP_BITS, SMALL_BITMAP_BITS_PER_ROW * rowCount),
                 Math.min(MAX_BITMAP_BITS, BITMAP_BITS_PER_ROW * rowCount));
     if (isBitmap) {
-      wordCount = (int) (bounds.getSpan() / Long.SIZE) + 1;
+      wordCount = (int) ((bounds.getSpan() + 1) / Long.SIZE) + 1;
     } else if (rowCount <= MAX_BLOOM_ROW_COUNT) {
       wordCount =
           (int)
@@ -84,78 +83,51 @@ final class KeyFilter {
   }
 
   /**
-   * Lists the rows whose value may be among the keys, and returns their count. The tests of 64 rows
-   * go to a mask first, because stores at a position that depends on a test would serialize them.
+   * Lists the rows whose value may be among the keys, and returns their count.
+   *
+   * @param column flat if it has 64-bit values
    */
   int selectRows(ColumnVector column, int rowCount, int[] rows) {
-    int count = 0;
-    for (int start = 0; start < rowCount; start += Long.SIZE) {
-      int length = Math.min(Long.SIZE, rowCount - start);
-      long mask;
-      if (wordCount == 0) {
-        mask = -1L >>> -length;
-      } else if (column instanceof Int64Vector longs && !longs.mayHaveNulls()) {
-        mask =
-            isBitmap
-                ? testBitmap(longs.getValues(), start, length)
-                : testBloom(longs.getValues(), start, length);
-      } else {
-        mask = testValues(column, start, length);
+    // Until the last pass, a row's entry is negative if the row is rejected.
+    if (wordCount == 0) {
+      Arrays.fill(rows, 0, rowCount, 0);
+    } else if (isBitmap) {
+      computeBitIndexes(((Int64Vector) column).getValues(), rowCount, rows);
+      words.retainSetBits(rows, rowCount);
+    } else if (column instanceof Int64Vector longs) {
+      long[] values = longs.getValues();
+      for (int row = 0; row < rowCount; row++) {
+        rows[row] = testHash(hashLong(values[row])) - 1;
       }
-      for (; mask != 0; mask &= mask - 1) {
-        rows[count++] = start + Long.numberOfTrailingZeros(mask);
+    } else {
+      FlatVector values = VectorRows.getValues(column);
+      int[] indexes = VectorRows.getIndexes(column);
+      for (int row = 0; row < rowCount; row++) {
+        rows[row] = testHash(hashRow(values, indexes[row])) - 1;
       }
     }
-    return count;
+    for (int row = 0; column.mayHaveNulls() && row < rowCount; row++) {
+      if (column.isNull(row)) {
+        rows[row] = acceptsNulls ? 0 : -1;
+      }
+    }
+    return RowKernels.listNonNegativeRows(rows, rowCount, rows);
   }
 
-  private long testBitmap(long[] values, int start, int length) {
-    long[][] pages = words.getPages();
+  /** Bit 0 stands for all values out of bounds, and is never set. */
+  private void computeBitIndexes(long[] values, int count, int[] bitIndexes) {
     long min = bounds.min();
     long span = bounds.getSpan();
-    long mask = 0;
-    for (int index = 0; index < length; index++) {
-      long offset = values[start + index] - min;
-      if (Long.compareUnsigned(offset, span) <= 0) {
-        int word = (int) offset >>> 6;
-        mask |= ((pages[word >>> PAGE_SHIFT][word & PAGE_MASK] >>> offset) & 1) << index;
-      }
+    for (int row = 0; row < count; row++) {
+      long offset = values[row] - min;
+      bitIndexes[row] = (int) (offset | ((offset | (span - offset)) >> 63)) + 1;
     }
-    return mask;
-  }
-
-  private long testBloom(long[] values, int start, int length) {
-    long mask = 0;
-    for (int index = 0; index < length; index++) {
-      mask |= testHash(hashLong(values[start + index])) << index;
-    }
-    return mask;
-  }
-
-  private long testValues(ColumnVector column, int start, int length) {
-    FlatVector values = VectorRows.getValues(column);
-    int[] indexes = VectorRows.getIndexes(column);
-    long mask = 0;
-    for (int index = 0; index < length; index++) {
-      int row = indexes[start + index];
-      long accepted;
-      if (values.isNull(row)) {
-        accepted = acceptsNulls ? 1 : 0;
-      } else {
-        accepted =
-            isBitmap
-                ? testBitmap(((Int64Vector) values).getValues(), row, 1)
-                : testHash(hashRow(values, row));
-      }
-      mask |= accepted << index;
-    }
-    return mask;
   }
 
   /** Returns 1 if the Bloom filter has all bits of {@code hash}, and otherwise 0. */
-  private long testHash(long hash) {
+  private int testHash(long hash) {
     long word = words.getWord(getBloomWord(hash));
-    return (word >>> hash) & (word >>> (hash >>> 6)) & (word >>> (hash >>> 12)) & 1;
+    return (int) ((word >>> hash) & (word >>> (hash >>> 6)) & (word >>> (hash >>> 12))) & 1;
   }
 
   private void addValues(ColumnVector column) {
@@ -166,7 +138,7 @@ final class KeyFilter {
         continue;
       }
       if (isBitmap) {
-        words.setBit((int) (((Int64Vector) values).getLong(indexes[row]) - bounds.min()));
+        words.setBit((int) (((Int64Vector) values).getLong(indexes[row]) - bounds.min()) + 1);
       } else {
         long hash = hashRow(values, indexes[row]);
         words.setBits(

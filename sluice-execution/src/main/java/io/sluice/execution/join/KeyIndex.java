@@ -30,7 +30,7 @@ final class KeyIndex implements JoinIndex {
   private final boolean indexesCodes;
   private final PagedInts nextRows;
   private final KeyEncoder encoder;
-  private final WordIndex wordIndex;
+  private WordIndex wordIndex;
   private final boolean hasRows;
   private final ConcurrentLinkedQueue<Buffers> idleBuffers = new ConcurrentLinkedQueue<>();
   private volatile boolean unique = true;
@@ -64,11 +64,31 @@ final class KeyIndex implements JoinIndex {
     long wordCount = encoder.isExact() ? encoder.getWordCount() : Long.MAX_VALUE;
     boolean isDense = wordCount <= (long) DENSE_WORDS_PER_ROW * rowCount + EXTRA_DENSE_WORDS;
     hasRows = !(isDense && join.testsOnlyKeys());
+    InlineWordIndex inline =
+        isDense ? InlineWordIndex.tryCreate(join, table, wordCount, schedule) : null;
+    if (inline == null) {
+      wordIndex = scheduleRowIndex(wordCount, isDense, schedule);
+      return;
+    }
+    wordIndex = inline;
+    scheduleWords(schedule, this::insertRows);
+    schedule.addAction(() -> {
+      idleBuffers.clear();
+      if (!unique) {
+        wordIndex = scheduleRowIndex(wordCount, true, schedule);
+      }
+    });
+  }
+
+  /** Returns the best index that leads to the table's own rows. */
+  private WordIndex scheduleRowIndex(long wordCount, boolean isDense, BuildSchedule schedule) {
+    int rowCount = table.getRowCount();
+    WordIndex index;
     if (hasRows && wordCount <= (long) DIRECT_WORDS_PER_ROW * rowCount + EXTRA_DIRECT_WORDS) {
       DirectWordIndex direct = new DirectWordIndex(table.getArena(), table.isConcurrent());
       schedule.addSerialPhase(
           (int) wordCount, WordIndex.ALLOCATION_STEP_SIZE, (_, end) -> direct.ensureWordCount(end));
-      wordIndex = direct;
+      index = direct;
     } else if (isDense) {
       DenseWordIndex dense = new DenseWordIndex(wordCount, table.isConcurrent(), table.getArena());
       dense.scheduleAllocation(schedule);
@@ -77,12 +97,12 @@ final class KeyIndex implements JoinIndex {
       if (hasRows) {
         dense.scheduleRanking(schedule);
       }
-      wordIndex = dense;
+      index = dense;
     } else {
       HashedWordIndex hashed =
           new HashedWordIndex(rowCount, table.isConcurrent(), table.getArena());
       hashed.scheduleAllocation(schedule);
-      wordIndex = hashed;
+      index = hashed;
     }
     if (hasRows) {
       schedule.addSerialPhase(
@@ -90,6 +110,7 @@ final class KeyIndex implements JoinIndex {
       scheduleWords(schedule, this::insertRows);
     }
     schedule.addAction(idleBuffers::clear);
+    return index;
   }
 
   @Override
@@ -97,6 +118,13 @@ final class KeyIndex implements JoinIndex {
     return indexesCodes
         ? new CodeFinder(arena)
         : new KeyFinder(join, this, new RightColumns(keyColumns), arena);
+  }
+
+  @Override
+  public ReadableColumn getColumn(int rightIndex) {
+    return wordIndex instanceof InlineWordIndex inline
+        ? inline.getColumn(rightIndex)
+        : table.getRows().getColumn(rightIndex);
   }
 
   @Override
@@ -136,6 +164,9 @@ final class KeyIndex implements JoinIndex {
         table.getRowCount(),
         stepSize,
         (start, end) -> {
+          if (!unique && wordIndex instanceof InlineWordIndex) {
+            return;
+          }
           Buffers buffers = idleBuffers.poll();
           if (buffers == null) {
             RightColumns keys = new RightColumns(keyColumns);
@@ -160,6 +191,9 @@ final class KeyIndex implements JoinIndex {
       return;
     }
     unique = false;
+    if (wordIndex instanceof InlineWordIndex) {
+      return;
+    }
     nextRows.writeRange(startRow, count, replacedRows);
     if (!encoder.isExact() && !keyCollisions) {
       int[] rows = buffers.rows();

@@ -35,6 +35,36 @@ final class PagedBits {
     return ((getWord(bitIndex >>> 6) >>> bitIndex) & 1) != 0;
   }
 
+  /** Replaces with -1 each of {@code bitIndexes[0, count)} whose bit is not set. */
+  void retainSetBits(int[] bitIndexes, int count) {
+    long[][] pages = words.getPages();
+    if (pages.length == 1) {
+      long[] page = pages[0];
+      for (int index = 0; index < count; index++) {
+        int bit = bitIndexes[index];
+        bitIndexes[index] = bit | (((int) (page[bit >>> 6] >>> bit) & 1) - 1);
+      }
+      return;
+    }
+    for (int index = 0; index < count; index++) {
+      int bit = bitIndexes[index];
+      long word = pages[bit >>> (6 + PagedLongs.PAGE_SHIFT)][(bit >>> 6) & PagedLongs.PAGE_MASK];
+      bitIndexes[index] = bit | (((int) (word >>> bit) & 1) - 1);
+    }
+  }
+
+  /** Sets a bit, and returns whether it was already set. */
+  boolean testAndSetBit(int bitIndex) {
+    long[] page = words.getPages()[bitIndex >>> (6 + PagedLongs.PAGE_SHIFT)];
+    int offset = (bitIndex >>> 6) & PagedLongs.PAGE_MASK;
+    long bit = 1L << bitIndex;
+    long previous = concurrent ? (long) WORDS.getAndBitwiseOr(page, offset, bit) : page[offset];
+    if (!concurrent) {
+      page[offset] = previous | bit;
+    }
+    return (previous & bit) != 0;
+  }
+
   void setBit(int bitIndex) {
     setBits(bitIndex >>> 6, 1L << bitIndex);
   }

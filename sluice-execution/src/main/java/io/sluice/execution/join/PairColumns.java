@@ -3,19 +3,19 @@ package io.sluice.execution.join;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.RowSelector;
-import io.sluice.execution.rows.RowStore;
+import io.sluice.execution.rows.ReadableColumn;
 import org.jspecify.annotations.Nullable;
 
 /** Assembles some of the left and right columns of pairs of rows in a reusable batch. */
 final class PairColumns {
   private final int[] columnIndexes;
   private final int leftColumnCount;
-  private final RowStore rightRows;
+  private final JoinIndex rightRows;
   private final RowSelector[] selectors;
   private final @Nullable ColumnVector[] rightVectors;
   private final Batch batch;
 
-  PairColumns(int[] columnIndexes, int leftColumnCount, RowStore rightRows) {
+  PairColumns(int[] columnIndexes, int leftColumnCount, JoinIndex rightRows) {
     this.columnIndexes = columnIndexes;
     this.leftColumnCount = leftColumnCount;
     this.rightRows = rightRows;
@@ -45,7 +45,7 @@ final class PairColumns {
   void setRightRows(int[] rows, int count) {
     for (int index = 0; index < columnIndexes.length; index++) {
       if (columnIndexes[index] >= leftColumnCount) {
-        var column = rightRows.getColumn(columnIndexes[index] - leftColumnCount);
+        ReadableColumn column = rightRows.getColumn(columnIndexes[index] - leftColumnCount);
         ColumnVector vector = rightVectors[index];
         if (vector == null) {
           vector = column.createOutputVector();

@@ -27,8 +27,7 @@ final class PairFilter {
             ? null
             : new Condition(
                 join.condition.expression().createEvaluator(query),
-                new PairColumns(
-                    join.condition.columnIndexes(), join.leftTypes.size(), table.getRows()));
+                new PairColumns(join.condition.columnIndexes(), join.leftTypes.size(), index));
   }
 
   boolean acceptsAllPairs() {

@@ -81,8 +81,8 @@ final class Prober implements Operator {
     this.arena = new StateArena(memory, query.getMemory().getPool().getPagePool());
     this.finder = index.createFinder(query, arena);
     this.filter = new PairFilter(join, table, index, query, arena);
-    this.cursors = new ChainCursors(index.getNextRows(), arena);
-    this.output = new PairColumns(join.outputIndexes, join.leftTypes.size(), table.getRows());
+    this.cursors = new ChainCursors(index, arena);
+    this.output = new PairColumns(join.outputIndexes, join.leftTypes.size(), index);
     this.matchedRightRows = table.getMatchedRows();
     this.leftFinisher = leftFinisher;
     this.tableRowLimit = table.getStepRowCount();

@@ -7,6 +7,7 @@ import io.sluice.columnar.ValueOrder;
 import io.sluice.execution.expression.Evaluator;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.rows.Int64Column;
+import io.sluice.execution.rows.ReadableColumn;
 import io.sluice.execution.rows.RowStore;
 import io.sluice.execution.sort.RowSorter;
 import io.sluice.execution.sort.SortOrder;
@@ -62,6 +63,11 @@ final class RangeIndex implements JoinIndex {
   @Override
   public Finder createFinder(QueryContext query, StateArena arena) {
     return new SectionFinder(query, arena);
+  }
+
+  @Override
+  public ReadableColumn getColumn(int rightIndex) {
+    return table.getRows().getColumn(rightIndex);
   }
 
   @Override

@@ -119,6 +119,26 @@ final class JoinOperatorTest {
   }
 
   @Test
+  void inlinesNarrowColumnsOfDimension() {
+    for (int seed = 0; seed < 12; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      Scenario scenario =
+          new Scenario(JoinType.INNER, List.of(DataType.BIGINT), Condition.NONE, random);
+      int distinctCount = seed % 3 == 0 ? 5999 : 6000;
+      scenario.outputIndexes = List.of(0, 5);
+      scenario.left =
+          createRows(5000, _ -> List.of(Value.fromLong(random.nextInt(-9, 13_000))), 8, random);
+      scenario.right =
+          createRows(
+              6000,
+              row -> List.of(row == 7 ? Values.NULL : Value.fromLong(2L * (row % distinctCount))),
+              8,
+              random);
+      scenario.checkResult(AMPLE_MEMORY_BYTES);
+    }
+  }
+
+  @Test
   void partitionsRecursively() {
     SplittableRandom random = new SplittableRandom(1);
     Scenario scenario =
@@ -229,6 +249,7 @@ final class JoinOperatorTest {
     final boolean nullsMatch;
     final TableScope sharedScope;
     int instanceCount;
+    List<Integer> outputIndexes;
     List<List<Value>> left;
     List<List<Value>> right;
 
@@ -287,7 +308,9 @@ final class JoinOperatorTest {
           new PlanNode.ExchangeSource(1, types),
           IntStream.range(0, keyCount).mapToObj(key -> new JoinKey(key, key, nullsMatch)).toList(),
           createCondition(),
-          IntStream.range(type.outputsLeftColumns() ? 0 : width, outputEnd).boxed().toList(),
+          outputIndexes != null
+              ? outputIndexes
+              : IntStream.range(type.outputsLeftColumns() ? 0 : width, outputEnd).boxed().toList(),
           instanceCount == 1 ? TableScope.INSTANCE : sharedScope,
           keyCount == 0 || type.keepsUnmatchedLeftRows()
               ? List.of()

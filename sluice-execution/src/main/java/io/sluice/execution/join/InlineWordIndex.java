@@ -1,0 +1,95 @@
+package io.sluice.execution.join;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.execution.hash.VectorRows;
+import io.sluice.execution.rows.ReadableColumn;
+import io.sluice.plan.JoinType;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An index of unique, exact words that replaces the table: the row of word {@code w} is {@code w +
+ * 1}, in narrow copies of the output columns. A probe reads one bit and one or two bytes for each
+ * column instead of two ints, which keeps a dimension of a million rows in the L2 cache.
+ */
+final class InlineWordIndex implements WordIndex {
+  /** The copies are flat arrays, which are allocated in one step. */
+  private static final int MAX_WORD_COUNT = 1 << 21;
+
+  /** A smaller table is in the cache anyway. */
+  private static final int MIN_ROW_COUNT = 1 << 12;
+
+  private final int[] columnIndexes;
+  private final ReadableColumn[] sources;
+  private final NarrowCodeColumn[] columns;
+  private final PagedBits presentRows;
+
+  private InlineWordIndex(
+      int[] columnIndexes, JoinTable table, Batch template, int wordCount, BuildSchedule schedule) {
+    this.columnIndexes = columnIndexes;
+    this.sources = table.getColumns(columnIndexes);
+    this.columns = new NarrowCodeColumn[columnIndexes.length];
+    Arrays.setAll(
+        columns,
+        index ->
+            new NarrowCodeColumn(
+                (DictionaryVector) template.getColumn(index), wordCount + 1, table.getArena()));
+    this.presentRows = new PagedBits(table.getArena(), table.isConcurrent());
+    presentRows.scheduleAllocation(schedule, wordCount / Long.SIZE + 1);
+  }
+
+  /**
+   * Returns an empty index, or null unless all that the join reads of a right row is narrow codes.
+   */
+  static @Nullable InlineWordIndex tryCreate(
+      JoinFactory join, JoinTable table, long wordCount, BuildSchedule schedule) {
+    if (join.type != JoinType.INNER
+        || join.condition != null
+        || wordCount > MAX_WORD_COUNT
+        || table.getRowCount() < MIN_ROW_COUNT
+        || table.getRowCount() > wordCount) {
+      return null;
+    }
+    int[] columnIndexes = join.rightOutputIndexes;
+    Batch template =
+        new RightColumns(table.getColumns(columnIndexes)).gatherRows(VectorRows.getIdentity(), 1);
+    for (int index = 0; index < columnIndexes.length; index++) {
+      if (!NarrowCodeColumn.canStore(template.getColumn(index))) {
+        return null;
+      }
+    }
+    return new InlineWordIndex(columnIndexes, table, template, (int) wordCount, schedule);
+  }
+
+  /** Returns the copy of an output column, by its position among the right columns. */
+  ReadableColumn getColumn(int rightIndex) {
+    return columns[Arrays.binarySearch(columnIndexes, rightIndex)];
+  }
+
+  /** A replaced row is reported as row 0, and makes the index useless. */
+  @Override
+  public void insertRows(long[] words, int count, int startRow, int[] replacedRows) {
+    Batch codes = new RightColumns(sources).gatherRange(startRow, startRow + count, replacedRows);
+    int[] rows = convertWords(words, count, replacedRows);
+    for (int index = 0; index < columns.length; index++) {
+      columns[index].scatterCodes((DictionaryVector) codes.getColumn(index), rows, count);
+    }
+    for (int index = 0; index < count; index++) {
+      replacedRows[index] = rows[index] > 0 && presentRows.testAndSetBit(rows[index]) ? 0 : NO_ROW;
+    }
+  }
+
+  @Override
+  public void findRows(long[] words, int count, int[] rows, long[] scratch) {
+    presentRows.retainSetBits(convertWords(words, count, rows), count);
+  }
+
+  /** Maps {@link KeyEncoder#NO_WORD} to row 0, which is never present. */
+  private static int[] convertWords(long[] words, int count, int[] rows) {
+    for (int index = 0; index < count; index++) {
+      rows[index] = (int) words[index] + 1;
+    }
+    return rows;
+  }
+}
