@@ -95,6 +95,29 @@ class AdmissionTest {
     cluster.assertReleasedWithin(Duration.ofSeconds(2));
   }
 
+  @Test
+  void limitsTheMemoryOfATenantsQueriesTogether() {
+    cluster
+        .setTenants(new TenantPolicy(Map.of(), Map.of(), Map.of("1", 12L << 20)))
+        .startNodes(2, 1);
+    String sql =
+        "SELECT repeat(label, 100) FROM events CROSS JOIN generate_series(1, 3) AS copies ORDER BY 1";
+    List<RecordedQuery> queries =
+        IntStream.range(0, 4)
+            .mapToObj(index ->
+                cluster.startQuery("c" + index % 2, SimulatedCluster.createSession("1", 0, 0), sql))
+            .toList();
+    queries.forEach(query -> cluster.runUntil(query::hasEnded));
+
+    assertThat(cluster.getProcess("w0").pool().getPeakBytes()).isLessThan(30 << 20);
+    assertThat(queries).anyMatch(query -> query.getError() == null);
+    assertThat(queries)
+        .filteredOn(query -> query.getError() != null)
+        .allSatisfy(
+            query -> assertThat(query.getError()).hasMessageContaining("tenant_memory_bytes"));
+    cluster.assertReleasedWithin(Duration.ofSeconds(2));
+  }
+
   private RecordedQuery startStalledQuery(String coordinatorId, String tenant) {
     RecordedQuery query =
         cluster.startQuery(

@@ -219,7 +219,9 @@ final class AttemptSupervisor {
         return;
       }
     }
-    if (context.retryBudget().tryTakeToken()) {
+    if (context
+        .retryBudget()
+        .tryTakeTokens(liveAttempts.getLast().getPlacement().shares().size())) {
       hedgeCount++;
       context.counters().hedgeCount().increment();
       createAttempt(view).beginAttempt(null);

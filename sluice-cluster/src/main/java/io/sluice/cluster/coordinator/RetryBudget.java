@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  * start a retry storm. Thread-safe.
  */
 final class RetryBudget {
-  /** Each extra attempt is paid for by this many queries. */
+  /** Each token is paid for by this many queries. */
   private static final int QUERIES_PER_TOKEN = 5;
 
   /** Enough to hedge all that one worker holds at peak load. */
@@ -21,9 +21,9 @@ final class RetryBudget {
     }
   }
 
-  boolean tryTakeToken() {
-    return balance.getAndUpdate(
-            value -> value >= QUERIES_PER_TOKEN ? value - QUERIES_PER_TOKEN : value)
-        >= QUERIES_PER_TOKEN;
+  /** Takes {@code tokenCount} tokens if there are as many. A hedge takes one for each worker. */
+  boolean tryTakeTokens(int tokenCount) {
+    int cost = tokenCount * QUERIES_PER_TOKEN;
+    return balance.getAndUpdate(value -> value >= cost ? value - cost : value) >= cost;
   }
 }

@@ -54,14 +54,14 @@ final class RetryPolicy {
         if (++failureCount == 1) {
           yield 0;
         }
-        yield failureCount < MAX_FAILURE_COUNT && budget.tryTakeToken()
+        yield failureCount < MAX_FAILURE_COUNT && budget.tryTakeTokens(1)
             ? FIRST_BACKOFF_NANOS << (failureCount - 2)
             : NO_RETRY;
       }
       case DATA_CORRUPTED, IO_ERROR -> {
         boolean isFirst = !hasRetriedDamage;
         hasRetriedDamage = true;
-        yield isFirst && budget.tryTakeToken() ? 0 : NO_RETRY;
+        yield isFirst && budget.tryTakeTokens(1) ? 0 : NO_RETRY;
       }
       case OUT_OF_MEMORY -> {
         boolean isFirst = memoryScale == 1;

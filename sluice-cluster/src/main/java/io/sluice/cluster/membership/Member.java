@@ -7,6 +7,7 @@ import io.sluice.cluster.protocol.NodeUsage;
 import io.sluice.cluster.protocol.ProbeMessage;
 import io.sluice.cluster.protocol.StartEncoder;
 import io.sluice.cluster.protocol.StartMessage;
+import io.sluice.cluster.protocol.StatusMessage;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.runtime.transport.Message;
@@ -47,7 +48,10 @@ public final class Member {
   final FailureDetector detector = new FailureDetector();
   volatile State state = State.JOINING;
   volatile boolean isDraining;
-  volatile NodeUsage usage = NodeUsage.NONE;
+
+  private volatile NodeUsage usage = NodeUsage.NONE;
+  private volatile boolean hasNewActivity;
+  private boolean isUsageChanging;
 
   private @Nullable BitSet sentBuckets;
 
@@ -137,11 +141,12 @@ public final class Member {
     remoteCpuNanos.put(attemptId, cpuNanos);
   }
 
-  /**
-   * Changes the count of attempts that wait for this node. It is probed often while there are any.
-   */
+  /** Changes the count of attempts that wait for this node. */
   public void addAttempts(int count) {
     attemptCount.addAndGet(count);
+    if (!hasNewActivity) {
+      hasNewActivity = true;
+    }
   }
 
   /** Changes the count of interactive attempts here, and their estimated work in rows. */
@@ -160,8 +165,19 @@ public final class Member {
     return interactiveWork.get() / description.threadCount();
   }
 
+  /** Returns whether work waits for the node and is changing. Parked work needs no fast probes. */
   boolean isBusy() {
-    return attemptCount.get() > 0 || usage.liveInstanceCount() > 0;
+    return (hasNewActivity || isUsageChanging)
+        && (attemptCount.get() > 0 || usage.liveInstanceCount() > 0);
+  }
+
+  void recordStatus(StatusMessage status) {
+    detector.recordAnswer();
+    isUsageChanging =
+        !status.attempts().isEmpty()
+            || status.usage().liveInstanceCount() != usage.liveInstanceCount();
+    usage = status.usage();
+    isDraining = status.isDraining();
   }
 
   /** Sends a probe. {@code ownedBuckets} is null if the node is not among the current workers. */
@@ -171,6 +187,7 @@ public final class Member {
       times.add(new ProbeMessage.RemoteCpu(attemptId, cpuNanos));
       remoteCpuNanos.remove(attemptId, cpuNanos);
     });
+    hasNewActivity = false;
     detector.recordProbe();
     boolean isChanged = ownedBuckets != null && !ownedBuckets.equals(sentBuckets);
     sentBuckets = isChanged ? ownedBuckets : sentBuckets;

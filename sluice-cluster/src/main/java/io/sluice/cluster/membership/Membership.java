@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * Opens, probes and ends the sessions of one coordinator. All state is confined to the event loop,
  * and other threads read only the published {@link ClusterView}.
  *
- * <p>A node with outstanding work is probed every 100 ms and an idle one every second. Both
- * intervals grow with the cluster, so that probes take a constant share of the coordinator's CPU.
+ * <p>A node with progressing work is probed every 100 ms and any other every second. Both intervals
+ * grow with the cluster, so that probes take a constant share of the coordinator's CPU.
  */
 public final class Membership {
   private static final Logger LOGGER = LoggerFactory.getLogger(Membership.class);
@@ -94,9 +94,7 @@ public final class Membership {
     if (member == null || member.sessionId != status.sessionId()) {
       return;
     }
-    member.detector.recordAnswer();
-    member.usage = status.usage();
-    member.isDraining = status.isDraining();
+    member.recordStatus(status);
     status.attempts().forEach(listener::handleProgress);
     Member.State state = status.isDraining() ? Member.State.DRAINING : Member.State.ACTIVE;
     if (member.state != state) {

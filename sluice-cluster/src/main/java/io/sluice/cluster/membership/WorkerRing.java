@@ -85,7 +85,8 @@ public final class WorkerRing {
     long firstScore = Long.MIN_VALUE;
     long secondScore = Long.MIN_VALUE;
     for (int index = 0; index < hashes.length; index++) {
-      long score = VectorHasher.hashWords(key, hashes[index]);
+      // The score must mix both words: a sum of two hashes would give the workers uneven arcs.
+      long score = VectorHasher.hashLong(key ^ hashes[index]);
       if (score >= firstScore) {
         secondIndex = firstIndex;
         secondScore = firstScore;

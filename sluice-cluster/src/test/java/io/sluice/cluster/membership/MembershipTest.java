@@ -1,0 +1,68 @@
+package io.sluice.cluster.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.storage.source.TenantBuckets;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class MembershipTest {
+  private final List<Member> workers = TestMembers.createWorkers(10, 1);
+
+  @Test
+  void movesOnlyTheKeysOfALostWorkerAndToTheirSecondOwners() {
+    WorkerRing before = new WorkerRing(workers);
+    WorkerRing after = new WorkerRing(workers.subList(1, workers.size()));
+    for (int bucket = 0; bucket < TenantBuckets.COUNT; bucket++) {
+      long key = TenantBuckets.getPlacementKey(bucket);
+      WorkerRing.Owners owners = before.findOwners(key);
+      Member first = before.getWorker(owners.firstIndex());
+      Member expected =
+          first == workers.getFirst() ? before.getWorker(owners.secondIndex()) : first;
+      assertThat(after.getWorker(after.findOwners(key).firstIndex())).isSameAs(expected);
+    }
+  }
+
+  @Test
+  void assignsEachBucketToTwoWorkers() {
+    assertThat(
+            new WorkerRing(workers)
+                .assignBuckets().values().stream().mapToInt(BitSet::cardinality).sum())
+        .isEqualTo(2 * TenantBuckets.COUNT);
+  }
+
+  @Test
+  void excludesTheWorkerWithTheMostFailedLinksUntilTheyExpire() {
+    FailedLinks links = new FailedLinks();
+    Member isolated = workers.get(3);
+    links.addLink(isolated, workers.get(0), 0);
+    links.addLink(isolated, workers.get(1), 0);
+    links.addLink(workers.get(2), isolated, 0);
+    assertThat(links.selectConnectedWorkers(workers)).hasSize(9).doesNotContain(isolated);
+
+    assertThat(links.removeStaleLinks(TimeUnit.MINUTES.toNanos(2))).isTrue();
+    assertThat(links.selectConnectedWorkers(workers)).hasSize(10);
+  }
+
+  @Test
+  void suspectsLaterAfterASlowRoundTripButNotAfterAPause() {
+    FailureDetector detector = new FailureDetector();
+    assertThat(countTicksToSuspicion(detector, 10)).isEqualTo(6);
+    assertThat(countTicksToSuspicion(detector, 100)).isEqualTo(30);
+    assertThat(countTicksToSuspicion(detector, 100)).isLessThanOrEqualTo(30);
+    assertThat(detector.hasFailed()).isFalse();
+  }
+
+  private static int countTicksToSuspicion(FailureDetector detector, int roundTripTicks) {
+    detector.recordProbe();
+    int trustedTickCount = 0;
+    for (int tick = 0; tick < roundTripTicks; tick++) {
+      trustedTickCount += detector.isSuspected() ? 0 : 1;
+      detector.recordTick();
+    }
+    detector.recordAnswer();
+    return trustedTickCount;
+  }
+}

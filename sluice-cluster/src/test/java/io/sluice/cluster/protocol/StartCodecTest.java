@@ -1,0 +1,81 @@
+package io.sluice.cluster.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.sluice.columnar.Column;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.plan.Distribution;
+import io.sluice.plan.Expression;
+import io.sluice.plan.PlanNode;
+import io.sluice.plan.QueryPlan;
+import io.sluice.plan.Stage;
+import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.storage.catalog.Split;
+import io.sluice.storage.source.SourceSet;
+import java.time.ZoneId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StartCodecTest {
+  private static final QueryPlan PLAN =
+      new QueryPlan(
+          List.of(
+              new Stage(
+                  0,
+                  new PlanNode.ValuesList(
+                      List.of(DataType.TEXT),
+                      List.of(
+                          List.of(new Expression.Constant(Value.fromText("a"), DataType.TEXT)))),
+                  false,
+                  new Distribution.Result())),
+          List.of(new Column("letter", DataType.TEXT)));
+
+  private final SharedPlan plan = new SharedPlan(PLAN);
+  private final List<SourceSet> sets = List.of(new SourceSet(7, new byte[1_000]));
+  private final StartDecoder decoder = new StartDecoder();
+
+  @Test
+  void sendsPlansAndSourceSetsOnce() {
+    StartEncoder encoder = new StartEncoder(1, 1 << 20);
+    assertThat(transferAssignment(encoder)).isGreaterThan(1_000);
+    assertThat(transferAssignment(encoder)).isLessThan(200);
+  }
+
+  @Test
+  void sendsThemAgainAfterTheDictionaryHasOverflowed() {
+    StartEncoder encoder = new StartEncoder(1, 100);
+    assertThat(transferAssignment(encoder)).isEqualTo(transferAssignment(encoder));
+  }
+
+  /** Checks one round trip, and returns the size of the message. */
+  private int transferAssignment(StartEncoder encoder) {
+    List<NodeAddress> workers = List.of(new NodeAddress("first", 1), new NodeAddress("second", 2));
+    AttemptDefinition attempt =
+        new AttemptDefinition(
+            2,
+            plan,
+            List.of(Value.fromLong(3)),
+            ZoneId.of("Asia/Tokyo"),
+            "tenant",
+            workers,
+            4,
+            false);
+    List<Split> splits =
+        List.of(new Split(sets, null, 5, 100, 6), new Split(sets, Value.fromLong(8), 9, 200, 10));
+    ByteBuf buffer = Unpooled.buffer();
+    encoder
+        .encodeAssignment(new Assignment(attempt, 1, 4096, List.of(splits), null))
+        .encode(buffer);
+    int byteCount = buffer.readableBytes();
+
+    Assignment decoded = StartMessage.TYPE.decoder().apply(buffer).readAssignment(decoder);
+    assertThat(decoded.attempt().plan().getPlan()).isEqualTo(PLAN);
+    assertThat(decoded.attempt().workers()).isEqualTo(workers);
+    assertThat(decoded.attempt().timeZone()).isEqualTo(attempt.timeZone());
+    assertThat(decoded.splits().getFirst()).usingRecursiveComparison().isEqualTo(splits);
+    return byteCount;
+  }
+}
