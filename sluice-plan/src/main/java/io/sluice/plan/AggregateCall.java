@@ -39,4 +39,8 @@ public record AggregateCall(
   public static AggregateCall createPlain(String name, DataType type, Expression... arguments) {
     return new AggregateCall(name, List.of(arguments), false, null, List.of(), type);
   }
+
+  public AggregateCall withoutDistinct() {
+    return new AggregateCall(name, arguments, false, filter, orderKeys, type);
+  }
 }

@@ -139,9 +139,8 @@ public sealed interface PlanNode {
    * <p>A FINAL step reads the output layout of a PARTIAL step with the same {@code calls}, whose
    * column positions therefore refer to the input of that PARTIAL step.
    *
-   * <p>A PARTIAL step may emit a group several times. If it has DISTINCT calls, they share one
-   * argument by which the input is partitioned: the step counts each value once per group, and its
-   * states merge like those of plain calls.
+   * <p>A PARTIAL step may emit a group several times. Its state for a DISTINCT call is a list of
+   * values.
    */
   record Aggregate(
       PlanNode input,
@@ -160,7 +159,12 @@ public sealed interface PlanNode {
   enum AggregateStep {
     SINGLE,
     PARTIAL,
-    FINAL
+    FINAL,
+    /**
+     * A partial step whose input is partitioned by the one argument of its DISTINCT calls. It
+     * counts each value once per group, and emits the states of the same calls without DISTINCT.
+     */
+    DISJOINT_PARTIAL
   }
 
   /**

@@ -11,6 +11,7 @@ import io.sluice.columnar.Layout;
 import io.sluice.columnar.TypeKind;
 import io.sluice.execution.aggregate.AggregateFunction.Family;
 import io.sluice.plan.AggregateCall;
+import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.util.Collections;
@@ -46,8 +47,32 @@ public final class AggregateCatalog {
     return !isOrderSensitive(call.name());
   }
 
+  /** Returns whether {@code call} has a DISTINCT that can change its result. */
+  public static boolean removesDuplicates(AggregateCall call) {
+    return call.distinct()
+        && switch (AggregateFunction.getFunction(call.name()).getFamily()) {
+          case EXTREMUM, BOOLEAN, CARDINALITY -> false;
+          default -> true;
+        };
+  }
+
+  /**
+   * Returns whether a PARTIAL step can run {@code call} on any part of the input. The state of a
+   * DISTINCT call is then a list of values, which requires one 64-bit column as the argument.
+   */
+  public static boolean hasPartialState(AggregateCall call) {
+    return isDecomposable(call)
+        && (!removesDuplicates(call)
+            || (call.arguments().size() == 1
+                && call.arguments().getFirst() instanceof ColumnReference argument
+                && argument.type().getLayout() == Layout.INT64));
+  }
+
   /** Returns the columns that a PARTIAL step emits for {@code call}. */
   public static List<DataType> getStateTypes(AggregateCall call) {
+    if (removesDuplicates(call)) {
+      return List.of(DataType.BYTEA);
+    }
     AggregateFunction function = AggregateFunction.getFunction(call.name());
     return switch (function.getFamily()) {
       case COUNT -> List.of(BIGINT);

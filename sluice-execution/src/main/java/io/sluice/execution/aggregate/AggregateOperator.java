@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class AggregateOperator implements Operator {
   private enum Phase {
     READING_INPUT,
+    FINISHING_INPUT,
     FOLDING_PAIRS,
     EMITTING_TABLE,
     MERGING_STATES
@@ -36,7 +37,7 @@ final class AggregateOperator implements Operator {
   private final MemoryAccount memory;
   private final StateArena arena;
   private Phase phase = Phase.READING_INPUT;
-  private @Nullable AggregationTable table;
+  private @Nullable CompleteTable table;
   private @Nullable AggregationSpill spill;
   private @Nullable SpillReplay replay;
   private @Nullable Batch input;
@@ -67,13 +68,19 @@ final class AggregateOperator implements Operator {
       input = null;
     }
     if (!spilling && shouldSpill()) {
-      startSpill(phase == Phase.EMITTING_TABLE ? Phase.MERGING_STATES : phase);
+      startSpill(
+          switch (phase) {
+            case FINISHING_INPUT -> Phase.FOLDING_PAIRS;
+            case EMITTING_TABLE -> Phase.MERGING_STATES;
+            default -> phase;
+          });
     }
     if (spilling) {
       return continueSpill();
     }
     return switch (phase) {
       case READING_INPUT -> OperatorStatus.NEEDS_INPUT;
+      case FINISHING_INPUT -> finishTable();
       case FOLDING_PAIRS -> foldPairs();
       case EMITTING_TABLE -> emitTable();
       case MERGING_STATES -> mergeStates();
@@ -88,7 +95,7 @@ final class AggregateOperator implements Operator {
   @Override
   public void finishInput() {
     if (spill == null) {
-      phase = Phase.EMITTING_TABLE;
+      phase = Phase.FINISHING_INPUT;
     } else {
       startSpill(Phase.FOLDING_PAIRS);
     }
@@ -114,7 +121,7 @@ final class AggregateOperator implements Operator {
     }
     boolean divisible =
         table.getGroupCount() - emittedGroupCount > 1
-            || (phase == Phase.READING_INPUT && plan.distinctInputs.length > 0);
+            || (holdsPairs() && plan.distinctInputs.length > 0);
     if (divisible) {
       memory.markSpillable(context.getWaker());
     } else {
@@ -123,11 +130,16 @@ final class AggregateOperator implements Operator {
     return divisible && (arena.isExhausted() || table.isFull());
   }
 
+  /** Returns whether the table's DISTINCT calls are incomplete, and so are spilled as pairs. */
+  private boolean holdsPairs() {
+    return phase == Phase.READING_INPUT || phase == Phase.FINISHING_INPUT;
+  }
+
   private void startSpill(Phase nextPhase) {
     if (spill == null) {
       spill = new AggregationSpill(plan, context, level);
     }
-    spill.startTable(emittedGroupCount, phase == Phase.READING_INPUT);
+    spill.startTable(emittedGroupCount, holdsPairs());
     spilling = true;
     phase = nextPhase;
   }
@@ -139,6 +151,13 @@ final class AggregateOperator implements Operator {
     }
     releaseTable();
     spilling = false;
+    return OperatorStatus.IN_PROGRESS;
+  }
+
+  private OperatorStatus finishTable() {
+    if (getTable().finishInput()) {
+      phase = Phase.EMITTING_TABLE;
+    }
     return OperatorStatus.IN_PROGRESS;
   }
 
@@ -163,7 +182,7 @@ final class AggregateOperator implements Operator {
   }
 
   private OperatorStatus emitTable() {
-    AggregationTable groups = getTable();
+    CompleteTable groups = getTable();
     if (emittedGroupCount == groups.getGroupCount()) {
       return OperatorStatus.FINISHED;
     }
@@ -187,9 +206,9 @@ final class AggregateOperator implements Operator {
     return status;
   }
 
-  private AggregationTable getTable() {
+  private CompleteTable getTable() {
     if (table == null) {
-      table = new AggregationTable(plan, context.getQuery(), arena);
+      table = new CompleteTable(plan, context.getQuery(), arena);
     }
     return table;
   }

@@ -55,7 +55,7 @@ public final class AggregateSpec {
     this.inputs = values.toArray(Expression[]::new);
     this.strictInputs = strictValues.toArray(Expression[]::new);
     this.filter = condition;
-    this.stateTypes = AggregateCatalog.getStateTypes(call);
+    this.stateTypes = AggregateCatalog.getStateTypes(call.withoutDistinct());
     this.factory = createFactory(function, call);
   }
 

@@ -49,7 +49,12 @@ public final class AggregationPlan {
 
   final List<DataType> resultTypes;
 
-  /** The keys followed by the state columns of all calls. */
+  /** The first column of each call in the rows between a PARTIAL and a FINAL step. */
+  final int[] partialStateIndexes;
+
+  final int partialColumnCount;
+
+  /** The keys followed by the state columns of all calls, as they are spilled. */
   final List<DataType> stateRowTypes;
 
   private final List<AggregateCall> calls;
@@ -71,9 +76,13 @@ public final class AggregationPlan {
     this.distinctCalls = new boolean[calls.size()];
     Map<DistinctKey, List<Integer>> distinctCallIndexes = new LinkedHashMap<>();
     List<DataType> stateTypes = new ArrayList<>(keyTypes);
+    this.partialStateIndexes = new int[calls.size()];
+    int partialStateIndex = keyTypes.size();
     for (int index = 0; index < specs.length; index++) {
       AggregateCall call = calls.get(index);
-      distinctCalls[index] = !readsStates && call.distinct() && dependsOnDuplicates(call);
+      partialStateIndexes[index] = partialStateIndex;
+      partialStateIndex += AggregateCatalog.getStateTypes(call).size();
+      distinctCalls[index] = AggregateCatalog.removesDuplicates(call);
       if (distinctCalls[index]) {
         DistinctKey key = new DistinctKey(listColumns(call), call.filter());
         distinctCallIndexes.computeIfAbsent(key, _ -> new ArrayList<>()).add(index);
@@ -82,6 +91,7 @@ public final class AggregationPlan {
       specs[index] = AggregateSpec.compile(call);
       stateTypes.addAll(specs[index].stateTypes);
     }
+    this.partialColumnCount = partialStateIndex;
     this.stateRowTypes = List.copyOf(stateTypes);
     this.distinctInputs =
         distinctCallIndexes.entrySet().stream()
@@ -98,17 +108,17 @@ public final class AggregationPlan {
             node.types().subList(0, keyCount),
             node.calls(),
             readsStates,
-            node.step() == AggregateStep.PARTIAL);
-    return plan.writesStates && plan.distinctInputs.length == 0
+            node.step() == AggregateStep.PARTIAL || node.step() == AggregateStep.DISJOINT_PARTIAL);
+    return node.step() == AggregateStep.PARTIAL
         ? context -> new PartialAggregateOperator(plan, context)
         : context -> new AggregateOperator(plan, context, 0);
   }
 
   /** Returns the plan that turns this one's spilled states into its output. */
   AggregationPlan createMergePlan() {
-    return readsStates
-        ? this
-        : new AggregationPlan(listPositions(keyTypes.size()), keyTypes, calls, true, writesStates);
+    List<AggregateCall> plainCalls = calls.stream().map(AggregateCall::withoutDistinct).toList();
+    return new AggregationPlan(
+        listPositions(keyTypes.size()), keyTypes, plainCalls, true, writesStates);
   }
 
   /** Returns the plan that removes duplicates from the spilled pairs of a DISTINCT input. */
@@ -120,13 +130,6 @@ public final class AggregationPlan {
   /** Returns the types of the keys followed by those of a DISTINCT input. */
   List<DataType> getPairTypes(int inputIndex) {
     return Stream.concat(keyTypes.stream(), distinctInputs[inputIndex].types().stream()).toList();
-  }
-
-  private static boolean dependsOnDuplicates(AggregateCall call) {
-    return switch (AggregateFunction.getFunction(call.name()).getFamily()) {
-      case EXTREMUM, BOOLEAN, CARDINALITY -> false;
-      default -> true;
-    };
   }
 
   private static List<ColumnReference> listColumns(AggregateCall call) {

@@ -52,7 +52,7 @@ final class AggregationSpill implements AutoCloseable {
   }
 
   /** Writes one batch of {@code table}. Returns FINISHED once the table can be released. */
-  OperatorStatus writeTable(AggregationTable table) {
+  OperatorStatus writeTable(CompleteTable table) {
     boolean atPairs = nextDistinctInput < pairs.length;
     PartitionedSpiller spiller = atPairs ? pairs[nextDistinctInput] : states;
     if (!spiller.isWritable()) {

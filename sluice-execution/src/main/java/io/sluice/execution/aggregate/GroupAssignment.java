@@ -39,6 +39,25 @@ public final class GroupAssignment {
     System.arraycopy(groups, 0, runGroups, 0, count);
   }
 
+  /** Removes all rows, so that {@link #appendRun} can add them. */
+  void clearRuns() {
+    resetRuns(0, 0);
+  }
+
+  /** Assigns {@code group} to any further rows before {@code endRow}. */
+  void appendRun(int group, int endRow) {
+    if (endRow == rowCount) {
+      return;
+    }
+    if (runCount == runEnds.length) {
+      runEnds = Arrays.copyOf(runEnds, 4 * runCount);
+      runGroups = Arrays.copyOf(runGroups, 4 * runCount);
+    }
+    runEnds[runCount] = endRow;
+    runGroups[runCount++] = group;
+    rowCount = endRow;
+  }
+
   /** Becomes the assignment of the ascending {@code rows} of {@code source}. */
   void selectRows(GroupAssignment source, int[] rows, int count) {
     if (!source.hasRuns()) {
@@ -50,19 +69,13 @@ public final class GroupAssignment {
       setGroupIds(ids, count);
       return;
     }
-    resetRuns(source.runCount, count);
-    runCount = 0;
-    for (int run = 0, start = 0; start < count; run++) {
+    clearRuns();
+    for (int run = 0; rowCount < count; run++) {
       int end =
           source.runEnds[run] > rows[count - 1]
               ? count
-              : Arrays.binarySearch(rows, start, count, source.runEnds[run]);
-      end = end < 0 ? ~end : end;
-      if (end > start) {
-        runEnds[runCount] = end;
-        runGroups[runCount++] = source.runGroups[run];
-        start = end;
-      }
+              : Arrays.binarySearch(rows, rowCount, count, source.runEnds[run]);
+      appendRun(source.runGroups[run], end < 0 ? ~end : end);
     }
   }
 

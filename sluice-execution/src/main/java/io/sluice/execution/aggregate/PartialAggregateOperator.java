@@ -10,9 +10,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A PARTIAL step without DISTINCT calls. It never spills: it emits its groups and starts again when
- * they outgrow the caches or the memory. If that table hardly reduced its input, the following rows
- * pass through as single-row states, and then another table is tried.
+ * A PARTIAL step. It never spills: it emits its groups and starts again when they outgrow the
+ * caches or the memory. If that table hardly reduced its input, the following rows pass through as
+ * single-row states, and then another table is tried.
  */
 final class PartialAggregateOperator implements Operator {
   /** At this size a table that does not reduce its input is abandoned. */
@@ -32,7 +32,7 @@ final class PartialAggregateOperator implements Operator {
   private final OperatorContext context;
   private final MemoryAccount memory;
   private final StateArena arena;
-  private @Nullable AggregationTable table;
+  private @Nullable PartialTable table;
   private @Nullable Batch input;
   private @Nullable Batch output;
   private boolean inputFinished;
@@ -107,6 +107,7 @@ final class PartialAggregateOperator implements Operator {
       }
     }
     return inputFinished
+        || getTable().isFull()
         || groupCount >= MAX_GROUP_COUNT
         || (groupCount >= TRIAL_GROUP_COUNT && !reducesInput());
   }
@@ -117,7 +118,10 @@ final class PartialAggregateOperator implements Operator {
 
   private OperatorStatus emitGroups() {
     if (emittedGroupCount < getTable().getGroupCount()) {
-      output = getTable().readStates(emittedGroupCount, false);
+      output = getTable().readStates(emittedGroupCount);
+      if (output == null) {
+        return OperatorStatus.IN_PROGRESS;
+      }
       emittedGroupCount += output.getRowCount();
       return OperatorStatus.HAS_OUTPUT;
     }
@@ -130,9 +134,9 @@ final class PartialAggregateOperator implements Operator {
     return OperatorStatus.IN_PROGRESS;
   }
 
-  private AggregationTable getTable() {
+  private PartialTable getTable() {
     if (table == null) {
-      table = new AggregationTable(plan, context.getQuery(), arena);
+      table = new PartialTable(plan, context.getQuery(), arena);
     }
     return table;
   }

@@ -6,6 +6,7 @@ import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.execution.state.StateArena;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * is its position in the product of the columns' {@link CodeRange}s. Entries start at 0.
  *
  * <p>Clearing an entry costs about 1/50 of hashing a row. The cache therefore earns credit for each
- * row and spends it on each entry that it clears, which bounds its cost on any input.
+ * row and spends it on each entry that it clears, which bounds its cost on any input. A single
+ * dictionary gets a slot for every code, and those are cleared by chunk as batches reach them.
  */
 public final class CodeCache {
   private static final int CREDIT_PER_ROW = 16;
@@ -22,6 +24,11 @@ public final class CodeCache {
   private static final int INITIAL_CREDIT_PER_ROW = 512;
 
   private static final int MIN_INITIAL_CREDIT = 8192;
+
+  /** The first batch may also clear this much of a dictionary, whose size suggests more rows. */
+  private static final int MAX_INITIAL_DICTIONARY_CREDIT = 1 << 19;
+
+  private static final int CHUNK_SHIFT = 10;
 
   private final StateArena arena;
   private final @Nullable ColumnVector[] decodedColumns;
@@ -32,6 +39,10 @@ public final class CodeCache {
 
   private int[] entries = {};
   private int slotCount;
+
+  /** If the slots are all codes of a dictionary, the chunks that are cleared; otherwise null. */
+  private @Nullable BitSet clearedChunks;
+
   private int[] slots = {};
   private int[] offsets = {};
   private long credit = -1;
@@ -45,7 +56,7 @@ public final class CodeCache {
   public boolean coverBatch(ColumnVector[] columns, int rowCount) {
     credit =
         credit < 0
-            ? MIN_INITIAL_CREDIT + (long) INITIAL_CREDIT_PER_ROW * rowCount
+            ? getInitialCredit(columns, rowCount)
             : credit + (long) CREDIT_PER_ROW * rowCount;
     batchRanges = null;
     CodeRange[] required = new CodeRange[columns.length];
@@ -59,6 +70,9 @@ public final class CodeCache {
       covered &= ranges != null && ranges[column].containsRange(range);
     }
     batchRanges = required;
+    if (clearedChunks != null) {
+      return covered && clearChunks(clearedChunks, required[0]);
+    }
     return covered || (ranges != null && isLinear() && widenOnlyRange(ranges, required[0]));
   }
 
@@ -69,6 +83,9 @@ public final class CodeCache {
   public boolean resetForBatch() {
     if (batchRanges == null) {
       return false;
+    }
+    if (batchRanges.length == 1 && resetToDictionary(batchRanges[0])) {
+      return true;
     }
     if (ranges != null) {
       CodeRange[] widened = batchRanges.clone();
@@ -177,20 +194,17 @@ public final class CodeCache {
       return false;
     }
     CodeRange widened = current.widenRange(required);
-    if (!acquireSlots(widened.getSize())) {
+    int[] newEntries = acquireSlots(widened.getSize(), widened.getSize());
+    if (newEntries == null) {
       return false;
     }
     int newCount = (int) widened.getSize();
     int shift = (int) (current.min() - widened.min());
-    int[] newEntries = newCount > entries.length ? new int[newCount] : entries;
     System.arraycopy(entries, 0, newEntries, shift, slotCount);
-    if (newEntries == entries) {
-      Arrays.fill(entries, 0, shift, 0);
-      Arrays.fill(entries, shift + slotCount, newCount, 0);
-    }
-    entries = newEntries;
-    slotCount = newCount;
-    columnRanges[0] = widened;
+    Arrays.fill(newEntries, 0, shift, 0);
+    Arrays.fill(newEntries, shift + slotCount, newCount, 0);
+    credit -= newCount;
+    replaceSlots(new CodeRange[] {widened}, newEntries, newCount);
     return true;
   }
 
@@ -199,26 +213,74 @@ public final class CodeCache {
     for (int column = 0; column < newRanges.length && newCount <= Integer.MAX_VALUE; column++) {
       newCount *= Math.min(newRanges[column].getSize(), Integer.MAX_VALUE);
     }
-    if (!acquireSlots(newCount)) {
+    int[] newEntries = acquireSlots(newCount, newCount);
+    if (newEntries == null) {
       return false;
     }
-    slotCount = (int) newCount;
-    ranges = newRanges;
-    if (slotCount > entries.length) {
-      entries = new int[slotCount];
-    } else {
-      Arrays.fill(entries, 0, slotCount, 0);
-    }
+    Arrays.fill(newEntries, 0, (int) newCount, 0);
+    credit -= newCount;
+    replaceSlots(newRanges, newEntries, (int) newCount);
     return true;
   }
 
-  /** Spends the credit and reserves the memory for {@code count} slots, if both are available. */
-  private boolean acquireSlots(long count) {
-    if (count > Math.min(credit, arena.getMaxArrayBytes() / Integer.BYTES)
-        || !arena.tryReserveBytes(Math.max(0, count - entries.length) * Integer.BYTES)) {
+  private boolean resetToDictionary(CodeRange required) {
+    Dictionary dictionary = required.dictionary();
+    if (dictionary == null || dictionary.getEntryCount() <= 1 << CHUNK_SHIFT) {
       return false;
     }
-    credit -= count;
-    return true;
+    int codeCount = dictionary.getEntryCount();
+    int[] newEntries = acquireSlots(codeCount, required.getSize() + (2 << CHUNK_SHIFT));
+    if (newEntries == null) {
+      return false;
+    }
+    replaceSlots(
+        new CodeRange[] {new CodeRange(dictionary, 0, codeCount - 1, false)},
+        newEntries,
+        codeCount);
+    clearedChunks = new BitSet();
+    return clearChunks(clearedChunks, required);
+  }
+
+  /** Clears the chunks of {@code required} that are not cleared yet, if the credit suffices. */
+  private boolean clearChunks(BitSet cleared, CodeRange required) {
+    int endChunk = (int) (required.max() >> CHUNK_SHIFT) + 1;
+    int chunk = cleared.nextClearBit((int) (required.min() >> CHUNK_SHIFT));
+    for (; chunk < endChunk && credit >= 1 << CHUNK_SHIFT; chunk = cleared.nextClearBit(chunk)) {
+      Arrays.fill(
+          entries, chunk << CHUNK_SHIFT, Math.min(slotCount, (chunk + 1) << CHUNK_SHIFT), 0);
+      cleared.set(chunk);
+      credit -= 1 << CHUNK_SHIFT;
+    }
+    return chunk >= endChunk;
+  }
+
+  /**
+   * Returns an array for {@code count} slots, if memory and credit allow; it may be the current.
+   */
+  private int @Nullable [] acquireSlots(long count, long requiredCredit) {
+    if (requiredCredit > credit) {
+      return null;
+    }
+    return count <= entries.length ? entries : arena.tryAcquireInts(count);
+  }
+
+  private void replaceSlots(CodeRange[] newRanges, int[] newEntries, int newCount) {
+    if (newEntries != entries) {
+      arena.releaseArray(entries);
+    }
+    ranges = newRanges;
+    entries = newEntries;
+    slotCount = newCount;
+    clearedChunks = null;
+  }
+
+  private static long getInitialCredit(ColumnVector[] columns, int rowCount) {
+    int codeCount =
+        columns.length == 1 && columns[0] instanceof DictionaryVector encoded
+            ? encoded.getDictionary().getEntryCount()
+            : 0;
+    return MIN_INITIAL_CREDIT
+        + (long) INITIAL_CREDIT_PER_ROW * rowCount
+        + Math.min(codeCount, MAX_INITIAL_DICTIONARY_CREDIT);
   }
 }

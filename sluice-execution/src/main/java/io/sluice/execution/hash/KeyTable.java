@@ -3,7 +3,7 @@ package io.sluice.execution.hash;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Layout;
-import io.sluice.execution.state.PagedLongs;
+import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.StateArena;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ public final class KeyTable {
   private final CodeCache cache;
 
   /** For each id whose hashing was deferred, its slot plus the cache's slot origin. */
-  private final PagedLongs deferredSlots;
+  private final GroupWords deferredSlots;
 
   private final ColumnVector[] decodedKeys;
   private @Nullable HashedKeys hashedKeys;
@@ -42,7 +42,7 @@ public final class KeyTable {
     this.layouts = layouts;
     this.arena = arena;
     this.cache = new CodeCache(layouts.length, arena);
-    this.deferredSlots = new PagedLongs(arena, 0);
+    this.deferredSlots = new GroupWords(arena, 0);
     this.decodedKeys = new ColumnVector[layouts.length];
   }
 

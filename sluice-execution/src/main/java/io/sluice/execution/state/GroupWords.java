@@ -9,14 +9,17 @@ import org.jspecify.annotations.Nullable;
  * because its address does not wait for a second load.
  */
 public final class GroupWords {
-  /** Below this length the array grows fourfold, because allocating costs less than copying. */
-  private static final int MAX_FAST_GROWTH_LENGTH = 1 << 15;
+  /** The flat array is initialized in steps of this length, as its elements come into use. */
+  private static final int INITIALIZATION_LENGTH = 512;
+
+  private static final int GROWTH_FACTOR = 4;
 
   private static final long[] EMPTY = {};
 
   private final StateArena arena;
   private final long initialValue;
   private long[] flat = EMPTY;
+  private int initializedLength;
   private @Nullable PagedLongs paged;
 
   /** Creates an empty array whose future elements have {@code initialValue}. */
@@ -62,7 +65,7 @@ public final class GroupWords {
   /** Sets the first {@code length} elements, as far as they exist, to the initial value. */
   public void resetPrefix(int length) {
     if (paged == null) {
-      Arrays.fill(flat, 0, Math.min(length, flat.length), initialValue);
+      Arrays.fill(flat, 0, Math.min(length, initializedLength), initialValue);
     } else {
       paged.resetPrefix(length);
     }
@@ -74,25 +77,25 @@ public final class GroupWords {
     }
     if (paged != null) {
       paged.ensureLength(length);
+    } else if (length > initializedLength) {
+      int newLength = Math.min(length + INITIALIZATION_LENGTH, flat.length);
+      Arrays.fill(flat, initializedLength, newLength, initialValue);
+      initializedLength = newLength;
     }
   }
 
   private void growFlatArray(int length) {
-    long[] old = flat;
-    int factor = length < MAX_FAST_GROWTH_LENGTH ? 4 : 2;
-    int newLength = (int) Math.min((long) factor * length, arena.getMaxArrayBytes() / Long.BYTES);
-    long newBytes = (long) newLength * Long.BYTES;
-    if (length <= newLength && arena.tryReserveBytes(newBytes)) {
-      flat = Arrays.copyOf(old, newLength);
-      if (initialValue != 0) {
-        Arrays.fill(flat, old.length, newLength, initialValue);
-      }
+    long maxLength = arena.getMaxArrayBytes() / Long.BYTES;
+    long newLength = Math.min(Math.max((long) GROWTH_FACTOR * flat.length, length), maxLength);
+    long[] grown = length <= maxLength ? arena.tryAcquireLongs(newLength) : null;
+    if (grown != null) {
+      System.arraycopy(flat, 0, grown, 0, initializedLength);
     } else {
       paged = new PagedLongs(arena, initialValue);
-      paged.ensureLength(old.length);
-      paged.writeRange(0, old.length, old);
-      flat = EMPTY;
+      paged.ensureLength(initializedLength);
+      paged.writeRange(0, initializedLength, flat);
     }
-    arena.reserveBytes((long) -old.length * Long.BYTES);
+    arena.releaseArray(flat);
+    flat = grown != null ? grown : EMPTY;
   }
 }

@@ -5,6 +5,7 @@ import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.memory.PagePool;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Allocates and reserves the state of one operator. One thread uses it at a time.
@@ -14,7 +15,6 @@ import java.util.List;
  * never stop in the middle of a batch, and the operator spills between batches.
  */
 public final class StateArena {
-  private static final long MAX_ARRAY_BYTES = 8 << 20;
   private static final int POOL_BYTES_PER_ARRAY_BYTE = 512;
 
   private final MemoryAccount memory;
@@ -91,10 +91,47 @@ public final class StateArena {
    * in one step, and is too small a part of the heap to fragment it.
    */
   public long getMaxArrayBytes() {
-    return Math.clamp(
-        memory.getPoolCapacityBytes() / POOL_BYTES_PER_ARRAY_BYTE,
-        PagePool.PAGE_BYTES,
-        MAX_ARRAY_BYTES);
+    long bytes = Long.highestOneBit(memory.getPoolCapacityBytes() / POOL_BYTES_PER_ARRAY_BYTE);
+    return Math.clamp(bytes, PagePool.PAGE_BYTES, PagePool.MAX_ARRAY_BYTES);
+  }
+
+  /**
+   * Returns an array of at least {@code minLength} with arbitrary contents, or null if it would be
+   * too large or exhaust the arena. Large arrays are pooled, and so are likely to be in the cache.
+   */
+  public long @Nullable [] tryAcquireLongs(long minLength) {
+    long bytes = tryReserveArray(minLength * Long.BYTES);
+    if (bytes < PagePool.PAGE_BYTES) {
+      return bytes < 0 ? null : new long[(int) minLength];
+    }
+    longPages.add(pagePool.acquireLongs((int) (bytes / Long.BYTES)));
+    return longPages.getLast();
+  }
+
+  /** See {@link #tryAcquireLongs}. */
+  public int @Nullable [] tryAcquireInts(long minLength) {
+    long bytes = tryReserveArray(minLength * Integer.BYTES);
+    if (bytes < PagePool.PAGE_BYTES) {
+      return bytes < 0 ? null : new int[(int) minLength];
+    }
+    intPages.add(pagePool.acquireInts((int) (bytes / Integer.BYTES)));
+    return intPages.getLast();
+  }
+
+  /** Releases an array from {@link #tryAcquireLongs} before the arena ends. */
+  public void releaseArray(long[] array) {
+    reserveBytes((long) -array.length * Long.BYTES);
+    if (array.length >= PagePool.LONGS_PER_PAGE && longPages.remove(array)) {
+      pagePool.releasePage(array);
+    }
+  }
+
+  /** Releases an array from {@link #tryAcquireInts} before the arena ends. */
+  public void releaseArray(int[] array) {
+    reserveBytes((long) -array.length * Integer.BYTES);
+    if (array.length >= PagePool.INTS_PER_PAGE && intPages.remove(array)) {
+      pagePool.releasePage(array);
+    }
   }
 
   public long getReservedBytes() {
@@ -123,6 +160,13 @@ public final class StateArena {
     longPages.clear();
     intPages.clear();
     bytePages.clear();
+  }
+
+  /** Returns the reserved size, which is a pooled one unless it is small, or -1. */
+  private long tryReserveArray(long minBytes) {
+    long bytes =
+        minBytes <= PagePool.PAGE_BYTES / 2 ? minBytes : 2 * Long.highestOneBit(minBytes - 1);
+    return bytes <= getMaxArrayBytes() && tryReserveBytes(bytes) ? bytes : -1;
   }
 
   private int reserveBuffer(int oldLength, int minLength, int elementBytes) {

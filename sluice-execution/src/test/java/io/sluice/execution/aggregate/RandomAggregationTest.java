@@ -67,7 +67,10 @@ final class RandomAggregationTest {
         new AggregationRunner(TYPES, keyIndexes, calls).runSingle(batches),
         ReferenceAggregates.aggregateRows(rows, keyIndexes, calls));
 
-    List<AggregateCall> mergeable = calls.stream().filter(call -> !call.distinct()).toList();
+    List<AggregateCall> mergeable =
+        calls.stream()
+            .filter(call -> !call.distinct() || AggregateCatalog.hasPartialState(call))
+            .toList();
     assertSameRows(
         new AggregationRunner(TYPES, keyIndexes, mergeable).runInTwoSteps(batches, 3),
         ReferenceAggregates.aggregateRows(rows, keyIndexes, mergeable));
@@ -98,6 +101,31 @@ final class RandomAggregationTest {
         runner.runSingle(RandomEncoder.encodeRows(TYPES, rows, random)),
         ReferenceAggregates.aggregateRows(rows, keyIndexes, calls));
     assertThat(runner.getSpilledBytes()).isPositive();
+  }
+
+  /** The small pool makes the FINAL step spill, and the skewed key makes one group oversized. */
+  @ParameterizedTest
+  @ValueSource(longs = {8 << 20, 1 << 30})
+  void mergesListsOfDistinctValues(long memoryBytes) {
+    Random random = new Random(memoryBytes);
+    List<List<Value>> rows = createRows(200_000, 100_000, random);
+    for (List<Value> row : rows) {
+      row.set(TEXT_KEY, random.nextBoolean() ? row.get(TEXT_KEY) : Value.fromText("frequent"));
+    }
+    List<Integer> keyIndexes = List.of(TEXT_KEY);
+    List<AggregateCall> calls =
+        List.of(
+            createCall("count", INTEGER, true, false),
+            createCall("sum", INTEGER, true, false),
+            createCall("max", DOUBLE, false, false),
+            createCall("avg", WIDE_KEY, true, true));
+    AggregationRunner runner =
+        new AggregationRunner(TYPES, keyIndexes, calls).limitMemory(memoryBytes);
+
+    assertSameRows(
+        runner.runInTwoSteps(RandomEncoder.encodeRows(TYPES, rows, random), 2),
+        ReferenceAggregates.aggregateRows(rows, keyIndexes, calls));
+    assertThat(runner.getSpilledBytes() > 0).isEqualTo(memoryBytes < 1 << 30);
   }
 
   private static void assertSameRows(List<List<Value>> actual, List<List<Value>> expected) {

@@ -59,7 +59,7 @@ public final class MemoryPool {
   public MemoryPool(long capacityBytes) {
     this.capacityBytes = capacityBytes;
     this.largeQueryBytes = computeShare(LARGE_QUERY_SHARE);
-    this.pagePool = new PagePool(new CacheMemory(this), capacityBytes / 16);
+    this.pagePool = new PagePool(new CacheMemory(this), capacityBytes / 8);
     caches.add(pagePool::evictPages);
   }
 

@@ -71,8 +71,9 @@ final class AggregatePlanner {
             .map(AggregateCall::arguments)
             .collect(Collectors.toSet());
     boolean decomposable = calls.stream().allMatch(AggregateCatalog::isDecomposable);
-    if (decomposable && distinctArguments.isEmpty()) {
-      return addTwoSteps(input);
+    if (calls.stream().allMatch(AggregateCatalog::hasPartialState)
+        && (distinctArguments.isEmpty() || !hasFewGroups())) {
+      return addTwoSteps(input, AggregateStep.PARTIAL);
     }
     input = removeDuplicates(input.retainColumns(used));
     if (decomposable
@@ -81,7 +82,8 @@ final class AggregatePlanner {
         && arguments.size() == 1
         && arguments.getFirst() instanceof ColumnReference argument
         && hasFewGroups()) {
-      return addTwoSteps(stages.colocateRows(input, List.of(argument)));
+      return addTwoSteps(
+          stages.colocateRows(input, List.of(argument)), AggregateStep.DISJOINT_PARTIAL);
     }
     input = stages.colocateRows(input, keys);
     return addResultStep(input, AggregateStep.SINGLE, resolveCalls(input));
@@ -108,23 +110,27 @@ final class AggregatePlanner {
             Expressions.getTypes(input.columns())));
   }
 
-  private Fragment addTwoSteps(Fragment input) {
+  private Fragment addTwoSteps(Fragment input, AggregateStep firstStep) {
     List<AggregateCall> resolved = resolveCalls(input);
+    List<AggregateCall> merged =
+        firstStep == AggregateStep.PARTIAL
+            ? resolved
+            : resolved.stream().map(AggregateCall::withoutDistinct).toList();
     List<ColumnReference> columns = new ArrayList<>(keys);
-    for (AggregateCall call : resolved) {
+    for (AggregateCall call : merged) {
       AggregateCatalog.getStateTypes(call)
           .forEach(type -> columns.add(planner.getAllocator().allocateColumn(type)));
     }
     PlanNode node =
         new PlanNode.Aggregate(
             input.node(),
-            AggregateStep.PARTIAL,
+            firstStep,
             input.getIndexes(keys),
             resolved,
             Expressions.getTypes(columns));
     Fragment states =
         planner.getStages().colocateRows(new Fragment(node, columns, Partitioning.ARBITRARY), keys);
-    return addResultStep(states, AggregateStep.FINAL, resolved);
+    return addResultStep(states, AggregateStep.FINAL, merged);
   }
 
   private Fragment addResultStep(Fragment input, AggregateStep step, List<AggregateCall> resolved) {

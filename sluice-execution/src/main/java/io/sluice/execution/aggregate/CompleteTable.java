@@ -1,0 +1,174 @@
+package io.sluice.execution.aggregate;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Layout;
+import io.sluice.execution.hash.KeyTable;
+import io.sluice.execution.hash.VectorRows;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.state.StateArena;
+import org.jspecify.annotations.Nullable;
+
+/** A table that sees all rows of its groups, and so evaluates DISTINCT itself. */
+final class CompleteTable extends AggregationTable {
+  /** The value of {@link #pendingDistinctIndex} between batches. */
+  private static final int NONE = -1;
+
+  private final DistinctSet[] distinctSets;
+  private int pendingDistinctIndex = NONE;
+  private FlatVector @Nullable [] resultColumns;
+  private int[] pairGroupIds = {};
+
+  CompleteTable(AggregationPlan plan, QueryContext query, StateArena arena) {
+    super(plan, query, arena);
+    this.distinctSets = new DistinctSet[plan.distinctInputs.length];
+    for (int index = 0; index < distinctSets.length; index++) {
+      distinctSets[index] = createDistinctSet(index);
+    }
+  }
+
+  /** Returns whether another batch could exceed the range of some id. */
+  boolean isFull() {
+    int entryCount = getGroupCount();
+    for (DistinctSet distinctSet : distinctSets) {
+      entryCount = Math.max(entryCount, distinctSet.getEntryCount());
+    }
+    return entryCount >= KeyTable.MAX_KEY_COUNT - Batch.MAX_ROW_COUNT;
+  }
+
+  /** Adds a batch of the plan's input. */
+  boolean addBatch(Batch batch) {
+    if (pendingDistinctIndex == NONE) {
+      if (!assignGroups(batch, plan.keyIndexes)) {
+        return false;
+      }
+      addToPlainCalls(batch);
+      pendingDistinctIndex = 0;
+    }
+    for (; pendingDistinctIndex < distinctSets.length; pendingDistinctIndex++) {
+      if (!addToDistinctSet(pendingDistinctIndex, batch)) {
+        return false;
+      }
+    }
+    pendingDistinctIndex = NONE;
+    return true;
+  }
+
+  /** Completes the DISTINCT calls, unless the table is spilled instead. */
+  boolean finishInput() {
+    for (DistinctSet distinctSet : distinctSets) {
+      if (!distinctSet.finishInput()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Adds pairs of keys and values of a DISTINCT input, which the caller has deduplicated. */
+  boolean addDistinctPairs(int inputIndex, Batch pairs) {
+    if (!assignGroups(pairs, VectorRows.getIdentity())) {
+      return false;
+    }
+    ColumnVector[] values = sliceColumns(pairs, keyCount, pairs.getColumnCount() - keyCount);
+    addDistinctValues(inputIndex, values, grouper.getGroups());
+    return true;
+  }
+
+  /** Returns the next results from {@code startGroup} on, or null after preparatory work. */
+  @Nullable Batch readResults(int startGroup) {
+    int count = limitGroupCount(startGroup);
+    for (int call = 0; call < aggregators.length && count > 0; call++) {
+      count = aggregators[call].getAccumulator().prepareResults(startGroup, count);
+    }
+    if (count == 0) {
+      return null;
+    }
+    if (resultColumns == null) {
+      resultColumns = createVectors(plan.resultTypes);
+    }
+    ColumnVector[] columns = readKeys(startGroup, count, keyCount + aggregators.length);
+    for (int call = 0; call < aggregators.length; call++) {
+      resultColumns[call].clear();
+      aggregators[call].appendResults(startGroup, count, resultColumns[call]);
+      columns[keyCount + call] = resultColumns[call];
+    }
+    return createOutput(count, columns);
+  }
+
+  /**
+   * Returns the next states from {@code startGroup} on, as those of calls without DISTINCT.
+   *
+   * @param omitDistinct whether DISTINCT calls get empty states, because their pairs are spilled
+   */
+  Batch readStates(int startGroup, boolean omitDistinct) {
+    int count = limitGroupCount(startGroup);
+    ColumnVector[] columns = readKeys(startGroup, count, plan.stateRowTypes.size());
+    int column = keyCount;
+    for (int call = 0; call < aggregators.length; call++) {
+      FlatVector[] states = resetStateColumns(call);
+      if (omitDistinct && plan.distinctCalls[call]) {
+        // Merging skips a row whose first state column is NULL.
+        for (FlatVector vector : states) {
+          for (int row = 0; row < count; row++) {
+            vector.appendNull();
+          }
+        }
+      } else {
+        aggregators[call].appendStates(startGroup, count, states);
+      }
+      System.arraycopy(states, 0, columns, column, states.length);
+      column += states.length;
+    }
+    return createOutput(count, columns);
+  }
+
+  /** Removes and returns the next pairs of a DISTINCT input, or returns null at their end. */
+  @Nullable Batch readDistinctPairs(int inputIndex) {
+    DistinctSet distinctSet = distinctSets[inputIndex];
+    long rowBytes = grouper.getMaxKeyBytes() + distinctSet.getMaxValueBytes();
+    int maxCount = Accumulator.limitRowCount(Batch.MAX_ROW_COUNT, rowBytes);
+    pairGroupIds = arena.ensureBuffer(pairGroupIds, maxCount);
+    ColumnVector[] values = new ColumnVector[plan.distinctInputs[inputIndex].layouts().length];
+    int count = distinctSet.readNextPairs(pairGroupIds, values, maxCount);
+    if (count == 0) {
+      return null;
+    }
+    ColumnVector[] columns = new ColumnVector[keyCount + values.length];
+    grouper.readKeys(pairGroupIds, count, columns);
+    System.arraycopy(values, 0, columns, keyCount, values.length);
+    return createOutput(count, columns);
+  }
+
+  private DistinctSet createDistinctSet(int inputIndex) {
+    Layout[] layouts = plan.distinctInputs[inputIndex].layouts();
+    DistinctSet.Sink sink = (values, groups) -> addDistinctValues(inputIndex, values, groups);
+    HashedDistinctSet hashed = new HashedDistinctSet(layouts, keyCount > 0, sink, arena);
+    if (plan.readsStates) {
+      return new ListDistinctSet(hashed, sink, arena);
+    }
+    return layouts.length == 1
+        ? new BitmapDistinctSet(hashed, this::getGroupCount, sink, arena)
+        : hashed;
+  }
+
+  private boolean addToDistinctSet(int inputIndex, Batch batch) {
+    DistinctSet distinctSet = distinctSets[inputIndex];
+    if (plan.readsStates) {
+      int column = plan.partialStateIndexes[plan.distinctInputs[inputIndex].callIndexes()[0]];
+      return distinctSet.addRows(sliceColumns(batch, column, 1), grouper.getGroups());
+    }
+    RowFilter selection = filterDistinctRows(inputIndex, batch);
+    return selection.getRowCount() == 0
+        || distinctSet.addRows(
+            selection.selectColumns(getDistinctColumns(inputIndex, batch)),
+            selection.selectGroups(grouper.getGroups()));
+  }
+
+  private void addDistinctValues(int inputIndex, ColumnVector[] values, GroupAssignment groups) {
+    Batch batch = new Batch(groups.getRowCount(), values);
+    for (int call : plan.distinctInputs[inputIndex].callIndexes()) {
+      aggregators[call].addRows(batch, groups);
+    }
+  }
+}

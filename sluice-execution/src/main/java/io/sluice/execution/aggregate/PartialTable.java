@@ -1,0 +1,121 @@
+package io.sluice.execution.aggregate;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.execution.hash.VectorRows;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.state.StateArena;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A table that sees any part of its groups' rows, and so only lists DISTINCT values. */
+final class PartialTable extends AggregationTable {
+  private final ValueLog[] logs;
+  private final BytesVector[] lists;
+
+  PartialTable(AggregationPlan plan, QueryContext query, StateArena arena) {
+    super(plan, query, arena);
+    this.logs = new ValueLog[plan.distinctInputs.length];
+    this.lists = new BytesVector[logs.length];
+    Arrays.setAll(logs, _ -> new ValueLog(arena));
+    Arrays.setAll(lists, _ -> new BytesVector());
+  }
+
+  boolean isFull() {
+    for (ValueLog log : logs) {
+      if (log.isFull()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean addBatch(Batch batch) {
+    if (!assignGroups(batch, plan.keyIndexes)) {
+      return false;
+    }
+    addRows(batch, true);
+    return true;
+  }
+
+  /** Returns the next states from {@code startGroup} on, or null after preparatory work. */
+  @Nullable Batch readStates(int startGroup) {
+    int count = limitGroupCount(startGroup);
+    for (ValueLog log : logs) {
+      if (!log.sortValues()) {
+        return null;
+      }
+      count = log.limitGroupCount(startGroup, count);
+    }
+    return writeStates(startGroup, count, readKeys(startGroup, count, plan.partialColumnCount));
+  }
+
+  /** Returns each row of {@code batch} as the state of its own group. The table has no groups. */
+  Batch convertToStates(Batch batch) {
+    int rowCount = batch.getRowCount();
+    ensureGroupCount(rowCount);
+    for (Aggregator aggregator : aggregators) {
+      aggregator.clearGroups(rowCount);
+    }
+    for (ValueLog log : logs) {
+      log.clearValues();
+    }
+    grouper.getGroups().setGroupIds(VectorRows.getIdentity(), rowCount);
+    addRows(batch, false);
+    for (ValueLog log : logs) {
+      // One step sorts more than a batch.
+      log.sortValues();
+    }
+    ColumnVector[] columns = new ColumnVector[plan.partialColumnCount];
+    for (int key = 0; key < keyCount; key++) {
+      columns[key] = batch.getColumn(plan.keyIndexes[key]);
+    }
+    return writeStates(0, rowCount, columns);
+  }
+
+  @Override
+  void ensureGroupCount(int groupCount) {
+    super.ensureGroupCount(groupCount);
+    for (ValueLog log : logs) {
+      log.ensureGroupCount(groupCount);
+    }
+  }
+
+  private void addRows(Batch batch, boolean groupsPersist) {
+    addToPlainCalls(batch);
+    for (int index = 0; index < logs.length; index++) {
+      ColumnVector[] columns = getDistinctColumns(index, batch);
+      RowFilter selection = filterDistinctRows(index, batch);
+      selection.retainNonNullRows(columns[0]);
+      if (selection.getRowCount() == 0) {
+        continue;
+      }
+      GroupAssignment groups = selection.selectGroups(grouper.getGroups());
+      if (groupsPersist) {
+        logs[index].addRows(selection.selectColumns(columns), groups);
+      } else {
+        logs[index].appendValues(selection.selectColumns(columns)[0], groups);
+      }
+    }
+  }
+
+  private Batch writeStates(int startGroup, int count, ColumnVector[] columns) {
+    for (int call = 0; call < aggregators.length; call++) {
+      if (!plan.distinctCalls[call]) {
+        FlatVector[] states = resetStateColumns(call);
+        aggregators[call].appendStates(startGroup, count, states);
+        System.arraycopy(states, 0, columns, plan.partialStateIndexes[call], states.length);
+      }
+    }
+    for (int index = 0; index < logs.length; index++) {
+      lists[index].clear();
+      logs[index].appendLists(startGroup, count, lists[index]);
+      for (int call : plan.distinctInputs[index].callIndexes()) {
+        columns[plan.partialStateIndexes[call]] = lists[index];
+      }
+    }
+    return createOutput(count, columns);
+  }
+}
