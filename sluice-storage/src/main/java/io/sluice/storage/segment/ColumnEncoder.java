@@ -24,7 +24,8 @@ final class ColumnEncoder {
   private static final int SAMPLE_ROW_COUNT = 1 << 16;
 
   private static final double MAX_DISTINCT_SAMPLE_SHARE = 0.97;
-  private static final int INITIAL_DISTINCT_COUNT = 1024;
+  private static final int INITIAL_DISTINCT_COUNT = 2048;
+  private static final int MAX_INITIAL_DISTINCT_COUNT = 16 * 1024;
 
   private final DataType type;
   private final boolean isKey;
@@ -91,20 +92,20 @@ final class ColumnEncoder {
   }
 
   private boolean internIntegers(Int64Vector numbers, int start, int end) {
-    interner.reset(Math.min(end - start, INITIAL_DISTINCT_COUNT));
-    for (int row = start; row < end; row++) {
-      codes[row - start] = interner.internRow(numbers, row);
-      if (row - start == SAMPLE_ROW_COUNT && isSampleDistinct()) {
-        return false;
-      }
+    interner.reset(estimateDistinctCount(end - start));
+    int sampleEnd = Math.min(end, start + SAMPLE_ROW_COUNT);
+    interner.internRows(numbers, start, sampleEnd, codes, 0);
+    if (isSampleDistinct()) {
+      return false;
     }
+    interner.internRows(numbers, sampleEnd, end, codes, sampleEnd - start);
     return isKey || interner.getValues().getRowCount() <= MAX_DISTINCT_SHARE * (end - start);
   }
 
   private EncodedColumn encodeEntries(int start, int end) {
     FlatVector entries = staged.getEntries();
     int[] entryIndexes = staged.getEntryIndexes();
-    interner.reset(Math.min(Math.min(end - start, entries.getRowCount()), INITIAL_DISTINCT_COUNT));
+    interner.reset(Math.min(entries.getRowCount(), estimateDistinctCount(end - start)));
     int row = start;
     for (; row < end && (row - start != SAMPLE_ROW_COUNT || !isSampleDistinct()); row++) {
       int entry = entryIndexes[row];
@@ -125,6 +126,13 @@ final class ColumnEncoder {
     FlatVector values = type.createVector();
     values.appendRows(entries, entryIndexes, start, end - start);
     return new PlainColumn(values);
+  }
+
+  /** Sizes the table so that it seldom grows, and is still sparse in few cache lines. */
+  private static int estimateDistinctCount(int rowCount) {
+    return Math.min(
+        rowCount,
+        Math.max(INITIAL_DISTINCT_COUNT, Math.min(rowCount / 8, MAX_INITIAL_DISTINCT_COUNT)));
   }
 
   private boolean isSampleDistinct() {

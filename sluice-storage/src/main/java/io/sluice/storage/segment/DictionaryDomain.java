@@ -68,14 +68,16 @@ public final class DictionaryDomain {
     DictionaryColumn local = (DictionaryColumn) column;
     FlatVector entries = local.getEntries();
     FlatVector known = dictionary.getValues();
-    int[] domainCodes = new int[entries.getRowCount()];
+
     FlatVector extended = known;
     CodeArray codes;
     int firstCode;
     try (ScopedBudget scratch = new ScopedBudget(budget)) {
       scratch.reserve(
-          2L * Integer.BYTES * (rowCount + domainCodes.length) + known.getRetainedBytes());
-      int[] newEntries = assignCodes(entries, known, domainCodes, scratch);
+          2L * Integer.BYTES * (rowCount + entries.getRowCount()) + known.getRetainedBytes());
+      // The table is built on the column's entries, so the domain needs no index between loads.
+      int[] domainCodes = ValueInterner.matchValues(entries, known, scratch);
+      int[] newEntries = assignNewCodes(domainCodes, known);
       if (newEntries.length > 0) {
         extended = extendEntries(known, entries, newEntries);
       }
@@ -97,23 +99,8 @@ public final class DictionaryDomain {
     return dictionary;
   }
 
-  /**
-   * Sets each entry's code in the domain, and returns the entries that are new to it. The table is
-   * built on the column's entries, so the domain needs no index between loads.
-   */
-  private static int[] assignCodes(
-      FlatVector entries, FlatVector known, int[] domainCodes, MemoryBudget scratch) {
-    Arrays.fill(domainCodes, -1);
-    if (known.getRowCount() > 0) {
-      ValueInterner interner = new ValueInterner(entries.getLayout(), scratch);
-      interner.indexValues(entries);
-      for (int code = 0; code < known.getRowCount(); code++) {
-        int entry = interner.findCode(known, code);
-        if (entry >= 0) {
-          domainCodes[entry] = code;
-        }
-      }
-    }
+  /** Gives each entry that has no code the next unused one, and returns those entries. */
+  private static int[] assignNewCodes(int[] domainCodes, FlatVector known) {
     int[] newEntries = new int[domainCodes.length];
     int newCount = 0;
     for (int entry = 0; entry < domainCodes.length; entry++) {

@@ -5,13 +5,15 @@ import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 
 /**
  * Rows to read from a source set: row {@code sourceRows[i]} goes to {@code destinations[i]}, for
- * {@code i} below {@code rowCount}. The source rows ascend, and the destinations are a permutation.
+ * {@code i} below {@code rowCount}. The source rows ascend, and the destinations are a permutation:
+ * the identity if {@code isInOrder}.
  */
-record RowPlacement(int[] sourceRows, int[] destinations, int rowCount) {
+record RowPlacement(int[] sourceRows, int[] destinations, int rowCount, boolean isInOrder) {
 
   /** Source rows are ordered through a table if they fill at least one in this many entries. */
   private static final int MAX_TABLE_SPARSITY = 4;
@@ -23,7 +25,7 @@ record RowPlacement(int[] sourceRows, int[] destinations, int rowCount) {
     for (int index = 0; index < rowCount; index++) {
       destinations[index] = index;
     }
-    return new RowPlacement(sourceRows, destinations, rowCount);
+    return new RowPlacement(sourceRows, destinations, rowCount, true);
   }
 
   /** Places the rows of {@code segments} one segment after another. */
@@ -36,22 +38,23 @@ record RowPlacement(int[] sourceRows, int[] destinations, int rowCount) {
       segment.expandInto(sourceRows, offset);
       offset += segment.getRowCount();
     }
-    int min = Integer.MAX_VALUE;
-    int max = -1;
-    int descents = 0;
-    for (int row : sourceRows) {
-      descents |= row - max;
-      min = Math.min(min, row);
-      max = Math.max(max, row);
+    RowPlacement inOrder = placeInOrder(sourceRows, rowCount, budget);
+    int ascendingCount = 1;
+    while (ascendingCount < rowCount
+        && sourceRows[ascendingCount - 1] < sourceRows[ascendingCount]) {
+      ascendingCount++;
     }
-    RowPlacement placement = placeInOrder(sourceRows, rowCount, budget);
-    if (descents < 0) {
-      try (ScopedBudget sortBudget = new ScopedBudget(budget)) {
-        if (max - min < (long) MAX_TABLE_SPARSITY * rowCount) {
-          placement.orderThroughTable(min, max - min + 1, sortBudget);
-        } else {
-          placement.orderBySorting(sortBudget);
-        }
+    if (ascendingCount >= rowCount) {
+      return inOrder;
+    }
+    RowPlacement placement = new RowPlacement(sourceRows, inOrder.destinations, rowCount, false);
+    IntSummaryStatistics range = Arrays.stream(sourceRows).summaryStatistics();
+    try (ScopedBudget sortBudget = new ScopedBudget(budget)) {
+      if (range.getMax() - range.getMin() < (long) MAX_TABLE_SPARSITY * rowCount) {
+        placement.orderThroughTable(
+            range.getMin(), range.getMax() - range.getMin() + 1, sortBudget);
+      } else {
+        placement.orderBySorting(sortBudget);
       }
     }
     return placement;

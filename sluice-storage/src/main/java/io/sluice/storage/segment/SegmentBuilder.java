@@ -157,7 +157,7 @@ public final class SegmentBuilder {
       rows[destinations[position]] = sourceRows[position];
     }
     if (layout.timeColumnIndex() >= 0) {
-      RowPlacement grouped = new RowPlacement(sourceRows, destinations, rowCount);
+      RowPlacement grouped = new RowPlacement(sourceRows, destinations, rowCount, false);
       StagedColumn staged = stageColumn(layout.timeColumnIndex(), grouped, scratch);
       long[] times = ((Int64Vector) staged.getEntries()).getValues();
       for (int slot = 0; slot + 1 < offsets.length; slot++) {

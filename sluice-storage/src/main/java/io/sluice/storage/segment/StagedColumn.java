@@ -1,5 +1,6 @@
 package io.sluice.storage.segment;
 
+import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
@@ -10,6 +11,7 @@ import io.sluice.storage.parquet.ColumnCursor;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +23,17 @@ final class StagedColumn {
   /** A gap of at least this many source rows is skipped rather than decoded and discarded. */
   private static final int MIN_SKIPPED_ROW_COUNT = 256;
 
+  private static final int MAX_PREALLOCATED_BYTES = 512 << 20;
+  private static final int[] ALL_OFFSETS = IntStream.range(0, ColumnCursor.MAX_ROW_COUNT).toArray();
+
   private final ScopedBudget entryBudget;
   private final FlatVector entries;
   private final int[] entryIndexes;
-  private final int[] offsets;
+  private final int[] selectedOffsets;
+  private final int[] selectedCodes;
+
+  /** The positions of the expected rows within the current chunk. */
+  private int[] offsets = ALL_OFFSETS;
 
   private @Nullable Dictionary dictionary;
 
@@ -36,7 +45,8 @@ final class StagedColumn {
     int rowCount = placement.rowCount();
     this.entryBudget = new ScopedBudget(budget);
     this.entries = type.createVector();
-    this.offsets = new int[Math.min(rowCount, ColumnCursor.MAX_ROW_COUNT)];
+    this.selectedOffsets = new int[Math.min(rowCount, ColumnCursor.MAX_ROW_COUNT)];
+    this.selectedCodes = new int[selectedOffsets.length];
     if (entries instanceof Int64Vector longs) {
       budget.reserve((Long.BYTES + 1L) * rowCount);
       longs.resetRows(rowCount);
@@ -44,16 +54,27 @@ final class StagedColumn {
     } else {
       budget.reserve((long) Integer.BYTES * rowCount);
       this.entryIndexes = new int[rowCount];
+      if (entries instanceof BytesVector strings) {
+        long byteCount = Math.min(cursor.estimateFileBytes(rowCount), MAX_PREALLOCATED_BYTES);
+        entryBudget.reserveAtLeast(byteCount);
+        strings.reserveData(byteCount);
+      }
     }
     int[] sourceRows = placement.sourceRows();
     for (int index = 0; index < rowCount; ) {
       int firstRow = sourceRows[index];
       ColumnVector chunk = cursor.readRows(firstRow, measureRun(sourceRows, index, rowCount));
       int count = collectOffsets(sourceRows, index, rowCount, chunk.getRowCount());
-      if (entries instanceof Int64Vector longs) {
-        scatterIntegers(chunk, count, placement.destinations(), index, longs);
+      int[] destinations = placement.destinations();
+      if (!(entries instanceof Int64Vector longs)) {
+        scatterEntries(chunk, count, destinations, index);
+      } else if (placement.isInOrder()
+          && offsets == ALL_OFFSETS
+          && chunk instanceof Int64Vector plain
+          && !plain.mayHaveNulls()) {
+        System.arraycopy(plain.getValues(), 0, longs.getValues(), index, count);
       } else {
-        scatterEntries(chunk, count, placement.destinations(), index);
+        scatterIntegers(chunk, count, destinations, index, longs);
       }
       index += count;
     }
@@ -87,6 +108,12 @@ final class StagedColumn {
   /** Lists the positions within a chunk of the expected rows from {@code start}. */
   private int collectOffsets(int[] sourceRows, int start, int end, int chunkRowCount) {
     int firstRow = sourceRows[start];
+    int last = start + chunkRowCount - 1;
+    if (last < end && sourceRows[last] - firstRow == last - start) {
+      offsets = ALL_OFFSETS;
+      return chunkRowCount;
+    }
+    offsets = selectedOffsets;
     int found =
         Arrays.binarySearch(
             sourceRows, start, Math.min(end, start + chunkRowCount), firstRow + chunkRowCount);
@@ -103,10 +130,7 @@ final class StagedColumn {
     Int64Vector source;
     if (chunk instanceof DictionaryVector encoded) {
       source = (Int64Vector) encoded.getDictionary().getValues();
-      int[] codes = encoded.getCodes();
-      for (int index = 0; index < count; index++) {
-        indexes[index] = codes[indexes[index]];
-      }
+      indexes = selectCodes(encoded, count);
     } else {
       source = (Int64Vector) chunk;
     }
@@ -128,6 +152,17 @@ final class StagedColumn {
         }
       }
     }
+  }
+
+  private int[] selectCodes(DictionaryVector chunk, int count) {
+    int[] codes = chunk.getCodes();
+    if (offsets == ALL_OFFSETS) {
+      return codes;
+    }
+    for (int index = 0; index < count; index++) {
+      selectedCodes[index] = codes[offsets[index]];
+    }
+    return selectedCodes;
   }
 
   private void scatterEntries(ColumnVector chunk, int count, int[] destinations, int start) {
@@ -154,19 +189,19 @@ final class StagedColumn {
       dictionary = chunk.getDictionary();
       entriesByCode = new int[dictionary.getEntryCount()];
     }
-    int[] codes = chunk.getCodes();
+    int[] codes = selectCodes(chunk, count);
+    int[] newCodes = selectedOffsets;
     int[] known = entriesByCode;
     int firstEntry = entries.getRowCount();
     int newCount = 0;
     for (int index = 0; index < count; index++) {
-      int code = codes[offsets[index]];
+      int code = codes[index];
       if (known[code] == 0) {
-        // The offsets already visited make room for the list of new codes.
-        offsets[newCount++] = code;
+        newCodes[newCount++] = code;
         known[code] = firstEntry + newCount;
       }
       entryIndexes[destinations[start + index]] = known[code] - 1;
     }
-    entries.appendRows(chunk.getDictionary().getValues(), offsets, 0, newCount);
+    entries.appendRows(chunk.getDictionary().getValues(), newCodes, 0, newCount);
   }
 }

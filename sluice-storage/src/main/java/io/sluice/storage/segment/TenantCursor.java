@@ -55,9 +55,7 @@ final class TenantCursor {
     if (tenants instanceof DictionaryVector encoded) {
       translateCodes(encoded);
     } else {
-      for (int row = 0; row < tenants.getRowCount(); row++) {
-        codes[row] = interner.internRow((FlatVector) tenants, row);
-      }
+      interner.internRows((FlatVector) tenants, 0, tenants.getRowCount(), codes, 0);
     }
     return tenants.getRowCount();
   }

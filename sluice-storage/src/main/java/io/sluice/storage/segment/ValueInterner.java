@@ -16,7 +16,12 @@ import java.util.Arrays;
 final class ValueInterner {
   private static final int INITIAL_SLOT_COUNT = 64;
 
+  private static final int SLOTS_PER_BITMAP_WORD = 16;
+  private static final int BITMAP_BIT_SHIFT = Integer.SIZE - 6;
+  private static final int HASH_BATCH_SIZE = 256;
+
   private final ScopedBudget budget;
+  private final int[] hashes = new int[HASH_BATCH_SIZE];
   private FlatVector values;
 
   /** Each slot is 0, or the upper half of a hash above a code plus one. */
@@ -40,13 +45,48 @@ final class ValueInterner {
     }
   }
 
-  /** Makes {@code distinctValues} the content without copying it. Only look-ups may follow. */
-  void indexValues(FlatVector distinctValues) {
-    reset(distinctValues.getRowCount());
-    values = distinctValues;
-    for (int code = 0; code < values.getRowCount(); code++) {
-      placeSlot(createSlot(hashRow(values, code), code));
+  /**
+   * For each of the {@code distinctValues}, returns the row of {@code others} that has the same
+   * value, or -1. Rows are tested in batches against a bitmap of hashes, which fits in a smaller
+   * CPU cache than the table does, and only the survivors are looked up.
+   */
+  static int[] matchValues(FlatVector distinctValues, FlatVector others, MemoryBudget budget) {
+    int[] matches = new int[distinctValues.getRowCount()];
+    Arrays.fill(matches, -1);
+    if (others.getRowCount() == 0) {
+      return matches;
     }
+    ValueInterner interner = new ValueInterner(distinctValues.getLayout(), budget);
+    interner.reset(matches.length);
+    interner.values = distinctValues;
+    long[] bitmap = new long[interner.slotCount / SLOTS_PER_BITMAP_WORD];
+    int wordMask = bitmap.length - 1;
+    int[] hashes = interner.hashes;
+    for (int start = 0; start < matches.length; start += hashes.length) {
+      int count = hashRows(distinctValues, start, matches.length, hashes);
+      for (int index = 0; index < count; index++) {
+        bitmap[hashes[index] & wordMask] |= 1L << (hashes[index] >>> BITMAP_BIT_SHIFT);
+        interner.placeSlot(createSlot(hashes[index], start + index));
+      }
+    }
+    int[] candidates = new int[hashes.length];
+    for (int start = 0; start < others.getRowCount(); start += hashes.length) {
+      int count = hashRows(others, start, others.getRowCount(), hashes);
+      int candidateCount = 0;
+      for (int index = 0; index < count; index++) {
+        candidates[candidateCount] = index;
+        candidateCount +=
+            (int) (bitmap[hashes[index] & wordMask] >>> (hashes[index] >>> BITMAP_BIT_SHIFT)) & 1;
+      }
+      for (int position = 0; position < candidateCount; position++) {
+        int index = candidates[position];
+        long slot = interner.slots[interner.findSlotIndex(others, start + index, hashes[index])];
+        if (slot != 0) {
+          matches[(int) slot - 1] = start + index;
+        }
+      }
+    }
+    return matches;
   }
 
   /** Returns the values, by code. */
@@ -54,13 +94,21 @@ final class ValueInterner {
     return values;
   }
 
-  /** Returns the code of a row's value, or -1 if it has none. */
-  int findCode(FlatVector source, int row) {
-    return (int) slots[findSlotIndex(source, row, hashRow(source, row))] - 1;
+  int internRow(FlatVector source, int row) {
+    return internRow(source, row, hashRow(source, row));
   }
 
-  int internRow(FlatVector source, int row) {
-    int hash = hashRow(source, row);
+  /** Writes the codes of rows {@code [start, end)} to {@code codes} from {@code offset}. */
+  void internRows(FlatVector source, int start, int end, int[] codes, int offset) {
+    for (int first = start; first < end; first += hashes.length) {
+      int count = hashRows(source, first, end, hashes);
+      for (int index = 0; index < count; index++) {
+        codes[offset + first - start + index] = internRow(source, first + index, hashes[index]);
+      }
+    }
+  }
+
+  private int internRow(FlatVector source, int row, int hash) {
     int index = findSlotIndex(source, row, hash);
     return slots[index] != 0 ? (int) slots[index] - 1 : insertRow(source, row, hash, index);
   }
@@ -161,6 +209,24 @@ final class ValueInterner {
 
   private static long createSlot(int hash, int code) {
     return ((long) hash << Integer.SIZE) | (code + 1);
+  }
+
+  /**
+   * Hashes as many of rows {@code [start, end)} as {@code hashes} holds, and returns that count.
+   */
+  private static int hashRows(FlatVector source, int start, int end, int[] hashes) {
+    int count = Math.min(hashes.length, end - start);
+    if (source instanceof Int64Vector longs && !longs.mayHaveNulls()) {
+      long[] words = longs.getValues();
+      for (int index = 0; index < count; index++) {
+        hashes[index] = (int) (VectorHasher.hashLong(words[start + index]) >>> Integer.SIZE);
+      }
+    } else {
+      for (int index = 0; index < count; index++) {
+        hashes[index] = hashRow(source, start + index);
+      }
+    }
+    return count;
   }
 
   private static int hashRow(FlatVector source, int row) {
