@@ -56,6 +56,7 @@ final class QueryResponder {
       ResultChunk chunk = stream.pollChunk();
       if (chunk != null) {
         appendSchema();
+        response.getSocket().reserveCapacity(chunk.length());
         response.appendLines(output -> JsonLines.writeBatch(output, sequence++, chunk));
       } else if (stream.isComplete()) {
         appendSchema();

@@ -18,6 +18,9 @@ public final class ClientLimits {
    */
   private static final int OVERFLOW_CONNECTION_COUNT = 256;
 
+  /** The lifetime of a connection beyond the limit. */
+  public static final Duration OVERFLOW_TIMEOUT = Duration.ofSeconds(10);
+
   private static final int MIN_WRITE_SLICE_BYTES = 4 * 1024;
   private static final int MAX_WRITE_SLICE_BYTES = 128 * 1024;
 
@@ -38,24 +41,16 @@ public final class ClientLimits {
     clientReadTimeout = options.common.clientReadTimeout;
   }
 
-  /** What a new connection may do. */
-  public enum Admission {
-    ACCEPTED,
-    /** It may not run queries. */
-    OVER_LIMIT,
-    /** It must be closed without a response. */
-    DROPPED
+  /**
+   * Counts a connection until {@link #releaseConnection}, and returns whether it may run queries.
+   */
+  public boolean admitConnection() {
+    return connectionCount.incrementAndGet() <= maxConnections;
   }
 
-  /** Counts a new connection, whatever the result, until {@link #releaseConnection}. */
-  public Admission admitConnection() {
-    int count = connectionCount.incrementAndGet();
-    if (count <= maxConnections) {
-      return Admission.ACCEPTED;
-    }
-    return count <= maxConnections + OVERFLOW_CONNECTION_COUNT
-        ? Admission.OVER_LIMIT
-        : Admission.DROPPED;
+  /** Returns whether further connections may be accepted. Otherwise they wait in the kernel. */
+  public boolean canAcceptConnections() {
+    return connectionCount.get() < maxConnections + OVERFLOW_CONNECTION_COUNT;
   }
 
   public void releaseConnection() {

@@ -16,6 +16,9 @@ public final class SocketWriter {
   /** Producers flush and wait for the socket once this many bytes have collected. */
   private static final int FLUSH_THRESHOLD_BYTES = 16 * 1024;
 
+  /** Room for the messages around a chunk, and for the variation between chunks. */
+  private static final int SLACK_BYTES = 256;
+
   private static final int INITIAL_CAPACITY = 512;
   private static final int MAX_IDLE_CAPACITY = 8 * 1024;
 
@@ -39,6 +42,13 @@ public final class SocketWriter {
   /** Returns the buffer to append to. It is valid until the next call of another method. */
   public ByteBuf getBuffer() {
     return buffer;
+  }
+
+  /** Makes room for a large append without doubling, since a stalled client keeps the buffer. */
+  public void reserveCapacity(int byteCount) {
+    if (buffer.writableBytes() < byteCount + SLACK_BYTES) {
+      buffer.capacity(buffer.writerIndex() + byteCount + 2 * SLACK_BYTES);
+    }
   }
 
   /** Returns whether the producer may append. If not, the drain listener runs once it may. */

@@ -19,6 +19,7 @@ import io.sluice.server.http.HttpContext;
 import io.sluice.server.monitoring.QueryLog;
 import io.sluice.server.monitoring.QueryStatistics;
 import io.sluice.server.net.ClientLimits;
+import io.sluice.server.net.Deadlines;
 import io.sluice.server.postgres.PostgresConnection;
 import io.sluice.server.security.ClusterSecurity;
 import io.sluice.server.security.SecurityDirectory;
@@ -28,6 +29,8 @@ import io.sluice.server.session.ServerContext;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** A node's HTTP port, and a coordinator's PostgreSQL port, on the node's network threads. */
@@ -44,6 +47,7 @@ public final class ClientPorts implements AutoCloseable {
   private final ClientLimits limits;
   private final @Nullable ClusterSecurity security;
   private final ChannelGroup channels;
+  private final List<Channel> listeners = new CopyOnWriteArrayList<>();
   private int pgPort;
   private int httpPort;
 
@@ -156,17 +160,28 @@ public final class ClientPorts implements AutoCloseable {
                   listenAddress.getHostAddress(), optionName, port, binding.cause().getMessage()));
     }
     channels.add(binding.channel());
+    listeners.add(binding.channel());
     return ((InetSocketAddress) binding.channel().localAddress()).getPort();
   }
 
   private void acceptConnection(Channel channel, PipelineBuilder pipelineBuilder) {
-    ClientLimits.Admission admission = limits.admitConnection();
-    channel.closeFuture().addListener(_ -> limits.releaseConnection());
-    if (admission == ClientLimits.Admission.DROPPED) {
-      channel.close();
-      return;
-    }
+    boolean isOverLimit = !limits.admitConnection();
     channels.add(channel);
-    pipelineBuilder.addHandlers(channel, admission == ClientLimits.Admission.OVER_LIMIT);
+    channel
+        .closeFuture()
+        .addListener(_ -> {
+          limits.releaseConnection();
+          updateAccepting();
+        });
+    if (isOverLimit) {
+      Deadlines.scheduleUnlessClosed(channel, ClientLimits.OVERFLOW_TIMEOUT, channel::close);
+      updateAccepting();
+    }
+    pipelineBuilder.addHandlers(channel, isOverLimit);
+  }
+
+  /** Pauses the ports rather than closing excess connections, so that each gets its refusal. */
+  private synchronized void updateAccepting() {
+    listeners.forEach(listener -> listener.config().setAutoRead(limits.canAcceptConnections()));
   }
 }

@@ -81,11 +81,15 @@ final class RowSender {
       int rowCount = (int) Math.min(chunkRowCount, rowLimit - runRowCount);
       int endOffset = rowCount == chunkRowCount ? chunk.length() : findRowOffset(rowCount);
       if (!isSkipping) {
+        socket.reserveCapacity(endOffset - chunkOffset);
         socket.getBuffer().writeBytes(chunk.data(), chunkOffset, endOffset - chunkOffset);
       }
       chunkOffset = endOffset;
       chunkRowCount -= rowCount;
       runRowCount += rowCount;
+      if (chunkRowCount == 0) {
+        chunk = ResultChunk.EMPTY;
+      }
     }
     stream.startReadTimer();
     return Progress.LIMIT_REACHED;
