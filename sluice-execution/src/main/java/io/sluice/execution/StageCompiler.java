@@ -12,6 +12,8 @@ import io.sluice.execution.operator.VirtualTableRows;
 import io.sluice.execution.scan.ScanOperatorFactory;
 import io.sluice.execution.sort.LimitOperator;
 import io.sluice.execution.sort.SortFactory;
+import io.sluice.execution.spool.SpoolReader;
+import io.sluice.execution.spool.SpoolWriter;
 import io.sluice.execution.window.WindowFactory;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.Stage;
@@ -41,6 +43,8 @@ public final class StageCompiler {
 
       case PlanNode.Union union -> _ -> new UnionOperator(union.inputs().size());
 
+      case PlanNode.SpoolWrite write -> SpoolWriter.createFactory(write);
+      case PlanNode.SpoolRead read -> context -> new SpoolReader(context, read);
       case PlanNode.Aggregate aggregate -> AggregationPlan.compileAggregate(aggregate);
 
       case PlanNode.Join join -> new JoinFactory(join);

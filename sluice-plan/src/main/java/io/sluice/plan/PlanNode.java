@@ -241,6 +241,29 @@ public sealed interface PlanNode {
     }
   }
 
+  /**
+   * Stores its input for the {@code readerCount} {@link SpoolRead} nodes with the same id, and
+   * returns no rows. The final stage reads it through a {@link Union} before anything else, so it
+   * always runs to its end.
+   *
+   * @param types the types of that union
+   */
+  record SpoolWrite(PlanNode input, int spoolId, int readerCount, List<DataType> types)
+      implements Unary {
+    @Override
+    public List<DataType> getOutputTypes() {
+      return types;
+    }
+  }
+
+  /** Returns columns of the rows that the {@link SpoolWrite} of the same partition has stored. */
+  record SpoolRead(int spoolId, List<Integer> columnIndexes, List<DataType> types) implements Leaf {
+    @Override
+    public List<DataType> getOutputTypes() {
+      return types;
+    }
+  }
+
   /** Returns the rows of inputs with equal types, reading one input after the other. */
   record Union(List<PlanNode> inputs) implements PlanNode {
     @Override

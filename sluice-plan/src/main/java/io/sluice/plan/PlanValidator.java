@@ -15,6 +15,7 @@ import java.util.BitSet;
  *   <li>Instances that wait for each other to build a table all reach that join, because the joins
  *       above it, which skip their left input if their table is empty, share tables too.
  *   <li>Each distribution agrees with the partition count of its consumer.
+ *   <li>A spool's readers run where its writer does: in the only stage, or in parallel stages.
  * </ol>
  */
 public final class PlanValidator {
@@ -53,6 +54,13 @@ public final class PlanValidator {
       case PlanNode.ExchangeSource source -> validateExchange(stage, source, isBroadcastBuild);
       case PlanNode.ValuesList _, PlanNode.VirtualScan _ ->
           checkRule(!stage.parallel(), stage, "would repeat constant rows in each partition");
+      case PlanNode.SpoolRead _, PlanNode.SpoolWrite _ -> {
+        checkRule(
+            stage.parallel() || plan.stages().size() == 1,
+            stage,
+            "uses a spool but is not parallel");
+        node.getInputs().forEach(input -> validateNode(stage, input, false));
+      }
       case PlanNode.Join join -> {
         boolean isBroadcast = join.scope() == TableScope.BROADCAST;
         checkRule(

@@ -32,6 +32,11 @@ public record InstanceWait(
                   .filter(stage -> listProducers(stage).contains(stageId))
                   .map(Stage::id)
                   .toList();
+          case SPOOL ->
+              plan.stages().stream()
+                  .filter(stage -> stage.root() instanceof PlanNode.SpoolWrite)
+                  .map(Stage::id)
+                  .toList();
           case JOIN_BUILD -> List.of(stageId);
           case RESULT_CREDIT, MEMORY, STORAGE_READ, SPILL -> List.of();
         };

@@ -70,10 +70,10 @@ public final class QueryContext {
   }
 
   /**
-   * Returns the state that the operators of {@code factory} share on this node, such as a broadcast
-   * join table. The first caller creates it; {@code creator} must not call this method.
+   * Returns the state that the operators with an equal {@code key} share on this node, such as a
+   * broadcast join table. The first caller creates it; {@code creator} must not call this method.
    */
-  public <T> T getSharedState(OperatorFactory factory, Class<T> stateClass, Supplier<T> creator) {
-    return stateClass.cast(sharedStates.computeIfAbsent(factory, _ -> creator.get()));
+  public <T> T getSharedState(Object key, Class<T> stateClass, Supplier<T> creator) {
+    return stateClass.cast(sharedStates.computeIfAbsent(key, _ -> creator.get()));
   }
 }

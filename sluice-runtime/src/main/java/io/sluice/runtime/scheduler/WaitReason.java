@@ -8,5 +8,6 @@ public enum WaitReason {
   MEMORY,
   STORAGE_READ,
   SPILL,
-  JOIN_BUILD
+  JOIN_BUILD,
+  SPOOL
 }

@@ -91,7 +91,7 @@ record LogicRecord(
         values.add(Objects.requireNonNullElse(rows.getString(column), "NULL"));
       }
       String line = String.join("|", values);
-      lines.add(line.isEmpty() ? "(empty)" : line);
+      lines.addAll(line.isEmpty() ? List.of("(empty)") : line.lines().toList());
     }
     return directive.getFirst().equals("query") ? sortIfUnordered(lines) : List.of();
   }

@@ -56,6 +56,8 @@ final class NodeDescriptions {
                   describeOrder(window.orderKeys()),
                   describeList(
                       window.calls(), call -> describeCall(call.name(), call.arguments())));
+      case PlanNode.SpoolWrite write -> "SpoolWrite spool=" + write.spoolId();
+      case PlanNode.SpoolRead read -> "SpoolRead spool=" + read.spoolId();
       case PlanNode.Union _ -> "Union";
     };
   }

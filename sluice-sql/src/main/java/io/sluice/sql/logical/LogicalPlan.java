@@ -59,6 +59,17 @@ public sealed interface LogicalPlan {
   record VirtualScan(String tableName, List<Column> columns, List<ColumnReference> outputs)
       implements Leaf {}
 
+  /**
+   * One use of a subplan that runs once for several. {@code source} is already optimized, and reads
+   * only spools with lower ids. {@code outputs} has one entry for each of {@code sourceColumns}.
+   */
+  record SpoolScan(
+      int spoolId,
+      LogicalPlan source,
+      List<ColumnReference> sourceColumns,
+      List<ColumnReference> outputs)
+      implements Leaf {}
+
   /** VALUES. A SELECT without FROM reads one row without columns. */
   record ValuesList(List<List<Expression>> rows, List<ColumnReference> outputs) implements Leaf {}
 

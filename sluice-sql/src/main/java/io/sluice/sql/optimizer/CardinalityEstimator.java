@@ -115,6 +115,13 @@ public final class CardinalityEstimator {
     return switch (plan) {
       case Scan scan -> estimateScan(scan);
       case VirtualScan _ -> createEstimate(VIRTUAL_TABLE_ROW_COUNT);
+      case LogicalPlan.SpoolScan scan -> {
+        Estimate source = estimatePlan(scan.source());
+        for (int index = 0; index < scan.outputs().size(); index++) {
+          domains.put(scan.outputs().get(index), getDomain(scan.sourceColumns().get(index)));
+        }
+        yield source;
+      }
       case ValuesList values -> createEstimate(values.rows().size());
       case Filter filter -> estimateFilter(filter);
       case Project project -> {

@@ -116,7 +116,7 @@ final class DomainPushdown {
       case LogicalPlan.Unary unary -> rebuildOver(unary, pushDomain(unary.input()));
       case Union union -> pushThroughUnion(union);
       case Join join -> pushThroughJoin(join);
-      case Scan _, VirtualScan _, DependentJoin _ ->
+      case Scan _, VirtualScan _, LogicalPlan.SpoolScan _, DependentJoin _ ->
           throw new IllegalStateException("unexpected correlated " + plan.getClass().getName());
     };
   }

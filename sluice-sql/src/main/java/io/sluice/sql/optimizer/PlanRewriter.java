@@ -83,6 +83,9 @@ final class PlanRewriter {
       case Scan scan -> new Scan(scan.tableName(), scan.columns(), mapColumns(scan.outputs()));
       case VirtualScan scan ->
           new VirtualScan(scan.tableName(), scan.columns(), mapColumns(scan.outputs()));
+      case LogicalPlan.SpoolScan scan ->
+          new LogicalPlan.SpoolScan(
+              scan.spoolId(), scan.source(), scan.sourceColumns(), mapColumns(scan.outputs()));
       case ValuesList values ->
           new ValuesList(mapRows(values.rows()), mapColumns(values.outputs()));
       case Filter filter ->

@@ -101,11 +101,19 @@ public final class Plans {
 
   /** Returns whether a second evaluation of {@code plan} could return other rows. */
   static boolean isNondeterministic(LogicalPlan plan) {
+    return isVolatile(plan) || hasUnorderedLimit(plan);
+  }
+
+  /** Returns whether {@code plan} calls a volatile function anywhere. */
+  static boolean isVolatile(LogicalPlan plan) {
     List<Expression> expressions = new ArrayList<>();
-    PlanRewriter.visitExpressions(plan, expressions::add);
-    return expressions.stream().anyMatch(Expressions::isVolatile)
-        || (plan instanceof Limit limit && findOrder(limit.input()) == null)
-        || plan.getInputs().stream().anyMatch(Plans::isNondeterministic);
+    visitNodes(plan, node -> PlanRewriter.visitExpressions(node, expressions::add));
+    return expressions.stream().anyMatch(Expressions::isVolatile);
+  }
+
+  private static boolean hasUnorderedLimit(LogicalPlan plan) {
+    return (plan instanceof Limit limit && findOrder(limit.input()) == null)
+        || plan.getInputs().stream().anyMatch(Plans::hasUnorderedLimit);
   }
 
   /** Returns the sort that determines the order of the rows of {@code plan}, if there is one. */

@@ -44,22 +44,24 @@ public final class StagePlanner {
   private final PlanScale scale;
   private final StageList stages = new StageList();
   private final ScanPlanner scans;
+  private final SpoolPlanner spools;
   private int runtimeFilterCount;
 
   public StagePlanner(ColumnAllocator allocator, CardinalityEstimator estimator, PlanScale scale) {
     this.allocator = allocator;
     this.estimator = estimator;
     this.scale = scale;
-    this.scans =
-        new ScanPlanner(
-            scale == PlanScale.SINGLE_INSTANCE ? Partitioning.SINGLE : Partitioning.ARBITRARY);
+    Partitioning leafPartitioning =
+        scale == PlanScale.SINGLE_INSTANCE ? Partitioning.SINGLE : Partitioning.ARBITRARY;
+    this.scans = new ScanPlanner(leafPartitioning);
+    this.spools = new SpoolPlanner(this, leafPartitioning);
   }
 
   /** Plans {@code root}, whose columns {@code outputs} are returned as {@code columns}. */
   public QueryPlan planStages(
       LogicalPlan root, List<ColumnReference> outputs, List<Column> columns) {
     Fragment result = planNode(root, Set.copyOf(outputs), true);
-    return stages.finishPlan(result.projectColumns(outputs, outputs), columns);
+    return stages.finishPlan(spools.addWriters(result.projectColumns(outputs, outputs)), columns);
   }
 
   PlanScale getScale() {
@@ -96,6 +98,7 @@ public final class StagePlanner {
     return switch (plan) {
       case Scan scan -> scans.planScan(scan, Expressions.TRUE, required);
       case Filter(Scan scan, Expression predicate) -> scans.planScan(scan, predicate, required);
+      case LogicalPlan.SpoolScan scan -> spools.planReader(scan, required);
       case VirtualScan scan ->
           new Fragment(
               new PlanNode.VirtualScan(scan.tableName(), scan.columns()),

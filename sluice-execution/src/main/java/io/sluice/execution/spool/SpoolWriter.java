@@ -1,0 +1,103 @@
+package io.sluice.execution.spool;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.BatchBuilder;
+import io.sluice.columnar.DataType;
+import io.sluice.execution.operator.Operator;
+import io.sluice.execution.operator.OperatorContext;
+import io.sluice.execution.operator.OperatorFactory;
+import io.sluice.execution.operator.OperatorStatus;
+import io.sluice.execution.spill.SpillContext;
+import io.sluice.execution.spill.SpillFile;
+import io.sluice.execution.spill.SpillRun;
+import io.sluice.plan.PlanNode;
+import io.sluice.runtime.memory.MemoryAccount;
+import io.sluice.runtime.scheduler.WaitReason;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Copies its input into a spool, and has no output. */
+public final class SpoolWriter implements Operator {
+  /**
+   * Buffered rows cannot be revoked, so a spool keeps at most one part in this many of the pool.
+   */
+  private static final int POOL_SHARE_DIVISOR = 32;
+
+  private final OperatorContext context;
+  private final List<DataType> types;
+  private final int readerCount;
+  private final SpoolBuffer buffer;
+  private final MemoryAccount memory;
+  private final List<Batch> batches = new ArrayList<>();
+  private @Nullable SpillFile file;
+  private @Nullable SpillRun run;
+  private boolean finished;
+
+  private SpoolWriter(OperatorContext context, PlanNode.SpoolWrite node, List<DataType> types) {
+    this.context = context;
+    this.types = types;
+    this.readerCount = node.readerCount();
+    this.buffer = SpoolBuffer.findBuffer(context, node.spoolId());
+    this.memory = context.createMemoryAccount();
+  }
+
+  public static OperatorFactory createFactory(PlanNode.SpoolWrite node) {
+    List<DataType> types = node.input().getOutputTypes();
+    return context -> new SpoolWriter(context, node, types);
+  }
+
+  @Override
+  public OperatorStatus advance() {
+    if (finished) {
+      return OperatorStatus.FINISHED;
+    }
+    return file == null || file.isWritable()
+        ? OperatorStatus.NEEDS_INPUT
+        : context.blockOn(WaitReason.SPILL);
+  }
+
+  @Override
+  public void addInput(Batch input) {
+    if (run == null) {
+      if (retainBatch(input)) {
+        return;
+      }
+      file = context.getQuery().getService(SpillContext.class).createFile(context.getWaker());
+      run = file.createRun(types);
+    }
+    run.appendBatch(input);
+  }
+
+  @Override
+  public void finishInput() {
+    finished = true;
+    buffer.publishRows(new SpoolBuffer.Rows(batches, run));
+  }
+
+  @Override
+  public void close() {
+    buffer.closeWriter(readerCount, this::releaseRows);
+  }
+
+  private boolean retainBatch(Batch input) {
+    BatchBuilder copy = new BatchBuilder(types);
+    copy.appendBatch(input);
+    long byteCount = copy.getRetainedBytes();
+    long limitBytes =
+        memory.getPoolCapacityBytes() / POOL_SHARE_DIVISOR / context.getInstanceId().localCount();
+    if (memory.getReservedBytes() + byteCount > limitBytes || !memory.tryReserve(byteCount)) {
+      return false;
+    }
+    batches.add(copy.viewBatch());
+    return true;
+  }
+
+  private void releaseRows() {
+    batches.clear();
+    memory.releaseAll();
+    if (file != null) {
+      file.close();
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package io.sluice.sql.optimizer;
+
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.sql.logical.LogicalPlan;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates equal subplans once, such as the references to a WITH query. It runs after predicate
+ * pushdown, so references with different filters stay apart and each reads only its own rows.
+ *
+ * <p>Only aggregations, windows and limits are shared: they consume their whole input anyway. The
+ * choice uses no statistics, because the columns that a shared window keeps break its ties.
+ */
+final class SubplanSharing {
+  private final UnaryOperator<LogicalPlan> sourceOptimizer;
+  private final IdentityHashMap<LogicalPlan, Subplan> subplansByNode = new IdentityHashMap<>();
+  private final Map<LogicalPlan, Subplan> subplansByCanonicalForm = new HashMap<>();
+  private int spoolCount;
+
+  /** The occurrences of one subplan. */
+  private static final class Subplan {
+    int useCount;
+    LogicalPlan.@Nullable SpoolScan firstScan;
+  }
+
+  private SubplanSharing(UnaryOperator<LogicalPlan> sourceOptimizer) {
+    this.sourceOptimizer = sourceOptimizer;
+  }
+
+  /** {@code sourceOptimizer} applies the remaining rewrites to each shared subplan. */
+  static LogicalPlan shareSubplans(LogicalPlan plan, UnaryOperator<LogicalPlan> sourceOptimizer) {
+    SubplanSharing sharing = new SubplanSharing(sourceOptimizer);
+    sharing.countUses(plan);
+    return sharing.replaceUses(plan);
+  }
+
+  /** Only the first occurrence of a subplan runs, so only its inputs count. */
+  private void countUses(LogicalPlan plan) {
+    if (isShareable(plan)) {
+      Subplan subplan =
+          subplansByCanonicalForm.computeIfAbsent(createCanonicalForm(plan), _ -> new Subplan());
+      subplansByNode.put(plan, subplan);
+      if (++subplan.useCount > 1) {
+        return;
+      }
+    }
+    plan.getInputs().forEach(this::countUses);
+  }
+
+  private LogicalPlan replaceUses(LogicalPlan plan) {
+    Subplan subplan = subplansByNode.get(plan);
+    if (subplan == null || subplan.useCount == 1) {
+      return PlanRewriter.mapInputs(plan, this::replaceUses);
+    }
+    LogicalPlan.SpoolScan first = subplan.firstScan;
+    if (first == null) {
+      LogicalPlan source = sourceOptimizer.apply(PlanRewriter.mapInputs(plan, this::replaceUses));
+      first = new LogicalPlan.SpoolScan(spoolCount++, source, plan.getOutputs(), plan.getOutputs());
+      subplan.firstScan = first;
+    }
+    return new LogicalPlan.SpoolScan(
+        first.spoolId(), first.source(), first.sourceColumns(), plan.getOutputs());
+  }
+
+  private static boolean isShareable(LogicalPlan plan) {
+    return endsInBlockingNode(plan) && readsTable(plan) && !Plans.isVolatile(plan);
+  }
+
+  private static boolean endsInBlockingNode(LogicalPlan plan) {
+    return switch (plan) {
+      case LogicalPlan.Aggregate _, LogicalPlan.Window _, LogicalPlan.Limit _ -> true;
+      case LogicalPlan.Filter filter -> endsInBlockingNode(filter.input());
+      default -> false;
+    };
+  }
+
+  private static boolean readsTable(LogicalPlan plan) {
+    return plan instanceof LogicalPlan.Scan
+        || plan.getInputs().stream().anyMatch(SubplanSharing::readsTable);
+  }
+
+  /** Numbers the columns in the order of their appearance. */
+  private static LogicalPlan createCanonicalForm(LogicalPlan plan) {
+    Map<ColumnReference, ColumnReference> renamed = new HashMap<>();
+    return PlanRewriter.renameColumns(
+        plan,
+        column ->
+            renamed.computeIfAbsent(
+                column, _ -> new ColumnReference(renamed.size(), column.type())));
+  }
+}
