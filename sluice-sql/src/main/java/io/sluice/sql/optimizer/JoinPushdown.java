@@ -40,7 +40,7 @@ final class JoinPushdown {
     this.join = join;
     this.leftColumns = Plans.getOutputSet(join.left());
     this.rightColumns = Plans.getOutputSet(join.right());
-    this.type = narrowOuterJoin(combineConjuncts(conjuncts));
+    this.type = narrowOuterJoin(join, combineConjuncts(conjuncts));
   }
 
   static LogicalPlan pushIntoJoin(Join join, Collection<Expression> conjuncts) {
@@ -64,31 +64,57 @@ final class JoinPushdown {
   }
 
   /** Drops the NULL-extended sides whose rows {@code predicate} would remove anyway. */
-  private JoinType narrowOuterJoin(Expression predicate) {
+  private static JoinType narrowOuterJoin(Join join, Expression predicate) {
     JoinType original = join.type();
     if (original != JoinType.LEFT && original != JoinType.RIGHT && original != JoinType.FULL) {
       return original;
     }
     boolean keepsLeft =
-        original.keepsUnmatchedLeftRows() && !Predicates.rejectsNulls(predicate, rightColumns);
+        original.keepsUnmatchedLeftRows()
+            && !Predicates.rejectsNulls(predicate, Plans.getOutputSet(join.right()));
     boolean keepsRight =
-        original.keepsUnmatchedRightRows() && !Predicates.rejectsNulls(predicate, leftColumns);
+        original.keepsUnmatchedRightRows()
+            && !Predicates.rejectsNulls(predicate, Plans.getOutputSet(join.left()));
     if (keepsLeft) {
       return keepsRight ? JoinType.FULL : JoinType.LEFT;
     }
     return keepsRight ? JoinType.RIGHT : JoinType.INNER;
   }
 
+  /** Narrows the outer joins in an input whose rows matter only if they meet the condition. */
+  private LogicalPlan narrowInput(LogicalPlan input) {
+    if (input instanceof Join lower && lower.mark() == null) {
+      Join narrowed =
+          new Join(
+              narrowOuterJoin(lower, combineConjuncts(condition)),
+              lower.left(),
+              lower.right(),
+              lower.condition());
+      List<LogicalPlan> sides = Plans.getSidesWithoutNullExtension(narrowed);
+      return PlanRewriter.mapInputs(
+          narrowed,
+          side -> sides.stream().anyMatch(each -> each == side) ? narrowInput(side) : side);
+    }
+    return input instanceof LogicalPlan.Project || input instanceof LogicalPlan.Filter
+        ? PlanRewriter.mapInputs(input, this::narrowInput)
+        : input;
+  }
+
   private LogicalPlan rebuildJoin(Collection<Expression> conjuncts) {
     PredicatePushdown.simplifyConjuncts(join.condition()).forEach(this::assignConditionConjunct);
     conjuncts.forEach(type == JoinType.INNER ? this::assignConditionConjunct : this::assignFilter);
 
-    LogicalPlan left = pushConjuncts(join.left(), leftConjuncts);
+    LogicalPlan left =
+        pushConjuncts(
+            type.keepsUnmatchedLeftRows() ? join.left() : narrowInput(join.left()), leftConjuncts);
     Set<Expression> leftTests = Predicates.collectKnownTests(left);
     if (!type.keepsUnmatchedRightRows()) {
       rightConjuncts.addAll(copyTests(leftTests, leftColumns, rightColumns));
     }
-    LogicalPlan right = pushConjuncts(join.right(), rightConjuncts);
+    LogicalPlan right =
+        pushConjuncts(
+            type.keepsUnmatchedRightRows() ? join.right() : narrowInput(join.right()),
+            rightConjuncts);
     Set<Expression> rightTests = Predicates.collectKnownTests(right);
     if (!type.keepsUnmatchedLeftRows()) {
       Set<Expression> copied = copyTests(rightTests, rightColumns, leftColumns);

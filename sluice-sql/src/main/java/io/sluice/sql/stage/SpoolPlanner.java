@@ -63,7 +63,7 @@ final class SpoolPlanner {
     List<PlanNode> inputs = new ArrayList<>(List.of(gathered.node()));
     while (!spoolsById.isEmpty()) {
       int spoolId = spoolsById.lastKey();
-      Spool spool = spoolsById.remove(spoolId);
+      Spool spool = spoolsById.pollLastEntry().getValue();
       Fragment rows =
           planner
               .planInput(spool.source, Set.copyOf(spool.columns))
