@@ -7,6 +7,7 @@ import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -19,6 +20,8 @@ import org.duckdb.DuckDBConnection;
 
 /** An embedded DuckDB database with bounded memory and spill space. Thread-safe. */
 public final class DuckDb implements AutoCloseable {
+  private static final int SORTED_ROWS_PER_INSERTION = 16_000_000;
+
   /** Resource limits. The sizes are in DuckDB's syntax, such as {@code 8GB}. */
   public record Limits(int threadCount, String memoryLimit, String temporarySizeLimit) {}
 
@@ -78,13 +81,45 @@ public final class DuckDb implements AutoCloseable {
               limits.temporarySizeLimit());
       try (var database = new DuckDb(partialFile.toString(), false, loadLimits)) {
         for (Path table : listTableDirectories(dataDirectory)) {
-          database.executeScript(
-              "CREATE TABLE " + formatTableDefinition(table) + database.chooseSortOrder(table));
+          database.copyTable(table);
         }
       }
       Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
     }
     return new DuckDb(file.toString(), true, limits);
+  }
+
+  /** Sorts one range of tenants at a time, which bounds the temporary space. */
+  private void copyTable(Path table) throws SQLException {
+    String sortOrder = chooseSortOrder(table);
+    executeScript(
+        "CREATE TABLE " + formatTableDefinition(table) + (sortOrder.isEmpty() ? "" : " LIMIT 0"));
+    if (sortOrder.isEmpty()) {
+      return;
+    }
+    String insertion =
+        "INSERT INTO %s %s WHERE ".formatted(quoteTableName(table), formatScan(table));
+    String rangeQuery =
+        """
+        SELECT min(tenant_id), max(tenant_id)
+        FROM (SELECT tenant_id, sum(count(*)) OVER (ORDER BY tenant_id) AS end_row
+              FROM (%s) WHERE tenant_id IS NOT NULL GROUP BY tenant_id)
+        GROUP BY floor(end_row / %d) ORDER BY 1
+        """
+            .formatted(formatScan(table), SORTED_ROWS_PER_INSERTION);
+    try (Connection reader = openConnection();
+        Connection writer = openConnection();
+        PreparedStatement query = reader.prepareStatement(rangeQuery);
+        PreparedStatement statement =
+            writer.prepareStatement(insertion + "tenant_id BETWEEN ? AND ?" + sortOrder);
+        ResultSet ranges = query.executeQuery()) {
+      while (ranges.next()) {
+        statement.setObject(1, ranges.getObject(1));
+        statement.setObject(2, ranges.getObject(2));
+        statement.execute();
+      }
+    }
+    executeScript(insertion + "tenant_id IS NULL" + sortOrder);
   }
 
   private String chooseSortOrder(Path table) throws SQLException {
@@ -113,8 +148,11 @@ public final class DuckDb implements AutoCloseable {
   }
 
   private static String formatTableDefinition(Path table) {
-    return "\"%s\" AS %s"
-        .formatted(table.getFileName().toString().replace("\"", "\"\""), formatScan(table));
+    return quoteTableName(table) + " AS " + formatScan(table);
+  }
+
+  private static String quoteTableName(Path table) {
+    return '"' + table.getFileName().toString().replace("\"", "\"\"") + '"';
   }
 
   private static String formatScan(Path table) {

@@ -16,8 +16,15 @@ public final class QueryPlacer {
   /** A query that would fill at most this many partitions always runs as one instance. */
   private static final int SINGLE_INSTANCE_PARTITIONS = 4;
 
+  /**
+   * A partition of one tenant's query has this many times the rows. A single instance groups and
+   * joins on that tenant's dictionary codes, which an exchange discards, so it takes several times
+   * less CPU (journal/hash-aggregation.md).
+   */
+  private static final int TENANT_PARTITION_FACTOR = 8;
+
   /** A query for one tenant that would fill at most this many partitions is interactive. */
-  private static final int INTERACTIVE_PARTITIONS = 128;
+  private static final int INTERACTIVE_PARTITIONS = 16;
 
   /** Bounds the peers of a worker, unless {@code sluice.partition_count} asks for more. */
   private static final int MAX_WORKER_COUNT = 256;
@@ -46,7 +53,10 @@ public final class QueryPlacer {
   public Placement placeQuery(
       PrunedQuery query, int forcedPartitionCount, ClusterView view, long randomBits) {
     PlanForm distributedForm = query.statement().getDistributedForm();
-    long fullPartitionCount = Math.ceilDiv(query.estimatedRowCount(), rowsPerPartition);
+    long fullPartitionCount =
+        Math.ceilDiv(
+            query.estimatedRowCount(),
+            rowsPerPartition * (query.tenant() == null ? 1 : TENANT_PARTITION_FACTOR));
     boolean isInteractive =
         fullPartitionCount
             <= (query.tenant() == null ? SINGLE_INSTANCE_PARTITIONS : INTERACTIVE_PARTITIONS);

@@ -38,13 +38,13 @@ class QueryPlacerTest {
   void runsALargeTenantInParallelOnlyWhileItsOwnerHasAFreeThread() {
     ClusterView view = TestMembers.createView(TestMembers.createWorkers(4, 8));
     Placement small = placeQuery(createTenantQuery(1, 100_000), 0, view);
-    Placement large = placeQuery(createTenantQuery(1, 8_000_000), 0, view);
+    Placement large = placeQuery(createTenantQuery(1, 64_000_000), 0, view);
     assertThat(small.partitionCount()).isEqualTo(1);
     assertThat(large.partitionCount()).isEqualTo(8);
     assertThat(listWorkers(large)).isEqualTo(listWorkers(small));
 
     small.shares().getFirst().worker().addInteractiveLoad(8, 1);
-    assertThat(placeQuery(createTenantQuery(1, 8_000_000), 0, view).form())
+    assertThat(placeQuery(createTenantQuery(1, 64_000_000), 0, view).form())
         .isSameAs(STATEMENT.getSingleStageForm());
   }
 

@@ -95,7 +95,8 @@ public final class CommonOptions {
   @Option(
       names = "--rows-per-partition",
       paramLabel = "N",
-      description = "Scanned rows for which the planner adds a partition.")
+      description =
+          "Scanned rows for which the planner adds a partition; 8 times as many for one tenant.")
   public long rowsPerPartition = NodeSettings.DEFAULT_ROWS_PER_PARTITION;
 
   @Option(
