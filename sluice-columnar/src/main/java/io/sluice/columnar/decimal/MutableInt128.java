@@ -168,9 +168,7 @@ public final class MutableInt128 {
     boolean negative = removeSign() != (divisor < 0);
     long magnitude = Math.abs(divisor);
     long remainder = divideMagnitude(magnitude);
-    if (remainder >= magnitude - remainder) {
-      add(0, 1);
-    }
+    add(0, (magnitude - remainder - 1 - remainder) >>> 63);
     restoreSign(negative);
   }
 
@@ -242,6 +240,12 @@ public final class MutableInt128 {
 
   /** Divides two words by one with Knuth's algorithm D. Requires {@code upper < divisor}. */
   private static long divideWords(long upper, long lower, long divisor) {
+    if (divisor <= Integer.MAX_VALUE) {
+      long top = (upper << 32) | (lower >>> 32);
+      long firstDigit = top / divisor;
+      return (firstDigit << 32)
+          | ((((top - firstDigit * divisor) << 32) | (lower & HALF_WORD_MASK)) / divisor);
+    }
     int shift = Long.numberOfLeadingZeros(divisor);
     long normalized = divisor << shift;
     long top = (upper << shift) | (lower >>> (Long.SIZE - shift));

@@ -1,5 +1,6 @@
 package io.sluice.columnar.text;
 
+import io.sluice.columnar.LittleEndian;
 import io.sluice.columnar.decimal.Decimals;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -9,6 +10,7 @@ import java.util.Arrays;
 /** A growable buffer of UTF-8 bytes. */
 public final class TextBuffer {
   private static final int MAX_LENGTH = 1 << 30;
+  private static final long EIGHT_DIGITS = 100_000_000;
   private static final byte[] EMPTY = {};
   private static final byte[] DIGIT_PAIRS = new byte[200];
   private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(StandardCharsets.US_ASCII);
@@ -77,20 +79,12 @@ public final class TextBuffer {
   /** Appends a non-negative {@code value} with leading zeros up to {@code minDigitCount}. */
   public void appendPadded(long value, int minDigitCount) {
     int digitCount = Math.max(countDigits(value), minDigitCount);
-    byte[] target = reserveBytes(digitCount);
-    int start = length;
-    int position = start + digitCount;
-    length = position;
-    long remaining = value;
-    while (position - start >= 2) {
-      long quotient = remaining / 100;
-      int pair = 2 * (int) (remaining - 100 * quotient);
-      target[--position] = DIGIT_PAIRS[pair + 1];
-      target[--position] = DIGIT_PAIRS[pair];
-      remaining = quotient;
-    }
-    if (position > start) {
-      target[start] = (byte) ('0' + remaining);
+    if (digitCount > Long.BYTES) {
+      long leading = value / EIGHT_DIGITS;
+      appendPadded(leading, digitCount - Long.BYTES);
+      appendDigits(value - leading * EIGHT_DIGITS, Long.BYTES);
+    } else {
+      appendDigits(value, digitCount);
     }
   }
 
@@ -112,6 +106,21 @@ public final class TextBuffer {
   @Override
   public String toString() {
     return new String(bytes, 0, length, StandardCharsets.UTF_8);
+  }
+
+  /** Splits a value below 10^8 into halves, pairs and digits, each within its lane of a word. */
+  private void appendDigits(long value, int digitCount) {
+    long upperHalf = value / 10_000;
+    long halves = upperHalf | (value - 10_000 * upperHalf) << 32;
+    long upperPairs = (halves * 10_486 >>> 20) & 0x0000_007F_0000_007FL;
+    long pairs = upperPairs | (halves - 100 * upperPairs) << 16;
+    long tens = (pairs * 103 >>> 10) & 0x000F_000F_000F_000FL;
+    long digits = tens | (pairs - 10 * tens) << 8;
+    LittleEndian.writeLong(
+        reserveBytes(Long.BYTES),
+        length,
+        (digits | 0x3030_3030_3030_3030L) >>> Byte.SIZE * (Long.BYTES - digitCount));
+    length += digitCount;
   }
 
   private static int countDigits(long value) {

@@ -3,7 +3,6 @@ package io.sluice.columnar.time;
 import io.sluice.columnar.Intervals;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import java.time.Month;
 import java.time.Year;
 
 /**
@@ -72,7 +71,7 @@ public final class Dates {
   }
 
   public static int getMonthLength(int year, int month) {
-    return Month.of(month).length(Year.isLeap(year));
+    return month == 2 ? (Year.isLeap(year) ? 29 : 28) : 30 + ((month + (month >> 3)) & 1);
   }
 
   /** Returns 1 for Monday to 7 for Sunday. */

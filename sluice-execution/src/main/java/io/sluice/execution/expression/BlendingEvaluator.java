@@ -3,12 +3,13 @@ package io.sluice.execution.expression;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Int64Vector;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * CASE, or COALESCE if there are no conditions, with a 64-bit result and only speculable parts. It
+ * CASE, or COALESCE if there are no conditions, with a 64-bit result and only cheap parts. It
  * computes each part for all rows and overlays the results with masks, from the last to the first.
  */
 final class BlendingEvaluator extends Evaluator {
@@ -76,11 +77,17 @@ final class BlendingEvaluator extends Evaluator {
       maskBuffer = new long[result.getValues().length];
     }
     long[] mask = maskBuffer;
-    for (int row = 0; row < rowCount; row++) {
-      mask[row] =
-          condition != null
-              ? condition.getLong(row) & (condition.isNull(row) ? 0 : 1)
-              : branch.isNull(row) ? 0 : 1;
+    if (condition != null) {
+      System.arraycopy(condition.getValues(), 0, mask, 0, rowCount);
+    } else {
+      Arrays.fill(mask, 0, rowCount, 1);
+    }
+    Int64Vector tested = condition != null ? condition : branch;
+    if (tested.mayHaveNulls()) {
+      boolean[] nulls = tested.getNulls();
+      for (int row = 0; row < rowCount; row++) {
+        mask[row] &= nulls[row] ? 0 : 1;
+      }
     }
     return mask;
   }
@@ -106,7 +113,9 @@ final class BlendingEvaluator extends Evaluator {
     if (rest.mayHaveNulls() || (branch.mayHaveNulls() && conditions.length > 0)) {
       boolean[] nulls = result.getWritableNulls();
       for (int row = 0; row < rowCount; row++) {
-        nulls[row] = mask[row] != 0 ? branch.isNull(row) : rest.isNull(row);
+        int restNull = rest.isNull(row) ? 1 : 0;
+        int branchNull = branch.isNull(row) ? 1 : 0;
+        nulls[row] = (restNull ^ ((restNull ^ branchNull) & (int) mask[row])) != 0;
       }
     }
   }

@@ -13,10 +13,18 @@ import io.sluice.plan.FunctionNames;
 import io.sluice.runtime.error.QueryException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Binds the calls of an expression to their implementations, and chooses its evaluators. */
 public final class ExpressionCompiler {
+  private static final Set<String> CHEAP_OPERATORS = Set.of("+", "-", "*", FunctionNames.CAST);
+
+  /** Blending costs each branch for all rows, and branching about six passes in all. */
+  private static final int MAX_BLENDED_BRANCHES = 8;
+
   /** Where in the tree a subexpression is. */
   private enum Scope {
     ROWS,
@@ -115,20 +123,28 @@ public final class ExpressionCompiler {
         results.add(compileNode(convertType(argument, call.type()), scope));
       }
     }
+    List<CompiledExpression> parts = Stream.concat(conditions.stream(), results.stream()).toList();
     boolean blends =
         call.type().getLayout() == Layout.INT64
-            && areSpeculable(conditions)
-            && areSpeculable(results)
-            && call.arguments().stream().noneMatch(ExpressionCompiler::hasFallibleScalar);
+            && results.size() <= MAX_BLENDED_BRANCHES
+            && parts.stream()
+                .allMatch(part -> part.isSpeculable() || isArithmetic(part.getSource()));
     return new CompiledExpression(
         call,
         columns,
         false,
-        blends,
-        (self, context) ->
-            blends
-                ? new BlendingEvaluator(self, context, conditions, results)
-                : new BranchingEvaluator(self, context, conditions, results));
+        blends && areSpeculable(parts),
+        (self, context) -> {
+          Supplier<Evaluator> branching =
+              () -> new BranchingEvaluator(self, context, conditions, results);
+          return blends
+              ? new OptimisticEvaluator(
+                  self,
+                  context,
+                  new BlendingEvaluator(self, context, conditions, results),
+                  branching)
+              : branching.get();
+        });
   }
 
   private static CompiledExpression compileFunction(Call call, int[] columns, Scope scope) {
@@ -153,14 +169,12 @@ public final class ExpressionCompiler {
     };
   }
 
-  /** Returns whether a row-independent call within {@code expression} can raise an error. */
-  private static boolean hasFallibleScalar(Expression expression) {
-    if (!(expression instanceof Call call)) {
-      return false;
-    }
-    return Expressions.isRowIndependent(call)
-        ? !compileCall(call, new int[0], Scope.SCALAR).isSpeculable()
-        : call.arguments().stream().anyMatch(ExpressionCompiler::hasFallibleScalar);
+  /** Returns whether {@code expression} is cheap arithmetic on columns, although it may fail. */
+  private static boolean isArithmetic(Expression expression) {
+    return expression.type().getLayout() == Layout.INT64
+        && (!(expression instanceof Call call)
+            || (CHEAP_OPERATORS.contains(call.name())
+                && call.arguments().stream().allMatch(ExpressionCompiler::isArithmetic)));
   }
 
   private static boolean areSpeculable(List<CompiledExpression> expressions) {

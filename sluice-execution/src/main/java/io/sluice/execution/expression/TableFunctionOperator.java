@@ -4,11 +4,14 @@ import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.RowSelector;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,7 @@ final class TableFunctionOperator implements Operator {
   private @Nullable Batch input;
   private @Nullable Batch output;
   private int inputRow;
+  private int maxRowCount;
 
   /** The rows emitted for {@link #inputRow}; 0 if its calls have not started. */
   private long ordinal;
@@ -56,8 +60,9 @@ final class TableFunctionOperator implements Operator {
 
   @Override
   public void addInput(Batch input) {
-    this.input = input;
+    this.input = encodeStrings(input);
     inputRow = 0;
+    maxRowCount = computeMaxRowCount(input);
     for (SetCall call : calls) {
       call.startBatch(input);
     }
@@ -85,11 +90,11 @@ final class TableFunctionOperator implements Operator {
     if (ordinals != null) {
       ordinals.clear();
     }
-    int maxRowCount = computeMaxRowCount(batch);
+
     inputRows = Evaluator.ensureLength(inputRows, maxRowCount);
     int rowCount = 0;
     while (inputRow < batch.getRowCount() && rowCount < maxRowCount) {
-      rowCount = appendRows(rowCount, maxRowCount);
+      rowCount = appendRows(rowCount);
       if (rowCount < maxRowCount) {
         inputRow++;
         ordinal = 0;
@@ -98,7 +103,29 @@ final class TableFunctionOperator implements Operator {
     return rowCount;
   }
 
-  /** Limits the output so that the copies of long input rows stay near the target size. */
+  /**
+   * Makes each string column a dictionary, so that repeating a row, such as its array, copies a
+   * code.
+   */
+  private static Batch encodeStrings(Batch batch) {
+    int rowCount = batch.getRowCount();
+    ColumnVector[] columns = new ColumnVector[batch.getColumnCount()];
+    for (int index = 0; index < columns.length; index++) {
+      columns[index] = batch.getColumn(index);
+      if (columns[index] instanceof BytesVector strings) {
+        BytesVector entries = new BytesVector();
+        entries.appendRange(strings, 0, rowCount);
+        DictionaryVector encoded = new DictionaryVector();
+        Arrays.setAll(encoded.resetRows(new Dictionary(entries, false), rowCount), row -> row);
+        columns[index] = encoded;
+      }
+    }
+    return new Batch(rowCount, columns);
+  }
+
+  /**
+   * Limits the output so that long input rows stay near the target size if a consumer decodes them.
+   */
   private static int computeMaxRowCount(Batch batch) {
     long inputBytes = 1;
     for (int index = 0; index < batch.getColumnCount(); index++) {
@@ -110,7 +137,7 @@ final class TableFunctionOperator implements Operator {
   }
 
   /** Appends rows for the current input row after {@code rowCount}; returns the new row count. */
-  private int appendRows(int rowCount, int maxRowCount) {
+  private int appendRows(int rowCount) {
     int endRow = rowCount;
     for (SetCall call : calls) {
       if (ordinal == 0) {

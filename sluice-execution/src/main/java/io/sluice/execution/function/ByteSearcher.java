@@ -13,8 +13,15 @@ final class ByteSearcher {
 
   private final byte[] needle;
 
+  /** The first eight bytes of the needle, and a mask of those that exist. */
+  private final long prefix;
+
+  private final long prefixMask;
+
   ByteSearcher(byte[] needle) {
     this.needle = needle;
+    this.prefix = LittleEndian.readLong(Arrays.copyOf(needle, Long.BYTES), 0);
+    this.prefixMask = needle.length >= Long.BYTES ? -1 : (1L << Byte.SIZE * needle.length) - 1;
   }
 
   /** Returns the searcher for an argument, and charges the worst case of searching the first. */
@@ -64,6 +71,9 @@ final class ByteSearcher {
   }
 
   boolean occursAt(byte[] data, int offset) {
+    if (needle.length <= Long.BYTES && offset <= data.length - Long.BYTES) {
+      return (LittleEndian.readLong(data, offset) & prefixMask) == prefix;
+    }
     return Arrays.equals(data, offset, offset + needle.length, needle, 0, needle.length);
   }
 }

@@ -45,11 +45,7 @@ final class Casts {
       };
     }
     return switch (source.kind()) {
-      case TEXT, UNKNOWN ->
-          switch (target.kind()) {
-            case JSON, JSONB -> JsonFunctions.createCast(target.kind() == TypeKind.JSONB);
-            default -> createRowCast(target.isInteger() ? Casts::parseInteger : Casts::parseValue);
-          };
+      case TEXT, UNKNOWN -> TextCasts.getCast(target);
       case JSON, JSONB -> findJsonCast(target);
       case BOOLEAN -> target.kind() == TypeKind.INTEGER ? IDENTITY : null;
       case INTEGER ->
@@ -66,7 +62,7 @@ final class Casts {
   }
 
   static Implementation createRowCast(RowFunction function) {
-    return createCast(new RowKernel(function));
+    return new Implementation.Scalar(() -> RowKernels.createKernel(function), true, false);
   }
 
   private static void formatValue(Row row) {
@@ -74,33 +70,10 @@ final class Casts {
     row.returnBuffer();
   }
 
-  private static void parseValue(Row row) {
-    Invocation call = row.getCall();
-    row.returnValue(TextParser.parseValue(call.getResultType(), row.getText(0), call.getZone()));
-  }
-
-  /** Reads plain digits in place, and leaves signs, spaces and errors to the general parser. */
-  private static void parseInteger(Row row) {
-    byte[] data = row.getData(0);
-    int length = row.getLength(0);
-    boolean plain = length > 0 && length <= DataType.MAX_INT64_DECIMAL_PRECISION;
-    long value = 0;
-    for (int index = row.getStart(0), end = index + length; plain && index < end; index++) {
-      int digit = data[index] - '0';
-      plain = digit >= 0 && digit <= 9;
-      value = 10 * value + digit;
-    }
-    if (plain && Bounds.getTypeRange(row.getCall().getResultType()).contains(value)) {
-      row.returnLong(value);
-    } else {
-      parseValue(row);
-    }
-  }
-
   private static @Nullable Implementation findJsonCast(DataType target) {
     return switch (target.kind()) {
       case JSON -> IDENTITY;
-      case JSONB -> JsonFunctions.createCast(true);
+      case JSONB -> TextCasts.getCast(target);
       default ->
           target.isNumeric() || target.kind() == TypeKind.BOOLEAN
               ? createRowCast(Casts::convertJsonScalar)

@@ -95,8 +95,8 @@ final class ComparisonFunctions {
       FlatVector left = call.getColumn(0);
       FlatVector right = call.getColumn(1);
       if (call.getType(0).kind() == TypeKind.ARRAY) {
-        return new RowKernel(row -> row.returnBoolean(compareArguments(row, 0, 1) == 0))
-            .computeRows(call);
+        return RowKernels.computeRows(
+            call, row -> row.returnBoolean(compareArguments(row, 0, 1) == 0));
       }
       Int64Vector result = (Int64Vector) equality.computeRows(call);
       if (left.mayHaveNulls() || right.mayHaveNulls()) {
@@ -111,15 +111,22 @@ final class ComparisonFunctions {
   }
 
   private static FlatVector nullifyEqualRows(Invocation call) {
+    int count = call.getRowCount();
     FlatVector left = call.getColumn(0);
-    FlatVector right = call.getVector(1);
-    int rightMask = call.getRowMask(1);
+    FlatVector right = call.getColumn(1);
     DataType type = call.getType(0);
     FlatVector result = call.startAppendedResult();
-    result.appendRange(left, 0, call.getRowCount());
-    for (int row = 0; row < call.getRowCount(); row++) {
-      if (ValueOrder.compareRows(type, left, row, right, row & rightMask) == 0) {
-        result.setNull(row);
+    result.appendRange(left, 0, count);
+    boolean[] nulls = result.getWritableNulls();
+    if (left instanceof Int64Vector longs && type.hasBitwiseEquality() && !right.mayHaveNulls()) {
+      long[] values = longs.getValues();
+      long[] excluded = call.getLongs(1);
+      for (int row = 0; row < count; row++) {
+        nulls[row] |= values[row] == excluded[row];
+      }
+    } else {
+      for (int row = 0; row < count; row++) {
+        nulls[row] |= ValueOrder.compareRows(type, left, row, right, row) == 0;
       }
     }
     return result;
@@ -127,8 +134,8 @@ final class ComparisonFunctions {
 
   /** Creates GREATEST for {@code sign} 1 and LEAST for -1. Both ignore NULL arguments. */
   private static Kernel createExtremumKernel(int sign) {
-    Kernel general =
-        new RowKernel(row -> {
+    RowFunction general =
+        row -> {
           int best = 0;
           for (int index = 1; index < row.getArgumentCount(); index++) {
             if (!row.isNull(index)
@@ -137,22 +144,31 @@ final class ComparisonFunctions {
             }
           }
           row.returnArgument(best);
-        });
+        };
     return call ->
         call.getResultType().getLayout() == Layout.INT64
             ? findInt64Extremum(call, sign)
-            : general.computeRows(call);
+            : RowKernels.computeRows(call, general);
   }
 
   private static FlatVector findInt64Extremum(Invocation call, int sign) {
     int count = call.getRowCount();
     DataType type = call.getResultType();
     Int64Vector result = (Int64Vector) call.startAppendedResult();
-    result.appendRange(call.getColumn(0), 0, count);
+    result.extendRows(count);
+    System.arraycopy(call.getLongs(0), 0, result.getValues(), 0, count);
+    result.addNullsFrom(call.getColumn(0));
     long[] target = result.getValues();
     for (int index = 1; index < call.getArgumentCount(); index++) {
       FlatVector column = call.getColumn(index);
       long[] values = call.getLongs(index);
+      if (!type.isFloatingPoint() && !result.mayHaveNulls() && !column.mayHaveNulls()) {
+        for (int row = 0; row < count; row++) {
+          target[row] =
+              sign > 0 ? Math.max(target[row], values[row]) : Math.min(target[row], values[row]);
+        }
+        continue;
+      }
       for (int row = 0; row < count; row++) {
         if (result.isNull(row)) {
           target[row] = values[row];

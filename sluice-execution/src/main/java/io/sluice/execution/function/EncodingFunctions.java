@@ -60,7 +60,7 @@ final class EncodingFunctions {
         () -> {
           try {
             MessageDigest digest = MessageDigest.getInstance(algorithm);
-            return new RowKernel(row -> computeDigest(row, digest));
+            return RowKernels.createKernel(row -> computeDigest(row, digest));
           } catch (NoSuchAlgorithmException _) {
             throw QueryException.createUnsupported("digest " + algorithm);
           }

@@ -49,6 +49,9 @@ final class IntervalFunctions {
 
     /** Applies a multiplication or division, and carries fractions down as PostgreSQL does. */
     Fields scale(DoubleUnaryOperator operation) {
+      if (months == 0 && days == 0) {
+        return new Fields(0, 0, convertToLong(Math.rint(operation.applyAsDouble((double) micros))));
+      }
       double scaledMonths = operation.applyAsDouble((double) months);
       double scaledDays = operation.applyAsDouble((double) days);
       long wholeMonths = convertToLong(scaledMonths);

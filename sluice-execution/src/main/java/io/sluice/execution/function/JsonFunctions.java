@@ -67,7 +67,7 @@ final class JsonFunctions {
     return new Implementation.Scalar(
         () -> {
           JsonScanner scanner = new JsonScanner();
-          return new RowKernel(row -> convertDocument(row, scanner, canonicalizes));
+          return RowKernels.createKernel(row -> convertDocument(row, scanner, canonicalizes));
         },
         true,
         false);

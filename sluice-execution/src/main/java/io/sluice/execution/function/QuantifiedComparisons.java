@@ -27,13 +27,13 @@ final class QuantifiedComparisons {
                           row.getType(0), row.getVector(0), row.getPosition(0), elements, index))
                   != 0;
       for (boolean all : new boolean[] {false, true}) {
-        Kernel general = new RowKernel(row -> quantifyRow(row, all, test));
+        RowFunction general = row -> quantifyRow(row, all, test);
         boolean membership = comparison == (all ? Comparison.NOT_EQUAL : Comparison.EQUAL);
         Kernel kernel =
             call ->
                 membership && call.isScalar(1)
                     ? testMembership(call, all)
-                    : general.computeRows(call);
+                    : RowKernels.computeRows(call, general);
         registry.addOverload(
             (all ? "all " : "any ") + comparison.getSymbol() + "(T, T[]) bool",
             null,

@@ -17,18 +17,20 @@ final class Registry {
 
   /** Adds a strict function. */
   void addRowFunction(String signature, RowFunction function) {
-    addKernel(signature, () -> new RowKernel(function));
+    addKernel(signature, () -> RowKernels.createKernel(function));
   }
 
   /** Adds a strict function whose result type is computed. */
   void addRowFunction(String signature, ResultTyper typer, RowFunction function) {
-    addKernel(signature, typer, () -> new RowKernel(function));
+    addKernel(signature, typer, () -> RowKernels.createKernel(function));
   }
 
   /** Adds a function that also receives NULL arguments. */
   void addNonStrictFunction(String signature, RowFunction function) {
     addOverload(
-        signature, null, new Implementation.Scalar(() -> new RowKernel(function), false, false));
+        signature,
+        null,
+        new Implementation.Scalar(() -> RowKernels.createKernel(function), false, false));
   }
 
   /** Adds a strict function. */

@@ -6,10 +6,12 @@ import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.decimal.DecimalTypes;
+import io.sluice.columnar.decimal.Decimals;
 import io.sluice.columnar.decimal.MutableInt128;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** {@code round}, {@code trunc}, {@code floor} and {@code ceil}. */
@@ -38,17 +40,16 @@ final class RoundingFunctions {
    */
   private static void addFunctions(
       Registry registry, String names, RoundingMode mode, boolean takesDigits) {
-    RowFunction function = row -> roundDecimal(row, mode);
+    Supplier<Kernel> factory = () -> call -> roundDecimals(call, mode);
     registry.addKernel(names + "(float8) float8", () -> call -> roundDoubles(call, mode));
-    registry.addRowFunction(
+    registry.addKernel(
         names + (takesDigits ? "(numeric, int4?) numeric" : "(numeric) numeric"),
         RoundingFunctions::getResultType,
-        function);
+        factory);
     if (takesDigits) {
-      registry.addRowFunction(
-          names + "(int8, int4) numeric", RoundingFunctions::getResultType, function);
-      registry.addRowFunction(
-          names + "(float8, int4) numeric", RoundingFunctions::getResultType, function);
+      registry.addKernel(names + "(int8, int4) numeric", RoundingFunctions::getResultType, factory);
+      registry.addKernel(
+          names + "(float8, int4) numeric", RoundingFunctions::getResultType, factory);
     }
   }
 
@@ -65,6 +66,59 @@ final class RoundingFunctions {
             ? DataType.MAX_DECIMAL_PRECISION
             : DecimalTypes.getIntegerDigits(source) + 1,
         scale);
+  }
+
+  /**
+   * Rounds values that fit in 64 bits by multiplication, if the result's scale is the digit count.
+   */
+  private static FlatVector roundDecimals(Invocation call, RoundingMode mode) {
+    int scale = call.getResultType().scale();
+    int droppedDigits = call.getType(0).scale() - scale;
+    boolean fixed =
+        call.getArgumentCount() == 1 || (call.isScalar(1) && call.getScalarLong(1) == scale);
+    long[] source =
+        fixed && droppedDigits > 0 && droppedDigits <= DataType.MAX_INT64_DECIMAL_PRECISION
+            ? DecimalArithmetic.findNarrowValues(call, 0)
+            : null;
+    if (source == null) {
+      return RowKernels.computeRows(call, row -> roundDecimal(row, mode));
+    }
+    long unit = Decimals.getPowerOfTen(droppedDigits);
+    // The magnitude is rounded up if its remainder reaches the threshold for its sign.
+    long positiveThreshold =
+        mode == RoundingMode.HALF_UP ? unit / 2 : mode == RoundingMode.CEILING ? 1 : unit;
+    long negativeThreshold =
+        mode == RoundingMode.HALF_UP ? unit / 2 : mode == RoundingMode.FLOOR ? 1 : unit;
+    ConstantDivisor divisor = new ConstantDivisor(unit);
+    FlatVector result = call.startFixedWidthResult();
+    long[] target = getLowWords(result);
+    for (int row = 0, count = call.getRowCount(); row < count; row++) {
+      long quotient = divisor.divideTruncated(source[row]);
+      long remainder = source[row] - quotient * unit;
+      target[row] =
+          quotient
+              + ((positiveThreshold - 1 - remainder) >>> 63)
+              - ((negativeThreshold - 1 + remainder) >>> 63);
+    }
+    return extendSigns(result);
+  }
+
+  private static long[] getLowWords(FlatVector vector) {
+    return vector instanceof Int128Vector words
+        ? words.getLowWords()
+        : ((Int64Vector) vector).getValues();
+  }
+
+  /** Completes a result of which only {@link #getLowWords} were written. */
+  private static FlatVector extendSigns(FlatVector result) {
+    if (result instanceof Int128Vector words) {
+      long[] high = words.getHighWords();
+      long[] low = words.getLowWords();
+      for (int row = 0, count = result.getRowCount(); row < count; row++) {
+        high[row] = low[row] >> 63;
+      }
+    }
+    return result;
   }
 
   private static void roundDecimal(Row row, RoundingMode mode) {
@@ -110,26 +164,20 @@ final class RoundingFunctions {
     ConstantDivisor divisor = findConstantDivisor(call);
     long[] dividends = divisor == null ? null : DecimalArithmetic.findNarrowValues(call, 0);
     if (divisor == null || dividends == null) {
-      return new RowKernel(row ->
-          row.returnDecimal(
-              row.getDecimal(0).divide(ArithmeticFunctions.getDivisor(row), 0, RoundingMode.FLOOR)))
-          .computeRows(call);
+      return RowKernels.computeRows(
+          call,
+          row ->
+              row.returnDecimal(
+                  row.getDecimal(0)
+                      .divide(ArithmeticFunctions.getDivisor(row), 0, RoundingMode.FLOOR)));
     }
     FlatVector result = call.startFixedWidthResult();
     int count = call.getRowCount();
-    long[] target =
-        result instanceof Int128Vector words
-            ? words.getLowWords()
-            : ((Int64Vector) result).getValues();
+    long[] target = getLowWords(result);
     for (int row = 0; row < count; row++) {
       target[row] = divisor.divideFloored(dividends[row]);
     }
-    if (result instanceof Int128Vector words) {
-      for (int row = 0; row < count; row++) {
-        words.getHighWords()[row] = target[row] >> 63;
-      }
-    }
-    return result;
+    return extendSigns(result);
   }
 
   /** Returns a scalar divisor at the scale of the dividend, if that is a positive long. */

@@ -84,13 +84,13 @@ final class StringFunctions {
     BytesVector texts = (BytesVector) call.getColumn(0);
     int byteCount = texts.getOffset(call.getRowCount());
     if (!Utf8.isAscii(texts.getData(), 0, byteCount)) {
-      return new RowKernel(
-              row -> {
-                Utf8.appendConverted(
-                    row.getData(0), row.getStart(0), row.getEnd(0), uppercase, row.startBuffer());
-                row.returnBuffer();
-              })
-          .computeRows(call);
+      return RowKernels.computeRows(
+          call,
+          row -> {
+            Utf8.appendConverted(
+                row.getData(0), row.getStart(0), row.getEnd(0), uppercase, row.startBuffer());
+            row.returnBuffer();
+          });
     }
     BytesVector result = (BytesVector) call.startAppendedResult();
     result.appendRange(texts, 0, call.getRowCount());

@@ -211,15 +211,15 @@ final class TimeFunctions {
       return TemporalCasts.convertZone(call, 1, getZone(call.getRow(), 0));
     }
     boolean toLocal = call.getType(1).kind() == TypeKind.TIMESTAMPTZ;
-    return new RowKernel(
-            row -> {
-              ZoneConverter zone = getZone(row, 0);
-              row.returnLong(
-                  toLocal
-                      ? zone.convertToLocal(row.getLong(1))
-                      : zone.convertToInstant(row.getLong(1)));
-            })
-        .computeRows(call);
+    return RowKernels.computeRows(
+        call,
+        row -> {
+          ZoneConverter zone = getZone(row, 0);
+          row.returnLong(
+              toLocal
+                  ? zone.convertToLocal(row.getLong(1))
+                  : zone.convertToInstant(row.getLong(1)));
+        });
   }
 
   private static void convertEpoch(Row row) {

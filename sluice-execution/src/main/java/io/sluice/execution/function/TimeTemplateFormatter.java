@@ -36,7 +36,8 @@ final class TimeTemplateFormatter implements RowFunction {
   static void registerFunctions(Registry registry) {
     for (String type : List.of("timestamptz", "timestamp", "interval")) {
       registry.addKernel(
-          "to_char(" + type + ", text) text", () -> new RowKernel(new TimeTemplateFormatter()));
+          "to_char(" + type + ", text) text",
+          () -> RowKernels.createKernel(new TimeTemplateFormatter()));
     }
   }
 

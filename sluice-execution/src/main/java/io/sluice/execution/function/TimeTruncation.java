@@ -38,9 +38,8 @@ final class TimeTruncation {
     @Override
     public FlatVector computeRows(Invocation call) {
       if (!call.isScalar(0) || (call.getArgumentCount() > 2 && !call.isScalar(2))) {
-        return new RowKernel(
-                row -> row.returnLong(truncate(getUnit(row), row.getLong(1), findZone(row))))
-            .computeRows(call);
+        return RowKernels.computeRows(
+            call, row -> row.returnLong(truncate(getUnit(row), row.getLong(1), findZone(row))));
       }
       if (unit == null) {
         unit = getUnit(call.getRow());
@@ -67,7 +66,7 @@ final class TimeTruncation {
     @Override
     public FlatVector computeRows(Invocation call) {
       if (!call.isScalar(0) || !call.isScalar(2)) {
-        return new RowKernel(TimeTruncation::binRow).computeRows(call);
+        return RowKernels.computeRows(call, TimeTruncation::binRow);
       }
       if (width == null) {
         width = new ConstantDivisor(getStride(call.getRow()));

@@ -10,7 +10,7 @@ import java.util.Arrays;
 
 /** A hash set over the rows of a vector, for IN lists and {@code = ANY}. */
 final class ValueSet {
-  private static final int MAX_LINEAR_COUNT = 8;
+  private static final int MAX_LINEAR_COUNT = 24;
 
   private final DataType type;
   private final FlatVector values;

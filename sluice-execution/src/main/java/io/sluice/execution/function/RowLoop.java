@@ -2,11 +2,11 @@ package io.sluice.execution.function;
 
 import io.sluice.columnar.FlatVector;
 
-/** Applies a {@link RowFunction} to each row that is not NULL by strictness. */
-final class RowKernel implements Kernel {
+/** The loop of a {@link RowFunction}. Only copies of this class run; see {@link RowKernels}. */
+final class RowLoop implements Kernel {
   private final RowFunction function;
 
-  RowKernel(RowFunction function) {
+  RowLoop(RowFunction function) {
     this.function = function;
   }
 
