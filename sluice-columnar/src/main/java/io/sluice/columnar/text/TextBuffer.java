@@ -112,14 +112,14 @@ public final class TextBuffer {
   private void appendDigits(long value, int digitCount) {
     long upperHalf = value / 10_000;
     long halves = upperHalf | (value - 10_000 * upperHalf) << 32;
-    long upperPairs = (halves * 10_486 >>> 20) & 0x0000_007F_0000_007FL;
+    long upperPairs = ((halves * 10_486) >>> 20) & 0x0000_007F_0000_007FL;
     long pairs = upperPairs | (halves - 100 * upperPairs) << 16;
-    long tens = (pairs * 103 >>> 10) & 0x000F_000F_000F_000FL;
+    long tens = ((pairs * 103) >>> 10) & 0x000F_000F_000F_000FL;
     long digits = tens | (pairs - 10 * tens) << 8;
     LittleEndian.writeLong(
         reserveBytes(Long.BYTES),
         length,
-        (digits | 0x3030_3030_3030_3030L) >>> Byte.SIZE * (Long.BYTES - digitCount));
+        (digits | 0x3030_3030_3030_3030L) >>> (Byte.SIZE * (Long.BYTES - digitCount)));
     length += digitCount;
   }
 

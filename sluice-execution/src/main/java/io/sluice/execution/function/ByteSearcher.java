@@ -21,7 +21,7 @@ final class ByteSearcher {
   ByteSearcher(byte[] needle) {
     this.needle = needle;
     this.prefix = LittleEndian.readLong(Arrays.copyOf(needle, Long.BYTES), 0);
-    this.prefixMask = needle.length >= Long.BYTES ? -1 : (1L << Byte.SIZE * needle.length) - 1;
+    this.prefixMask = needle.length >= Long.BYTES ? -1 : (1L << (Byte.SIZE * needle.length)) - 1;
   }
 
   /** Returns the searcher for an argument, and charges the worst case of searching the first. */
