@@ -2,6 +2,7 @@ package io.sluice.cluster;
 
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.QueryService;
+import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.WorkerRuntime;
 import io.sluice.execution.exchange.ExchangeService;
@@ -32,7 +33,7 @@ import java.util.concurrent.TimeUnit;
 
 /** A {@link Node} with its threads, sockets and directories. All threads start with it. */
 public final class ClusterNode implements AutoCloseable {
-  private static final int COMPUTE_THREADS_PER_NETWORK_THREAD = 4;
+
   private static final int MAX_PLANNER_THREAD_COUNT = 4;
   private static final long PLANNER_STACK_BYTES = 8 << 20;
 
@@ -55,11 +56,7 @@ public final class ClusterNode implements AutoCloseable {
     this.closeActions = closeActions;
     pool = new MemoryPool(config.poolBytes());
     int threadCount = config.threadCount();
-    eventLoops =
-        new EventLoops(
-            config.role().isWorker()
-                ? Math.ceilDiv(threadCount, COMPUTE_THREADS_PER_NETWORK_THREAD)
-                : threadCount);
+    eventLoops = new EventLoops(countNetworkThreads(config.role(), threadCount));
     closeActions.push(eventLoops::close);
     ioExecutor = new ThreadPoolIoExecutor(config.role().isWorker() ? Math.max(2, threadCount) : 2);
     closeActions.push(ioExecutor::close);
@@ -144,6 +141,17 @@ public final class ClusterNode implements AutoCloseable {
     while (!closeActions.isEmpty()) {
       closeActions.pop().run();
     }
+  }
+
+  /**
+   * A coordinator's network threads also parse, prune and place, which is half of a trivial query.
+   */
+  private static int countNetworkThreads(NodeRole role, int threadCount) {
+    return switch (role) {
+      case COORDINATOR -> threadCount;
+      case BOTH -> Math.ceilDiv(threadCount, 2);
+      case WORKER -> Math.ceilDiv(threadCount, 4);
+    };
   }
 
   private Executor startPlanners() {
