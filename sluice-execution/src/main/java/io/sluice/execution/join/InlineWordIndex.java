@@ -25,8 +25,16 @@ final class InlineWordIndex implements WordIndex {
   private final NarrowCodeColumn[] columns;
   private final PagedBits presentRows;
 
+  /** Whether every word has a row, provided that no two rows have the same word. */
+  private final boolean isFull;
+
   private InlineWordIndex(
-      int[] columnIndexes, JoinTable table, Batch template, int wordCount, BuildSchedule schedule) {
+      int[] columnIndexes,
+      JoinTable table,
+      Batch template,
+      int wordCount,
+      boolean isFull,
+      BuildSchedule schedule) {
     this.columnIndexes = columnIndexes;
     this.sources = table.getColumns(columnIndexes);
     this.columns = new NarrowCodeColumn[columnIndexes.length];
@@ -36,6 +44,7 @@ final class InlineWordIndex implements WordIndex {
             new NarrowCodeColumn(
                 (DictionaryVector) template.getColumn(index), wordCount + 1, table.getArena()));
     this.presentRows = new PagedBits(table.getArena(), table.isConcurrent());
+    this.isFull = isFull;
     presentRows.scheduleAllocation(schedule, wordCount / Long.SIZE + 1);
   }
 
@@ -59,7 +68,11 @@ final class InlineWordIndex implements WordIndex {
         return null;
       }
     }
-    return new InlineWordIndex(columnIndexes, table, template, (int) wordCount, schedule);
+    boolean isFull =
+        table.getRowCount() == wordCount
+            && Arrays.stream(table.getColumns(join.rightKeyIndexes))
+                .noneMatch(ReadableColumn::mayHaveNulls);
+    return new InlineWordIndex(columnIndexes, table, template, (int) wordCount, isFull, schedule);
   }
 
   /** Returns the copy of an output column, by its position among the right columns. */
@@ -82,7 +95,14 @@ final class InlineWordIndex implements WordIndex {
 
   @Override
   public void findRows(long[] words, int count, int[] rows, long[] scratch) {
-    presentRows.retainSetBits(convertWords(words, count, rows), count);
+    if (!isFull) {
+      presentRows.retainSetBits(convertWords(words, count, rows), count);
+      return;
+    }
+    for (int index = 0; index < count; index++) {
+      int word = (int) words[index];
+      rows[index] = (word + 1) | (word >> 31);
+    }
   }
 
   /** Maps {@link KeyEncoder#NO_WORD} to row 0, which is never present. */

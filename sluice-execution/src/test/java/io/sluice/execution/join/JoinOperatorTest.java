@@ -120,18 +120,24 @@ final class JoinOperatorTest {
 
   @Test
   void inlinesNarrowColumnsOfDimension() {
-    for (int seed = 0; seed < 12; seed++) {
+    for (int seed = 0; seed < 24; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       Scenario scenario =
           new Scenario(JoinType.INNER, List.of(DataType.BIGINT), Condition.NONE, random);
       int distinctCount = seed % 3 == 0 ? 5999 : 6000;
+      int nullRow = seed % 4 == 1 ? 7 : -1;
+      long stride = 1 + seed / 2 % 2;
       scenario.outputIndexes = List.of(0, 5);
       scenario.left =
           createRows(5000, _ -> List.of(Value.fromLong(random.nextInt(-9, 13_000))), 8, random);
       scenario.right =
           createRows(
               6000,
-              row -> List.of(row == 7 ? Values.NULL : Value.fromLong(2L * (row % distinctCount))),
+              row ->
+                  List.of(
+                      row == nullRow
+                          ? Values.NULL
+                          : Value.fromLong(stride * (row % distinctCount))),
               8,
               random);
       scenario.checkResult(AMPLE_MEMORY_BYTES);

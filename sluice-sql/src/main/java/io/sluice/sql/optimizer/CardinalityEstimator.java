@@ -176,7 +176,9 @@ public final class CardinalityEstimator {
           .getOutputs()
           .forEach(
               column -> domains.put(column, getDomain(column).limitDistinctCount(tenantRowCount)));
-      return createEstimate(tenantRowCount).withRowCount(rowCount);
+      // The plan is cached for other tenants and time ranges. Assuming a share between the sampled
+      // one and all rows keeps one narrow request from making a fact table the build input.
+      return createEstimate(tenantRowCount).withRowCount(Math.sqrt(rowCount * tenantRowCount));
     }
     return input.withRowCount(rowCount);
   }
