@@ -126,7 +126,7 @@ final class JoinOperatorTest {
           new Scenario(JoinType.INNER, List.of(DataType.BIGINT), Condition.NONE, random);
       int distinctCount = seed % 3 == 0 ? 5999 : 6000;
       int nullRow = seed % 4 == 1 ? 7 : -1;
-      long stride = 1 + seed / 2 % 2;
+      long stride = 1L + seed / 2 % 2;
       scenario.outputIndexes = List.of(0, 5);
       scenario.left =
           createRows(5000, _ -> List.of(Value.fromLong(random.nextInt(-9, 13_000))), 8, random);
