@@ -1,5 +1,6 @@
 package io.sluice.runtime.transport;
 
+import io.sluice.runtime.scheduler.KernelScheduling;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -32,7 +33,7 @@ public final class EventLoops implements AutoCloseable {
             new DefaultThreadFactory("sluice-network", true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     // Netty starts a thread on first use; starting them now keeps the thread count constant.
-    group.forEach(loop -> loop.execute(() -> {}));
+    group.forEach(loop -> loop.execute(KernelScheduling::requestShortSlice));
   }
 
   /**
