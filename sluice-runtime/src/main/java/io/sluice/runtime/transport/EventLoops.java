@@ -1,6 +1,5 @@
 package io.sluice.runtime.transport;
 
-import io.sluice.runtime.scheduler.KernelScheduling;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -15,6 +14,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sluice.runtime.io.EventLoop;
+import io.sluice.runtime.scheduler.KernelScheduling;
 import java.util.concurrent.TimeUnit;
 
 /**
