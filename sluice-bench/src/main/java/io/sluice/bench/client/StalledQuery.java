@@ -38,4 +38,9 @@ public final class StalledQuery {
       return HttpQueryClient.readResponse(response, maxRetainedBytes);
     }
   }
+
+  /** Closes the connection, which cancels the query. */
+  public void closeConnection() {
+    connection.disconnect();
+  }
 }

@@ -12,6 +12,8 @@ import picocli.CommandLine.Command;
       FuzzCommand.class,
       RunCommand.class,
       SlowdownCommand.class,
-      StallCommand.class
+      StallCommand.class,
+      BurstCommand.class,
+      CancelCommand.class
     })
 public final class BenchCommand {}

@@ -2,9 +2,7 @@ package io.sluice.bench.command;
 
 import io.sluice.bench.client.StalledQuery;
 import io.sluice.bench.result.QueryResult;
-import io.sluice.server.launcher.LocalCluster;
-import io.sluice.server.launcher.NodeDefinition;
-import io.sluice.server.launcher.NodeProcess;
+import io.sluice.cluster.config.NodeRole;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -17,15 +15,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Measures what the parked instances of many queries cost while their clients read nothing. */
@@ -56,8 +52,7 @@ final class StallCommand implements Callable<Integer> {
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(2);
   private static final Duration MEASUREMENT_DURATION = Duration.ofSeconds(10);
 
-  @Option(names = "--state-directory", description = "State directory of the running cluster.")
-  Path stateDirectory = Path.of(".sluice", "cluster");
+  @Mixin final LocalClusterOptions cluster = new LocalClusterOptions();
 
   @Option(names = "--queries", description = "Concurrent queries, spread over the coordinators.")
   int queryCount = 1_000;
@@ -109,18 +104,12 @@ final class StallCommand implements Callable<Integer> {
   }
 
   private void findNodes() {
-    for (NodeProcess node : new LocalCluster(stateDirectory).listNodes()) {
-      NodeDefinition definition = node.getDefinition();
-      if (definition.role().isCoordinator()) {
-        coordinators.add(URI.create("http://" + definition.host() + ":" + definition.httpPort()));
-      }
-      if (definition.role().isWorker()) {
-        node.findProcess().ifPresent(process -> workers.add(new ProcessProbe(process)));
-      }
-    }
-    if (coordinators.isEmpty() || workers.isEmpty()) {
-      throw new IllegalArgumentException("no cluster runs in --state-directory=" + stateDirectory);
-    }
+    cluster
+        .listNodes(NodeRole::isCoordinator)
+        .forEach(node -> coordinators.add(LocalClusterOptions.getHttpUri(node)));
+    cluster
+        .listNodes(NodeRole::isWorker)
+        .forEach(node -> workers.add(new ProcessProbe(node.findProcess().orElseThrow())));
   }
 
   private void waitUntilScansStop() throws IOException, SQLException, InterruptedException {
@@ -181,40 +170,17 @@ final class StallCommand implements Callable<Integer> {
   }
 
   /** Reads all results at once, because a queued query may wait for the end of any running one. */
-  private static boolean readResults(List<StalledQuery> queries, QueryResult expected)
-      throws InterruptedException, ExecutionException {
+  private static boolean readResults(List<StalledQuery> queries, QueryResult expected) {
     long startNanos = System.nanoTime();
-    Map<String, Integer> outcomeCounts = new TreeMap<>();
+    var outcomes = new OutcomeCounts();
     try (ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (Future<String> outcome :
-          queries.stream()
-              .map(query -> readers.submit(() -> checkResult(query, expected)))
-              .toList()) {
-        outcomeCounts.merge(outcome.get(), 1, Integer::sum);
-      }
+      queries.forEach(query ->
+          readers.execute(() -> outcomes.recordOutcome(() -> query.readResult(0), expected)));
     }
     System.out.printf(
-        Locale.ROOT,
-        "results of %d rows read in %.1f s: %s%n",
-        expected.rowCount(),
-        (System.nanoTime() - startNanos) / 1e9,
-        outcomeCounts);
-    return outcomeCounts.keySet().equals(Set.of("correct"));
-  }
-
-  private static String checkResult(StalledQuery query, QueryResult expected) {
-    try {
-      QueryResult result = query.readResult(0);
-      return result.rowCount() == expected.rowCount() && result.checksum() == expected.checksum()
-          ? "correct"
-          : "WRONG";
-    } catch (SQLException exception) {
-      return exception.getSQLState()
-          + " "
-          + String.valueOf(exception.getMessage()).replaceAll("[0-9]+", "N");
-    } catch (IOException exception) {
-      return exception.toString();
-    }
+        Locale.ROOT, "results read in %.1f s%n", (System.nanoTime() - startNanos) / 1e9);
+    outcomes.printCounts();
+    return outcomes.isAcceptable(Set.of());
   }
 
   private int countThreads() throws IOException {

@@ -1,0 +1,56 @@
+package io.sluice.bench.command;
+
+import io.sluice.cluster.config.NodeRole;
+import io.sluice.server.launcher.LocalCluster;
+import io.sluice.server.launcher.NodeProcess;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import picocli.CommandLine.Option;
+
+/** Selects a cluster that runs on this machine, for commands that observe its nodes. */
+final class LocalClusterOptions {
+  @Option(names = "--state-directory", description = "State directory of the running cluster.")
+  Path stateDirectory = Path.of(".sluice", "cluster");
+
+  /** Returns the running nodes whose role passes {@code filter}; there is at least one. */
+  List<NodeProcess> listNodes(Predicate<NodeRole> filter) {
+    List<NodeProcess> nodes =
+        new LocalCluster(stateDirectory)
+            .listNodes().stream()
+                .filter(node ->
+                    filter.test(node.getDefinition().role()) && node.findProcess().isPresent())
+                .toList();
+    if (nodes.isEmpty()) {
+      throw new IllegalArgumentException("no cluster runs in --state-directory=" + stateDirectory);
+    }
+    return nodes;
+  }
+
+  static URI getHttpUri(NodeProcess node) {
+    return URI.create(
+        "http://" + node.getDefinition().host() + ":" + node.getDefinition().httpPort());
+  }
+
+  /** Returns the sum of the metrics of {@code node} that are called one of {@code names}. */
+  static double sumMetrics(NodeProcess node, Set<String> names) throws IOException {
+    try (InputStream body =
+        getHttpUri(node)
+            .resolve("/metrics")
+            .toURL()
+            .openConnection(Proxy.NO_PROXY)
+            .getInputStream()) {
+      return new String(body.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> names.contains(line.split("[ {]", 2)[0]))
+          .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+          .sum();
+    }
+  }
+}
