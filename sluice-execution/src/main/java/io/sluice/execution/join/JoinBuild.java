@@ -5,6 +5,7 @@ import io.sluice.columnar.Batch;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.rows.AppendBuffers;
 import io.sluice.execution.spill.PartitionedSpiller;
 import io.sluice.plan.TableScope;
 import io.sluice.runtime.error.QueryException;
@@ -74,6 +75,10 @@ final class JoinBuild {
     this.readerCount = join.scope == TableScope.STAGE ? instanceCount : 0;
   }
 
+  boolean isShared() {
+    return shared;
+  }
+
   synchronized void addReader(Waker waker) {
     wakers.add(waker);
     readerCount += join.scope == TableScope.STAGE ? 0 : 1;
@@ -96,7 +101,7 @@ final class JoinBuild {
   }
 
   /** Appends {@code batch}, or returns false if the caller must try again. */
-  synchronized boolean tryAppendBatch(Batch batch) {
+  synchronized boolean tryAppendBatch(Batch batch, @Nullable AppendBuffers buffers) {
     checkNotFailed();
     try {
       if (partitioner != null) {
@@ -106,7 +111,7 @@ final class JoinBuild {
       if (table == null) {
         table = new JoinTable(join, shared, query);
       }
-      return table.tryAppendBatch(batch, this::wakeInstances);
+      return table.tryAppendBatch(batch, buffers, this::wakeInstances);
     } catch (RuntimeException | Error exception) {
       throw recordFailure(exception);
     }

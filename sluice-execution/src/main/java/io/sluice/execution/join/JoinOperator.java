@@ -4,7 +4,9 @@ import io.sluice.columnar.Batch;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
+import io.sluice.execution.rows.AppendBuffers;
 import io.sluice.execution.spill.PartitionedSpiller;
+import io.sluice.execution.state.StateArena;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,8 @@ final class JoinOperator implements Operator {
   private boolean readingRight;
   private boolean rightFinished;
   private @Nullable Batch rightBatch;
+  private @Nullable StateArena appendArena;
+  private @Nullable AppendBuffers appendBuffers;
   private @Nullable Operator probe;
 
   JoinOperator(JoinFactory join, JoinBuild build, OperatorContext context) {
@@ -37,7 +41,7 @@ final class JoinOperator implements Operator {
         readingRight = true;
         build.addReader(context.getWaker());
       }
-      if (rightBatch != null && !build.tryAppendBatch(rightBatch)) {
+      if (rightBatch != null && !build.tryAppendBatch(rightBatch, appendBuffers)) {
         return OperatorStatus.IN_PROGRESS;
       }
       rightBatch = null;
@@ -56,6 +60,15 @@ final class JoinOperator implements Operator {
   public void addInput(Batch input) {
     if (probe != null) {
       probe.addInput(input);
+    } else if (build.isShared()) {
+      if (appendBuffers == null) {
+        appendArena =
+            new StateArena(
+                context.createMemoryAccount(),
+                context.getQuery().getMemory().getPool().getPagePool());
+        appendBuffers = new AppendBuffers(join.rightTypes.size(), appendArena);
+      }
+      rightBatch = appendBuffers.prepareBatch(input);
     } else {
       rightBatch = input;
     }
@@ -67,6 +80,7 @@ final class JoinOperator implements Operator {
       probe.finishInput();
     } else {
       rightFinished = true;
+      releaseAppendBuffers();
       build.removeReader();
     }
   }
@@ -81,7 +95,16 @@ final class JoinOperator implements Operator {
     if (probe != null) {
       probe.close();
     }
+    releaseAppendBuffers();
     build.releaseInstance();
+  }
+
+  private void releaseAppendBuffers() {
+    if (appendArena != null) {
+      appendArena.releaseAll();
+    }
+    appendArena = null;
+    appendBuffers = null;
   }
 
   private OperatorStatus startProbe() {

@@ -3,6 +3,7 @@ package io.sluice.execution.join;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.rows.AppendBuffers;
 import io.sluice.execution.rows.CodedColumn;
 import io.sluice.execution.rows.ReadableColumn;
 import io.sluice.execution.rows.RowStore;
@@ -61,14 +62,19 @@ final class JoinTable {
   /**
    * Appends {@code batch}, or returns false after a bounded amount of preparation for it.
    *
+   * @param buffers what has prepared {@code batch}, if anything
    * @param spillWaker called if the pool asks for a spill
    */
-  boolean tryAppendBatch(Batch batch, Waker spillWaker) {
+  boolean tryAppendBatch(Batch batch, @Nullable AppendBuffers buffers, Waker spillWaker) {
     if (!rows.prepareAppend(batch)) {
       return false;
     }
     arena.reserveBytes((long) INDEX_BYTES_PER_ROW * batch.getRowCount());
-    rows.appendBatch(batch);
+    if (buffers == null) {
+      rows.appendBatch(batch);
+    } else {
+      rows.appendBatch(batch, buffers);
+    }
     rowCount += batch.getRowCount();
     if (arena.getReservedBytes() >= MIN_SPILL_BYTES) {
       memory.markSpillable(spillWaker);

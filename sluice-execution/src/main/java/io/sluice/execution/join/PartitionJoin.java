@@ -110,7 +110,7 @@ final class PartitionJoin implements Operator {
         return context.blockOn(WaitReason.SPILL);
       }
       // A spilled batch is flat, and therefore needs no preparation.
-      table.tryAppendBatch(batch, context.getWaker());
+      table.tryAppendBatch(batch, null, context.getWaker());
       return OperatorStatus.IN_PROGRESS;
     }
     if (history == null && !rightReader.isFinished()) {

@@ -5,8 +5,8 @@ import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
-import io.sluice.columnar.Layout;
-import io.sluice.execution.hash.KeyTable;
+import io.sluice.columnar.RowSelector;
+import io.sluice.execution.hash.RowKernels;
 import io.sluice.execution.hash.VectorRows;
 import io.sluice.execution.state.PagedInts;
 import io.sluice.execution.state.StateArena;
@@ -23,15 +23,15 @@ final class InternedColumn implements StoredColumn {
   private static final int MAX_DICTIONARY_BYTES = 2 << 20;
 
   /** Once there are this many entries, interning ends if nearly every row has added one. */
-  private static final int SAMPLE_ENTRY_COUNT = 4 * Batch.MAX_ROW_COUNT;
+  private static final int SAMPLE_ENTRY_COUNT = Batch.MAX_ROW_COUNT;
 
   private final StateArena arena;
   private final PagedInts codes;
   private final BytesColumn entries;
-  private final ColumnVector[] keys = new ColumnVector[1];
-  private @Nullable KeyTable entryTable;
+  private @Nullable StringCodes stringCodes = new StringCodes();
+  private StringCodes.@Nullable Lookup lookup;
   private @Nullable Dictionary dictionary;
-  private int[] codeBuffer = {};
+  private int[] newRows = {};
   private int rowCount;
   private long entryBytes;
 
@@ -39,33 +39,50 @@ final class InternedColumn implements StoredColumn {
     this.arena = arena;
     this.codes = new PagedInts(arena, 0);
     this.entries = new BytesColumn(arena);
-    this.entryTable = new KeyTable(new Layout[] {Layout.BYTES}, arena);
+  }
+
+  /** Returns null once interning has ended. */
+  @Nullable StringCodes getStringCodes() {
+    return stringCodes;
   }
 
   @Override
   public void appendVector(ColumnVector source, int count) {
-    codeBuffer = arena.ensureBuffer(codeBuffer, count);
+    appendVector(source, count, null);
+  }
+
+  /** {@code foundCodes} is the result of a lookup of {@code source}, if the caller has done one. */
+  void appendVector(ColumnVector source, int count, int @Nullable [] foundCodes) {
     codes.ensureLength(rowCount + count);
-    if (entryTable == null) {
-      numberNewEntries(count);
-      codes.writeRange(rowCount, count, codeBuffer);
+    StringCodes known = stringCodes;
+    if (known == null) {
+      for (int row = 0; row < count; row++) {
+        codes.setInt(rowCount + row, entries.rowCount + row);
+      }
       entries.appendVector(source, count);
     } else {
-      internValues(entryTable, source, count);
+      if (lookup == null) {
+        lookup = known.new Lookup(arena);
+      }
+      int[] rowCodes = foundCodes != null ? foundCodes : lookup.findCodes(source, count);
+      addMissingEntries(known, source, count, rowCodes);
+      codes.writeRange(rowCount, count, rowCodes);
     }
     rowCount += count;
     int entryCount = entries.rowCount;
     if (entryCount > MAX_ENTRY_COUNT
         || entryBytes > MAX_DICTIONARY_BYTES
         || (entryCount >= SAMPLE_ENTRY_COUNT && entryCount > rowCount - rowCount / 16)) {
-      entryTable = null;
+      stringCodes = null;
+      lookup = null;
     }
   }
 
   @Override
   public void finishAppends() {
-    if (entryTable != null) {
-      entryTable = null;
+    if (stringCodes != null) {
+      stringCodes = null;
+      lookup = null;
       int entryCount = entries.rowCount;
       arena.reserveBytes(entryBytes + (Integer.BYTES + 1L) * entryCount);
       BytesVector values = entries.createOutputVector();
@@ -109,28 +126,27 @@ final class InternedColumn implements StoredColumn {
     }
   }
 
-  private void internValues(KeyTable table, ColumnVector source, int count) {
-    keys[0] = source;
-    boolean inserted;
-    do {
-      // The limit on the number of entries bounds the preparatory work.
-      inserted = table.insertKeys(keys, count, codeBuffer);
-    } while (!inserted);
-    codes.writeRange(rowCount, count, codeBuffer);
-    int newCount = table.getKeyCount() - entries.rowCount;
-    if (newCount > 0) {
-      numberNewEntries(newCount);
-      table.readKeys(codeBuffer, newCount, keys);
-      entries.appendVector(keys[0], newCount);
-      for (int index = 0; index < newCount; index++) {
-        entryBytes += entries.getLength(codeBuffer[index]);
+  private void addMissingEntries(
+      StringCodes known, ColumnVector source, int count, int[] rowCodes) {
+    newRows = arena.ensureBuffer(newRows, count);
+    BytesVector values = (BytesVector) VectorRows.getValues(source);
+    int[] indexes = VectorRows.getIndexes(source);
+    int missingCount = RowKernels.listNegativeRows(rowCodes, count, newRows);
+    int newCount = 0;
+    for (int index = 0; index < missingCount; index++) {
+      int row = newRows[index];
+      rowCodes[row] = known.findCode(values, indexes[row]);
+      if (rowCodes[row] == StringCodes.NO_CODE) {
+        int length = values.getLength(indexes[row]);
+        arena.reserveBytes((long) StringCodes.ENTRY_BYTES + length);
+        entryBytes += length;
+        rowCodes[row] = entries.rowCount + newCount;
+        known.addCode(values, indexes[row], rowCodes[row]);
+        newRows[newCount++] = row;
       }
     }
-  }
-
-  private void numberNewEntries(int count) {
-    for (int index = 0; index < count; index++) {
-      codeBuffer[index] = entries.rowCount + index;
+    if (newCount > 0) {
+      entries.appendVector(new RowSelector().selectRows(source, newRows, 0, newCount), newCount);
     }
   }
 }

@@ -100,6 +100,14 @@ public final class RowStore {
     rowCount += batch.getRowCount();
   }
 
+  /** Appends the result of {@link AppendBuffers#prepareBatch}. */
+  public void appendBatch(Batch batch, AppendBuffers buffers) {
+    for (int index = 0; index < columns.length; index++) {
+      buffers.appendColumn(index, columns[index], batch.getColumn(index), batch.getRowCount());
+    }
+    rowCount += batch.getRowCount();
+  }
+
   public void finishAppends() {
     for (StoredColumn column : columns) {
       column.finishAppends();
