@@ -152,21 +152,31 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       return;
     }
     isProcessing = true;
-    while (channel.isActive()
-        && advanceResponse()
-        && !backlog.isEmpty()
-        && socket.checkCapacity()) {
-      HttpObject message = backlog.remove();
-      try {
-        handleMessage(message);
-      } catch (RuntimeException e) {
-        failRequest(e);
-      } finally {
-        ReferenceCountUtil.release(message);
+    try {
+      while (channel.isActive()
+          && advanceResponse()
+          && !backlog.isEmpty()
+          && socket.checkCapacity()) {
+        consumeMessage(backlog.remove());
       }
+    } catch (RuntimeException | Error e) {
+      // The state is unknown, and the client must not wait for a response.
+      channel.close();
+      throw e;
+    } finally {
+      isProcessing = false;
     }
-    isProcessing = false;
     channel.config().setAutoRead(backlog.isEmpty());
+  }
+
+  private void consumeMessage(HttpObject message) {
+    try {
+      handleMessage(message);
+    } catch (RuntimeException e) {
+      failRequest(e);
+    } finally {
+      ReferenceCountUtil.release(message);
+    }
   }
 
   /** Returns whether the previous request has been answered. */

@@ -17,6 +17,7 @@ import picocli.CommandLine.Option;
 /** The shape of a local cluster, from which each node's definition is derived. */
 public final class ClusterOptions {
   private static final ByteSize SMALL_PROFILE_CAP = new ByteSize(96 * ByteSize.MEBIBYTE);
+  private static final int MAX_COORDINATOR_THREAD_COUNT = 8;
   private static final long DEFAULT_COORDINATOR_CAP_BYTES = 4 * ByteSize.GIBIBYTE;
 
   @Option(
@@ -162,7 +163,8 @@ public final class ClusterOptions {
       return threadCount;
     }
     int sharingCount = role == NodeRole.WORKER ? workerCount : coordinatorCount;
-    return Math.max(1, Runtime.getRuntime().availableProcessors() / sharingCount);
+    int coreCount = Math.max(1, Runtime.getRuntime().availableProcessors() / sharingCount);
+    return role.isWorker() ? coreCount : Math.min(coreCount, MAX_COORDINATOR_THREAD_COUNT);
   }
 
   private ByteSize chooseMemoryCap(CommonOptions common, NodeRole role) {

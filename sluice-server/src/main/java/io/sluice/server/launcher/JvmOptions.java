@@ -39,6 +39,12 @@ public final class JvmOptions {
         "-XX:-UsePerfData",
         // Netty passes TLS keys through a key store that exists only in memory.
         "-Dkeystore.pkcs12.keyPbeIterationCount=1",
+        // The default allocator keeps megabytes per thread. This one sizes its arenas from the
+        // limit on direct memory.
+        "-Dio.netty.allocator.type=pooled",
+        "-Dio.netty.allocator.maxOrder=7",
+        "-Dio.netty.allocator.smallCacheSize=8",
+        "-Dio.netty.allocator.normalCacheSize=4",
         "-Dio.netty.leakDetection.level=disabled");
     options.addAll(AotCache.listJvmOptions(layout.heapBytes()));
     if (profile == CommonOptions.Profile.SMALL) {

@@ -63,8 +63,7 @@ public final class SocketWriter {
   public void flushOutput() {
     while (!isWritePending && buffer.isReadable()) {
       int length = Math.min(buffer.readableBytes(), limits.getWriteSliceBytes());
-      ChannelFuture write =
-          channel.writeAndFlush(channel.alloc().ioBuffer(length).writeBytes(buffer, length));
+      ChannelFuture write = channel.writeAndFlush(buffer.readRetainedSlice(length));
       if (!write.isSuccess()) {
         isWritePending = true;
         write.addListener(_ -> completeWrite(write));

@@ -120,6 +120,10 @@ public final class PostgresConnection extends ChannelInboundHandlerAdapter {
       }
     } catch (RuntimeException e) {
       failConnection(wrapFailure(e));
+    } catch (Error e) {
+      // The state is unknown, and the client must not wait for a response.
+      channel.close();
+      throw e;
     } finally {
       isProcessing = false;
     }
