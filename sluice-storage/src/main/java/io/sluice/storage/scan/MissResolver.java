@@ -81,10 +81,9 @@ final class MissResolver {
     set.recordUse(cache.getClock().getNanos(), true);
     BitSet buckets = selection.getBuckets();
     if (buckets != null) {
-      return planBuckets(selection, buckets, missing);
+      return planBuckets(buckets, missing);
     }
-    List<SegmentRequest> requests =
-        requireNonNull(missing != null ? missing : selection.listRequests(null));
+    List<SegmentRequest> requests = missing != null ? missing : selection.listRequests();
     if (!selection.listsTenants()) {
       SegmentGroup group =
           new SegmentGroup(set, listKeys(requests), columnIndexes, index.getRowCount());
@@ -95,16 +94,22 @@ final class MissResolver {
     return index.isClustered() ? planClusteredTenants(requests) : planUnclusteredTenants(requests);
   }
 
-  private List<ColdTask> planBuckets(
-      SetSelection selection, BitSet buckets, @Nullable List<SegmentRequest> missing) {
+  private List<ColdTask> planBuckets(BitSet buckets, @Nullable List<SegmentRequest> missing) {
     TenantDirectory directory = fitsInPool() ? cache.loadDirectory(set) : set.findDirectory();
-    List<SegmentRequest> requests = missing != null ? missing : selection.listRequests(directory);
-    if (requests == null || directory == null) {
+    if (directory == null) {
       BitSet rowGroups = index.selectAllRowGroups();
       boolean hasAllBuckets = buckets.cardinality() == TenantBuckets.COUNT;
       return createStreams(
           rowGroups, hasAllBuckets ? null : tenant -> buckets.get(TenantBuckets.getBucket(tenant)));
     }
+    List<SegmentRequest> requests =
+        missing != null
+            ? missing
+            : buckets.stream()
+                .mapToObj(directory::listKeys)
+                .flatMap(List::stream)
+                .map(key -> new SegmentRequest(key, null))
+                .toList();
     Set<SegmentKey> keys = Set.copyOf(listKeys(requests));
     List<SegmentGroup> groups =
         cache.planGroups(set, directory, entry -> keys.contains(entry.key()), columnIndexes);

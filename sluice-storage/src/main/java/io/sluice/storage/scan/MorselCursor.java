@@ -3,11 +3,17 @@ package io.sluice.storage.scan;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.runtime.scheduler.Waker;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.jspecify.annotations.Nullable;
 
 /** One instance's position in a {@link TableScan}: the run that it owns, and its current morsel. */
 public final class MorselCursor {
   final Waker waker;
+
+  /** The runs that follow the current one, all of the same tenant. */
+  final Deque<RowRun> nextRuns = new ArrayDeque<>(1);
+
   @Nullable RowRun run;
   int startRow;
   int endRow;

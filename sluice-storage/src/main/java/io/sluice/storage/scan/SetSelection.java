@@ -3,7 +3,6 @@ package io.sluice.storage.scan;
 import io.sluice.columnar.Value;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.segment.SegmentKey;
-import io.sluice.storage.segment.TenantDirectory;
 import io.sluice.storage.source.SourceSet;
 import io.sluice.storage.source.TenantBuckets;
 import java.util.ArrayList;
@@ -59,20 +58,9 @@ final class SetSelection {
     return buckets;
   }
 
-  /** Lists the selected segments, or returns null if that needs the missing {@code directory}. */
-  @Nullable List<SegmentRequest> listRequests(@Nullable TenantDirectory directory) {
-    if (buckets == null) {
-      return listsTenants() ? tenantRequests : WHOLE;
-    } else if (directory == null) {
-      return null;
-    }
-    List<SegmentRequest> requests = new ArrayList<>();
-    for (TenantDirectory.Entry entry : directory.listEntries()) {
-      if (buckets.get(entry.bucket())) {
-        requests.add(new SegmentRequest(entry.key(), null));
-      }
-    }
-    return requests;
+  /** Lists the segments of a selection that is not by bucket. */
+  List<SegmentRequest> listRequests() {
+    return listsTenants() ? tenantRequests : WHOLE;
   }
 
   private void addSplit(Split split) {

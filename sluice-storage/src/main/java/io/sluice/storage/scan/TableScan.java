@@ -20,10 +20,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The morsel queue that the instances of one scan share on a worker. Thread-safe.
  *
- * <p>An instance owns one run at a time and takes its morsels in order, so that it sees few
- * dictionaries. Only when no run is left does it take half of another instance's. Missing data is
- * read by cold tasks on the I/O executor. They start only while few runs are ready, so a consumer
- * that stops also stops the reads. Wakers and the executor are called outside the lock.
+ * <p>An instance owns one tenant's runs at a time and takes their morsels in order, so that it sees
+ * few dictionaries. Only when nothing else is left does it take a run, or half of one, from another
+ * instance. Missing data is read by cold tasks on the I/O executor. They start only while few runs
+ * are ready, so a consumer that stops also stops the reads. Wakers and the executor are called
+ * outside the lock.
  *
  * <p>The scan ends when its last cursor closes. An instance that closes early, as under a LIMIT,
  * has made the remaining rows irrelevant.
@@ -154,6 +155,7 @@ public final class TableScan {
     List<ColdTask> discardedTasks;
     synchronized (this) {
       releaseRun(cursor);
+      cursor.nextRuns.forEach(RowRun::release);
       cursors.remove(cursor);
       if (!cursors.isEmpty() || isClosed) {
         return;
@@ -178,7 +180,7 @@ public final class TableScan {
     RowRun run = cursor.run;
     while (run == null || run.getRowCount() == 0) {
       releaseRun(cursor);
-      run = isClosed ? null : takeRun();
+      run = isClosed ? null : takeRun(cursor);
       if (run == null) {
         cursor.isWaiting = !isClosed && runningTaskCount + heldTaskCount + queuedTasks.size() > 0;
         return cursor.isWaiting ? Status.BLOCKED : Status.FINISHED;
@@ -199,8 +201,14 @@ public final class TableScan {
   }
 
   @GuardedBy("this")
-  private @Nullable RowRun takeRun() {
-    RowRun run = readyRuns.isEmpty() ? finder.findNextRun() : readyRuns.remove();
+  private @Nullable RowRun takeRun(MorselCursor cursor) {
+    if (cursor.nextRuns.isEmpty() && readyRuns.isEmpty()) {
+      finder.findNextRuns(cursor.nextRuns);
+    }
+    RowRun run = cursor.nextRuns.isEmpty() ? readyRuns.poll() : cursor.nextRuns.remove();
+    for (int index = 0; run == null && index < cursors.size(); index++) {
+      run = cursors.get(index).nextRuns.pollLast();
+    }
     if (run != null) {
       conditions.narrowRun(run);
       return run;

@@ -13,6 +13,7 @@ import io.sluice.storage.store.MemoryBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,8 @@ public final class TenantDirectory {
 
   /** The segments of tenants in the order of their values, and then the remainders. */
   private final Map<SegmentKey, Entry> entries = new LinkedHashMap<>();
+
+  private final Map<Integer, List<SegmentKey>> keysByBucket = new HashMap<>();
 
   /** One non-empty segment. */
   public record Entry(SegmentKey key, int bucket, int rowCount) {}
@@ -59,6 +62,10 @@ public final class TenantDirectory {
   /** Returns the non-empty segments, with neighboring tenants next to each other. */
   public Collection<Entry> listEntries() {
     return entries.values();
+  }
+
+  public List<SegmentKey> listKeys(int bucket) {
+    return keysByBucket.getOrDefault(bucket, List.of());
   }
 
   /** Returns the key of the segment that holds the rows of {@code tenant}, if it has any. */
@@ -116,5 +123,6 @@ public final class TenantDirectory {
 
   private void addEntry(SegmentKey key, int bucket, int rowCount) {
     entries.put(key, new Entry(key, bucket, rowCount));
+    keysByBucket.computeIfAbsent(bucket, _ -> new ArrayList<>()).add(key);
   }
 }
