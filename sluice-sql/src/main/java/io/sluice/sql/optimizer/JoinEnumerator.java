@@ -21,8 +21,11 @@ final class JoinEnumerator {
 
   private static final double PROBE_COST = 0.3;
 
-  /** Makes a product of unrelated relations the last resort unless they are tiny. */
-  private static final double CROSS_JOIN_COST = 10;
+  /**
+   * Makes a product of unrelated relations the last resort. Even a small product of dimensions
+   * replaces two dense lookups and their runtime filters with one lookup of a composite key.
+   */
+  private static final double CROSS_JOIN_COST = 100_000;
 
   private final JoinGraph graph;
 

@@ -4,6 +4,7 @@ import static io.sluice.plan.Expressions.createPredicate;
 
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
 import io.sluice.plan.JoinType;
 import io.sluice.sql.logical.ColumnAllocator;
@@ -12,6 +13,7 @@ import io.sluice.sql.logical.LogicalPlan.Aggregate;
 import io.sluice.sql.logical.LogicalPlan.Filter;
 import io.sluice.sql.logical.LogicalPlan.Join;
 import io.sluice.sql.logical.LogicalPlan.Project;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,9 @@ final class SemiJoinReduction {
   private final CardinalityEstimator estimator;
   private final ColumnAllocator allocator;
 
+  /** A key of the aggregate's side, and the column of the other side that it must equal. */
+  private record KeyPair(ColumnReference key, ColumnReference otherKey) {}
+
   SemiJoinReduction(CardinalityEstimator estimator, ColumnAllocator allocator) {
     this.estimator = estimator;
     this.allocator = allocator;
@@ -36,11 +41,21 @@ final class SemiJoinReduction {
     if (!(rewritten instanceof Join join) || join.type().keepsUnmatchedRightRows()) {
       return rewritten;
     }
+    List<KeyPair> pairs = new ArrayList<>();
     for (Equality equality : Equality.listEqualities(join)) {
       if (equality
               instanceof Equality(ColumnReference left, ColumnReference right, boolean nullsMatch)
-          && !nullsMatch
-          && reduceInput(join.right(), right, join.left(), left) instanceof LogicalPlan reduced) {
+          && !nullsMatch) {
+        pairs.add(new KeyPair(right, left));
+      }
+    }
+    // One key may come from a smaller plan than all keys, but only all may be selective.
+    List<List<KeyPair>> candidates = new ArrayList<>(pairs.stream().map(List::of).toList());
+    if (pairs.size() > 1) {
+      candidates.add(pairs);
+    }
+    for (List<KeyPair> keys : candidates) {
+      if (reduceInput(join.right(), join.left(), keys) instanceof LogicalPlan reduced) {
         return new Join(join.type(), join.left(), reduced, join.condition(), join.mark());
       }
     }
@@ -51,24 +66,24 @@ final class SemiJoinReduction {
    * Returns {@code plan} with a filtered aggregate, or null if there is none or it does not pay.
    */
   private @Nullable LogicalPlan reduceInput(
-      LogicalPlan plan, ColumnReference key, LogicalPlan other, ColumnReference otherKey) {
+      LogicalPlan plan, LogicalPlan other, List<KeyPair> keys) {
     LogicalPlan input =
         switch (plan) {
-          case Project _, Filter _ ->
-              reduceInput(plan.getInputs().getFirst(), key, other, otherKey);
-          case Aggregate aggregate when aggregate.keys().contains(key) ->
-              addSemiJoin(aggregate.input(), key, other, otherKey);
+          case Project _, Filter _ -> reduceInput(plan.getInputs().getFirst(), other, keys);
+          case Aggregate aggregate
+              when keys.stream().map(KeyPair::key).allMatch(aggregate.keys()::contains) ->
+              addSemiJoin(aggregate.input(), other, keys);
           default -> null;
         };
     return input == null ? null : Plans.replaceInput((LogicalPlan.Unary) plan, input);
   }
 
   private @Nullable LogicalPlan addSemiJoin(
-      LogicalPlan input, ColumnReference key, LogicalPlan other, ColumnReference otherKey) {
+      LogicalPlan input, LogicalPlan other, List<KeyPair> keys) {
     LogicalPlan source =
         Plans.findSource(
             other,
-            List.of(otherKey),
+            keys.stream().map(KeyPair::otherKey).toList(),
             node ->
                 node instanceof Filter
                     || (node instanceof Join join && join.type() == JoinType.SEMI));
@@ -78,8 +93,13 @@ final class SemiJoinReduction {
       return null;
     }
     PlanCopy copy = PlanCopy.createCopy(source, allocator);
-    Expression condition = createPredicate(FunctionNames.EQUAL, key, copy.getColumn(otherKey));
-    Join reduced = new Join(JoinType.SEMI, input, copy.plan(), condition);
+    List<Expression> equalities =
+        keys.stream()
+            .<Expression>map(pair ->
+                createPredicate(FunctionNames.EQUAL, pair.key(), copy.getColumn(pair.otherKey())))
+            .toList();
+    Join reduced =
+        new Join(JoinType.SEMI, input, copy.plan(), Expressions.combineConjuncts(equalities));
     return estimator.estimateRowCount(reduced) <= MAX_KEPT_SHARE * inputRowCount ? reduced : null;
   }
 }
