@@ -5,17 +5,26 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.sluice.bench.result.EndMarker;
 import io.sluice.bench.result.QueryResult;
 import io.sluice.bench.result.ResultBuilder;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.Socket;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.sql.SQLException;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLSocketFactory;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.HttpException;
+import org.apache.hc.core5.http.config.Http1Config;
+import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
+import org.apache.hc.core5.http.io.entity.ByteArrayEntity;
+import org.apache.hc.core5.http.message.BasicClassicHttpRequest;
+import org.apache.hc.core5.io.CloseMode;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -26,40 +35,92 @@ final class HttpQueryClient implements QueryClient {
   private static final JsonMapper JSON = JsonMapper.shared();
   private static final String CONNECTION_FAILURE = "08006";
 
-  private final HttpClient client =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(Runnable::run).build();
-  private final HttpRequest.Builder requestTemplate;
-  private final Map<String, String> sessionSettings;
+  private final URI baseUri;
+  private final ClientSettings settings;
+
+  /** A blocking connection, like a JDBC driver's: an asynchronous client would dominate latency. */
+  private @Nullable DefaultBHttpClientConnection connection;
 
   HttpQueryClient(URI baseUri, ClientSettings settings) {
-    sessionSettings = settings.sessionSettings();
-    requestTemplate =
-        HttpRequest.newBuilder(baseUri.resolve("/v1/query"))
-            .timeout(settings.timeout())
-            .header("Content-Type", "application/json");
-    if (!settings.user().equals(ClientSettings.DEFAULT_USER)) {
-      requestTemplate.header(
-          "Authorization",
-          "Basic " + Base64.getEncoder().encodeToString((settings.user() + ":").getBytes(UTF_8)));
+    this.baseUri = baseUri;
+    this.settings = settings;
+  }
+
+  @Override
+  public void openSession() throws SQLException {
+    try {
+      getConnection();
+    } catch (IOException exception) {
+      throw failConnection(exception);
     }
   }
 
   @Override
   public QueryResult executeQuery(String sql, int maxRetainedBytes) throws SQLException {
-    byte[] body = JSON.writeValueAsBytes(Map.of("sql", sql, "settings", sessionSettings));
-    HttpRequest request =
-        requestTemplate.POST(HttpRequest.BodyPublishers.ofByteArray(body)).build();
-    try (InputStream response =
-        client.send(request, HttpResponse.BodyHandlers.ofInputStream()).body()) {
-      return readResponse(response, maxRetainedBytes);
-    } catch (IOException | JacksonException exception) {
-      throw new SQLException(
-          "POST %s failed: %s".formatted(request.uri(), exception), CONNECTION_FAILURE, exception);
-    } catch (InterruptedException exception) {
-      Thread.currentThread().interrupt();
-      throw new SQLException(
-          "POST %s was interrupted".formatted(request.uri()), CONNECTION_FAILURE, exception);
+    sendQuery(sql);
+    return readResult(maxRetainedBytes);
+  }
+
+  private void sendQuery(String sql) throws SQLException {
+    byte[] body =
+        JSON.writeValueAsBytes(Map.of("sql", sql, "settings", settings.sessionSettings()));
+    var request = new BasicClassicHttpRequest("POST", "/v1/query");
+    request.addHeader("Host", baseUri.getAuthority());
+    request.addHeader("Content-Length", body.length);
+    if (!settings.user().equals(ClientSettings.DEFAULT_USER)) {
+      byte[] credentials = (settings.user() + ":").getBytes(UTF_8);
+      request.addHeader(
+          "Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials));
     }
+    request.setEntity(new ByteArrayEntity(body, null));
+    try {
+      getConnection().sendRequestHeader(request);
+      getConnection().sendRequestEntity(request);
+      getConnection().flush();
+    } catch (IOException | HttpException exception) {
+      throw failConnection(exception);
+    }
+  }
+
+  /** Reads the response to {@link #sendQuery} and verifies its end marker. */
+  private QueryResult readResult(int maxRetainedBytes) throws SQLException {
+    try {
+      ClassicHttpResponse response = getConnection().receiveResponseHeader();
+      if (response == null) {
+        throw new EOFException("the connection closed before the response");
+      }
+      getConnection().receiveResponseEntity(response);
+      try (InputStream body = response.getEntity().getContent()) {
+        return readResponse(body, maxRetainedBytes);
+      } finally {
+        if (response.containsHeader("Connection")) {
+          close();
+        }
+      }
+    } catch (IOException | HttpException | JacksonException exception) {
+      throw failConnection(exception);
+    }
+  }
+
+  private DefaultBHttpClientConnection getConnection() throws IOException {
+    if (connection == null) {
+      SocketFactory sockets =
+          baseUri.getScheme().equals("https")
+              ? SSLSocketFactory.getDefault()
+              : SocketFactory.getDefault();
+      Socket socket = sockets.createSocket(baseUri.getHost(), baseUri.getPort());
+      connection = new DefaultBHttpClientConnection(Http1Config.DEFAULT);
+      connection.bind(socket);
+      socket.setTcpNoDelay(true);
+      socket.setSoTimeout(Math.toIntExact(settings.timeout().toMillis()));
+    }
+    return connection;
+  }
+
+  private SQLException failConnection(Exception cause) {
+    close();
+    return new SQLException(
+        "POST %s/v1/query failed: %s".formatted(baseUri, cause), CONNECTION_FAILURE, cause);
   }
 
   static QueryResult readResponse(InputStream response, int maxRetainedBytes) throws SQLException {
@@ -122,6 +183,9 @@ final class HttpQueryClient implements QueryClient {
 
   @Override
   public void close() {
-    client.close();
+    if (connection != null) {
+      connection.close(CloseMode.IMMEDIATE);
+      connection = null;
+    }
   }
 }
