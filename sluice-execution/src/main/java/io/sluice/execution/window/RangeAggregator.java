@@ -26,6 +26,9 @@ final class RangeAggregator {
   private final WindowBuffer.Cursor cursor;
   private final StateArena arena;
   private Aggregator aggregator;
+  private int[] listedRows = {};
+  private int[] listedGroups = {};
+  private int listedCount;
   private long start;
   private long end;
 
@@ -101,6 +104,40 @@ final class RangeAggregator {
     }
     slice.setRowCount(count);
     aggregator.addRows(slice, groups);
+  }
+
+  /** Adds rows of {@code block} to {@code group}, at the latest in {@link #flushListedRows}. */
+  void listRows(WindowBlock block, long startRow, long endRow, int group) {
+    int count = (int) (endRow - startRow);
+    if (listedCount + count > listedRows.length) {
+      flushListedRows(block);
+      int length = Math.clamp(4L * Math.max(count, listedRows.length), count, Batch.MAX_ROW_COUNT);
+      if (length > listedRows.length) {
+        listedRows = new int[length];
+        listedGroups = new int[length];
+      }
+    }
+    int firstOffset = block.getOffset(startRow);
+    for (int index = 0; index < count; index++) {
+      listedRows[listedCount + index] = firstOffset + index;
+      listedGroups[listedCount + index] = group;
+    }
+    listedCount += count;
+  }
+
+  void flushListedRows(WindowBlock block) {
+    if (listedCount == 0) {
+      return;
+    }
+    for (int index : aggregate.inputIndexes()) {
+      FlatVector column = (FlatVector) slice.getColumn(index);
+      column.clear();
+      column.appendRows(block.getBatch().getColumn(index), listedRows, 0, listedCount);
+    }
+    slice.setRowCount(listedCount);
+    groups.setGroupIds(listedGroups, listedCount);
+    aggregator.addRows(slice, groups);
+    listedCount = 0;
   }
 
   /** Merges the only row of {@code state} into group 0. */

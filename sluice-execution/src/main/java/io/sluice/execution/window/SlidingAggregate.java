@@ -3,7 +3,6 @@ package io.sluice.execution.window;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.execution.aggregate.GroupAssignment;
-import io.sluice.execution.hash.VectorRows;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.runtime.memory.MemoryAccount;
 import java.util.ArrayList;
@@ -17,11 +16,17 @@ import java.util.List;
  * frame's end as that advances. The <em>front</em> has, for each row before the split, the state of
  * the rows from there to the split. When the frame's start passes the split, the split moves to the
  * frame's end. To bound memory, the front holds per-row states only for the block at the frame's
- * start, and one state for each later block.
+ * start, and one state for each later block. Short frames are simply aggregated row by row.
  */
 final class SlidingAggregate implements WindowFunction {
   /** The number of rows whose front and back states are merged together. */
   private static final int MERGE_ROW_COUNT = 256;
+
+  /** Adding this many rows in a vectorized loop costs less than moving three single states. */
+  private static final int MAX_DIRECT_ROW_COUNT = 64;
+
+  /** Wider rows are not copied once for each frame that has them. */
+  private static final int MAX_DIRECT_ROW_BYTES = 512;
 
   private static final int STATE_COST = 6;
 
@@ -55,6 +60,10 @@ final class SlidingAggregate implements WindowFunction {
   private long rowStatesEnd;
   private final FlatVector[] pendingFronts;
   private final FlatVector[] pendingBacks;
+
+  /** The merger's group for each row of the pending states. */
+  private final int[] stateGroups = new int[MERGE_ROW_COUNT];
+
   private int pendingCount;
 
   private record BlockState(long startRow, FlatVector[] state) {}
@@ -79,10 +88,10 @@ final class SlidingAggregate implements WindowFunction {
     while (results.getRowCount() < block.getRowCount()) {
       int offset = results.getRowCount() + pendingCount;
       if (pendingCount == MERGE_ROW_COUNT || offset == block.getRowCount()) {
-        mergePendingStates(results);
+        appendPendingResults(block, results);
       } else if (!buffer.chargeCost(STATE_COST)
           || !frames.findFrame(block, offset)
-          || !addPendingStates()) {
+          || !addFrame(block)) {
         return false;
       }
     }
@@ -100,6 +109,25 @@ final class SlidingAggregate implements WindowFunction {
     front.close();
     merger.close();
     memory.releaseAll();
+  }
+
+  /** Makes the current frame the next group of the merger; false means: suspend. */
+  private boolean addFrame(WindowBlock block) {
+    if (pendingCount == 0) {
+      merger.resetGroups(Math.min(MERGE_ROW_COUNT, block.getRowCount()), 0);
+    }
+    long start = frames.getStart();
+    long end = frames.getEnd();
+    if (end - start <= MAX_DIRECT_ROW_COUNT
+        && start >= block.startRow
+        && end <= block.endRow
+        && block.byteCount <= (long) MAX_DIRECT_ROW_BYTES * block.getRowCount()) {
+      merger.listRows(block, start, end, pendingCount);
+    } else if (!addPendingStates()) {
+      return false;
+    }
+    pendingCount++;
+    return true;
   }
 
   /** Appends the front and back states of the current frame; false means: suspend. */
@@ -122,8 +150,8 @@ final class SlidingAggregate implements WindowFunction {
     } else {
       return false;
     }
+    stateGroups[pendingBacks[0].getRowCount()] = pendingCount;
     back.getAggregator().appendStates(0, 1, pendingBacks);
-    pendingCount++;
     return true;
   }
 
@@ -179,16 +207,16 @@ final class SlidingAggregate implements WindowFunction {
 
   private boolean computeBlockStates() {
     while (totalsEnd < back.getStart()) {
-      WindowBlock block = merger.moveTo(totalsEnd);
+      WindowBlock block = front.moveTo(totalsEnd);
       if (block == null) {
         return false;
       }
-      merger.resetGroups(1, totalsEnd);
+      front.resetGroups(1, totalsEnd);
       long end = Math.min(block.endRow, back.getStart());
       // One block is added at once.
-      merger.extendRange(end);
+      front.extendRange(end);
       FlatVector[] state = createStates();
-      merger.getAggregator().appendStates(0, 1, state);
+      front.getAggregator().appendStates(0, 1, state);
       blockStates.add(new BlockState(totalsEnd, state));
       blockStateBytes += getRetainedBytes(state);
       totalCount = blockStates.size();
@@ -218,11 +246,14 @@ final class SlidingAggregate implements WindowFunction {
     }
   }
 
-  private void mergePendingStates(FlatVector results) {
-    merger.resetGroups(pendingCount, 0);
-    groups.setGroupIds(VectorRows.getIdentity(), pendingCount);
-    merger.getAggregator().mergeStates(pendingFronts, groups);
-    merger.getAggregator().mergeStates(pendingBacks, groups);
+  private void appendPendingResults(WindowBlock block, FlatVector results) {
+    merger.flushListedRows(block);
+    int stateCount = pendingBacks[0].getRowCount();
+    if (stateCount > 0) {
+      groups.setGroupIds(stateGroups, stateCount);
+      merger.getAggregator().mergeStates(pendingFronts, groups);
+      merger.getAggregator().mergeStates(pendingBacks, groups);
+    }
     merger.getAggregator().appendResults(0, pendingCount, results);
     memory.resizeReservation(
         blockStateBytes

@@ -32,6 +32,9 @@ final class JoinPlanner {
   /** A runtime filter that keeps more of the probe input than this costs more than it saves. */
   private static final double MAX_FILTER_SHARE = 0.6;
 
+  /** A probe input of this size gets a runtime filter whenever the estimate could be wrong. */
+  private static final double MIN_SPECULATIVE_FILTER_ROW_COUNT = 1_000_000;
+
   private final StagePlanner planner;
 
   /** One input of a join and its key columns. */
@@ -184,10 +187,21 @@ final class JoinPlanner {
     return new Partitioning(left.fragment().isParallel(), hashKeys);
   }
 
+  /**
+   * The scan stops testing rows if the filter turns out useless, so only building it is at risk.
+   */
   private boolean isWorthFiltering(Join join, Equality equality) {
-    return !join.type().keepsUnmatchedLeftRows()
-        && !equality.nullsMatch()
-        && planner.getEstimator().estimateMatchShare(join, equality) <= MAX_FILTER_SHARE;
+    if (join.type().keepsUnmatchedLeftRows() || equality.nullsMatch()) {
+      return false;
+    }
+    return planner.getEstimator().estimateMatchShare(join, equality) <= MAX_FILTER_SHARE
+        || (estimateRowCount(join.left()) >= MIN_SPECULATIVE_FILTER_ROW_COUNT
+            && hasFilter(join.right()));
+  }
+
+  private static boolean hasFilter(LogicalPlan plan) {
+    return plan instanceof LogicalPlan.Filter
+        || plan.getInputs().stream().anyMatch(JoinPlanner::hasFilter);
   }
 
   private double estimateRowCount(LogicalPlan plan) {
