@@ -13,6 +13,8 @@ public final class JvmOptions {
   /** Below this heap size the serial collector's pauses are short, and it needs no side tables. */
   private static final long SERIAL_COLLECTOR_HEAP_BYTES = 512 * ByteSize.MEBIBYTE;
 
+  private static final long YOUNG_BYTES_PER_THREAD = 256 * ByteSize.MEBIBYTE;
+
   /** The system property in which {@code bin/sluice} names the directory that holds lib/. */
   static final String BUILD_PROPERTY = "sluice.build";
 
@@ -74,6 +76,11 @@ public final class JvmOptions {
           options,
           "-XX:+UseG1GC",
           "-Xms" + layout.heapBytes() / ByteSize.MEBIBYTE + "m",
+          // G1 would spread its young generation over 60% of the heap, and take a page fault on
+          // each page of it.
+          "-XX:MaxNewSize="
+              + Math.min(
+                  layout.heapBytes() / 4, YOUNG_BYTES_PER_THREAD * Math.clamp(threadCount, 2, 16)),
           "-XX:MaxGCPauseMillis=20",
           "-XX:ParallelGCThreads=" + Math.max(2, threadCount),
           "-XX:+UseTransparentHugePages",
