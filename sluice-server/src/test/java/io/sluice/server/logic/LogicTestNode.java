@@ -1,5 +1,6 @@
 package io.sluice.server.logic;
 
+import io.sluice.cluster.config.NodeSettings;
 import io.sluice.server.config.ByteSize;
 import io.sluice.server.config.NodeOptions;
 import io.sluice.server.node.SluiceNode;
@@ -23,11 +24,16 @@ final class LogicTestNode implements AutoCloseable {
   private final SluiceNode node;
 
   LogicTestNode(Path temporaryDirectory) throws IOException, SQLException {
+    this(temporaryDirectory, NodeSettings.DEFAULT_ROWS_PER_PARTITION);
+  }
+
+  LogicTestNode(Path temporaryDirectory, long rowsPerPartition) throws IOException, SQLException {
     Path dataDirectory = temporaryDirectory.resolve("data");
     writeTables(dataDirectory);
     NodeOptions options = new NodeOptions();
     options.common.dataLocation = dataDirectory.toString();
     options.stateDirectory = temporaryDirectory.resolve("state");
+    options.common.rowsPerPartition = rowsPerPartition;
     options.pgPort = 0;
     options.httpPort = 0;
     options.internalPort = 0;

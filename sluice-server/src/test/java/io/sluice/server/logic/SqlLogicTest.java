@@ -26,14 +26,19 @@ class SqlLogicTest {
 
   private static LogicTestNode node;
 
+  /** Its planner chooses the parallel plan for one worker, whose joins share their tables. */
+  private static LogicTestNode parallelNode;
+
   @BeforeAll
   static void startNode(@TempDir Path temporaryDirectory) throws IOException, SQLException {
-    node = new LogicTestNode(temporaryDirectory);
+    node = new LogicTestNode(temporaryDirectory.resolve("default"));
+    parallelNode = new LogicTestNode(temporaryDirectory.resolve("parallel"), 1);
   }
 
   @AfterAll
   static void stopNode() {
     node.close();
+    parallelNode.close();
   }
 
   @TestFactory
@@ -47,15 +52,20 @@ class SqlLogicTest {
           tests.add(
               DynamicTest.dynamicTest(
                   file.getFileName() + " partition_count=" + partitionCount,
-                  () -> runFile(file, partitionCount)));
+                  () -> runFile(node, file, partitionCount)));
         }
+        tests.add(
+            DynamicTest.dynamicTest(
+                file.getFileName() + " rows_per_partition=1",
+                () -> runFile(parallelNode, file, 0)));
       }
     }
     return tests;
   }
 
-  private static void runFile(Path file, int partitionCount) throws IOException, SQLException {
-    try (Connection connection = node.openConnection("simple");
+  private static void runFile(LogicTestNode target, Path file, int partitionCount)
+      throws IOException, SQLException {
+    try (Connection connection = target.openConnection("simple");
         Statement statement = connection.createStatement()) {
       statement.execute(
           "SET TimeZone = 'UTC'; SET statement_timeout = '60s'; SET sluice.partition_count = "
