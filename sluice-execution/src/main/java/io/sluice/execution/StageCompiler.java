@@ -11,6 +11,7 @@ import io.sluice.execution.operator.UnionOperator;
 import io.sluice.execution.operator.VirtualTableRows;
 import io.sluice.execution.scan.ScanOperatorFactory;
 import io.sluice.execution.sort.LimitOperator;
+import io.sluice.execution.sort.RankFilterOperator;
 import io.sluice.execution.sort.SortFactory;
 import io.sluice.execution.spool.SpoolReader;
 import io.sluice.execution.spool.SpoolWriter;
@@ -49,6 +50,7 @@ public final class StageCompiler {
 
       case PlanNode.Join join -> new JoinFactory(join);
       case PlanNode.Sort sort -> new SortFactory(sort);
+      case PlanNode.RankFilter filter -> RankFilterOperator.createFactory(filter);
       case PlanNode.Limit limit -> LimitOperator.createFactory(limit);
       case PlanNode.Window window -> new WindowFactory(window);
 

@@ -215,6 +215,21 @@ public sealed interface PlanNode {
     }
   }
 
+  /**
+   * May drop any row that at least {@code limit} rows of its partition strictly precede.
+   *
+   * @param partitionIndexes columns that compare bitwise
+   * @param limit a row-independent integer
+   */
+  record RankFilter(
+      PlanNode input, List<Integer> partitionIndexes, SortKey firstKey, Expression limit)
+      implements Unary {
+    @Override
+    public List<DataType> getOutputTypes() {
+      return input.getOutputTypes();
+    }
+  }
+
   /** OFFSET and LIMIT, as row-independent bigints. Absent or NULL means none. */
   record Limit(PlanNode input, @Nullable Expression offset, @Nullable Expression limit)
       implements Unary {

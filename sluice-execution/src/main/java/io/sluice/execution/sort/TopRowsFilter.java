@@ -3,7 +3,6 @@ package io.sluice.execution.sort;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.Layout;
-import io.sluice.columnar.RowSelector;
 import io.sluice.execution.operator.ScanFilter;
 import io.sluice.plan.SortKey;
 import java.util.Arrays;
@@ -31,8 +30,7 @@ final class TopRowsFilter implements ScanFilter {
   private long[] heap = NO_LONGS;
   private long[] prefixes = NO_LONGS;
   private int[] selectedRows = NO_INTS;
-  private RowSelector @Nullable [] selectors;
-  private @Nullable Batch selection;
+  private @Nullable BatchSelection selection;
   private @Nullable Batch boundaryRow;
   private long boundaryPrefix;
 
@@ -62,20 +60,13 @@ final class TopRowsFilter implements ScanFilter {
         selectedRows[selectedCount++] = row;
       }
     }
-    if (selectedCount == 0 || selectedCount == rowCount) {
-      return selectedCount == 0 ? null : batch;
+    if (selectedCount == 0) {
+      return null;
     }
-    if (selectors == null || selection == null) {
-      selectors = RowSelector.createSelectors(batch.getColumnCount());
-      selection = new Batch(batch.getColumnCount());
+    if (selection == null) {
+      selection = new BatchSelection(batch.getColumnCount());
     }
-    for (int index = 0; index < selectors.length; index++) {
-      selection.setColumn(
-          index,
-          selectors[index].selectRows(batch.getColumn(index), selectedRows, 0, selectedCount));
-    }
-    selection.setRowCount(selectedCount);
-    return selection;
+    return selection.selectRows(batch, selectedRows, selectedCount);
   }
 
   /** Declares that {@code limit} rows are kept, of which the last row of {@code batch} is last. */
@@ -146,25 +137,10 @@ final class TopRowsFilter implements ScanFilter {
     for (int index = 0; index < rowCount; index++) {
       long prefix = prefixes[reversed ? rowCount - 1 - index : index];
       if (prefix < greatest) {
-        replaceGreatest(prefix);
+        PrefixHeaps.replaceGreatest(heap, 0, heap.length, prefix);
         greatest = heap[0];
       }
     }
     threshold = Math.min(threshold, greatest);
-  }
-
-  private void replaceGreatest(long prefix) {
-    int parent = 0;
-    for (int child = 1; child < heap.length; child = 2 * parent + 1) {
-      if (child + 1 < heap.length && heap[child + 1] > heap[child]) {
-        child++;
-      }
-      if (heap[child] <= prefix) {
-        break;
-      }
-      heap[parent] = heap[child];
-      parent = child;
-    }
-    heap[parent] = prefix;
   }
 }

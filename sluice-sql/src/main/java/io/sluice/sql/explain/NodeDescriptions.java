@@ -45,6 +45,12 @@ final class NodeDescriptions {
       case PlanNode.Join join -> describeJoin(join);
       case PlanNode.Sort sort ->
           "Sort " + describeOrder(sort.keys()) + describeOptional("limit", sort.limit());
+      case PlanNode.RankFilter filter ->
+          "RankFilter partition=%s order=%s%s"
+              .formatted(
+                  describeIndexes(filter.partitionIndexes()),
+                  describeOrder(List.of(filter.firstKey())),
+                  describeOptional("limit", filter.limit()));
       case PlanNode.Limit limit ->
           "Limit"
               + describeOptional("offset", limit.offset())

@@ -2,7 +2,9 @@ package io.sluice.sql.stage;
 
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
 import io.sluice.plan.PlanNode;
+import io.sluice.plan.ScanPredicate.Comparison;
 import io.sluice.plan.SortKey;
 import io.sluice.plan.WindowCall;
 import io.sluice.sql.logical.Assignment;
@@ -10,6 +12,7 @@ import io.sluice.sql.logical.LogicalPlan.Limit;
 import io.sluice.sql.logical.LogicalPlan.Project;
 import io.sluice.sql.logical.LogicalPlan.Sort;
 import io.sluice.sql.logical.LogicalPlan.Window;
+import io.sluice.sql.optimizer.ColumnTest;
 import io.sluice.sql.optimizer.Plans;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -26,6 +29,10 @@ import org.jspecify.annotations.Nullable;
  * not depend on the form of the plan, so its result does not depend on partitioning or arrival.
  */
 final class OrderPlanner {
+  private static final Set<String> RANK_FUNCTIONS = Set.of("row_number", "rank");
+  private static final Set<Comparison> UPPER_BOUNDS =
+      Set.of(Comparison.LESS, Comparison.LESS_OR_EQUAL, Comparison.EQUAL);
+
   private final StagePlanner planner;
   private final StageList stages;
 
@@ -71,7 +78,8 @@ final class OrderPlanner {
         : stages.mergeRows(sorted, keys);
   }
 
-  Fragment planWindow(Window window, Set<ColumnReference> required) {
+  /** The caller keeps only the rows that satisfy {@code predicate}, so others may be missing. */
+  Fragment planWindow(Window window, Set<ColumnReference> required, Expression predicate) {
     List<Assignment<WindowCall>> calls = StagePlanner.selectRequired(window.calls(), required);
     if (calls.isEmpty()) {
       return planner.planInput(window.input(), required);
@@ -84,6 +92,14 @@ final class OrderPlanner {
     List<ColumnReference> partitionKeys = keyColumns.addKeys(window.partitionKeys());
     Fragment input =
         keyColumns.computeKeys(planner.planInput(window.input(), columns).retainColumns(columns));
+    Expression rankLimit = findRankLimit(calls, predicate);
+    if (rankLimit != null && !window.orderKeys().isEmpty()) {
+      SortKey firstKey = input.resolveSortKeys(window.orderKeys()).getFirst();
+      input =
+          input.withNode(
+              new PlanNode.RankFilter(
+                  input.node(), input.getIndexes(partitionKeys), firstKey, rankLimit));
+    }
 
     List<SortKey> order =
         Plans.concatenateLists(
@@ -105,6 +121,26 @@ final class OrderPlanner {
         node,
         Plans.concatenateLists(sorted.columns(), StagePlanner.getColumns(calls)),
         sorted.partitioning());
+  }
+
+  /**
+   * Returns an upper bound that {@code predicate} puts on a rank, provided that no call depends on
+   * later rows.
+   */
+  private static @Nullable Expression findRankLimit(
+      List<Assignment<WindowCall>> calls, Expression predicate) {
+    if (!calls.stream().allMatch(call -> RANK_FUNCTIONS.contains(call.value().name()))) {
+      return null;
+    }
+    for (Expression conjunct : Expressions.splitConjuncts(predicate)) {
+      if (ColumnTest.matchConjunct(conjunct) instanceof ColumnTest test
+          && StagePlanner.getColumns(calls).contains(test.column())
+          && UPPER_BOUNDS.contains(test.comparison())
+          && test.operands().getFirst().type().isInteger()) {
+        return test.operands().getFirst();
+      }
+    }
+    return null;
   }
 
   private static Fragment addSort(Fragment input, List<SortKey> keys, @Nullable Limit limit) {

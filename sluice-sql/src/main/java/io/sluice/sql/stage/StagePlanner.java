@@ -116,7 +116,7 @@ public final class StagePlanner {
       case Aggregate aggregate -> new AggregatePlanner(this, aggregate, required).planAggregate();
       case Join join -> new JoinPlanner(this).planJoin(join, required);
       case Union union -> planUnion(union, required);
-      case Window window -> new OrderPlanner(this).planWindow(window, required);
+      case Window window -> new OrderPlanner(this).planWindow(window, required, Expressions.TRUE);
       case Limit limit -> new OrderPlanner(this).planLimit(limit, required);
       case Sort sort ->
           ordered
@@ -144,8 +144,11 @@ public final class StagePlanner {
   }
 
   private Fragment planFilter(Filter filter, Set<ColumnReference> required, boolean ordered) {
+    Set<ColumnReference> columns = addRequired(required, List.of(filter.predicate()));
     Fragment input =
-        planNode(filter.input(), addRequired(required, List.of(filter.predicate())), ordered);
+        filter.input() instanceof Window window
+            ? new OrderPlanner(this).planWindow(window, columns, filter.predicate())
+            : planNode(filter.input(), columns, ordered);
     List<ColumnReference> outputs = input.selectColumns(required);
     PlanNode node =
         new PlanNode.Filter(

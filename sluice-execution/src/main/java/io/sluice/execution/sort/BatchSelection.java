@@ -1,0 +1,34 @@
+package io.sluice.execution.sort;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.RowSelector;
+
+/** A reusable batch for some of the rows of other batches. */
+final class BatchSelection {
+  private final RowSelector[] selectors;
+  private final Batch selection;
+  private long retainedBytes;
+
+  BatchSelection(int columnCount) {
+    this.selectors = RowSelector.createSelectors(columnCount);
+    this.selection = new Batch(columnCount);
+  }
+
+  /** Returns the ascending rows {@code rows[0, count)}; {@code batch} itself if that is all. */
+  Batch selectRows(Batch batch, int[] rows, int count) {
+    if (count == batch.getRowCount()) {
+      return batch;
+    }
+    for (int index = 0; index < selectors.length; index++) {
+      selection.setColumn(
+          index, selectors[index].selectRows(batch.getColumn(index), rows, 0, count));
+    }
+    selection.setRowCount(count);
+    retainedBytes = Math.max(retainedBytes, selection.getRetainedBytes());
+    return selection;
+  }
+
+  long getRetainedBytes() {
+    return retainedBytes;
+  }
+}

@@ -1,0 +1,232 @@
+package io.sluice.execution.sort;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Layout;
+import io.sluice.columnar.Value;
+import io.sluice.execution.expression.CompiledExpression;
+import io.sluice.execution.expression.ExpressionCompiler;
+import io.sluice.execution.hash.KeyTable;
+import io.sluice.execution.hash.RowKernels;
+import io.sluice.execution.operator.Operator;
+import io.sluice.execution.operator.OperatorContext;
+import io.sluice.execution.operator.OperatorFactory;
+import io.sluice.execution.operator.OperatorStatus;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.operator.ScanFilter;
+import io.sluice.execution.state.PagedLongs;
+import io.sluice.execution.state.StateArena;
+import io.sluice.plan.PlanNode;
+import io.sluice.runtime.memory.MemoryAccount;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drops rows whose rank in their partition is certain to exceed a limit. Each partition has a heap
+ * of its least key prefixes so far, and a row with a greater prefix than all of them goes. Since
+ * dropping is optional, the operator stops when its state grows large or memory is short.
+ */
+public final class RankFilterOperator implements Operator {
+  /** The heap of one partition lies within one page. */
+  private static final int MAX_LIMIT = 1024;
+
+  private static final int MAX_HEAP_ENTRY_COUNT = 1 << 21;
+
+  private final Definition definition;
+  private final OperatorContext context;
+  private final int limit;
+  private boolean stopped;
+  private boolean inputFinished;
+  private @Nullable Heaps heaps;
+  private @Nullable Batch input;
+  private @Nullable Batch output;
+
+  private record Definition(SortOrder order, int[] partitionIndexes, Layout[] partitionLayouts) {}
+
+  private RankFilterOperator(Definition definition, Value limit, OperatorContext context) {
+    this.definition = definition;
+    this.context = context;
+    this.stopped = limit.isNull() || limit.toLong() > MAX_LIMIT;
+    this.limit = stopped ? 1 : (int) Math.max(1, limit.toLong());
+  }
+
+  public static OperatorFactory createFactory(PlanNode.RankFilter node) {
+    List<DataType> types = node.getOutputTypes();
+    Definition definition =
+        new Definition(
+            new SortOrder(types, List.of(node.firstKey())),
+            node.partitionIndexes().stream().mapToInt(Integer::intValue).toArray(),
+            node.partitionIndexes().stream()
+                .map(index -> types.get(index).getLayout())
+                .toArray(Layout[]::new));
+    CompiledExpression limit = ExpressionCompiler.compile(node.limit());
+    ScanColumn keySource =
+        node.firstKey().descending()
+            ? ScanColumn.findSource(node.input(), node.firstKey().column().index())
+            : null;
+    return context -> {
+      if (keySource != null) {
+        context.publishScanFilter(
+            ScanFilter.getTopRowsId(keySource.scanId()),
+            new DescendingHint(keySource.columnIndex()));
+      }
+      QueryContext query = context.getQuery();
+      return new RankFilterOperator(
+          definition, limit.evaluateConstant(query.getParameters(), query.getTimeZone()), context);
+    };
+  }
+
+  @Override
+  public OperatorStatus advance() {
+    if (heaps != null && heaps.mustStop()) {
+      close();
+      stopped = true;
+    }
+    if (input != null) {
+      if (heaps == null && !stopped) {
+        heaps = new Heaps();
+      }
+      if (heaps != null && !heaps.findPartitions(input)) {
+        return OperatorStatus.IN_PROGRESS;
+      }
+      output = heaps == null ? input : heaps.filterBatch(input);
+      input = null;
+      if (output != null) {
+        return OperatorStatus.HAS_OUTPUT;
+      }
+    }
+    return inputFinished ? OperatorStatus.FINISHED : OperatorStatus.NEEDS_INPUT;
+  }
+
+  @Override
+  public void addInput(Batch batch) {
+    input = batch;
+  }
+
+  @Override
+  public void finishInput() {
+    inputFinished = true;
+  }
+
+  @Override
+  public Batch getOutput() {
+    return Objects.requireNonNull(output);
+  }
+
+  @Override
+  public void close() {
+    if (heaps != null) {
+      heaps.arena.releaseAll();
+      heaps.memory.releaseAll();
+      heaps = null;
+    }
+  }
+
+  private final class Heaps {
+    final MemoryAccount memory = context.createMemoryAccount();
+    final StateArena arena =
+        new StateArena(memory, context.getQuery().getMemory().getPool().getPagePool());
+    final KeyTable partitions = new KeyTable(definition.partitionLayouts(), arena);
+    final ColumnVector[] keys = new ColumnVector[definition.partitionIndexes().length];
+    final PagedLongs entries = new PagedLongs(arena, Long.MAX_VALUE);
+    final int strideShift = Integer.SIZE - Integer.numberOfLeadingZeros(limit - 1);
+    final BatchSelection selection = new BatchSelection(definition.order().getTypes().size());
+    int[] partitionIds = {};
+    int[] rows = {};
+    long[] prefixes = {};
+
+    Heaps() {
+      memory.markSpillable(context.getWaker());
+    }
+
+    boolean mustStop() {
+      return arena.isExhausted()
+          || (long) partitions.getKeyCount() << strideShift > MAX_HEAP_ENTRY_COUNT;
+    }
+
+    /** Returns false after a bounded amount of preparatory work. */
+    boolean findPartitions(Batch batch) {
+      partitionIds = arena.ensureBuffer(partitionIds, batch.getRowCount());
+      for (int key = 0; key < keys.length; key++) {
+        keys[key] = batch.getColumn(definition.partitionIndexes()[key]);
+      }
+      return keys.length == 0 || partitions.insertKeys(keys, batch.getRowCount(), partitionIds);
+    }
+
+    @Nullable Batch filterBatch(Batch batch) {
+      if (mustStop()) {
+        return batch;
+      }
+      int rowCount = batch.getRowCount();
+      prefixes = arena.ensureBuffer(prefixes, rowCount);
+      rows = arena.ensureBuffer(rows, rowCount);
+      entries.ensureLength(Math.max(1, partitions.getKeyCount()) << strideShift);
+      definition.order().computePrefixes(batch, prefixes);
+      int candidateCount = listCandidates(rowCount);
+      // From the batch's better end, so that few rows replace an entry.
+      boolean reversed = prefixes[0] > prefixes[rowCount - 1];
+      for (int index = 0; index < candidateCount; index++) {
+        offerRow(rows[reversed ? candidateCount - 1 - index : index]);
+      }
+      int count = 0;
+      for (int index = 0; index < candidateCount; index++) {
+        int row = rows[index];
+        if (prefixes[row] <= entries.getLong(partitionIds[row] << strideShift)) {
+          rows[count++] = row;
+        }
+      }
+      if (count == 0) {
+        return null;
+      }
+      long previousBytes = selection.getRetainedBytes();
+      Batch selected = selection.selectRows(batch, rows, count);
+      arena.reserveBytes(selection.getRetainedBytes() - previousBytes);
+      return selected;
+    }
+
+    private int listCandidates(int rowCount) {
+      for (int row = 0; row < rowCount; row++) {
+        rows[row] = prefixes[row] <= entries.getLong(partitionIds[row] << strideShift) ? 0 : -1;
+      }
+      return RowKernels.listNonNegativeRows(rows, rowCount, rows);
+    }
+
+    private void offerRow(int row) {
+      int root = partitionIds[row] << strideShift;
+      long[] page = entries.getPages()[root >>> PagedLongs.PAGE_SHIFT];
+      if (prefixes[row] < page[root & PagedLongs.PAGE_MASK]) {
+        PrefixHeaps.replaceGreatest(page, root & PagedLongs.PAGE_MASK, limit, prefixes[row]);
+      }
+    }
+  }
+
+  /** Asks the scan for the latest rows first, which makes the heaps selective at once. */
+  private record DescendingHint(int columnIndex) implements ScanFilter {
+    @Override
+    public int getColumnIndex() {
+      return columnIndex;
+    }
+
+    @Override
+    public long getLowerBound() {
+      return Long.MIN_VALUE;
+    }
+
+    @Override
+    public long getUpperBound() {
+      return Long.MAX_VALUE;
+    }
+
+    @Override
+    public boolean acceptsNulls() {
+      return true;
+    }
+
+    @Override
+    public PreferredOrder getPreferredOrder() {
+      return PreferredOrder.DESCENDING;
+    }
+  }
+}
