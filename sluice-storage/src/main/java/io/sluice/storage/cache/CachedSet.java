@@ -1,5 +1,8 @@
 package io.sluice.storage.cache;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import static java.util.Objects.requireNonNull;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.TenantDirectory;
 import io.sluice.storage.source.RowGroupIndex;
@@ -21,6 +24,7 @@ public final class CachedSet extends CacheItem {
   private final List<ColumnFamily> families;
   private final Consumer<CachedSet> onEviction;
   private final AtomicIntegerArray missCounts;
+ private final AtomicReference<@Nullable CacheFiller> filler = new AtomicReference<>();
 
   CachedSet(long id, SourceData data, List<ColumnFamily> families, Consumer<CachedSet> onEviction) {
     this.id = id;
@@ -58,6 +62,10 @@ public final class CachedSet extends CacheItem {
 
   long getId() {
     return id;
+  }
+
+  CacheFiller getFiller(Supplier<CacheFiller> creator) {
+    return requireNonNull(filler.updateAndGet(known -> known != null ? known : creator.get()));
   }
 
   ColumnFamily getFamily(int columnIndex) {

@@ -1,5 +1,6 @@
 package io.sluice.storage.cache;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -74,10 +75,12 @@ public final class DiskTier {
 
   /** Returns whether the segment's file lists all of {@code columnIndexes}. */
   boolean hasColumns(CachedSet set, SegmentKey key, int[] columnIndexes) {
+    int derivedColumn = key instanceof SegmentKey.Tenant ? set.getIndex().getLayout().tenantColumnIndex() : -1;
+    int[] storedColumns = Arrays.stream(columnIndexes).filter(column -> column != derivedColumn).toArray();
     String name = getFileName(set, key);
     try {
       return files.asMap().containsKey(name)
-          && SegmentFile.hasParts(directory.resolve(name), columnIndexes);
+          && SegmentFile.hasParts(directory.resolve(name), storedColumns);
     } catch (IOException failure) {
       discardFile(name, failure);
       return false;

@@ -1,5 +1,6 @@
 package io.sluice.storage.cache;
 
+import io.sluice.columnar.Value;
 import io.sluice.columnar.DataType;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
@@ -100,7 +101,11 @@ final class GroupLoad {
     DataType type = set.getIndex().getLayout().getType(columnIndex);
     List<Segment> lacking = new ArrayList<>();
     for (Segment segment : segments.values()) {
-      if (!segment.hasColumn(columnIndex)) {
+      if (segment.hasColumn(columnIndex)) {
+        continue;
+      } else if (columnIndex == set.getIndex().getLayout().tenantColumnIndex() && segment.getKey() instanceof SegmentKey.Tenant(Value tenant)) {
+        addColumn(segment, columnIndex, builder.buildTenantColumn(tenant, segment.getRowCount()), false);
+      } else {
         EncodedColumn stored =
             readPart(
                 segment.getKey(),

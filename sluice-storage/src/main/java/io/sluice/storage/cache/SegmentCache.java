@@ -28,7 +28,7 @@ public final class SegmentCache {
   /** All running loads together use at most one part in this many of the pool. */
   private static final int LOAD_CAPACITY_DIVISOR = 4;
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(SegmentCache.class);
+  
 
   private final FooterCache footers;
   private final @Nullable DiskTier diskTier;
@@ -176,42 +176,11 @@ public final class SegmentCache {
 
   /** Starts loading columns of all owned tenants of {@code set} into free memory. */
   public void startFill(CachedSet set, int[] columnIndexes) {
-    runInBackground(() -> {
-      TenantDirectory directory = loadDirectory(set);
-      if (directory != null) {
-        fillGroups(new ArrayDeque<>(planGroups(set, directory, this::isOwned, columnIndexes)));
-      }
-    });
+    set.getFiller(() -> new CacheFiller(this, set, ioExecutor)).requestColumns(columnIndexes);
   }
 
   private ColumnFamily getFamily(Column column) {
     return families.computeIfAbsent(column, _ -> new ColumnFamily(column.type(), queue));
   }
 
-  /** Loads one group per I/O operation, so that reads for queries can run between them. */
-  private void fillGroups(Deque<SegmentGroup> groups) {
-    SegmentGroup group = groups.peek();
-    if (group == null || !hasFreeBytes(group.estimatePeakBytes())) {
-      return;
-    }
-    Runnable resume = () -> runInBackground(() -> fillGroups(groups));
-    if (loadGroup(group, false, resume) instanceof LoadOutcome.Loaded(var segments)) {
-      segments.values().forEach(Segment::releasePin);
-      groups.remove();
-      resume.run();
-    }
-  }
-
-  private void runInBackground(Runnable operation) {
-    ioExecutor.execute(
-        null,
-        () -> {
-          try {
-            operation.run();
-          } catch (QueryException failure) {
-            // A query that needs the same data reports the failure to its client.
-            LOGGER.warn("cache fill failed: " + failure.getMessage());
-          }
-        });
-  }
 }

@@ -17,10 +17,10 @@ public record SegmentGroup(
   /** Row numbers, destinations, staged values and sort buffers. */
   private static final int SCRATCH_BYTES_PER_ROW = 28;
 
-  private static final int MIN_TARGET_ROW_COUNT = 256 * 1024;
+  private static final int MIN_TARGET_ROW_COUNT = 128 * 1024;
 
   /** A group has this many rows for each row of other tenants that it has to decode. */
-  private static final int ROWS_PER_NEIGHBOR_ROW = 8;
+  private static final int ROWS_PER_NEIGHBOR_ROW = 6;
 
   /**
    * Divides {@code entries}, in directory order, into groups of neighboring tenants that each need

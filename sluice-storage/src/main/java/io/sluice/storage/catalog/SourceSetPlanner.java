@@ -36,7 +36,7 @@ final class SourceSetPlanner {
     SourceSetPlanner planner = new SourceSetPlanner();
     List<CatalogFile> smallFiles = new ArrayList<>();
     for (CatalogFile file : files) {
-      if (file.getWeight() >= targetWeight / 2) {
+      if (file.getWeight() >= targetWeight / 4) {
         planner.divideFile(file, targetWeight);
       } else if (file.rowCount() > 0) {
         smallFiles.add(file);

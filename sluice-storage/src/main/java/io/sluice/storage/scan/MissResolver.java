@@ -37,7 +37,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class MissResolver {
   /** After this many tenants have missed a column of a clustered set, all others are loaded. */
-  private static final int MISSES_BEFORE_FILL = 4;
+  private static final int MISSES_BEFORE_FILL = 3;
+
+  /** Misses that continue start another fill: memory may have become free, or tenants have moved. */
+  private static final int MISSES_BETWEEN_FILLS = 256;
 
   /** An unclustered set up to this size is loaded on the first miss. */
   private static final int MAX_EAGER_ROW_COUNT = 256 * 1024;
@@ -116,18 +119,26 @@ final class MissResolver {
     return isAdmissible(groups) ? createLoads(groups, requests) : planStreams(requests);
   }
 
-  /** Reads only the tenants' row groups, and fills the column for all once misses recur. */
+  /**
+   * Reads only the tenants' row groups. Once misses recur, other tenants will be needed too: a fill
+   * starts, and a miss loads its whole group, so that no row group is decoded for one tenant alone.
+   */
   private List<ColdTask> planClusteredTenants(List<SegmentRequest> requests) {
-    int[] filledColumns =
-        Arrays.stream(columnIndexes)
-            .filter(column -> set.recordMiss(column) == MISSES_BEFORE_FILL)
-            .toArray();
-    if (filledColumns.length > 0) {
-      cache.startFill(set, filledColumns);
+    int[] missCounts = Arrays.stream(columnIndexes).map(set::recordMiss).toArray();
+    if (Arrays.stream(missCounts).anyMatch(count -> count % MISSES_BETWEEN_FILLS == MISSES_BEFORE_FILL)) {
+      cache.startFill(set, columnIndexes);
     }
     List<SegmentKey> keys = listKeys(requests);
-    long rowCount =
-        SegmentBuilder.findRowGroups(index, keys).stream().map(index::getRowCount).sum();
+    boolean isFilled = Arrays.stream(missCounts).allMatch(count -> count >= MISSES_BEFORE_FILL);
+    TenantDirectory directory = isFilled && cache.hasFreeBytes(0) ? cache.loadDirectory(set) : null;
+    if (directory != null) {
+      List<SegmentRequest> located = relocateRequests(requests, directory);
+      List<SegmentGroup> groups = planNeighborGroups(located, directory);
+      if (cache.hasFreeBytes(estimateResultBytes(groups))) {
+        return createLoads(groups, located);
+      }
+    }
+    long rowCount = SegmentBuilder.findRowGroups(index, keys).stream().map(index::getRowCount).sum();
     return List.of(createLoad(new SegmentGroup(set, keys, columnIndexes, rowCount), requests));
   }
 
@@ -146,20 +157,29 @@ final class MissResolver {
     if (directory == null) {
       return planStreams(requests);
     }
-    List<SegmentRequest> located =
-        requests.stream().map(request -> request.relocate(directory)).toList();
+    List<SegmentRequest> located = relocateRequests(requests, directory);
     Set<SegmentKey> keys = Set.copyOf(listKeys(located));
-    Predicate<TenantDirectory.Entry> isRequested = entry -> keys.contains(entry.key());
     if (!cache.isOnDisk(set, keys, columnIndexes)) {
-      List<SegmentGroup> groups =
-          cache.planGroups(set, directory, isRequested.or(cache::isOwned), columnIndexes).stream()
-              .filter(group -> !Collections.disjoint(keys, group.keys()))
-              .toList();
+      List<SegmentGroup> groups = planNeighborGroups(located, directory);
       if (cache.hasFreeBytes(estimateResultBytes(groups)) || cache.hasDiskTier()) {
         return createLoads(groups, located);
       }
     }
-    return createLoads(cache.planGroups(set, directory, isRequested, columnIndexes), located);
+    return createLoads(cache.planGroups(set, directory, entry -> keys.contains(entry.key()), columnIndexes), located);
+  }
+
+  /** Returns the groups of owned tenants that hold the segments of {@code located}. */
+  private List<SegmentGroup> planNeighborGroups(List<SegmentRequest> located, TenantDirectory directory) {
+    Set<SegmentKey> keys = Set.copyOf(listKeys(located));
+    return cache
+        .planGroups(set, directory, entry -> keys.contains(entry.key()) || cache.isOwned(entry), columnIndexes)
+        .stream()
+        .filter(group -> !Collections.disjoint(keys, group.keys()))
+        .toList();
+  }
+
+  private static List<SegmentRequest> relocateRequests(List<SegmentRequest> requests, TenantDirectory directory) {
+    return requests.stream().map(request -> request.relocate(directory)).toList();
   }
 
   /** A scan larger than the pool would only evict its own segments before their next use. */

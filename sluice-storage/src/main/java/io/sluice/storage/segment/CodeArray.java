@@ -25,24 +25,20 @@ final class CodeArray {
     this.bytes = width == Byte.BYTES ? new byte[count] : NO_BYTES;
     this.shorts = width == Short.BYTES ? new short[count] : NO_SHORTS;
     this.ints = width == Integer.BYTES ? Arrays.copyOf(codes, count) : NO_INTS;
-    for (int index = 0; index < bytes.length; index++) {
-      bytes[index] = (byte) codes[index];
-    }
-    for (int index = 0; index < shorts.length; index++) {
-      shorts[index] = (short) codes[index];
-    }
     this.blockBounds = new int[2 * Math.ceilDiv(count, EncodedColumn.BLOCK_ROW_COUNT)];
-    for (int block = 0; 2 * block < blockBounds.length; block++) {
-      int start = block * EncodedColumn.BLOCK_ROW_COUNT;
-      int end = Math.min(count, start + EncodedColumn.BLOCK_ROW_COUNT);
-      int min = Integer.MAX_VALUE;
-      int max = 0;
-      for (int index = start; index < end; index++) {
-        min = Math.min(min, codes[index]);
-        max = Math.max(max, codes[index]);
-      }
-      blockBounds[2 * block] = min;
-      blockBounds[2 * block + 1] = max;
+    for (int start = 0; width > 0 && start < count; start += EncodedColumn.BLOCK_ROW_COUNT) {
+      storeBlock(codes, start, Math.min(count, start + EncodedColumn.BLOCK_ROW_COUNT));
+    }
+  }
+
+  static CodeArray createZeros(int count) {
+    return new CodeArray(NO_INTS, count, 0);
+  }
+
+  /** Replaces each of the first {@code count} of {@code codes} with its element of {@code table}. */
+  static void translateCodes(int[] codes, int count, int[] table) {
+    for (int row = 0; row < count; row++) {
+      codes[row] = table[codes[row]];
     }
   }
 
@@ -126,10 +122,14 @@ final class CodeArray {
 
   /** Returns the codes of all {@code rowCount} rows in a new array. */
   int[] copyCodes(int rowCount) {
-    RowSelection allRows = new RowSelection();
-    allRows.resetToRange(0, rowCount);
-    int[] codes = new int[rowCount];
-    readCodes(allRows, codes);
+    // Loads run before the JIT has compiled the vector kernels, which are very slow until then.
+    int[] codes = Arrays.copyOf(ints, rowCount);
+    for (int row = 0; row < bytes.length; row++) {
+      codes[row] = bytes[row] & 0xFF;
+    }
+    for (int row = 0; row < shorts.length; row++) {
+      codes[row] = shorts[row] & 0xFFFF;
+    }
     return codes;
   }
 
@@ -137,6 +137,26 @@ final class CodeArray {
     return bytes.length
         + (long) Short.BYTES * shorts.length
         + (long) Integer.BYTES * (ints.length + blockBounds.length);
+  }
+
+  private void storeBlock(int[] codes, int start, int end) {
+    int min = Integer.MAX_VALUE;
+    int max = 0;
+    for (int index = start; index < end; index++) {
+      min = Math.min(min, codes[index]);
+      max = Math.max(max, codes[index]);
+    }
+    blockBounds[2 * getBlock(start)] = min;
+    blockBounds[2 * getBlock(start) + 1] = max;
+    if (width == Byte.BYTES) {
+      for (int index = start; index < end; index++) {
+        bytes[index] = (byte) codes[index];
+      }
+    } else if (width == Short.BYTES) {
+      for (int index = start; index < end; index++) {
+        shorts[index] = (short) codes[index];
+      }
+    }
   }
 
   private void gatherCodes(int[] rows, int count, int[] target) {

@@ -1,160 +1,170 @@
 package io.sluice.storage.segment;
 
+import io.sluice.storage.source.ColumnBounds;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
 import io.sluice.storage.store.MemoryBudget;
-
+import org.jspecify.annotations.Nullable;
+import io.sluice.columnar.Value;
 /** Chooses and builds the encoding of each segment's rows of one staged column. */
 final class ColumnEncoder {
-  /** Integers get a dictionary only if their range exceeds this and several times the row count. */
-  private static final int MIN_DICTIONARY_RANGE = 1 << 16;
-
-  private static final int MIN_RANGE_PER_ROW = 4;
-
   /** A dictionary is abandoned above this many distinct values per row. */
   private static final double MAX_DISTINCT_SHARE = 0.6;
 
-  /** The strings of a small segment may still recur in the tenant's other segments. */
+  /** The values of a small segment may still recur in the tenant's other segments. */
   private static final double MAX_DISTINCT_SMALL_SHARE = 0.95;
 
   /** It is also abandoned if nearly all of this many first rows are distinct. */
   private static final int SAMPLE_ROW_COUNT = 1 << 16;
 
   private static final double MAX_DISTINCT_SAMPLE_SHARE = 0.97;
-  private static final int INITIAL_DISTINCT_COUNT = 2048;
   private static final int MAX_INITIAL_DISTINCT_COUNT = 16 * 1024;
 
+  /** Operators index arrays directly by integers of a smaller range, so those need no dictionary. */
+  private static final long MIN_DICTIONARY_RANGE = 1 << 26;
+
   private final DataType type;
-  private final boolean isKey;
   private final StagedColumn staged;
+  private final boolean isKey;
   private final MemoryBudget budget;
   private final ValueInterner interner;
   private final int[] codes;
 
-  /** For each staged entry, its code in the current segment plus one, or 0. */
-  private final int[] codesByEntry;
+  /** The entries that the current segment uses, in the order of their first occurrence. */
+  private final int[] usedEntries;
+
+  /** For each staged entry, its position in {@link #usedEntries} plus one, or 0. */
+  private final int[] positionsByEntry;
 
   /** Creates an encoder of segments with at most {@code maxRowCount} rows. */
-  ColumnEncoder(
-      DataType type, StagedColumn staged, int maxRowCount, boolean isKey, MemoryBudget budget) {
-    int entryCount = type.getLayout() == Layout.INT64 ? 0 : staged.getEntries().getRowCount();
-    budget.reserve((long) Integer.BYTES * (maxRowCount + entryCount));
+  ColumnEncoder(DataType type, StagedColumn staged, int maxRowCount, boolean isKey, MemoryBudget budget) {
+    int entryCount = staged.getEntryIndexes() == null ? 0 : staged.getEntries().getRowCount();
+    int maxUsedCount = Math.min(maxRowCount, entryCount) + 1;
+    budget.reserve((long) Integer.BYTES * (maxRowCount + entryCount + 2L * maxUsedCount));
     this.type = type;
-    this.isKey = isKey;
     this.staged = staged;
+    this.isKey = isKey;
     this.budget = budget;
     this.interner = new ValueInterner(type.getLayout(), budget);
     this.codes = new int[maxRowCount];
-    this.codesByEntry = new int[entryCount];
+    this.usedEntries = new int[maxUsedCount];
+    this.positionsByEntry = new int[entryCount];
+  }
+
+  /** Returns whether a column with the set-wide {@code bounds} is staged as entries for the cache. */
+  static boolean mayUseDictionary(DataType type, ColumnBounds bounds) {
+    if (!type.isInteger()) {
+      return type.getLayout() != Layout.INT64;
+    }
+    return !bounds.isKnown(0)
+        || (double) bounds.getMaxes().getValue(0).toLong() - (double) bounds.getMins().getValue(0).toLong()
+            > MIN_DICTIONARY_RANGE;
+  }
+
+  /** Encodes all rows of a staged column for a single scan, which does not repay any hashing. */
+  static EncodedColumn encodeForStream(DataType type, StagedColumn staged, int rowCount) {
+    FlatVector entries = staged.getEntries();
+    int[] entryIndexes = staged.getEntryIndexes();
+    if (entryIndexes != null && staged.hasDictionaryEntries()) {
+      CodeArray packed = new CodeArray(entryIndexes, rowCount, entries.getRowCount() - 1);
+      return new DictionaryColumn(packed, new Dictionary(entries, false));
+    } else if (entries instanceof Int64Vector integers && !type.isFloatingPoint()) {
+      return new PlainColumn(integers, false);
+    }
+    return new PlainColumn(entries);
+  }
+
+  /** Encodes {@code rowCount} rows that all have {@code value}. */
+  static EncodedColumn encodeConstant(DataType type, Value value, int rowCount) {
+    CodeArray zeros = CodeArray.createZeros(rowCount);
+    if (value instanceof Value.Int64(long word)) {
+      return new PackedColumn(zeros, word, 1, 0, false, true);
+    }
+    FlatVector entry = type.createVector();
+    entry.appendValue(value);
+    return new DictionaryColumn(zeros, new Dictionary(entry, true));
   }
 
   /** Encodes the non-empty rows {@code [start, end)} for the cache, and reserves the result. */
   EncodedColumn encodeForCache(int start, int end) {
-    return reserveColumn(
-        staged.getEntries() instanceof Int64Vector numbers
-            ? encodeNumbers(numbers, start, end, true)
-            : encodeEntries(start, end));
-  }
-
-  /** Encodes all {@code rowCount} rows for a single scan, which does not repay any hashing. */
-  EncodedColumn encodeForStream(int rowCount) {
-    FlatVector entries = staged.getEntries();
-    if (entries instanceof Int64Vector numbers) {
-      return reserveColumn(encodeNumbers(numbers, 0, rowCount, false));
-    } else if (entries.getRowCount() == rowCount) {
-      return reserveColumn(new PlainColumn(entries));
-    }
-    CodeArray packed = new CodeArray(staged.getEntryIndexes(), rowCount, entries.getRowCount() - 1);
-    return reserveColumn(new DictionaryColumn(packed, new Dictionary(entries, false)));
-  }
-
-  private EncodedColumn encodeNumbers(Int64Vector numbers, int start, int end, boolean mayIntern) {
-    NumberPacker packer = new NumberPacker(numbers, start, end, codes);
-    if (type.isFloatingPoint()) {
-      PackedColumn packed = mayIntern ? packer.packDoubles() : null;
-      return packed != null ? packed : new PlainColumn(copyRows(numbers, start, end));
-    }
-    long minRange = Math.max(MIN_DICTIONARY_RANGE, (long) MIN_RANGE_PER_ROW * (end - start));
-    if (mayIntern
-        && type.isInteger()
-        && packer.getRange() > minRange
-        && (isKey || !packer.isSorted())
-        && internIntegers(numbers, start, end)) {
-      return createDictionaryColumn(end - start);
-    }
-    PackedColumn packed = packer.packIntegers();
-    return packed != null
-        ? packed
-        : new PlainColumn((Int64Vector) copyRows(numbers, start, end), packer.isSorted());
-  }
-
-  private boolean internIntegers(Int64Vector numbers, int start, int end) {
-    interner.reset(estimateDistinctCount(end - start));
-    int sampleEnd = Math.min(end, start + SAMPLE_ROW_COUNT);
-    interner.internRows(numbers, start, sampleEnd, codes, 0);
-    if (isSampleDistinct()) {
-      return false;
-    }
-    interner.internRows(numbers, sampleEnd, end, codes, sampleEnd - start);
-    return isKey || interner.getValues().getRowCount() <= MAX_DISTINCT_SHARE * (end - start);
-  }
-
-  private EncodedColumn encodeEntries(int start, int end) {
-    FlatVector entries = staged.getEntries();
     int[] entryIndexes = staged.getEntryIndexes();
-    interner.reset(Math.min(entries.getRowCount(), estimateDistinctCount(end - start)));
-    int row = start;
-    for (; row < end && (row - start != SAMPLE_ROW_COUNT || !isSampleDistinct()); row++) {
-      int entry = entryIndexes[row];
-      if (codesByEntry[entry] == 0) {
-        codesByEntry[entry] = interner.internRow(entries, entry) + 1;
-      }
-      codes[row - start] = codesByEntry[entry] - 1;
-    }
-    for (int visited = start; visited < row; visited++) {
-      codesByEntry[entryIndexes[visited]] = 0;
-    }
-    int distinctCount = interner.getValues().getRowCount();
-    double maxShare =
-        end - start < SAMPLE_ROW_COUNT ? MAX_DISTINCT_SMALL_SHARE : MAX_DISTINCT_SHARE;
-    if (row == end && (isKey || distinctCount <= Math.max(1, maxShare * (end - start)))) {
-      return createDictionaryColumn(end - start);
-    }
-    FlatVector values = type.createVector();
-    values.appendRows(entries, entryIndexes, start, end - start);
-    return new PlainColumn(values);
+    EncodedColumn column =
+        entryIndexes == null
+            ? encodeNumbers((Int64Vector) staged.getEntries(), start, end)
+            : encodeEntries(entryIndexes, start, end);
+    budget.reserve(column.getRetainedBytes());
+    return column;
   }
 
-  /** Sizes the table so that it seldom grows, and is still sparse in few cache lines. */
-  private static int estimateDistinctCount(int rowCount) {
-    return Math.min(
-        rowCount,
-        Math.max(INITIAL_DISTINCT_COUNT, Math.min(rowCount / 8, MAX_INITIAL_DISTINCT_COUNT)));
+  private EncodedColumn encodeNumbers(Int64Vector numbers, int start, int end) {
+    NumberPacker packer = new NumberPacker(numbers, start, end, codes);
+    PackedColumn packed = type.isFloatingPoint() ? packer.packDoubles() : packer.packIntegers();
+    if (packed != null) {
+      return packed;
+    }
+    Int64Vector copy = new Int64Vector();
+    copy.appendRange(numbers, start, end - start);
+    return type.isFloatingPoint() ? new PlainColumn(copy) : new PlainColumn(copy, packer.isSorted());
   }
 
-  private boolean isSampleDistinct() {
-    return !isKey
-        && interner.getValues().getRowCount() > MAX_DISTINCT_SAMPLE_SHARE * SAMPLE_ROW_COUNT;
-  }
-
-  private DictionaryColumn createDictionaryColumn(int rowCount) {
-    FlatVector entries = copyRows(interner.getValues(), 0, interner.getValues().getRowCount());
+  private EncodedColumn encodeEntries(int[] entryIndexes, int start, int end) {
+    int rowCount = end - start;
+    int usedCount = listUsedEntries(entryIndexes, start, rowCount);
+    int[] codesByPosition = internUsedEntries(usedCount, rowCount);
+    if (codesByPosition == null) {
+      FlatVector values = type.createVector();
+      values.appendRows(staged.getEntries(), entryIndexes, start, rowCount);
+      return values instanceof Int64Vector integers ? encodeNumbers(integers, 0, rowCount) : new PlainColumn(values);
+    }
+    FlatVector entries = type.createVector();
+    entries.appendRange(interner.getValues(), 0, interner.getValues().getRowCount());
+    if (entries.getRowCount() < usedCount) {
+      CodeArray.translateCodes(codes, rowCount, codesByPosition);
+    }
     return new DictionaryColumn(
         new CodeArray(codes, rowCount, entries.getRowCount() - 1),
         new Dictionary(entries, type.hasBitwiseEquality()));
   }
 
-  private FlatVector copyRows(FlatVector source, int start, int end) {
-    FlatVector copy = type.createVector();
-    copy.appendRange(source, start, end - start);
-    return copy;
+  /**
+   * Lists the entries of a segment's rows, sets each row's code to a position in that list, and
+   * returns its length. The loop has no branch, because new entries occur unpredictably.
+   */
+  private int listUsedEntries(int[] entryIndexes, int start, int rowCount) {
+    int[] positions = positionsByEntry;
+    int usedCount = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int entry = entryIndexes[start + row];
+      int newMask = (positions[entry] - 1) >> 31;
+      int position = positions[entry] | ((usedCount + 1) & newMask);
+      positions[entry] = position;
+      usedEntries[usedCount] = entry;
+      usedCount -= newMask;
+      codes[row] = position - 1;
+    }
+    for (int position = 0; position < usedCount; position++) {
+      positions[usedEntries[position]] = 0;
+    }
+    return usedCount;
   }
 
-  private EncodedColumn reserveColumn(EncodedColumn column) {
-    budget.reserve(column.getRetainedBytes());
-    return column;
+  /** Returns the code of each used entry, or null if too few values repeat for a dictionary. */
+  private int @Nullable [] internUsedEntries(int usedCount, int rowCount) {
+    int[] codesByPosition = new int[usedCount];
+    int sampleCount = Math.min(usedCount, SAMPLE_ROW_COUNT);
+    interner.reset(Math.min(usedCount, MAX_INITIAL_DISTINCT_COUNT));
+    interner.internRows(staged.getEntries(), usedEntries, 0, sampleCount, codesByPosition);
+    boolean isSampleDistinct =
+        codes[Math.min(rowCount, SAMPLE_ROW_COUNT) - 1] > MAX_DISTINCT_SAMPLE_SHARE * SAMPLE_ROW_COUNT
+            && interner.getValues().getRowCount() > MAX_DISTINCT_SAMPLE_SHARE * SAMPLE_ROW_COUNT;
+    if (isSampleDistinct && !isKey) {
+      return null;
+    }
+    interner.internRows(staged.getEntries(), usedEntries, sampleCount, usedCount, codesByPosition);
+    double maxShare = rowCount < SAMPLE_ROW_COUNT ? MAX_DISTINCT_SMALL_SHARE : MAX_DISTINCT_SHARE;
+    return isKey || interner.getValues().getRowCount() <= Math.max(1, maxShare * rowCount) ? codesByPosition : null;
   }
 }

@@ -24,25 +24,20 @@ final class DictionaryColumn extends EncodedColumn {
 
   /** Creates a column with a dictionary of its own. */
   DictionaryColumn(CodeArray codes, Dictionary dictionary) {
-    this(
-        codes,
-        0,
-        new DictionaryDomain(dictionary),
-        OVERHEAD_BYTES + dictionary.getValues().getRetainedBytes());
+    this.codes = codes;
+    this.firstCode = 0;
+    this.domain = new DictionaryDomain(dictionary);
+    this.meanValueBytes = getMeanValueBytes(dictionary.getValues());
+    this.ownedBytes = OVERHEAD_BYTES + dictionary.getValues().getRetainedBytes();
   }
 
   /** Creates a column whose stored codes are offsets from {@code firstCode} in a shared domain. */
-  DictionaryColumn(CodeArray codes, int firstCode, DictionaryDomain domain) {
-    this(codes, firstCode, domain, 0);
-  }
-
-  private DictionaryColumn(
-      CodeArray codes, int firstCode, DictionaryDomain domain, long ownedBytes) {
+  DictionaryColumn(CodeArray codes, int firstCode, DictionaryDomain domain, int meanValueBytes) {
     this.codes = codes;
     this.firstCode = firstCode;
     this.domain = domain;
-    this.ownedBytes = ownedBytes;
-    this.meanValueBytes = getMeanValueBytes(getEntries());
+    this.meanValueBytes = meanValueBytes;
+    this.ownedBytes = 0;
   }
 
   @Override

@@ -20,8 +20,12 @@ public final class DictionaryDomain {
 
   private static final int MAX_ENTRIES_PER_ADOPTED_ROW = 64;
   private static final int MAX_MEAN_VALUE_BYTES = 128;
+ private static final int[] NO_HASHES = {};
 
   private volatile Dictionary dictionary;
+
+  /** The hash of each entry if those are strings, which cost more to hash again than to store. */
+  private volatile int[] storedHashes = NO_HASHES;
 
   /** Creates an empty domain. */
   public DictionaryDomain(Layout layout) {
@@ -56,7 +60,7 @@ public final class DictionaryDomain {
   }
 
   public long getRetainedBytes() {
-    return dictionary.getValues().getRetainedBytes();
+    return dictionary.getValues().getRetainedBytes() + (long) Integer.BYTES * storedHashes.length;
   }
 
   /**
@@ -70,29 +74,28 @@ public final class DictionaryDomain {
     FlatVector known = dictionary.getValues();
 
     FlatVector extended = known;
-    CodeArray codes;
-    int firstCode;
+    int[] extendedHashes = storedHashes;
+    EncodedColumn adopted;
     try (ScopedBudget scratch = new ScopedBudget(budget)) {
-      scratch.reserve(
-          2L * Integer.BYTES * (rowCount + entries.getRowCount()) + known.getRetainedBytes());
-      // The table is built on the column's entries, so the domain needs no index between loads.
-      int[] domainCodes = ValueInterner.matchValues(entries, known, scratch);
+      scratch.reserve(3L * Integer.BYTES * (rowCount + entries.getRowCount()) + 2 * getRetainedBytes());
+      int[] hashes = ValueInterner.hashValues(entries);
+      int[] knownHashes = known instanceof BytesVector ? storedHashes : ValueInterner.hashValues(known);
+      // The table is built on the column's entries, so the domain needs none between loads.
+      int[] domainCodes = ValueInterner.matchValues(entries, hashes, known, knownHashes, scratch);
       int[] newEntries = assignNewCodes(domainCodes, known);
       if (newEntries.length > 0) {
         extended = extendEntries(known, entries, newEntries);
+        extendedHashes = known instanceof BytesVector ? extendHashes(knownHashes, hashes, newEntries) : NO_HASHES;
       }
-      firstCode = Arrays.stream(domainCodes).min().orElseThrow();
-      codes = translateCodes(local.getCodes(), rowCount, domainCodes, firstCode);
+      adopted = translateColumn(local, rowCount, domainCodes, newEntries.length == domainCodes.length);
     }
     budget.reserve(
-        extended.getRetainedBytes()
-            - known.getRetainedBytes()
-            + EncodedColumn.OVERHEAD_BYTES
-            + codes.getRetainedBytes());
+        extended.getRetainedBytes() + (long) Integer.BYTES * extendedHashes.length - getRetainedBytes() + adopted.getRetainedBytes());
     if (extended != known) {
       dictionary = new Dictionary(extended, true);
+      storedHashes = extendedHashes;
     }
-    return new DictionaryColumn(codes, firstCode, this);
+    return adopted;
   }
 
   Dictionary getDictionary() {
@@ -128,13 +131,31 @@ public final class DictionaryDomain {
     return extended;
   }
 
-  private static CodeArray translateCodes(
-      CodeArray local, int rowCount, int[] domainCodes, int firstCode) {
-    int[] codes = local.copyCodes(rowCount);
-    for (int row = 0; row < rowCount; row++) {
-      codes[row] = domainCodes[codes[row]] - firstCode;
+  private static int[] extendHashes(int[] knownHashes, int[] hashes, int[] newEntries) {
+    int[] extended = Arrays.copyOf(knownHashes, knownHashes.length + newEntries.length);
+    for (int index = 0; index < newEntries.length; index++) {
+      extended[knownHashes.length + index] = hashes[newEntries[index]];
     }
-    return new CodeArray(
-        codes, rowCount, Arrays.stream(domainCodes).max().orElseThrow() - firstCode);
+    return extended;
+  }
+
+  /** Entries that are all new keep their order, so their codes only gain an offset. */
+  private EncodedColumn translateColumn(DictionaryColumn local, int rowCount, int[] domainCodes, boolean areAllNew) {
+ int meanValueBytes = local.getMeanValueBytes();
+    if (areAllNew) {
+      return new DictionaryColumn(local.getCodes(), domainCodes[0], this, meanValueBytes);
+    }
+    int firstCode = Integer.MAX_VALUE;
+    int lastCode = 0;
+    for (int code : domainCodes) {
+      firstCode = Math.min(firstCode, code);
+      lastCode = Math.max(lastCode, code);
+    }
+    for (int entry = 0; entry < domainCodes.length; entry++) {
+      domainCodes[entry] -= firstCode;
+    }
+    int[] codes = local.getCodes().copyCodes(rowCount);
+    CodeArray.translateCodes(codes, rowCount, domainCodes);
+    return new DictionaryColumn(new CodeArray(codes, rowCount, lastCode - firstCode), firstCode, this, meanValueBytes);
   }
 }

@@ -33,11 +33,6 @@ final class NumberPacker {
     measureRange();
   }
 
-  /** Returns the maximum minus the minimum, or the largest long if that overflows. */
-  long getRange() {
-    return max - min < 0 ? Long.MAX_VALUE : max - min;
-  }
-
   boolean isSorted() {
     int row = start + 1;
     while (row < end && values[row - 1] <= values[row]) {
@@ -48,7 +43,7 @@ final class NumberPacker {
 
   /** Packs integers as multiples of their common step, or returns null if they are too wide. */
   @Nullable PackedColumn packIntegers() {
-    long range = getRange();
+    long range = max - min < 0 ? Long.MAX_VALUE : max - min;
     long step = range > 0xFF && range < MAX_EXACT_INTEGER ? findSampleStep() : 1;
     if (step > 1 && range / step <= MAX_VALUE_CODE && computeStepCodes(step)) {
       return createColumn(min, step, (int) (range / step), false);

@@ -1,5 +1,6 @@
 package io.sluice.storage.segment;
 
+import io.sluice.columnar.Layout;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.storage.source.RowGroupIndex;
@@ -101,9 +102,9 @@ public final class RowGroupStream implements AutoCloseable {
       EncodedColumn[] columns = new EncodedColumn[cursors.length];
       for (int position = 0; position < columns.length; position++) {
         DataType type = index.getLayout().getType(columnIndexes[position]);
-        StagedColumn staged = new StagedColumn(type, cursors[position], placement, scratch);
+        StagedColumn staged = new StagedColumn(type, type.getLayout() != Layout.INT64, cursors[position], placement, scratch);
         columns[position] =
-            new ColumnEncoder(type, staged, rowCount, false, scratch).encodeForStream(rowCount);
+            ColumnEncoder.encodeForStream(type, staged, rowCount);
       }
       return new Chunk(rowCount, columns);
     }

@@ -1,5 +1,7 @@
 package io.sluice.storage.segment;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
@@ -18,36 +20,33 @@ record RowPlacement(int[] sourceRows, int[] destinations, int rowCount, boolean 
   /** Source rows are ordered through a table if they fill at least one in this many entries. */
   private static final int MAX_TABLE_SPARSITY = 4;
 
+  /** Runs of consecutive source rows are sorted instead of rows if they average this length. */
+  private static final int MIN_SORTED_RUN_LENGTH = 32;
+
+  private record Run(int sourceRow, int destination, int length) {}
+
   /** Places ascending {@code sourceRows} in their own order. */
   static RowPlacement placeInOrder(int[] sourceRows, int rowCount, MemoryBudget budget) {
     budget.reserve((long) Integer.BYTES * rowCount);
     int[] destinations = new int[rowCount];
-    for (int index = 0; index < rowCount; index++) {
-      destinations[index] = index;
-    }
+    fillAscending(destinations, 0, 0, rowCount);
     return new RowPlacement(sourceRows, destinations, rowCount, true);
   }
 
   /** Places the rows of {@code segments} one segment after another. */
   static RowPlacement placeSegments(List<SourceRows> segments, MemoryBudget budget) {
     int rowCount = segments.stream().mapToInt(SourceRows::getRowCount).sum();
-    budget.reserve((long) Integer.BYTES * rowCount);
-    int[] sourceRows = new int[rowCount];
+    if (segments.stream().mapToLong(SourceRows::countRuns).sum() <= rowCount / MIN_SORTED_RUN_LENGTH) {
+      return placeRuns(segments, rowCount, budget);
+    }
+    budget.reserve((long) Integer.BYTES * rowCount); int[] sourceRows = new int[rowCount];
     int offset = 0;
     for (SourceRows segment : segments) {
       segment.expandInto(sourceRows, offset);
       offset += segment.getRowCount();
     }
-    RowPlacement inOrder = placeInOrder(sourceRows, rowCount, budget);
-    int ascendingCount = 1;
-    while (ascendingCount < rowCount
-        && sourceRows[ascendingCount - 1] < sourceRows[ascendingCount]) {
-      ascendingCount++;
-    }
-    if (ascendingCount >= rowCount) {
-      return inOrder;
-    }
-    RowPlacement placement = new RowPlacement(sourceRows, inOrder.destinations, rowCount, false);
+    int[] destinations = placeInOrder(sourceRows, rowCount, budget).destinations;
+    RowPlacement placement = new RowPlacement(sourceRows, destinations, rowCount, false);
     IntSummaryStatistics range = Arrays.stream(sourceRows).summaryStatistics();
     try (ScopedBudget sortBudget = new ScopedBudget(budget)) {
       if (range.getMax() - range.getMin() < (long) MAX_TABLE_SPARSITY * rowCount) {
@@ -58,6 +57,38 @@ record RowPlacement(int[] sourceRows, int[] destinations, int rowCount, boolean 
       }
     }
     return placement;
+  }
+
+  private static RowPlacement placeRuns(List<SourceRows> segments, int rowCount, MemoryBudget budget) {
+    budget.reserve(2L * Integer.BYTES * rowCount);
+    List<Run> runs = new ArrayList<>();
+    int[] nextDestination = {0};
+    for (SourceRows segment : segments) {
+      segment.visitRuns(
+          (firstRow, length) -> {
+            runs.add(new Run(firstRow, nextDestination[0], length));
+            nextDestination[0] += length;
+          });
+    }
+    runs.sort(Comparator.comparingInt(Run::sourceRow));
+    int[] sourceRows = new int[rowCount];
+    int[] destinations = new int[rowCount];
+    boolean isInOrder = true;
+    int offset = 0;
+    for (Run run : runs) {
+      isInOrder &= run.destination() == offset;
+      fillAscending(sourceRows, offset, run.sourceRow(), run.length());
+      fillAscending(destinations, offset, run.destination(), run.length());
+      offset += run.length();
+    }
+    return new RowPlacement(sourceRows, destinations, rowCount, isInOrder);
+  }
+
+  /** Writes {@code length} consecutive numbers from {@code first} to {@code target}. */
+  static void fillAscending(int[] target, int offset, int first, int length) {
+    for (int index = 0; index < length; index++) {
+      target[offset + index] = first + index;
+    }
   }
 
   /** Returns the row groups that hold the source rows. */

@@ -1,5 +1,6 @@
 package io.sluice.storage.segment;
 
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Value;
@@ -32,12 +33,19 @@ public final class SegmentBuilder {
   private List<SourceRows> placedSegments = List.of();
   private @Nullable RowPlacement placement;
 
+  /** The times by which the last located segments were sorted, kept so as not to decode them again. */
+  private @Nullable StagedColumn sortedTimes;
+
+  private List<SourceRows> timedSegments = List.of();
+  private final ScopedBudget timeBudget;
+
   public SegmentBuilder(SourceData data, MemoryBudget budget) {
     this.data = data;
     this.index = data.getIndex();
     this.layout = index.getLayout();
     this.budget = budget;
     this.placementBudget = new ScopedBudget(budget);
+ this.timeBudget = new ScopedBudget(budget);
   }
 
   /**
@@ -63,8 +71,8 @@ public final class SegmentBuilder {
         budget.reserve(segments.getLast().getRetainedBytes());
       }
     }
-    return segments;
-  }
+    timedSegments = segments.stream().filter(segment -> segment.getRowCount() > 0).toList();
+ return segments; }
 
   /**
    * Encodes one column of each of the non-empty {@code segments}.
@@ -73,25 +81,44 @@ public final class SegmentBuilder {
    */
   public List<EncodedColumn> buildColumns(
       List<SourceRows> segments, int columnIndex, boolean isKey) {
-    if (placement == null || !segments.equals(placedSegments)) {
-      placementBudget.close();
-      placement = RowPlacement.placeSegments(segments, placementBudget);
-      placedSegments = segments;
-    }
+    
     List<EncodedColumn> columns = new ArrayList<>(segments.size());
     try (ScopedBudget scratch = new ScopedBudget(budget)) {
-      StagedColumn staged = stageColumn(columnIndex, placement, scratch);
+      boolean isTime = columnIndex == layout.timeColumnIndex();
+      StagedColumn staged =
+          isTime && sortedTimes != null && segments.equals(timedSegments)
+              ? sortedTimes
+              : stageColumn(columnIndex, placeSegments(segments), scratch);
       int maxRowCount = segments.stream().mapToInt(SourceRows::getRowCount).max().orElse(0);
       ColumnEncoder encoder =
           new ColumnEncoder(layout.getType(columnIndex), staged, maxRowCount, isKey, scratch);
       int start = 0;
       for (SourceRows segment : segments) {
         columns.add(encoder.encodeForCache(start, start + segment.getRowCount()));
-        start += segment.getRowCount();
+        start += segment.getRowCount(); }
+      if (isTime) {
+        sortedTimes = null;
+        timeBudget.close();
       }
     }
     budget.reserve(columns.stream().mapToLong(EncodedColumn::getRetainedBytes).sum());
     return columns;
+  }
+
+  /** Encodes the tenant column of a segment that has only {@code tenant}, without reading it. */
+  public EncodedColumn buildTenantColumn(Value tenant, int rowCount) {
+    EncodedColumn column = ColumnEncoder.encodeConstant(layout.getType(layout.tenantColumnIndex()), tenant, rowCount);
+    budget.reserve(column.getRetainedBytes());
+    return column;
+  }
+
+  private RowPlacement placeSegments(List<SourceRows> segments) {
+    if (placement == null || !segments.equals(placedSegments)) {
+      placementBudget.close();
+      placement = RowPlacement.placeSegments(segments, placementBudget);
+      placedSegments = segments;
+    }
+    return placement;
   }
 
   private RowCollector collectRows(
@@ -158,7 +185,9 @@ public final class SegmentBuilder {
     }
     if (layout.timeColumnIndex() >= 0) {
       RowPlacement grouped = new RowPlacement(sourceRows, destinations, rowCount, false);
-      StagedColumn staged = stageColumn(layout.timeColumnIndex(), grouped, scratch);
+      StagedColumn staged = stageColumn(layout.timeColumnIndex(), grouped, timeBudget);
+      // The sort moves no NULL flags.
+      sortedTimes = staged.getEntries().mayHaveNulls() ? null : staged;
       long[] times = ((Int64Vector) staged.getEntries()).getValues();
       for (int slot = 0; slot + 1 < offsets.length; slot++) {
         TimeSorter.sortRows(times, rows, offsets[slot], offsets[slot + 1], scratch);
@@ -171,7 +200,9 @@ public final class SegmentBuilder {
     try (SourceReader reader = data.createReader(scratch)) {
       reader.announceReads(rows.findRowGroups(index), columnIndex);
       SetCursor cursor = new SetCursor(reader, index, columnIndex);
-      return new StagedColumn(layout.getType(columnIndex), cursor, rows, scratch);
+      DataType type = layout.getType(columnIndex);
+      boolean isIndexed = ColumnEncoder.mayUseDictionary(type, index.getSummary(columnIndex).bounds());
+      return new StagedColumn(type, isIndexed, cursor, rows, scratch);
     }
   }
 }

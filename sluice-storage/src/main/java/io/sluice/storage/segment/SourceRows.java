@@ -60,18 +60,32 @@ public final class SourceRows {
     return (long) Integer.BYTES * entries.length;
   }
 
+  /** Receives runs of consecutive source rows. */
+  @FunctionalInterface
+  interface RunVisitor {
+    void visitRun(int firstRow, int length);
+  }
+
+  /** Returns how many runs {@link #visitRuns} reports. */
+  int countRuns() {
+    return entries.length == rowCount ? rowCount : entries.length / 2;
+  }
+
+  void visitRuns(RunVisitor visitor) {
+    int step = entries.length == rowCount ? 1 : 2;
+    for (int index = 0; index < entries.length; index += step) {
+      visitor.visitRun(entries[index], step == 1 ? 1 : entries[index + 1]);
+    }
+  }
+
   void expandInto(int[] target, int offset) {
     if (entries.length == rowCount) {
       System.arraycopy(entries, 0, target, offset, rowCount);
       return;
     }
     for (int run = 0; run < entries.length; run += 2) {
-      int firstRow = entries[run];
-      int length = entries[run + 1];
-      for (int index = 0; index < length; index++) {
-        target[offset + index] = firstRow + index;
-      }
-      offset += length;
+      RowPlacement.fillAscending(target, offset, entries[run], entries[run + 1]);
+      offset += entries[run + 1];
     }
   }
 }

@@ -55,7 +55,8 @@ final class TenantCursor {
     if (tenants instanceof DictionaryVector encoded) {
       translateCodes(encoded);
     } else {
-      interner.internRows((FlatVector) tenants, 0, tenants.getRowCount(), codes, 0);
+      Arrays.setAll(codes, row -> row);
+      interner.internRows((FlatVector) tenants, codes, 0, tenants.getRowCount(), codes);
     }
     return tenants.getRowCount();
   }

@@ -11,7 +11,7 @@ final class TimeSorter {
 
   private TimeSorter() {}
 
-  /** Sorts {@code rows[start, end)} by {@code times[start, end)}, which it may overwrite. */
+  /** Sorts {@code times[start, end)}, and {@code rows[start, end)} with them. */
   static void sortRows(long[] times, int[] rows, int start, int end, MemoryBudget parentBudget) {
     long min = Long.MAX_VALUE;
     long max = Long.MIN_VALUE;
@@ -41,7 +41,8 @@ final class TimeSorter {
         nextKeys = spareKeys;
         nextValues = spareValues;
       }
-      System.arraycopy(values, 0, rows, start, count);
+      System.arraycopy(keys, 0, times, start, count);
+ System.arraycopy(values, 0, rows, start, count);
     }
   }
 

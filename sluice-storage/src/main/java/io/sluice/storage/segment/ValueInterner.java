@@ -21,7 +21,7 @@ final class ValueInterner {
   private static final int HASH_BATCH_SIZE = 256;
 
   private final ScopedBudget budget;
-  private final int[] hashes = new int[HASH_BATCH_SIZE];
+  private final int[] batchHashes = new int[HASH_BATCH_SIZE];
   private FlatVector values;
 
   /** Each slot is 0, or the upper half of a hash above a code plus one. */
@@ -47,46 +47,33 @@ final class ValueInterner {
 
   /**
    * For each of the {@code distinctValues}, returns the row of {@code others} that has the same
-   * value, or -1. Rows are tested in batches against a bitmap of hashes, which fits in a smaller
-   * CPU cache than the table does, and only the survivors are looked up.
+   * value, or -1. The hashes of both come from {@link #hashValues}. Rows are first tested against a
+   * bitmap, which fits in a smaller CPU cache than the table does.
    */
-  static int[] matchValues(FlatVector distinctValues, FlatVector others, MemoryBudget budget) {
-    int[] matches = new int[distinctValues.getRowCount()];
+  static int[] matchValues(
+      FlatVector distinctValues, int[] hashes, FlatVector others, int[] otherHashes, MemoryBudget budget) {
+    int[] matches = new int[hashes.length];
     Arrays.fill(matches, -1);
-    if (others.getRowCount() == 0) {
-      return matches;
-    }
-    ValueInterner interner = new ValueInterner(distinctValues.getLayout(), budget);
-    interner.reset(matches.length);
-    interner.values = distinctValues;
-    long[] bitmap = new long[interner.slotCount / SLOTS_PER_BITMAP_WORD];
-    int wordMask = bitmap.length - 1;
-    int[] hashes = interner.hashes;
-    for (int start = 0; start < matches.length; start += hashes.length) {
-      int count = hashRows(distinctValues, start, matches.length, hashes);
-      for (int index = 0; index < count; index++) {
-        bitmap[hashes[index] & wordMask] |= 1L << (hashes[index] >>> BITMAP_BIT_SHIFT);
-        interner.placeSlot(createSlot(hashes[index], start + index));
-      }
-    }
-    int[] candidates = new int[hashes.length];
-    for (int start = 0; start < others.getRowCount(); start += hashes.length) {
-      int count = hashRows(others, start, others.getRowCount(), hashes);
-      int candidateCount = 0;
-      for (int index = 0; index < count; index++) {
-        candidates[candidateCount] = index;
-        candidateCount +=
-            (int) (bitmap[hashes[index] & wordMask] >>> (hashes[index] >>> BITMAP_BIT_SHIFT)) & 1;
-      }
-      for (int position = 0; position < candidateCount; position++) {
-        int index = candidates[position];
-        long slot = interner.slots[interner.findSlotIndex(others, start + index, hashes[index])];
-        if (slot != 0) {
-          matches[(int) slot - 1] = start + index;
-        }
+    if (otherHashes.length > 0) {
+      ValueInterner interner = new ValueInterner(distinctValues.getLayout(), budget);
+      interner.reset(hashes.length);
+      interner.values = distinctValues;
+      long[] bitmap = interner.indexHashes(hashes);
+      int[] candidates = interner.batchHashes;
+      for (int start = 0; start < otherHashes.length; start += candidates.length) {
+        int count = selectCandidates(bitmap, otherHashes, start, candidates);
+        interner.matchRows(others, otherHashes, candidates, count, matches);
       }
     }
     return matches;
+  }
+
+  static int[] hashValues(FlatVector source) {
+    int[] hashes = new int[source.getRowCount()];
+    for (int row = 0; row < hashes.length; row++) {
+      hashes[row] = hashRow(source, row);
+    }
+    return hashes;
   }
 
   /** Returns the values, by code. */
@@ -98,12 +85,46 @@ final class ValueInterner {
     return internRow(source, row, hashRow(source, row));
   }
 
-  /** Writes the codes of rows {@code [start, end)} to {@code codes} from {@code offset}. */
-  void internRows(FlatVector source, int start, int end, int[] codes, int offset) {
-    for (int first = start; first < end; first += hashes.length) {
-      int count = hashRows(source, first, end, hashes);
-      for (int index = 0; index < count; index++) {
-        codes[offset + first - start + index] = internRow(source, first + index, hashes[index]);
+  /** Sets {@code codes[i]} to the code of row {@code rows[i]}, for {@code i} in {@code [start, end)}. */
+  void internRows(FlatVector source, int[] rows, int start, int end, int[] codes) {
+    for (int first = start; first < end; first += batchHashes.length) {
+      internBatch(source, rows, first, Math.min(batchHashes.length, end - first), codes);
+    }
+  }
+
+  /** Hashes first and probes afterwards, so that the probes' cache misses overlap. */
+  private void internBatch(FlatVector source, int[] rows, int first, int count, int[] codes) {
+    for (int index = 0; index < count; index++) {
+      batchHashes[index] = hashRow(source, rows[first + index]);
+    }
+    for (int index = 0; index < count; index++) {
+      codes[first + index] = internRow(source, rows[first + index], batchHashes[index]);
+    }
+  }
+
+  private long[] indexHashes(int[] hashes) {
+    long[] bitmap = new long[slotCount / SLOTS_PER_BITMAP_WORD];
+    for (int code = 0; code < hashes.length; code++) {
+      bitmap[hashes[code] & (bitmap.length - 1)] |= 1L << (hashes[code] >>> BITMAP_BIT_SHIFT);
+      placeSlot(createSlot(hashes[code], code));
+    }
+    return bitmap;
+  }
+
+  private static int selectCandidates(long[] bitmap, int[] hashes, int start, int[] candidates) {
+    int count = 0;
+    for (int row = start, end = Math.min(hashes.length, start + candidates.length); row < end; row++) {
+      candidates[count] = row;
+      count += (int) (bitmap[hashes[row] & (bitmap.length - 1)] >>> (hashes[row] >>> BITMAP_BIT_SHIFT)) & 1;
+    }
+    return count;
+  }
+
+  private void matchRows(FlatVector source, int[] hashes, int[] rows, int count, int[] matches) {
+    for (int index = 0; index < count; index++) {
+      long slot = slots[findSlotIndex(source, rows[index], hashes[rows[index]])];
+      if (slot != 0) {
+        matches[(int) slot - 1] = rows[index];
       }
     }
   }
@@ -209,24 +230,6 @@ final class ValueInterner {
 
   private static long createSlot(int hash, int code) {
     return ((long) hash << Integer.SIZE) | (code + 1);
-  }
-
-  /**
-   * Hashes as many of rows {@code [start, end)} as {@code hashes} holds, and returns that count.
-   */
-  private static int hashRows(FlatVector source, int start, int end, int[] hashes) {
-    int count = Math.min(hashes.length, end - start);
-    if (source instanceof Int64Vector longs && !longs.mayHaveNulls()) {
-      long[] words = longs.getValues();
-      for (int index = 0; index < count; index++) {
-        hashes[index] = (int) (VectorHasher.hashLong(words[start + index]) >>> Integer.SIZE);
-      }
-    } else {
-      for (int index = 0; index < count; index++) {
-        hashes[index] = hashRow(source, start + index);
-      }
-    }
-    return count;
   }
 
   private static int hashRow(FlatVector source, int row) {
