@@ -64,7 +64,10 @@ public final class WorkerRing {
     return owners;
   }
 
-  /** Returns the tenant buckets of which each worker is the first or the second owner. */
+  /**
+   * Returns the tenant buckets of which each worker is the first owner. Workers load those ahead of
+   * their queries. A second owner loads on demand: loading for both doubles the time to warm up.
+   */
   Map<Member, BitSet> assignBuckets() {
     Map<Member, BitSet> buckets = new HashMap<>();
     for (Member worker : workers) {
@@ -72,9 +75,7 @@ public final class WorkerRing {
     }
     for (int bucket = 0; bucket < TenantBuckets.COUNT && workers.length > 0; bucket++) {
       Owners owners = findOwners(TenantBuckets.getPlacementKey(bucket));
-      for (int index : List.of(owners.firstIndex, owners.secondIndex)) {
-        Objects.requireNonNull(buckets.get(workers[index])).set(bucket);
-      }
+      Objects.requireNonNull(buckets.get(workers[owners.firstIndex])).set(bucket);
     }
     return buckets;
   }

@@ -34,6 +34,12 @@ public final class QueryPlacer {
   /** A key gets this many times the owners that its share of the work would fill. */
   private static final double OWNER_SLACK = 2;
 
+  /**
+   * A key that makes up less than this part of one worker's work stays on its first owner. Moving
+   * it would hardly balance the load, and the other worker would have to decode its data first.
+   */
+  private static final double MIN_REPLICATED_LOAD = 0.05;
+
   /** The owners beyond the first two whose load is compared, for each query. */
   private static final int SAMPLED_OWNER_COUNT = 3;
 
@@ -104,7 +110,9 @@ public final class QueryPlacer {
         true);
   }
 
-  /** Returns the first owner if it has a free thread, and otherwise the least loaded owner. */
+  /**
+   * Returns the least loaded owner of a hot key whose first owner is busy, else the first owner.
+   */
   private Member chooseOwner(PrunedQuery query, WorkerRing ring, long randomBits) {
     int workerCount = ring.getWorkerCount();
     if (workerCount == 1) {
@@ -117,7 +125,7 @@ public final class QueryPlacer {
     double share = keyLoad.recordWork(key, Placement.ATTEMPT_COST_ROWS + query.estimatedRowCount());
     WorkerRing.Owners owners = ring.findOwners(key);
     Member chosen = ring.getWorker(owners.firstIndex());
-    if (chosen.hasFreeThread()) {
+    if (chosen.hasFreeThread() || share * workerCount < MIN_REPLICATED_LOAD) {
       return chosen;
     }
     chosen = chooseLessLoaded(chosen, ring.getWorker(owners.secondIndex()));

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * Renews a session's lease and asks for a {@link StatusMessage}.
  *
  * @param opensSession whether the session is new, so that nothing was sent in it yet
- * @param ownedBuckets the tenant buckets of which the node is the first or second owner, or null if
- *     they are unchanged; nobody may modify the set
+ * @param ownedBuckets the tenant buckets of which the node is the first owner, or null if they are
+ *     unchanged; nobody may modify the set
  */
 public record ProbeMessage(
     long sessionId,

@@ -26,11 +26,11 @@ class MembershipTest {
   }
 
   @Test
-  void assignsEachBucketToTwoWorkers() {
+  void assignsEachBucketToOneWorker() {
     assertThat(
             new WorkerRing(workers)
                 .assignBuckets().values().stream().mapToInt(BitSet::cardinality).sum())
-        .isEqualTo(2 * TenantBuckets.COUNT);
+        .isEqualTo(TenantBuckets.COUNT);
   }
 
   @Test

@@ -1,20 +1,20 @@
 package io.sluice.storage.cache;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.io.IoExecutor;
+import io.sluice.storage.segment.TenantDirectory;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
-import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.sluice.runtime.io.IoExecutor;
-import io.sluice.runtime.error.QueryException;
-import io.sluice.storage.segment.TenantDirectory;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Loads the requested columns of one source set for all owned tenants, in the background and into
  * free memory. It loads one group for each I/O operation, so that reads for queries run between
- * them. Columns that are requested during a pass join it, and a further pass adds them to the groups
- * that came before. Thread-safe.
+ * them. Columns that are requested during a pass join it, and a further pass adds them to the
+ * groups that came before. Thread-safe.
  */
 final class CacheFiller {
   private static final Logger LOGGER = LoggerFactory.getLogger(CacheFiller.class);
@@ -40,7 +40,9 @@ final class CacheFiller {
 
   void requestColumns(int[] columnIndexes) {
     synchronized (this) {
-      Arrays.stream(columnIndexes).forEach(columns::set);
+      for (int columnIndex : columnIndexes) {
+        columns.set(columnIndex);
+      }
       isPassRequested = true;
       if (isRunning) {
         return;
@@ -77,7 +79,8 @@ final class CacheFiller {
       return;
     }
     SegmentGroup planned = groups.element();
-    SegmentGroup group = new SegmentGroup(set, planned.keys(), getColumnIndexes(), planned.rowCount());
+    SegmentGroup group =
+        new SegmentGroup(set, planned.keys(), getColumnIndexes(), planned.rowCount());
     LoadOutcome outcome =
         cache.hasFreeBytes(group.estimatePeakBytes())
             ? cache.loadGroup(group, false, () -> scheduleStep(groups))

@@ -1,8 +1,7 @@
 package io.sluice.storage.cache;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 import static java.util.Objects.requireNonNull;
+
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.TenantDirectory;
 import io.sluice.storage.source.RowGroupIndex;
@@ -11,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An opened source set and its cached segments, each of which pins it. Thread-safe. */
@@ -24,7 +25,7 @@ public final class CachedSet extends CacheItem {
   private final List<ColumnFamily> families;
   private final Consumer<CachedSet> onEviction;
   private final AtomicIntegerArray missCounts;
- private final AtomicReference<@Nullable CacheFiller> filler = new AtomicReference<>();
+  private final AtomicReference<@Nullable CacheFiller> filler = new AtomicReference<>();
 
   CachedSet(long id, SourceData data, List<ColumnFamily> families, Consumer<CachedSet> onEviction) {
     this.id = id;

@@ -1,6 +1,5 @@
 package io.sluice.storage.cache;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -21,6 +20,7 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -75,8 +75,10 @@ public final class DiskTier {
 
   /** Returns whether the segment's file lists all of {@code columnIndexes}. */
   boolean hasColumns(CachedSet set, SegmentKey key, int[] columnIndexes) {
-    int derivedColumn = key instanceof SegmentKey.Tenant ? set.getIndex().getLayout().tenantColumnIndex() : -1;
-    int[] storedColumns = Arrays.stream(columnIndexes).filter(column -> column != derivedColumn).toArray();
+    int derivedColumn =
+        key instanceof SegmentKey.Tenant ? set.getIndex().getLayout().tenantColumnIndex() : -1;
+    int[] storedColumns =
+        Arrays.stream(columnIndexes).filter(column -> column != derivedColumn).toArray();
     String name = getFileName(set, key);
     try {
       return files.asMap().containsKey(name)

@@ -1,7 +1,7 @@
 package io.sluice.storage.cache;
 
-import io.sluice.columnar.Value;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.SegmentBuilder;
@@ -103,8 +103,11 @@ final class GroupLoad {
     for (Segment segment : segments.values()) {
       if (segment.hasColumn(columnIndex)) {
         continue;
-      } else if (columnIndex == set.getIndex().getLayout().tenantColumnIndex() && segment.getKey() instanceof SegmentKey.Tenant(Value tenant)) {
-        addColumn(segment, columnIndex, builder.buildTenantColumn(tenant, segment.getRowCount()), false);
+      }
+      if (columnIndex == set.getIndex().getLayout().tenantColumnIndex()
+          && segment.getKey() instanceof SegmentKey.Tenant(Value tenant)) {
+        addColumn(
+            segment, columnIndex, builder.buildTenantColumn(tenant, segment.getRowCount()), false);
       } else {
         EncodedColumn stored =
             readPart(

@@ -11,24 +11,18 @@ import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.SourceData;
 import io.sluice.storage.source.SourceSet;
 import io.sluice.storage.source.TenantBuckets;
-import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The segments in one worker's memory. Thread-safe. Methods that block say so. */
 public final class SegmentCache {
   /** All running loads together use at most one part in this many of the pool. */
   private static final int LOAD_CAPACITY_DIVISOR = 4;
-
-  
 
   private final FooterCache footers;
   private final @Nullable DiskTier diskTier;
@@ -182,5 +176,4 @@ public final class SegmentCache {
   private ColumnFamily getFamily(Column column) {
     return families.computeIfAbsent(column, _ -> new ColumnFamily(column.type(), queue));
   }
-
 }

@@ -39,7 +39,9 @@ final class MissResolver {
   /** After this many tenants have missed a column of a clustered set, all others are loaded. */
   private static final int MISSES_BEFORE_FILL = 3;
 
-  /** Misses that continue start another fill: memory may have become free, or tenants have moved. */
+  /**
+   * Misses that continue start another fill: memory may have become free, or tenants have moved.
+   */
   private static final int MISSES_BETWEEN_FILLS = 256;
 
   /** An unclustered set up to this size is loaded on the first miss. */
@@ -125,7 +127,8 @@ final class MissResolver {
    */
   private List<ColdTask> planClusteredTenants(List<SegmentRequest> requests) {
     int[] missCounts = Arrays.stream(columnIndexes).map(set::recordMiss).toArray();
-    if (Arrays.stream(missCounts).anyMatch(count -> count % MISSES_BETWEEN_FILLS == MISSES_BEFORE_FILL)) {
+    if (Arrays.stream(missCounts)
+        .anyMatch(count -> count % MISSES_BETWEEN_FILLS == MISSES_BEFORE_FILL)) {
       cache.startFill(set, columnIndexes);
     }
     List<SegmentKey> keys = listKeys(requests);
@@ -138,7 +141,8 @@ final class MissResolver {
         return createLoads(groups, located);
       }
     }
-    long rowCount = SegmentBuilder.findRowGroups(index, keys).stream().map(index::getRowCount).sum();
+    long rowCount =
+        SegmentBuilder.findRowGroups(index, keys).stream().map(index::getRowCount).sum();
     return List.of(createLoad(new SegmentGroup(set, keys, columnIndexes, rowCount), requests));
   }
 
@@ -165,20 +169,28 @@ final class MissResolver {
         return createLoads(groups, located);
       }
     }
-    return createLoads(cache.planGroups(set, directory, entry -> keys.contains(entry.key()), columnIndexes), located);
+    return createLoads(
+        cache.planGroups(set, directory, entry -> keys.contains(entry.key()), columnIndexes),
+        located);
   }
 
   /** Returns the groups of owned tenants that hold the segments of {@code located}. */
-  private List<SegmentGroup> planNeighborGroups(List<SegmentRequest> located, TenantDirectory directory) {
+  private List<SegmentGroup> planNeighborGroups(
+      List<SegmentRequest> located, TenantDirectory directory) {
     Set<SegmentKey> keys = Set.copyOf(listKeys(located));
     return cache
-        .planGroups(set, directory, entry -> keys.contains(entry.key()) || cache.isOwned(entry), columnIndexes)
+        .planGroups(
+            set,
+            directory,
+            entry -> keys.contains(entry.key()) || cache.isOwned(entry),
+            columnIndexes)
         .stream()
         .filter(group -> !Collections.disjoint(keys, group.keys()))
         .toList();
   }
 
-  private static List<SegmentRequest> relocateRequests(List<SegmentRequest> requests, TenantDirectory directory) {
+  private static List<SegmentRequest> relocateRequests(
+      List<SegmentRequest> requests, TenantDirectory directory) {
     return requests.stream().map(request -> request.relocate(directory)).toList();
   }
 

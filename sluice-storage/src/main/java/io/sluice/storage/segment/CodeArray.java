@@ -35,7 +35,9 @@ final class CodeArray {
     return new CodeArray(NO_INTS, count, 0);
   }
 
-  /** Replaces each of the first {@code count} of {@code codes} with its element of {@code table}. */
+  /**
+   * Replaces each of the first {@code count} of {@code codes} with its element of {@code table}.
+   */
   static void translateCodes(int[] codes, int count, int[] table) {
     for (int row = 0; row < count; row++) {
       codes[row] = table[codes[row]];

@@ -1,14 +1,15 @@
 package io.sluice.storage.segment;
 
-import io.sluice.storage.source.ColumnBounds;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
+import io.sluice.columnar.Value;
+import io.sluice.storage.source.ColumnBounds;
 import io.sluice.storage.store.MemoryBudget;
 import org.jspecify.annotations.Nullable;
-import io.sluice.columnar.Value;
+
 /** Chooses and builds the encoding of each segment's rows of one staged column. */
 final class ColumnEncoder {
   /** A dictionary is abandoned above this many distinct values per row. */
@@ -23,7 +24,9 @@ final class ColumnEncoder {
   private static final double MAX_DISTINCT_SAMPLE_SHARE = 0.97;
   private static final int MAX_INITIAL_DISTINCT_COUNT = 16 * 1024;
 
-  /** Operators index arrays directly by integers of a smaller range, so those need no dictionary. */
+  /**
+   * Operators index arrays directly by integers of a smaller range, so those need no dictionary.
+   */
   private static final long MIN_DICTIONARY_RANGE = 1 << 26;
 
   private final DataType type;
@@ -40,7 +43,8 @@ final class ColumnEncoder {
   private final int[] positionsByEntry;
 
   /** Creates an encoder of segments with at most {@code maxRowCount} rows. */
-  ColumnEncoder(DataType type, StagedColumn staged, int maxRowCount, boolean isKey, MemoryBudget budget) {
+  ColumnEncoder(
+      DataType type, StagedColumn staged, int maxRowCount, boolean isKey, MemoryBudget budget) {
     int entryCount = staged.getEntryIndexes() == null ? 0 : staged.getEntries().getRowCount();
     int maxUsedCount = Math.min(maxRowCount, entryCount) + 1;
     budget.reserve((long) Integer.BYTES * (maxRowCount + entryCount + 2L * maxUsedCount));
@@ -54,13 +58,16 @@ final class ColumnEncoder {
     this.positionsByEntry = new int[entryCount];
   }
 
-  /** Returns whether a column with the set-wide {@code bounds} is staged as entries for the cache. */
+  /**
+   * Returns whether a column with the set-wide {@code bounds} is staged as entries for the cache.
+   */
   static boolean mayUseDictionary(DataType type, ColumnBounds bounds) {
     if (!type.isInteger()) {
       return type.getLayout() != Layout.INT64;
     }
     return !bounds.isKnown(0)
-        || (double) bounds.getMaxes().getValue(0).toLong() - (double) bounds.getMins().getValue(0).toLong()
+        || (double) bounds.getMaxes().getValue(0).toLong()
+                - (double) bounds.getMins().getValue(0).toLong()
             > MIN_DICTIONARY_RANGE;
   }
 
@@ -107,7 +114,9 @@ final class ColumnEncoder {
     }
     Int64Vector copy = new Int64Vector();
     copy.appendRange(numbers, start, end - start);
-    return type.isFloatingPoint() ? new PlainColumn(copy) : new PlainColumn(copy, packer.isSorted());
+    return type.isFloatingPoint()
+        ? new PlainColumn(copy)
+        : new PlainColumn(copy, packer.isSorted());
   }
 
   private EncodedColumn encodeEntries(int[] entryIndexes, int start, int end) {
@@ -117,7 +126,9 @@ final class ColumnEncoder {
     if (codesByPosition == null) {
       FlatVector values = type.createVector();
       values.appendRows(staged.getEntries(), entryIndexes, start, rowCount);
-      return values instanceof Int64Vector integers ? encodeNumbers(integers, 0, rowCount) : new PlainColumn(values);
+      return values instanceof Int64Vector integers
+          ? encodeNumbers(integers, 0, rowCount)
+          : new PlainColumn(values);
     }
     FlatVector entries = type.createVector();
     entries.appendRange(interner.getValues(), 0, interner.getValues().getRowCount());
@@ -158,13 +169,16 @@ final class ColumnEncoder {
     interner.reset(Math.min(usedCount, MAX_INITIAL_DISTINCT_COUNT));
     interner.internRows(staged.getEntries(), usedEntries, 0, sampleCount, codesByPosition);
     boolean isSampleDistinct =
-        codes[Math.min(rowCount, SAMPLE_ROW_COUNT) - 1] > MAX_DISTINCT_SAMPLE_SHARE * SAMPLE_ROW_COUNT
+        codes[Math.min(rowCount, SAMPLE_ROW_COUNT) - 1]
+                > MAX_DISTINCT_SAMPLE_SHARE * SAMPLE_ROW_COUNT
             && interner.getValues().getRowCount() > MAX_DISTINCT_SAMPLE_SHARE * SAMPLE_ROW_COUNT;
     if (isSampleDistinct && !isKey) {
       return null;
     }
     interner.internRows(staged.getEntries(), usedEntries, sampleCount, usedCount, codesByPosition);
     double maxShare = rowCount < SAMPLE_ROW_COUNT ? MAX_DISTINCT_SMALL_SHARE : MAX_DISTINCT_SHARE;
-    return isKey || interner.getValues().getRowCount() <= Math.max(1, maxShare * rowCount) ? codesByPosition : null;
+    return isKey || interner.getValues().getRowCount() <= Math.max(1, maxShare * rowCount)
+        ? codesByPosition
+        : null;
   }
 }

@@ -20,7 +20,7 @@ public final class DictionaryDomain {
 
   private static final int MAX_ENTRIES_PER_ADOPTED_ROW = 64;
   private static final int MAX_MEAN_VALUE_BYTES = 128;
- private static final int[] NO_HASHES = {};
+  private static final int[] NO_HASHES = {};
 
   private volatile Dictionary dictionary;
 
@@ -77,20 +77,29 @@ public final class DictionaryDomain {
     int[] extendedHashes = storedHashes;
     EncodedColumn adopted;
     try (ScopedBudget scratch = new ScopedBudget(budget)) {
-      scratch.reserve(3L * Integer.BYTES * (rowCount + entries.getRowCount()) + 2 * getRetainedBytes());
+      scratch.reserve(
+          3L * Integer.BYTES * (rowCount + entries.getRowCount()) + 2 * getRetainedBytes());
       int[] hashes = ValueInterner.hashValues(entries);
-      int[] knownHashes = known instanceof BytesVector ? storedHashes : ValueInterner.hashValues(known);
+      int[] knownHashes =
+          known instanceof BytesVector ? storedHashes : ValueInterner.hashValues(known);
       // The table is built on the column's entries, so the domain needs none between loads.
       int[] domainCodes = ValueInterner.matchValues(entries, hashes, known, knownHashes, scratch);
       int[] newEntries = assignNewCodes(domainCodes, known);
       if (newEntries.length > 0) {
         extended = extendEntries(known, entries, newEntries);
-        extendedHashes = known instanceof BytesVector ? extendHashes(knownHashes, hashes, newEntries) : NO_HASHES;
+        extendedHashes =
+            known instanceof BytesVector
+                ? extendHashes(knownHashes, hashes, newEntries)
+                : NO_HASHES;
       }
-      adopted = translateColumn(local, rowCount, domainCodes, newEntries.length == domainCodes.length);
+      adopted =
+          translateColumn(local, rowCount, domainCodes, newEntries.length == domainCodes.length);
     }
     budget.reserve(
-        extended.getRetainedBytes() + (long) Integer.BYTES * extendedHashes.length - getRetainedBytes() + adopted.getRetainedBytes());
+        extended.getRetainedBytes()
+            + (long) Integer.BYTES * extendedHashes.length
+            - getRetainedBytes()
+            + adopted.getRetainedBytes());
     if (extended != known) {
       dictionary = new Dictionary(extended, true);
       storedHashes = extendedHashes;
@@ -140,8 +149,9 @@ public final class DictionaryDomain {
   }
 
   /** Entries that are all new keep their order, so their codes only gain an offset. */
-  private EncodedColumn translateColumn(DictionaryColumn local, int rowCount, int[] domainCodes, boolean areAllNew) {
- int meanValueBytes = local.getMeanValueBytes();
+  private EncodedColumn translateColumn(
+      DictionaryColumn local, int rowCount, int[] domainCodes, boolean areAllNew) {
+    int meanValueBytes = local.getMeanValueBytes();
     if (areAllNew) {
       return new DictionaryColumn(local.getCodes(), domainCodes[0], this, meanValueBytes);
     }
@@ -156,6 +166,7 @@ public final class DictionaryDomain {
     }
     int[] codes = local.getCodes().copyCodes(rowCount);
     CodeArray.translateCodes(codes, rowCount, domainCodes);
-    return new DictionaryColumn(new CodeArray(codes, rowCount, lastCode - firstCode), firstCode, this, meanValueBytes);
+    return new DictionaryColumn(
+        new CodeArray(codes, rowCount, lastCode - firstCode), firstCode, this, meanValueBytes);
   }
 }

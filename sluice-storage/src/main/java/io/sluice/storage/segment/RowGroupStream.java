@@ -1,7 +1,7 @@
 package io.sluice.storage.segment;
 
-import io.sluice.columnar.Layout;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Layout;
 import io.sluice.columnar.Value;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.SourceData;
@@ -102,9 +102,10 @@ public final class RowGroupStream implements AutoCloseable {
       EncodedColumn[] columns = new EncodedColumn[cursors.length];
       for (int position = 0; position < columns.length; position++) {
         DataType type = index.getLayout().getType(columnIndexes[position]);
-        StagedColumn staged = new StagedColumn(type, type.getLayout() != Layout.INT64, cursors[position], placement, scratch);
-        columns[position] =
-            ColumnEncoder.encodeForStream(type, staged, rowCount);
+        StagedColumn staged =
+            new StagedColumn(
+                type, type.getLayout() != Layout.INT64, cursors[position], placement, scratch);
+        columns[position] = ColumnEncoder.encodeForStream(type, staged, rowCount);
       }
       return new Chunk(rowCount, columns);
     }

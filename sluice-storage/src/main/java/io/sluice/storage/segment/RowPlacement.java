@@ -1,12 +1,12 @@
 package io.sluice.storage.segment;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 
@@ -36,10 +36,12 @@ record RowPlacement(int[] sourceRows, int[] destinations, int rowCount, boolean 
   /** Places the rows of {@code segments} one segment after another. */
   static RowPlacement placeSegments(List<SourceRows> segments, MemoryBudget budget) {
     int rowCount = segments.stream().mapToInt(SourceRows::getRowCount).sum();
-    if (segments.stream().mapToLong(SourceRows::countRuns).sum() <= rowCount / MIN_SORTED_RUN_LENGTH) {
+    if (segments.stream().mapToLong(SourceRows::countRuns).sum()
+        <= rowCount / MIN_SORTED_RUN_LENGTH) {
       return placeRuns(segments, rowCount, budget);
     }
-    budget.reserve((long) Integer.BYTES * rowCount); int[] sourceRows = new int[rowCount];
+    budget.reserve((long) Integer.BYTES * rowCount);
+    int[] sourceRows = new int[rowCount];
     int offset = 0;
     for (SourceRows segment : segments) {
       segment.expandInto(sourceRows, offset);
@@ -59,16 +61,16 @@ record RowPlacement(int[] sourceRows, int[] destinations, int rowCount, boolean 
     return placement;
   }
 
-  private static RowPlacement placeRuns(List<SourceRows> segments, int rowCount, MemoryBudget budget) {
+  private static RowPlacement placeRuns(
+      List<SourceRows> segments, int rowCount, MemoryBudget budget) {
     budget.reserve(2L * Integer.BYTES * rowCount);
     List<Run> runs = new ArrayList<>();
     int[] nextDestination = {0};
     for (SourceRows segment : segments) {
-      segment.visitRuns(
-          (firstRow, length) -> {
-            runs.add(new Run(firstRow, nextDestination[0], length));
-            nextDestination[0] += length;
-          });
+      segment.visitRuns((firstRow, length) -> {
+        runs.add(new Run(firstRow, nextDestination[0], length));
+        nextDestination[0] += length;
+      });
     }
     runs.sort(Comparator.comparingInt(Run::sourceRow));
     int[] sourceRows = new int[rowCount];

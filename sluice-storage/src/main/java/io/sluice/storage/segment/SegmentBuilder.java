@@ -33,7 +33,9 @@ public final class SegmentBuilder {
   private List<SourceRows> placedSegments = List.of();
   private @Nullable RowPlacement placement;
 
-  /** The times by which the last located segments were sorted, kept so as not to decode them again. */
+  /**
+   * The times by which the last located segments were sorted, kept so as not to decode them again.
+   */
   private @Nullable StagedColumn sortedTimes;
 
   private List<SourceRows> timedSegments = List.of();
@@ -45,7 +47,7 @@ public final class SegmentBuilder {
     this.layout = index.getLayout();
     this.budget = budget;
     this.placementBudget = new ScopedBudget(budget);
- this.timeBudget = new ScopedBudget(budget);
+    this.timeBudget = new ScopedBudget(budget);
   }
 
   /**
@@ -72,7 +74,8 @@ public final class SegmentBuilder {
       }
     }
     timedSegments = segments.stream().filter(segment -> segment.getRowCount() > 0).toList();
- return segments; }
+    return segments;
+  }
 
   /**
    * Encodes one column of each of the non-empty {@code segments}.
@@ -81,7 +84,7 @@ public final class SegmentBuilder {
    */
   public List<EncodedColumn> buildColumns(
       List<SourceRows> segments, int columnIndex, boolean isKey) {
-    
+
     List<EncodedColumn> columns = new ArrayList<>(segments.size());
     try (ScopedBudget scratch = new ScopedBudget(budget)) {
       boolean isTime = columnIndex == layout.timeColumnIndex();
@@ -95,7 +98,8 @@ public final class SegmentBuilder {
       int start = 0;
       for (SourceRows segment : segments) {
         columns.add(encoder.encodeForCache(start, start + segment.getRowCount()));
-        start += segment.getRowCount(); }
+        start += segment.getRowCount();
+      }
       if (isTime) {
         sortedTimes = null;
         timeBudget.close();
@@ -107,7 +111,8 @@ public final class SegmentBuilder {
 
   /** Encodes the tenant column of a segment that has only {@code tenant}, without reading it. */
   public EncodedColumn buildTenantColumn(Value tenant, int rowCount) {
-    EncodedColumn column = ColumnEncoder.encodeConstant(layout.getType(layout.tenantColumnIndex()), tenant, rowCount);
+    EncodedColumn column =
+        ColumnEncoder.encodeConstant(layout.getType(layout.tenantColumnIndex()), tenant, rowCount);
     budget.reserve(column.getRetainedBytes());
     return column;
   }
@@ -201,7 +206,8 @@ public final class SegmentBuilder {
       reader.announceReads(rows.findRowGroups(index), columnIndex);
       SetCursor cursor = new SetCursor(reader, index, columnIndex);
       DataType type = layout.getType(columnIndex);
-      boolean isIndexed = ColumnEncoder.mayUseDictionary(type, index.getSummary(columnIndex).bounds());
+      boolean isIndexed =
+          ColumnEncoder.mayUseDictionary(type, index.getSummary(columnIndex).bounds());
       return new StagedColumn(type, isIndexed, cursor, rows, scratch);
     }
   }

@@ -1,18 +1,19 @@
 package io.sluice.storage.segment;
 
-import java.util.Arrays;
 import io.sluice.columnar.BytesVector;
-import io.sluice.storage.parquet.ColumnCursor;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
-import java.util.stream.IntStream;
+import io.sluice.storage.parquet.ColumnCursor;
 import io.sluice.storage.store.MemoryBudget;
-import org.jspecify.annotations.Nullable;
 import io.sluice.storage.store.ScopedBudget;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The decoded values of one column for the rows of a load, in the order of their segments. Values
  * are stored either by row, or as a list of entries and an index into it for each row. The second
@@ -48,7 +49,12 @@ final class StagedColumn {
    *
    * @param isIndexed whether to store entries; required unless the values have 64 bits
    */
-  StagedColumn(DataType type, boolean isIndexed, SetCursor cursor, RowPlacement placement, MemoryBudget budget) {
+  StagedColumn(
+      DataType type,
+      boolean isIndexed,
+      SetCursor cursor,
+      RowPlacement placement,
+      MemoryBudget budget) {
     int rowCount = placement.rowCount();
     budget.reserve((isIndexed ? Integer.BYTES : Long.BYTES + 1L) * rowCount);
     this.placement = placement;
@@ -99,15 +105,22 @@ final class StagedColumn {
     return sourceRows[index] - sourceRows[start] + 1;
   }
 
-  /** Stages the expected rows of {@code chunk}, which begins at {@code start}; returns their count. */
+  /**
+   * Stages the expected rows of {@code chunk}, which begins at {@code start}; returns their count.
+   */
   private int stageChunk(ColumnVector chunk, int start) {
     int count = collectOffsets(start, chunk.getRowCount());
     if (entryIndexes != null) {
       stageEntries(chunk, count, start, entryIndexes);
     } else if (chunk instanceof DictionaryVector encoded) {
-      scatterWords((Int64Vector) encoded.getDictionary().getValues(), selectCodes(encoded, count), count, start);
+      scatterWords(
+          (Int64Vector) encoded.getDictionary().getValues(),
+          selectCodes(encoded, count),
+          count,
+          start);
     } else if (placement.isInOrder() && offsets == ALL_OFFSETS && !chunk.mayHaveNulls()) {
-      System.arraycopy(((Int64Vector) chunk).getValues(), 0, ((Int64Vector) entries).getValues(), start, count);
+      System.arraycopy(
+          ((Int64Vector) chunk).getValues(), 0, ((Int64Vector) entries).getValues(), start, count);
     } else {
       scatterWords((Int64Vector) chunk, offsets, count, start);
     }
@@ -149,8 +162,10 @@ final class StagedColumn {
     for (int index = 0; index < count; index++) {
       targetValues[destinations[start + index]] = sourceValues[indexes[index]];
     }
-    if (source.mayHaveNulls() && (entries.mayHaveNulls() || hasAnyFlag(source.getNulls(), indexes, count))) {
-      scatterFlags(source.getNulls(), indexes, count, destinations, start, entries.getWritableNulls());
+    if (source.mayHaveNulls()
+        && (entries.mayHaveNulls() || hasAnyFlag(source.getNulls(), indexes, count))) {
+      scatterFlags(
+          source.getNulls(), indexes, count, destinations, start, entries.getWritableNulls());
     }
   }
 
@@ -162,7 +177,8 @@ final class StagedColumn {
     return hasFlag;
   }
 
-  private static void scatterFlags(boolean[] flags, int[] indexes, int count, int[] destinations, int start, boolean[] target) {
+  private static void scatterFlags(
+      boolean[] flags, int[] indexes, int count, int[] destinations, int start, boolean[] target) {
     for (int index = 0; index < count; index++) {
       target[destinations[start + index]] = flags[indexes[index]];
     }
@@ -184,7 +200,8 @@ final class StagedColumn {
     entryBudget.reserveAtLeast(entries.getRetainedBytes() * 3 / 2);
   }
 
-  private static void scatterIndexes(int[] codes, int firstEntry, int count, int[] destinations, int start, int[] target) {
+  private static void scatterIndexes(
+      int[] codes, int firstEntry, int count, int[] destinations, int start, int[] target) {
     for (int index = 0; index < count; index++) {
       target[destinations[start + index]] = firstEntry + codes[index];
     }
@@ -192,7 +209,8 @@ final class StagedColumn {
 
   private boolean tryCopyDictionary(Dictionary next) {
     if (dictionary != next
-        && entries.getRowCount() + next.getEntryCount() <= (long) MAX_ENTRIES_PER_ROW * placement.rowCount()) {
+        && entries.getRowCount() + next.getEntryCount()
+            <= (long) MAX_ENTRIES_PER_ROW * placement.rowCount()) {
       dictionary = next;
       dictionaryStart = entries.getRowCount();
       entries.appendRange(next.getValues(), 0, next.getEntryCount());

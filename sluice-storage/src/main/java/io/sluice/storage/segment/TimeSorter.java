@@ -42,7 +42,7 @@ final class TimeSorter {
         nextValues = spareValues;
       }
       System.arraycopy(keys, 0, times, start, count);
- System.arraycopy(values, 0, rows, start, count);
+      System.arraycopy(values, 0, rows, start, count);
     }
   }
 

@@ -51,7 +51,11 @@ final class ValueInterner {
    * bitmap, which fits in a smaller CPU cache than the table does.
    */
   static int[] matchValues(
-      FlatVector distinctValues, int[] hashes, FlatVector others, int[] otherHashes, MemoryBudget budget) {
+      FlatVector distinctValues,
+      int[] hashes,
+      FlatVector others,
+      int[] otherHashes,
+      MemoryBudget budget) {
     int[] matches = new int[hashes.length];
     Arrays.fill(matches, -1);
     if (otherHashes.length > 0) {
@@ -85,7 +89,10 @@ final class ValueInterner {
     return internRow(source, row, hashRow(source, row));
   }
 
-  /** Sets {@code codes[i]} to the code of row {@code rows[i]}, for {@code i} in {@code [start, end)}. */
+  /**
+   * Sets {@code codes[i]} to the code of row {@code rows[i]}, for {@code i} in {@code [start,
+   * end)}.
+   */
   void internRows(FlatVector source, int[] rows, int start, int end, int[] codes) {
     for (int first = start; first < end; first += batchHashes.length) {
       internBatch(source, rows, first, Math.min(batchHashes.length, end - first), codes);
@@ -113,9 +120,13 @@ final class ValueInterner {
 
   private static int selectCandidates(long[] bitmap, int[] hashes, int start, int[] candidates) {
     int count = 0;
-    for (int row = start, end = Math.min(hashes.length, start + candidates.length); row < end; row++) {
+    for (int row = start, end = Math.min(hashes.length, start + candidates.length);
+        row < end;
+        row++) {
       candidates[count] = row;
-      count += (int) (bitmap[hashes[row] & (bitmap.length - 1)] >>> (hashes[row] >>> BITMAP_BIT_SHIFT)) & 1;
+      count +=
+          (int) (bitmap[hashes[row] & (bitmap.length - 1)] >>> (hashes[row] >>> BITMAP_BIT_SHIFT))
+              & 1;
     }
     return count;
   }
