@@ -13,6 +13,7 @@ public final class JvmOptions {
   /** Below this heap size the serial collector's pauses are short, and it needs no side tables. */
   private static final long SERIAL_COLLECTOR_HEAP_BYTES = 512 * ByteSize.MEBIBYTE;
 
+  private static final long MAX_REGION_BYTES = 32 * ByteSize.MEBIBYTE;
   private static final long YOUNG_BYTES_PER_THREAD = 256 * ByteSize.MEBIBYTE;
 
   /** The system property in which {@code bin/sluice} names the directory that holds lib/. */
@@ -81,6 +82,9 @@ public final class JvmOptions {
           "-XX:MaxNewSize="
               + Math.min(
                   layout.heapBytes() / 4, YOUNG_BYTES_PER_THREAD * Math.clamp(threadCount, 2, 16)),
+          // An array above half a region occupies whole regions, which the pool does not count.
+          "-XX:G1HeapRegionSize="
+              + Math.min(Long.highestOneBit(layout.heapBytes() / 128), MAX_REGION_BYTES),
           "-XX:MaxGCPauseMillis=20",
           "-XX:ParallelGCThreads=" + Math.max(2, threadCount),
           "-XX:+UseTransparentHugePages",
