@@ -1,6 +1,7 @@
 package io.sluice.runtime.io;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.runtime.scheduler.KernelScheduling;
 import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.scheduler.TaskGroup;
 import java.util.ArrayDeque;
@@ -67,6 +68,7 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
   }
 
   private void runOperations() {
+    KernelScheduling.lowerPriority();
     try {
       boolean open = true;
       while (open) {

@@ -6,12 +6,13 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Hints to the kernel's scheduler. They need no privilege, and do nothing on systems other than
- * Linux 6.12 or later on x86-64 or AArch64.
+ * Linux on x86-64 or AArch64.
  */
 public final class KernelScheduling {
   private static final Logger LOGGER = LoggerFactory.getLogger(KernelScheduling.class);
@@ -19,16 +20,38 @@ public final class KernelScheduling {
   /** The least slice that Linux accepts. */
   private static final long SHORT_SLICE_NANOS = 100_000;
 
+  /** Leaves a thread a tenth of a core that another thread also wants. */
+  private static final int NICE_INCREMENT = 10;
+
+  private static final int MAX_NICE = 19;
   private static final int ATTRIBUTES_BYTES = 48;
+  private static final int NICE_OFFSET = 16;
   private static final int RUNTIME_OFFSET = 24;
 
   private KernelScheduling() {}
 
   /**
    * Lets the calling thread preempt busy threads when it wakes, instead of waiting for the end of
-   * their slice. Its share of the CPU does not change.
+   * their slice. Its share of the CPU does not change. Kernels before 6.12 ignore this.
    */
   public static void requestShortSlice() {
+    updateAttributes(
+        attributes -> attributes.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, SHORT_SLICE_NANOS));
+  }
+
+  /**
+   * Makes the calling thread give way to the network threads. At equal priority, a network thread
+   * that has just run waits up to a timer tick behind a busy thread; see journal/isolation.md.
+   */
+  public static void lowerPriority() {
+    updateAttributes(attributes -> {
+      int nice = attributes.get(ValueLayout.JAVA_INT, NICE_OFFSET) + NICE_INCREMENT;
+      attributes.set(ValueLayout.JAVA_INT, NICE_OFFSET, Math.min(nice, MAX_NICE));
+    });
+  }
+
+  /** Applies {@code update} to the calling thread's {@code struct sched_attr}. */
+  private static void updateAttributes(Consumer<MemorySegment> update) {
     long setNumber =
         switch (System.getProperty("os.name") + "/" + System.getProperty("os.arch")) {
           case "Linux/amd64" -> 314;
@@ -45,12 +68,12 @@ public final class KernelScheduling {
       // value.
       if ((long) syscall.invokeExact(setNumber + 1, 0L, attributes, (long) ATTRIBUTES_BYTES, 0L)
           == 0) {
-        attributes.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, SHORT_SLICE_NANOS);
+        update.accept(attributes);
         long result = (long) syscall.invokeExact(setNumber, 0L, attributes, 0L, 0L);
         LOGGER.debug("sched_setattr returned result={}", result);
       }
     } catch (Throwable failure) {
-      LOGGER.debug("Could not request a short slice", failure);
+      LOGGER.debug("Could not set the thread's scheduling attributes", failure);
     }
   }
 

@@ -86,6 +86,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
 
     @Override
     public void run() {
+      KernelScheduling.lowerPriority();
       long elapsedNanos = 0;
       boolean requeue = false;
       while (!closed) {
