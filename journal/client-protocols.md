@@ -1,0 +1,61 @@
+# Client protocols
+
+A light query takes a few hundred microseconds, so the protocol's fixed cost matters. Thousands of
+clients may also stop reading, and must not exhaust a coordinator. Figures come from a shared
+32-core virtual machine with load averages of 10 to 45.
+
+## Design
+
+- The final stage encodes rows, and the coordinator copies bytes. A text DataRow's fields are exactly
+  the bytes that the checksum covers, so JSON and binary rows are derived from them.
+- Responses collect in a heap buffer until ReadyForQuery or the last JSON line. The last chunk
+  arrives together with the end marker, so a small result costs one hand-off and one write.
+- Only one slice of that buffer is in direct memory at a time, and slices shrink as connections grow.
+- HTTP requests use Netty's decoder. Responses are framed by hand, so that they share that buffer.
+
+## Fixed cost
+
+A small tenant's hourly counts through pgbench's extended protocol, on one node with one compute
+thread, as CPU time per query from the kernel's per-thread counters:
+
+| Clients | Network thread | Compute thread | Latency |
+|---|---|---|---|
+| 8 | 52 µs | 26 µs | |
+| 1 | 92 µs | 43 µs | 176 µs |
+
+With one client, sleeping and waking the two threads was 43% of the samples, and the `send` call 12%.
+Parse, which resolves types from the plan cache, was 3.4%, so I dropped the idea of deferring it to
+Execute. Another 8% was my mistake: the producer woke the network thread while it held the result
+stream's monitor, and the woken thread spun on it. It now wakes after releasing the monitor.
+
+Running a query's first quantum on the network thread would save both hand-offs. I did not try it:
+under load they are mostly amortized, and it would put query code outside the scheduler's control.
+
+## HTTP beside JDBC
+
+Median latency of the light mix with one client, on 20 million rows, in two alternating runs:
+
+| HTTP client | pgjdbc | HTTP |
+|---|---|---|
+| `java.net.http` | 0.63, 0.62 ms | 1.56, 1.52 ms |
+| Blocking, from HttpCore | 0.47, 0.60 ms | 0.57, 0.40 ms |
+
+The gap was in the client, so the benchmark now uses the blocking one.
+
+## Encoding
+
+Five columns (two bigints, a timestamp, a path and an integer) take 189 ns a row as text, 248 ns with
+binary numbers, and 260 ns as JSON, checksum included. I guessed that hashing each row right after
+writing it stalls on store forwarding, but hashing a whole chunk afterwards made no difference (178
+and 185 ns against 178). An export of 265,000 rows takes 130 ms in the server and 316 ms through
+pgjdbc, so the client is the limit and I left the encoder row by row.
+
+## Overload
+
+Connections beyond `--max-connections` are accepted only to be refused. My first version closed them
+unanswered beyond 256 of those, which is not an explicit refusal. Now the ports stop accepting, and
+the excess waits in the kernel.
+
+With `--memory 256MB`, 10,000 simultaneous clients got 1,048 identical results, 3,048 refusals with
+53000 and 5,904 with 53300, and nothing else. With 4,000 clients that sent `SELECT * FROM events` and
+read nothing, the coordinator's live heap was 69 MB and its peak resident memory 247 MB.

@@ -1,0 +1,85 @@
+# JVM options
+
+A node must keep resident memory under 1.1 times its cap plus 200 MB, pause briefly, reach full
+speed soon, and start cheaply enough that hundreds fit on a machine. All figures come from a 32-core
+virtual machine that other work shared, with load averages of 10 to 60. They are single runs unless
+several are listed, so trust counts and memory sizes more than times.
+
+## Dividing the cap
+
+The heap gets the cap, and the pool 75% of it. Three workers with `--memory 256MB` (limit 481 MB)
+ran four heavy and two light dashboard clients on 200 million rows with no error, and peaked at 392,
+399 and 392 MB. Native memory tracking showed 25 MB of metaspace, 21 MB of code and a 31 MB peak in
+compiler arenas. A 4 GB node peaked at 4,335 MB (limit 4,705), and a 1 GB node at 1,242 (limit 1,326).
+
+## Collector
+
+Light mix, 20 million rows, 4 GB, two threads, 15 s after 40 s of warm-up:
+
+| Collector | Compute time per query | Pauses | Median, longest |
+|---|---|---|---|
+| G1, 20 ms goal | 462 µs | 11 | 10.0, 17.1 ms |
+| Parallel, 256 MB young | 489 µs | 36 | 9.9, 17.9 ms |
+| ZGC | 606 µs | 6 | 0.3, 9.4 ms |
+
+The machine's load changed between these runs and C2 was still compiling, so they show only that
+nothing clearly beats G1. ZGC's pauses make it worth another look on a quiet machine.
+
+At 256 MB, with eight heavy clients on 20 million rows, one worker had:
+
+| Collector | Full collections | All pauses | Peak resident |
+|---|---|---|---|
+| Serial | 71, median 146 ms | 15.1 s | 395 MB |
+| G1 | 17, median 130 ms | 9.4 s | 400 MB |
+
+G1 pauses less, but I kept the serial collector up to 512 MB. G1 rounds each large array up to whole
+regions, the pool does not count that waste, and an exhausted heap ends the node.
+
+That waste is real. A 1 GB node with the default 1 MB regions and six heavy clients had up to 481
+humongous regions and repeated evacuation failures. With 8 MB regions it had at most 13 such regions
+(104 MB), and 67 marking cycles instead of 121. Regions are now 1/128 of the heap, at most 32 MB.
+
+## Young generation
+
+I expected a large young generation to be free. But G1 spreads it over up to 60% of the heap, and the
+first touch of a page is slow in a virtual machine: page zeroing was 11% of the I/O threads' samples
+in a cold start. First 40 s of the light mix, 8 GB, four threads, two runs each:
+
+| | System CPU time, of about 158 s in all | Peak resident | Best 5 s |
+|---|---|---|---|
+| Default | 39.4, 35.7 s | 6.8, 7.7 GB | 5,815, 6,675 queries/s |
+| `-XX:MaxNewSize=1g` | 15.3, 21.5 s | 3.2, 3.1 GB | 7,610, 7,439 queries/s |
+
+The young generation is now 256 MB per thread, at most 4 GB and a quarter of the heap.
+
+## Compilation
+
+C2 spends 33 s on 2,340 compilations in the first 30 s of the light mix, spread over all packages;
+the largest single method takes 7%. `-XX:InlineSmallCode=1000`, alone or with
+`-XX:FreqInlineSize=150 -XX:MaxInlineLevel=8`, changed the ramp by less than the noise. Not adopted.
+
+## Direct memory
+
+Netty's default adaptive allocator keeps chunks per thread and size class. With 32 network threads,
+64 clients and results of varied sizes it reached the 83 MB limit of a 1 GB node, and the failed task
+left its client waiting. The pooled allocator with 1 MB chunks sizes its arenas from the limit, and
+used 29 MB in the same test. An `Error` in a connection's task now closes that connection.
+
+## Start-up
+
+| Node without TLS, 96 MB | Ready after | First query | Private memory |
+|---|---|---|---|
+| No cache | 2.2 s | 0.88 s | 106 MB |
+| AOT cache | 1.2 s | 0.60 s | 96 MB |
+| And no relocation of the archive | 1.1 s | 0.60 s | 81 MB |
+| And without the Vector API's module | 1.0 s | 0.36 s | 67 MB |
+
+Scans need that module. Training takes 12 to 15 s, more than a few starts save, so only
+`--profile small` and `bin/sluice aot-cache` create the cache. It holds no method profiles: the
+training queries are tiny, and I did not measure what theirs would do.
+
+With TLS a small worker took 6.4 s of CPU time to start and join. Netty initializes Bouncy Castle
+whenever it is on the class path, where it was only to generate certificates; with keytool instead,
+the start took 4.8 s. Netty also passes each key through an in-memory PKCS #12 store with 10,000
+PBKDF2 rounds; with one round, 3.6 s. Ten times higher compile thresholds saved another 12%, and I
+left them out because they delay full speed. Forty small workers started and joined over TLS in 11 s.
