@@ -1,0 +1,36 @@
+# Source sets, refresh, S3, Iceberg and the disk tier
+
+These choices were made by reasoning and checked for correctness. Where no figure is given, none was measured.
+
+## Splits describe themselves
+
+A worker could keep its own catalog and receive only an id. Then a query would depend on two nodes listing the same files at the same
+time. Instead a source set is a serialized list of files, and its id is the hash of that list, so any worker can serve any snapshot.
+Files are identified by size and footer hash. Modification times would reject identical copies on separate machines.
+
+## Stable grouping of files
+
+Filling sets greedily from the first file moves every boundary when retention deletes the oldest file, and rebuilds a 16-million-row
+set for each appended file. Boundaries therefore depend on a hash of the file name, and the files after the last boundary are grouped
+again at a quarter of the size. `SourceSetPlannerTest` checks both: deleting 137 of 20,000 files changes under an eighth of the sets,
+and an append regroups fewer than 30 files on average.
+
+## Half-written or corrupt
+
+A file without a footer must not break queries while it is written, and must never be skipped if it is truncated. The bytes are the
+same in both cases, so history decides: the file is left out only if it appeared or changed in the last 60 s and was never readable.
+
+## Iceberg deletes are applied below the segment builder
+
+Masks in the scan would keep segments valid across delete commits, but every scan would pay for them. Applying deletes where row
+groups are read leaves everything above unchanged. The cost is that a new delete file rebuilds the segments of its source set.
+
+## The disk tier holds segments, not Parquet blocks
+
+A cache of raw blocks is simpler, but does nothing for local files in arrival order, where reloading one tenant decodes the whole set.
+Local data is written only once memory has been full. Otherwise every cluster would write a second copy of its data and never read it.
+
+## Not built
+
+- Shipping decoded rows between workers. With files in arrival order, each of N workers decodes every row group.
+- Listing by change notification, and footers from Iceberg manifests. A coordinator reads every footer once.
