@@ -19,6 +19,9 @@ import picocli.CommandLine.Option;
 /** Shows Sluice at work on generated data, through the same commands that a user would run. */
 @Command(name = "demo", description = "Runs checked dashboard queries on a local cluster.")
 public final class DemoCommand implements Callable<Integer> {
+  /** The JVMs of a new cluster compile their code during the first seconds of load. */
+  private static final int WARMUP_FACTOR = 4;
+
   private static final String SAMPLE_QUERY =
       """
       SELECT tenant_id, count(*) AS event_count, count(DISTINCT user_id) AS user_count
@@ -34,7 +37,9 @@ public final class DemoCommand implements Callable<Integer> {
   @Option(names = "--directory", description = "Holds the sample data and the cluster's state.")
   Path directory = Path.of(".sluice");
 
-  @Option(names = "--duration", description = "Seconds of mixed load.")
+  @Option(
+      names = "--duration",
+      description = "Timed seconds of mixed load, after four times as many of warm-up.")
   double loadSeconds = 5;
 
   @Override
@@ -92,21 +97,24 @@ public final class DemoCommand implements Callable<Integer> {
       return false;
     }
 
-    printStep(4, "Running every dashboard query, and comparing it with DuckDB on the same files");
-    if (!runBenchmark("verify", cluster, dataDirectory, "--repeat=3")) {
-      return false;
+    printStep(4, "Running four dashboard clients beside one that sends heavy queries");
+    try (LoadProgress _ =
+        new LoadProgress(cluster.getHttpUrl(), (WARMUP_FACTOR + 1) * loadSeconds)) {
+      if (!runBenchmark(
+          "run",
+          cluster,
+          dataDirectory,
+          "--clients=4",
+          "--heavy-clients=1",
+          "--warmup=" + WARMUP_FACTOR * loadSeconds,
+          "--duration=" + loadSeconds,
+          "--check-limit=100")) {
+        return false;
+      }
     }
 
-    printStep(5, "Running four dashboard clients beside one that sends heavy queries");
-    return runBenchmark(
-        "run",
-        cluster,
-        dataDirectory,
-        "--clients=4",
-        "--heavy-clients=1",
-        "--warmup=" + loadSeconds,
-        "--duration=" + loadSeconds,
-        "--check-limit=100");
+    printStep(5, "Comparing each query with DuckDB on the same files, summed over five tenants");
+    return runBenchmark("verify", cluster, dataDirectory, "--bindings=5");
   }
 
   private static boolean runBenchmark(
