@@ -173,6 +173,21 @@ class StatementPlannerTest {
   }
 
   @Test
+  void scansOnceForEqualReferences() {
+    String sql =
+        "WITH t AS (SELECT name, sum(amount) AS total FROM events GROUP BY 1) SELECT * FROM t a, t b WHERE ";
+    assertThat(
+            planStatement(sql + "a.total < b.total", UNRESTRICTED)
+                .plan()
+                .distributedPlan()
+                .listScans())
+        .hasSize(1);
+    assertThat(
+            planStatement(sql + "a.name = 'x'", UNRESTRICTED).plan().distributedPlan().listScans())
+        .hasSize(2);
+  }
+
+  @Test
   void extractsBackendSignals() {
     assertThat(planStatement("SELECT pg_cancel_backend(pg_backend_pid())", UNRESTRICTED).signal())
         .isEqualTo(new BackendSignal(42, false));

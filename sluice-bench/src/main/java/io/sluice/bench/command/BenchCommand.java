@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       SlowdownCommand.class,
       StallCommand.class,
       BurstCommand.class,
-      CancelCommand.class
+      CancelCommand.class,
+      FaultsCommand.class
     })
 public final class BenchCommand {}

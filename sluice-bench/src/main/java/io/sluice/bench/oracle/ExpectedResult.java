@@ -38,6 +38,11 @@ public final class ExpectedResult {
             .toList();
   }
 
+  /** Returns whether the statement has an ORDER BY clause. */
+  public boolean isOrdered() {
+    return !List.of().equals(ordering.keyColumns());
+  }
+
   /** Returns DuckDB's time to execute the statement and fetch its rows. */
   public long getElapsedNanos() {
     return elapsedNanos;
