@@ -58,6 +58,20 @@ C2 spends 33 s on 2,340 compilations in the first 30 s of the light mix, spread 
 the largest single method takes 7%. `-XX:InlineSmallCode=1000`, alone or with
 `-XX:FreqInlineSize=150 -XX:MaxInlineLevel=8`, changed the ramp by less than the noise. Not adopted.
 
+Each JVM compiles for itself, so a cluster on few cores starts slowly. With a coordinator, three
+workers and the load generator on two cores, one worker spent 9.5 s in C2 and 4.8 s on queries. Queries
+per second with four light clients and a heavy one on 2 million rows, from a cold start:
+
+| | 10 to 15 s | 25 to 30 s | 45 to 50 s |
+|---|---|---|---|
+| Default | 1 | 4 | 47 |
+| Ten times higher C2 thresholds | 2 | 4 | 68 |
+| Compiler threads at nice 6 | 5 | 67 | 162 |
+| C1 only | 71 | 395 | 399 |
+
+The demo therefore uses C1 alone below eight cores. Nodes keep the default: I did not measure how
+much a lower priority delays full speed on a busy machine, and C1 does not vectorize.
+
 ## Direct memory
 
 Netty's default adaptive allocator keeps chunks per thread and size class. With 32 network threads,

@@ -22,6 +22,8 @@ public final class DemoCommand implements Callable<Integer> {
   /** The JVMs of a new cluster compile their code during the first seconds of load. */
   private static final int WARMUP_FACTOR = 4;
 
+  private static final int MIN_CORE_COUNT_FOR_FULL_COMPILATION = 8;
+
   private static final String SAMPLE_QUERY =
       """
       SELECT tenant_id, count(*) AS event_count, count(DISTINCT user_id) AS user_count
@@ -58,6 +60,7 @@ public final class DemoCommand implements Callable<Integer> {
             "--data=" + dataDirectory,
             "--workers=3",
             "--memory=1GB",
+            "--java-options=" + chooseJavaOptions(),
             "--pg-port=" + choosePort(NodeOptions.DEFAULT_PG_PORT),
             "--http-port=" + choosePort(NodeOptions.DEFAULT_HTTP_PORT))) {
       boolean isCorrect = runQueries(cluster, dataDirectory);
@@ -124,6 +127,21 @@ public final class DemoCommand implements Callable<Integer> {
             List.of("bench", command, "--url=" + cluster.getJdbcUrl(), "--data=" + dataDirectory));
     arguments.addAll(List.of(options));
     return BenchMain.executeCommand(arguments.toArray(String[]::new)) == 0;
+  }
+
+  /**
+   * On few cores, the optimizing compilers of four JVMs take most of the CPU for longer than the
+   * demo runs (journal/jvm-options.md).
+   */
+  private String chooseJavaOptions() {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    if (isKeptRunning || coreCount >= MIN_CORE_COUNT_FOR_FULL_COMPILATION) {
+      return "";
+    }
+    IO.println(
+        "With %d cores, this short run uses only the JVM's quick compiler. A warm cluster is faster."
+            .formatted(coreCount));
+    return "-XX:TieredStopAtLevel=1";
   }
 
   /** Returns the usual port for a cluster that stays up, if it is free, and otherwise 0. */
