@@ -33,3 +33,4 @@ that a heap of prefixes proves to be too late, and may stop at any time, so the 
 
 For `slowest_per_service` over 99,775 rows in 60 partitions, 817 rows reach the sort, and the query's CPU time fell from 15.5 ms to 1.7 ms. The comparison
 is the same build with the filter written as `rank + 0 <= 3`.
+`DISTINCT ON` over 2 million rows, on one thread, went from 499 ms to 130 ms; DuckDB took 247 and 546 ms in those two runs, which shows the noise.

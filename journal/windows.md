@@ -23,6 +23,6 @@ On a shared virtual machine:
 
 - `sum` to the end of the partition and `cume_dist`, over one partition of 10 million rows: 3.6 to 4.3 s with 12 GB, and 17.3 s with three workers of 256 MB, with the same checksum.
 - `sum` and `max` over `ROWS 20 PRECEDING`, 2 million rows, one thread: 1,400 ms against DuckDB's 711 ms. Each row moved three single states through calls meant for vectors.
-  Frames of up to 64 rows inside one block are now aggregated directly, 256 frames at a time.
+  Frames of up to 64 rows inside one block are now aggregated directly, 256 frames at a time: 1,101 ms against 656 ms. Both times include the sort.
 
 In the first case a third of the profile is the collector copying blocks, which are ordinary arrays and not pooled pages.
