@@ -1,0 +1,29 @@
+# Baseline
+
+Later versions are measured against commit `81f575dcb39c328b60cd06a74d40b655d5810ed2`. It is the first commit on which all of the following
+was seen to pass. Earlier ones gave the same answers but failed a unit test or the linter.
+
+| Check | Result |
+|---|---|
+| `bin/test` on a fresh clone, with Java 17 as the default | Passed in 354 s |
+| `bin/sluice demo` on a fresh clone | Passed |
+| 18 dashboard queries, 200 million rows, through pgjdbc, one binding each | All match DuckDB on three workers, with planner-chosen fan-out and with 64 partitions |
+| 22 TPC-H queries, scale factor 1 | Likewise |
+| Checksums of those 40 queries on one single-threaded node | Equal to both cluster runs |
+
+## Speed
+
+These are single runs of a build about seven minutes younger than the baseline, which differs in join and function kernels. The machine was
+a virtual AMD EPYC with the engine on 4 cores, and the data had 100 million rows.
+
+| Figure | Sluice | DuckDB on its sorted tables |
+|---|---|---|
+| Light queries/s, 16 clients, after 40 s of warm-up | 1,093 | 362 (`threads=1`, 4 clients) |
+| One client, p50 through pgjdbc | 0.78 ms | 5.2 ms |
+| One client, p50 through HTTP | 1.2 ms | |
+
+The first figure misled: a later run on the same node, with four heavy clients added, gave 1,897 queries/s. The cache was still loading
+during the first. Throughput has to be sampled in windows until it is flat; cold-loads.md follows from that finding.
+
+On a coordinator and four workers the same warm-up gave 114 queries/s. Besides the cold cache, a defect in the rendezvous score gave one
+worker most of the buckets.
