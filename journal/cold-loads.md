@@ -46,3 +46,6 @@ I expected load time to halve, and it fell by 19% to 29%. A single-threaded harn
   a row group and ship slices to the owners, or for placement to follow tenant ranges.
 - **Long strings.** page_path takes a quarter to two fifths of all load time: it is decompressed, hashed, and matched against the shared
   dictionary.
+- **Arrival order.** The query that triggers the load of a set waits for it. On 20 million rows in one file, on a freshly started node
+  with 4 threads, six of the 14 light queries took 1.1 to 6.6 s, against 45 to 254 ms for DuckDB on the same files. The other eight took
+  25 to 73 ms. All 18 queries gave DuckDB's answers. Streaming while the load runs in the background is the untried fix.
