@@ -1,12 +1,13 @@
 package io.sluice.columnar.decimal;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.Random;
-import java.math.RoundingMode;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class MutableInt128Test {
   private static final BigInteger LIMIT = BigInteger.TEN.pow(38);
@@ -25,14 +26,18 @@ class MutableInt128Test {
       assertThat(sum.toBigDecimal(0).toBigInteger()).isEqualTo(left.add(right));
 
       MutableInt128 product = convert(left);
-      boolean fits = product.multiply(operand.getHigh(), operand.getLow()) && !product.exceedsPrecision(38);
+      boolean fits =
+          product.multiply(operand.getHigh(), operand.getLow()) && !product.exceedsPrecision(38);
       assertThat(fits).isEqualTo(left.multiply(right).abs().compareTo(LIMIT) < 0);
-      assertThat(!fits || product.toBigDecimal(0).toBigInteger().equals(left.multiply(right))).isTrue();
+      assertThat(!fits || product.toBigDecimal(0).toBigInteger().equals(left.multiply(right)))
+          .isTrue();
 
       long divisor = drawNumber(63).longValueExact() | 1;
       MutableInt128 quotient = convert(left);
       quotient.divideRounded(divisor);
-      assertThat(quotient.toBigDecimal(0)).isEqualTo(new BigDecimal(left).divide(BigDecimal.valueOf(divisor), 0, RoundingMode.HALF_UP));
+      assertThat(quotient.toBigDecimal(0))
+          .isEqualTo(
+              new BigDecimal(left).divide(BigDecimal.valueOf(divisor), 0, RoundingMode.HALF_UP));
     }
   }
 
@@ -41,10 +46,13 @@ class MutableInt128Test {
     for (int iteration = 0; iteration < 10_000; iteration++) {
       BigInteger value = drawNumber(126);
       int digitCount = random.nextInt(42);
-      for (RoundingMode mode : List.of(RoundingMode.HALF_UP, RoundingMode.DOWN, RoundingMode.FLOOR, RoundingMode.CEILING)) {
+      for (RoundingMode mode :
+          List.of(
+              RoundingMode.HALF_UP, RoundingMode.DOWN, RoundingMode.FLOOR, RoundingMode.CEILING)) {
         MutableInt128 rounded = convert(value);
         rounded.scaleDown(digitCount, mode);
-        assertThat(rounded.toBigDecimal(0)).isEqualTo(new BigDecimal(value, digitCount).setScale(0, mode));
+        assertThat(rounded.toBigDecimal(0))
+            .isEqualTo(new BigDecimal(value, digitCount).setScale(0, mode));
       }
     }
   }

@@ -48,8 +48,6 @@ public record Setting(
 
   private static final int MAX_PARTITION_COUNT = 1024;
   private static final int MAX_VALUE_LENGTH = 1024;
-  private static final UnaryOperator<String> ISOLATION_LEVEL =
-      acceptOneOf("read committed", "read uncommitted", "repeatable read", "serializable");
   private static final Map<String, Setting> DEFINITIONS = new HashMap<>();
 
   static {
@@ -65,7 +63,7 @@ public record Setting(
             "debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "info", "notice",
             "warning", "error"));
     for (String prefix : List.of("", "default_")) {
-      define(prefix + TRANSACTION_ISOLATION, "read committed", ISOLATION_LEVEL);
+      define(prefix + TRANSACTION_ISOLATION, "read committed", Setting::acceptIsolationLevel);
       define(prefix + TRANSACTION_READ_ONLY, "off", Setting::normalizeBoolean);
       define(prefix + "transaction_deferrable", "off", Setting::normalizeBoolean);
     }
@@ -164,6 +162,17 @@ public record Setting(
       }
       return value;
     };
+  }
+
+  /** Each statement takes its own snapshot, so the levels that share one are refused. */
+  private static String acceptIsolationLevel(String text) {
+    String level =
+        acceptOneOf("read committed", "read uncommitted", "repeatable read", "serializable")
+            .apply(text);
+    if (!level.startsWith("read ")) {
+      throw QueryException.createUnsupported("isolation level " + level);
+    }
+    return level;
   }
 
   private static UnaryOperator<String> acceptInteger(int minimum, int maximum) {

@@ -127,6 +127,9 @@ class JdbcDriverTest {
 
   @Test
   void passesSettingsToQueries() throws SQLException {
+    assertThatThrownBy(
+            () -> connection.setTransactionIsolation(Connection.TRANSACTION_SERIALIZABLE))
+        .hasMessageContaining("isolation level serializable is not supported");
     connection.setTransactionIsolation(Connection.TRANSACTION_READ_UNCOMMITTED);
     assertThat(connection.getTransactionIsolation())
         .isEqualTo(Connection.TRANSACTION_READ_UNCOMMITTED);
