@@ -27,3 +27,9 @@ during the first. Throughput has to be sampled in windows until it is flat; cold
 
 On a coordinator and four workers the same warm-up gave 114 queries/s. Besides the cold cache, a defect in the rendezvous score gave one
 worker most of the buckets.
+
+## Second workload
+
+`workloads/observability` was first measured after the dashboard queries had been tuned: 755 light queries/s against DuckDB's 339, or 2.2 times, with 40 million
+rows on 4 cores. JSON extraction and `row_number() <= 3` over a full sort had by far the highest mean latency. After the per-partition top-N (sort.md, windows.md), Sluice
+gave 816 and 825 and DuckDB 231 on the same host. That is 3.5 times, but most of the change is DuckDB's variation between runs: against its better run it is 2.4 times. JSON extraction is still the largest gap.
