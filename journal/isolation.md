@@ -48,4 +48,5 @@ while it may hold a lock. Nice 10 leaves it 10%, and was chosen. I/O threads get
 
 Four workers remain far from 99% under every option, so the cause there is not the compute threads' priority. Not yet examined: a light
 query's frames behind shuffle frames on a worker's only network thread, and long steps on its only compute thread.
-docs/performance.md has the figures of the committed change.
+Nor has the remaining tail with 32 heavy clients on one node. The committed change measured 99.2% and 99.3% on one node with 4 heavy clients,
+97.1% with 32, and 87.4% on four workers.
