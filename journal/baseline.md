@@ -13,7 +13,15 @@ was seen to pass. Earlier ones gave the same answers but failed a unit test or t
 
 ## Speed
 
-These are single runs of a build about seven minutes younger than the baseline, which differs in join and function kernels. The machine was
+The baseline, commit `8dfc746` and DuckDB ran alternately on 16 otherwise idle cores, with 200 million rows and 40 s of warm-up (`bin/compare DATA throughput duckdb-throughput`).
+
+| Engine | Light queries/s | Slowest query of each run |
+|---|---|---|
+| Baseline | 1,607, 1,818, 2,065 | 8 to 11 s |
+| `8dfc746` | 7,473, 7,506, 7,746 | 0.8 s |
+| DuckDB, `threads=1` | 855 to 1,103 in six runs, median 990 | 0.5 to 0.7 s |
+
+The next figures are single runs of a build about seven minutes younger than the baseline, which differs in join and function kernels. The machine was
 a virtual AMD EPYC with the engine on 4 cores, and the data had 100 million rows.
 
 | Figure | Sluice | DuckDB on its sorted tables |
