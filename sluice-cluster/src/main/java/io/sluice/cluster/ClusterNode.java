@@ -1,10 +1,12 @@
 package io.sluice.cluster;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.QueryService;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.WorkerRuntime;
+import io.sluice.cluster.protocol.ProcessUsage;
 import io.sluice.execution.exchange.ExchangeService;
 import io.sluice.execution.spill.SpillSpace;
 import io.sluice.runtime.io.Clock;
@@ -23,6 +25,7 @@ import io.sluice.storage.Storage;
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.RefreshingCatalog;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -39,6 +42,9 @@ public final class ClusterNode implements AutoCloseable {
 
   /** The time for the coordinators to learn of a drain, and for the last messages to leave. */
   private static final Duration DRAIN_QUIET_PERIOD = Duration.ofMillis(100);
+
+  private static final OperatingSystemMXBean OPERATING_SYSTEM =
+      (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
 
   private final ClusterNodeConfig config;
   private final MemoryPool pool;
@@ -76,6 +82,7 @@ public final class ClusterNode implements AutoCloseable {
             config.role().isCoordinator() ? startPlanners() : backgroundExecutor,
             new CoordinatorResolver(config.coordinatorAddresses(), backgroundExecutor)
                 ::getAddresses,
+            this::measureProcess,
             new SecureRandom().nextLong());
     node =
         new Node(
@@ -152,6 +159,14 @@ public final class ClusterNode implements AutoCloseable {
       case BOTH -> Math.ceilDiv(threadCount, 2);
       case WORKER -> Math.ceilDiv(threadCount, 4);
     };
+  }
+
+  private ProcessUsage measureProcess() {
+    return new ProcessUsage(
+        OPERATING_SYSTEM.getProcessCpuTime(),
+        ManagementFactory.getThreadMXBean().getThreadCount(),
+        transport.getPeerCount(),
+        transport.getSentMessageCount());
   }
 
   private Executor startPlanners() {

@@ -12,6 +12,7 @@ import io.sluice.cluster.config.QueryLimits;
 import io.sluice.cluster.config.TenantPolicy;
 import io.sluice.cluster.config.WorkerRuntime;
 import io.sluice.cluster.protocol.NodeUsage;
+import io.sluice.cluster.protocol.ProcessUsage;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
@@ -120,6 +121,7 @@ public final class SimulatedCluster {
             pool,
             action -> host.getIoExecutor().execute(null, action),
             () -> coordinatorAddresses,
+            () -> ProcessUsage.NONE,
             simulation.getRandom().nextLong());
     NodeSettings settings = new NodeSettings(nodeId, Set.of(), limits, tenants, ROW_GROUP_SIZE);
     Node node =

@@ -6,6 +6,8 @@ package io.sluice.cluster.api;
  * @param role {@code coordinator}, {@code worker} or {@code both}
  * @param state {@code active}, or the reason why the node gets no work
  * @param queryMemoryBytes the part of {@code memoryUsedBytes} that is not cache
+ * @param cpuMillis the CPU time of the process since it started
+ * @param peerCount the nodes to which it has an open link
  */
 public record NodeSnapshot(
     String nodeId,
@@ -16,4 +18,8 @@ public record NodeSnapshot(
     long memoryUsedBytes,
     long memoryPeakBytes,
     long queryMemoryBytes,
-    long liveInstanceCount) {}
+    long liveInstanceCount,
+    double cpuMillis,
+    int processThreadCount,
+    int peerCount,
+    long sentMessageCount) {}

@@ -1,5 +1,6 @@
 package io.sluice.cluster.config;
 
+import io.sluice.cluster.protocol.ProcessUsage;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.EventLoop;
 import io.sluice.runtime.memory.MemoryPool;
@@ -25,4 +26,5 @@ public record NodeRuntime(
     MemoryPool pool,
     Executor planningExecutor,
     Supplier<List<NodeAddress>> coordinatorAddresses,
+    Supplier<ProcessUsage> processUsage,
     long seed) {}

@@ -77,20 +77,28 @@ final class SystemTables {
         usage.usedBytes(),
         usage.peakBytes(),
         usage.queryBytes(),
-        usage.liveInstanceCount());
+        usage.liveInstanceCount(),
+        usage.process().cpuNanos() / 1e6,
+        usage.process().threadCount(),
+        usage.process().peerCount(),
+        usage.process().sentMessageCount());
   }
 
   private static Map<String, Object> createRow(NodeSnapshot node) {
-    return Map.of(
-        "node_id", node.nodeId(),
-        "role", node.role(),
-        "state", node.state(),
-        "thread_count", node.threadCount(),
-        "memory_limit_bytes", node.memoryLimitBytes(),
-        "memory_used_bytes", node.memoryUsedBytes(),
-        "memory_peak_bytes", node.memoryPeakBytes(),
-        "query_memory_bytes", node.queryMemoryBytes(),
-        "live_instance_count", node.liveInstanceCount());
+    return Map.ofEntries(
+        Map.entry("node_id", node.nodeId()),
+        Map.entry("role", node.role()),
+        Map.entry("state", node.state()),
+        Map.entry("thread_count", node.threadCount()),
+        Map.entry("memory_limit_bytes", node.memoryLimitBytes()),
+        Map.entry("memory_used_bytes", node.memoryUsedBytes()),
+        Map.entry("memory_peak_bytes", node.memoryPeakBytes()),
+        Map.entry("query_memory_bytes", node.queryMemoryBytes()),
+        Map.entry("live_instance_count", node.liveInstanceCount()),
+        Map.entry("cpu_millis", node.cpuMillis()),
+        Map.entry("process_thread_count", node.processThreadCount()),
+        Map.entry("peer_count", node.peerCount()),
+        Map.entry("sent_message_count", node.sentMessageCount()));
   }
 
   private static Map<String, Object> createRow(QuerySnapshot query) {

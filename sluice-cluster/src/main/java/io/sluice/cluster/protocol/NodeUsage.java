@@ -7,11 +7,17 @@ import io.netty.buffer.ByteBuf;
  *
  * @param queryBytes the part of {@code usedBytes} that is not cache
  */
-public record NodeUsage(long usedBytes, long peakBytes, long queryBytes, long liveInstanceCount) {
-  public static final NodeUsage NONE = new NodeUsage(0, 0, 0, 0);
+public record NodeUsage(
+    long usedBytes, long peakBytes, long queryBytes, long liveInstanceCount, ProcessUsage process) {
+  public static final NodeUsage NONE = new NodeUsage(0, 0, 0, 0, ProcessUsage.NONE);
 
   static NodeUsage decode(ByteBuf input) {
-    return new NodeUsage(input.readLong(), input.readLong(), input.readLong(), input.readLong());
+    return new NodeUsage(
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        ProcessUsage.decode(input));
   }
 
   void encode(ByteBuf output) {
@@ -20,5 +26,6 @@ public record NodeUsage(long usedBytes, long peakBytes, long queryBytes, long li
         .writeLong(peakBytes)
         .writeLong(queryBytes)
         .writeLong(liveInstanceCount);
+    process.encode(output);
   }
 }

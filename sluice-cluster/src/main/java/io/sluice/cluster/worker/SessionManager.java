@@ -82,7 +82,11 @@ public final class SessionManager {
   public NodeUsage measureUsage() {
     MemoryPool pool = runtime.pool();
     return new NodeUsage(
-        pool.getUsedBytes(), pool.getPeakBytes(), pool.getQueryBytes(), liveInstanceCount.sum());
+        pool.getUsedBytes(),
+        pool.getPeakBytes(),
+        pool.getQueryBytes(),
+        liveInstanceCount.sum(),
+        runtime.processUsage().get());
   }
 
   public List<InstanceWait> listWaits() {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
   /** The open links of each peer, in immutable lists that are replaced under this object's lock. */
   private final Map<NodeAddress, List<Link>> links = new ConcurrentHashMap<>();
 
+  private final LongAdder sentMessageCount = new LongAdder();
   private volatile boolean closed;
 
   /**
@@ -93,6 +95,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
       router.deliverMessage(localAddress, message);
       return;
     }
+    sentMessageCount.increment();
     while (!closed) {
       List<Link> peerLinks = links.get(peer);
       Link link = peerLinks != null ? peerLinks.getFirst() : openLink(peer);
@@ -106,6 +109,11 @@ public final class NettyTransport implements Transport, AutoCloseable {
   /** Returns the number of peers with an open link. */
   public int getPeerCount() {
     return links.size();
+  }
+
+  /** Returns the number of messages that were queued for other nodes. */
+  public long getSentMessageCount() {
+    return sentMessageCount.sum();
   }
 
   /** Closes the port and every link. Later messages to peers are dropped. */

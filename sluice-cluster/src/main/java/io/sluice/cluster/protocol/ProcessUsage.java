@@ -1,0 +1,26 @@
+package io.sluice.cluster.protocol;
+
+import io.netty.buffer.ByteBuf;
+
+/**
+ * What a node's process has used since it started.
+ *
+ * @param threadCount the Java threads, without the JVM's compiler and collector threads
+ * @param peerCount the nodes to which a link is open
+ * @param sentMessageCount the messages to other nodes, without the heartbeats of links
+ */
+public record ProcessUsage(long cpuNanos, int threadCount, int peerCount, long sentMessageCount) {
+  public static final ProcessUsage NONE = new ProcessUsage(0, 0, 0, 0);
+
+  static ProcessUsage decode(ByteBuf input) {
+    return new ProcessUsage(input.readLong(), input.readInt(), input.readInt(), input.readLong());
+  }
+
+  void encode(ByteBuf output) {
+    output
+        .writeLong(cpuNanos)
+        .writeInt(threadCount)
+        .writeInt(peerCount)
+        .writeLong(sentMessageCount);
+  }
+}
