@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *     canceled}
  * @param estimatedRowCount the rows that the pruned scans will read, or 0 if that is not known
  * @param memoryBytes the memory that the query holds on all workers
+ * @param workerIds the workers that still run the latest attempt
  * @param stages filled only by {@link QueryService#findQuery}; producers precede their consumers
  */
 public record QuerySnapshot(
@@ -30,6 +31,7 @@ public record QuerySnapshot(
     long estimatedRowCount,
     long memoryBytes,
     @Nullable String errorMessage,
+    List<String> workerIds,
     List<StageSnapshot> stages) {
 
   /**

@@ -281,6 +281,7 @@ final class Attempt {
 
   private void removeWorker(int workerIndex) {
     usages[workerIndex] = null;
+    record.recordWorkerEnd(attemptId, workerIndex);
     runningWorkerCount--;
     addLoad(workerIndex, -1);
   }

@@ -11,6 +11,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.io.Clock;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -49,6 +50,7 @@ final class QueryRecord {
   private List<StageProfile> profiles = List.of();
   private int partitionCount;
   private int instanceCount;
+  private @Nullable String[] runningWorkerIds = {};
 
   /** What the registry has charged for the query. Confined to the query's mailbox. */
   long chargedBytes;
@@ -121,6 +123,14 @@ final class QueryRecord {
     profiles = List.of();
     partitionCount = placement.partitionCount();
     instanceCount = placement.form().countInstances(partitionCount);
+    runningWorkerIds = new String[placement.shares().size()];
+    Arrays.setAll(runningWorkerIds, index -> placement.shares().get(index).worker().getNodeId());
+  }
+
+  synchronized void recordWorkerEnd(long endedAttemptId, int workerIndex) {
+    if (endedAttemptId == attemptId) {
+      runningWorkerIds[workerIndex] = null;
+    }
   }
 
   /** An attempt that was not admitted does not count. */
@@ -181,6 +191,7 @@ final class QueryRecord {
         estimatedRowCount,
         memoryBytes,
         errorMessage,
+        Arrays.stream(runningWorkerIds).filter(Objects::nonNull).toList(),
         includesStages
             ? IntStream.range(0, stages.size()).mapToObj(this::describeStage).toList()
             : List.of());

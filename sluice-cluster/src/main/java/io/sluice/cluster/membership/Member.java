@@ -4,6 +4,7 @@ import io.sluice.cluster.protocol.Assignment;
 import io.sluice.cluster.protocol.JoinMessage;
 import io.sluice.cluster.protocol.NodeDescription;
 import io.sluice.cluster.protocol.NodeUsage;
+import io.sluice.cluster.protocol.OwnedBuckets;
 import io.sluice.cluster.protocol.ProbeMessage;
 import io.sluice.cluster.protocol.StartEncoder;
 import io.sluice.cluster.protocol.StartMessage;
@@ -14,7 +15,6 @@ import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -53,7 +53,7 @@ public final class Member {
   private volatile boolean hasNewActivity;
   private boolean isUsageChanging;
 
-  private @Nullable BitSet sentBuckets;
+  private @Nullable OwnedBuckets sentBuckets;
 
   private final Transport transport;
   private final NodeAddress address;
@@ -181,7 +181,7 @@ public final class Member {
   }
 
   /** Sends a probe. {@code ownedBuckets} is null if the node is not among the current workers. */
-  void sendProbe(@Nullable BitSet ownedBuckets) {
+  void sendProbe(@Nullable OwnedBuckets ownedBuckets) {
     List<ProbeMessage.RemoteCpu> times = new ArrayList<>();
     remoteCpuNanos.forEach((attemptId, cpuNanos) -> {
       times.add(new ProbeMessage.RemoteCpu(attemptId, cpuNanos));

@@ -3,12 +3,12 @@ package io.sluice.cluster.membership;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.protocol.JoinMessage;
 import io.sluice.cluster.protocol.LinkFailureMessage;
+import io.sluice.cluster.protocol.OwnedBuckets;
 import io.sluice.cluster.protocol.StatusMessage;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.runtime.io.EventLoop;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,7 +37,7 @@ public final class Membership {
   private final Map<NodeAddress, Member> members = new LinkedHashMap<>();
   private final Map<String, Member> membersById = new HashMap<>();
   private final FailedLinks failedLinks = new FailedLinks();
-  private @Nullable Map<Member, BitSet> ownedBuckets;
+  private @Nullable Map<Member, OwnedBuckets> ownedBuckets;
   private long sessionCount;
   private long tickCount;
   private boolean isViewRefreshPending;
@@ -182,7 +182,7 @@ public final class Membership {
     ownedBuckets = null;
   }
 
-  private Map<Member, BitSet> getOwnedBuckets() {
+  private Map<Member, OwnedBuckets> getOwnedBuckets() {
     if (ownedBuckets == null) {
       ownedBuckets = view.workers().assignBuckets();
     }

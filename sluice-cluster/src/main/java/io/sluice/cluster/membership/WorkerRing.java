@@ -1,5 +1,6 @@
 package io.sluice.cluster.membership;
 
+import io.sluice.cluster.protocol.OwnedBuckets;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.source.TenantBuckets;
 import java.util.Arrays;
@@ -64,18 +65,18 @@ public final class WorkerRing {
     return owners;
   }
 
-  /**
-   * Returns the tenant buckets of which each worker is the first owner. Workers load those ahead of
-   * their queries. A second owner loads on demand: loading for both doubles the time to warm up.
-   */
-  Map<Member, BitSet> assignBuckets() {
-    Map<Member, BitSet> buckets = new HashMap<>();
+  /** Returns the tenant buckets of which each worker is the first or the second owner. */
+  Map<Member, OwnedBuckets> assignBuckets() {
+    Map<Member, OwnedBuckets> buckets = new HashMap<>();
     for (Member worker : workers) {
-      buckets.put(worker, new BitSet());
+      buckets.put(worker, new OwnedBuckets(new BitSet(), new BitSet()));
     }
     for (int bucket = 0; bucket < TenantBuckets.COUNT && workers.length > 0; bucket++) {
       Owners owners = findOwners(TenantBuckets.getPlacementKey(bucket));
-      Objects.requireNonNull(buckets.get(workers[owners.firstIndex])).set(bucket);
+      Objects.requireNonNull(buckets.get(workers[owners.firstIndex])).first().set(bucket);
+      if (owners.secondIndex != owners.firstIndex) {
+        Objects.requireNonNull(buckets.get(workers[owners.secondIndex])).second().set(bucket);
+      }
     }
     return buckets;
   }

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
 import io.sluice.storage.source.WireFormat;
-import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,13 +11,12 @@ import org.jspecify.annotations.Nullable;
  * Renews a session's lease and asks for a {@link StatusMessage}.
  *
  * @param opensSession whether the session is new, so that nothing was sent in it yet
- * @param ownedBuckets the tenant buckets of which the node is the first owner, or null if they are
- *     unchanged; nobody may modify the set
+ * @param ownedBuckets null if they are unchanged
  */
 public record ProbeMessage(
     long sessionId,
     boolean opensSession,
-    @Nullable BitSet ownedBuckets,
+    @Nullable OwnedBuckets ownedBuckets,
     List<RemoteCpu> remoteCpuTimes)
     implements Message {
   public static final MessageType<ProbeMessage> TYPE =
@@ -36,7 +34,7 @@ public record ProbeMessage(
   public void encode(ByteBuf output) {
     output.writeLong(sessionId).writeBoolean(opensSession).writeBoolean(ownedBuckets != null);
     if (ownedBuckets != null) {
-      WireFormat.writeBytes(output, ownedBuckets.toByteArray());
+      ownedBuckets.encode(output);
     }
     WireFormat.writeList(
         output, remoteCpuTimes, time -> output.writeLong(time.attemptId).writeLong(time.cpuNanos));
@@ -46,7 +44,7 @@ public record ProbeMessage(
     return new ProbeMessage(
         input.readLong(),
         input.readBoolean(),
-        input.readBoolean() ? BitSet.valueOf(WireFormat.readBytes(input)) : null,
+        input.readBoolean() ? OwnedBuckets.decode(input) : null,
         WireFormat.readList(input, () -> new RemoteCpu(input.readLong(), input.readLong())));
   }
 }

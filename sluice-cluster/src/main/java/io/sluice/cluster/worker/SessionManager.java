@@ -15,12 +15,14 @@ import io.sluice.runtime.transport.Transport;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.source.TenantBuckets;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -125,11 +127,9 @@ public final class SessionManager {
     }
     session.renewLease();
     if (segmentCache != null && probe.ownedBuckets() != null) {
-      Set<Long> keys =
-          probe.ownedBuckets().stream()
-              .mapToObj(TenantBuckets::getPlacementKey)
-              .collect(Collectors.toSet());
-      segmentCache.setOwnership(keys::contains);
+      segmentCache.setOwnership(
+          matchPlacementKeys(probe.ownedBuckets().first()),
+          matchPlacementKeys(probe.ownedBuckets().second()));
     }
     for (ProbeMessage.RemoteCpu remoteCpu : probe.remoteCpuTimes()) {
       WorkerAttempt attempt = session.findAttempt(remoteCpu.attemptId());
@@ -140,6 +140,12 @@ public final class SessionManager {
     List<AttemptUsage> progress = new ArrayList<>();
     session.getAttempts().forEach(attempt -> attempt.reportProgress(progress));
     sendStatus(session, progress);
+  }
+
+  private static LongPredicate matchPlacementKeys(BitSet buckets) {
+    Set<Long> keys =
+        buckets.stream().mapToObj(TenantBuckets::getPlacementKey).collect(Collectors.toSet());
+    return keys::contains;
   }
 
   private void sendStatus(CoordinatorSession session, List<AttemptUsage> progress) {

@@ -2,8 +2,9 @@ package io.sluice.cluster.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.cluster.protocol.OwnedBuckets;
 import io.sluice.storage.source.TenantBuckets;
-import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -26,11 +27,13 @@ class MembershipTest {
   }
 
   @Test
-  void assignsEachBucketToOneWorker() {
-    assertThat(
-            new WorkerRing(workers)
-                .assignBuckets().values().stream().mapToInt(BitSet::cardinality).sum())
+  void assignsEachBucketToAFirstAndADifferentSecondOwner() {
+    Collection<OwnedBuckets> assignments = new WorkerRing(workers).assignBuckets().values();
+    assertThat(assignments.stream().mapToInt(owned -> owned.first().cardinality()).sum())
         .isEqualTo(TenantBuckets.COUNT);
+    assertThat(assignments.stream().mapToInt(owned -> owned.second().cardinality()).sum())
+        .isEqualTo(TenantBuckets.COUNT);
+    assertThat(assignments).noneMatch(owned -> owned.first().intersects(owned.second()));
   }
 
   @Test

@@ -154,6 +154,7 @@ public final class ClusterOptions {
         ports.httpPort(),
         ports.internalPort(),
         System.getProperty("user.dir"),
+        List.of(),
         JvmOptions.createOptions(profile, cap, nodeThreadCount, common.javaOptions),
         arguments);
   }

@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param host the address at which the launcher reaches the node's client ports
  * @param pgPort the PostgreSQL port; 0 on a worker
+ * @param commandPrefix the command that runs {@code java}, such as {@code nsenter}; usually empty
  * @param jvmOptions the options between {@code java} and the main class
  * @param arguments the options of {@code sluice node}
  */
@@ -19,5 +20,6 @@ public record NodeDefinition(
     int httpPort,
     int internalPort,
     String workingDirectory,
+    List<String> commandPrefix,
     List<String> jvmOptions,
     List<String> arguments) {}

@@ -80,6 +80,7 @@ public final class NodeProcess {
     if (Files.isExecutable(SETSID)) {
       command.add(SETSID.toString());
     }
+    command.addAll(definition.commandPrefix());
     command.add(JvmOptions.getJavaExecutable());
     command.add(getMarker());
     command.addAll(definition.jvmOptions());

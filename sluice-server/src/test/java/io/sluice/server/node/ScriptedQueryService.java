@@ -201,6 +201,7 @@ public final class ScriptedQueryService implements QueryService, NodeMonitor {
           0,
           0,
           null,
+          List.of(),
           List.of());
     }
   }

@@ -34,6 +34,7 @@ public final class SegmentCache {
   private final Map<Long, CachedSet> sets = new ConcurrentHashMap<>();
   private final Map<Column, ColumnFamily> families = new ConcurrentHashMap<>();
   private volatile LongPredicate ownership = _ -> true;
+  private volatile LongPredicate secondOwnership = _ -> false;
 
   /** Creates a cache whose background fills run on {@code ioExecutor}. */
   public SegmentCache(
@@ -53,10 +54,12 @@ public final class SegmentCache {
 
   /**
    * Limits the tenants that are loaded ahead of their queries to those whose placement key passes
-   * {@code ownership}. It does not limit what a scan may read.
+   * {@code ownership} or, once those are loaded, {@code secondOwnership}. It does not limit what a
+   * scan may read.
    */
-  public void setOwnership(LongPredicate ownership) {
+  public void setOwnership(LongPredicate ownership, LongPredicate secondOwnership) {
     this.ownership = ownership;
+    this.secondOwnership = secondOwnership;
   }
 
   public long getReservedBytes() {
@@ -157,6 +160,11 @@ public final class SegmentCache {
   /** Returns whether queries for the tenants of {@code entry} are placed on this worker. */
   public boolean isOwned(TenantDirectory.Entry entry) {
     return ownership.test(TenantBuckets.getPlacementKey(entry.bucket()));
+  }
+
+  /** Returns whether those queries come to this worker if their first owner fails. */
+  public boolean isSecondOwner(TenantDirectory.Entry entry) {
+    return secondOwnership.test(TenantBuckets.getPlacementKey(entry.bucket()));
   }
 
   /**
