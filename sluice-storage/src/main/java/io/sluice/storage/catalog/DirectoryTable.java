@@ -93,6 +93,15 @@ final class DirectoryTable {
     return snapshot;
   }
 
+  /** Returns whether a file lacks its trailer, and has not been seen to be written. */
+  boolean hasUndecidedFile() {
+    return states.values().stream()
+        .anyMatch(state ->
+            state instanceof Unreadable unreadable
+                && !unreadable.wasReadable()
+                && lacksTrailer(state.object()));
+  }
+
   private @Nullable TableSnapshot assembleSnapshot(Collection<FileState> current) {
     List<FileState> sorted = new ArrayList<>(current);
     sorted.sort(Comparator.comparing(state -> state.object().location()));
@@ -138,6 +147,9 @@ final class DirectoryTable {
     } catch (QueryException failure) {
       boolean isChanging = failure.getSqlState() == SqlState.UNDEFINED_FILE;
       if (!wasReadable && (isChanging || (!isFirstListing && lacksTrailer(object)))) {
+        if (!(previous instanceof Incomplete)) {
+          LOGGER.warn("leaving out file \"{}\" while it is being written", object.location());
+        }
         return new Incomplete(object, failure, clock.getNanos() + WRITE_TIMEOUT.toNanos());
       }
       return new Unreadable(object, failure, wasReadable);

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class RefreshingCatalog implements Catalog, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RefreshingCatalog.class);
+
+  /** The longest time for which the first snapshot waits to see a file without a trailer change. */
+  private static final Duration OBSERVATION_TIMEOUT = Duration.ofSeconds(3);
+
+  private static final Duration OBSERVATION_INTERVAL = Duration.ofMillis(100);
 
   private final String location;
   private final String tenantColumn;
@@ -52,6 +58,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
       String location, String tenantColumn, FooterCache footers, Clock clock) {
     RefreshingCatalog catalog = new RefreshingCatalog(location, tenantColumn, footers, clock);
     catalog.readTables(true);
+    catalog.observeUndecidedFiles();
     return catalog;
   }
 
@@ -89,6 +96,22 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
     if (restClient != null) {
       restClient.close();
     }
+  }
+
+  /**
+   * A truncated file and one that is being written have the same bytes, and at start-up there is no
+   * earlier listing to tell them apart. Only a file that is being written changes.
+   */
+  private void observeUndecidedFiles() {
+    long deadlineNanos = System.nanoTime() + OBSERVATION_TIMEOUT.toNanos();
+    while (hasUndecidedFile() && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(OBSERVATION_INTERVAL.toNanos());
+      refreshSnapshot();
+    }
+  }
+
+  private synchronized boolean hasUndecidedFile() {
+    return trackers.values().stream().anyMatch(TableTracker::hasUndecidedFile);
   }
 
   private synchronized void readTables(boolean isFirstListing) {

@@ -47,6 +47,10 @@ final class TableTracker {
     });
   }
 
+  boolean hasUndecidedFile() {
+    return directoryTable.hasUndecidedFile();
+  }
+
   @Nullable TableSnapshot refreshIceberg(String metadataLocation) {
     return refreshSnapshot(() -> icebergTable.refreshSnapshot(metadataLocation));
   }

@@ -11,10 +11,12 @@ import io.sluice.storage.DuckDbFiles;
 import io.sluice.storage.TestWorker;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -122,6 +124,18 @@ class RefreshingCatalogTest {
     assertThatThrownBy(() -> refreshAndReadIds(catalog)).hasMessageContaining("b.parquet");
     Files.write(partial, content);
     assertThat(refreshAndReadIds(catalog)).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void leavesOutFileThatIsBeingWrittenAtStartUp() throws Exception {
+    files.writeFile("t/a.parquet", "SELECT 1 AS id");
+    Path partial = Files.writeString(directory.resolve("t/b.parquet"), "PAR1");
+    CompletableFuture<RefreshingCatalog> opened = CompletableFuture.supplyAsync(this::openCatalog);
+    while (!opened.isDone()) {
+      Files.write(partial, new byte[16], StandardOpenOption.APPEND);
+      Thread.sleep(10);
+    }
+    assertThat(worker.readTable(opened.get().getSnapshot().findTable("t"))).hasSize(1);
   }
 
   @Test
