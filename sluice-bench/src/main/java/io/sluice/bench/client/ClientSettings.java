@@ -14,11 +14,13 @@ public record ClientSettings(
     Map<String, String> sessionSettings,
     Duration timeout,
     int fetchSize,
-    boolean endMarkerRequired) {
+    boolean endMarkerRequired,
+    Credentials credentials) {
   /** The user that needs no credentials on a local cluster. */
   public static final String DEFAULT_USER = "sluice";
 
   ClientSettings replaceUser(String newUser) {
-    return new ClientSettings(newUser, sessionSettings, timeout, fetchSize, endMarkerRequired);
+    return new ClientSettings(
+        newUser, sessionSettings, timeout, fetchSize, endMarkerRequired, credentials);
   }
 }

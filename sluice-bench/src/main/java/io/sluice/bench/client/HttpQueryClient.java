@@ -1,7 +1,5 @@
 package io.sluice.bench.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.sluice.bench.result.EndMarker;
 import io.sluice.bench.result.QueryResult;
 import io.sluice.bench.result.ResultBuilder;
@@ -11,12 +9,10 @@ import java.io.InputStream;
 import java.net.Socket;
 import java.net.URI;
 import java.sql.SQLException;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
 import javax.net.SocketFactory;
-import javax.net.ssl.SSLSocketFactory;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.config.Http1Config;
@@ -40,6 +36,8 @@ final class HttpQueryClient implements QueryClient {
 
   /** A blocking connection, like a JDBC driver's: an asynchronous client would dominate latency. */
   private @Nullable DefaultBHttpClientConnection connection;
+
+  private @Nullable String authorization;
 
   HttpQueryClient(URI baseUri, ClientSettings settings) {
     this.baseUri = baseUri;
@@ -67,13 +65,12 @@ final class HttpQueryClient implements QueryClient {
     var request = new BasicClassicHttpRequest("POST", "/v1/query");
     request.addHeader("Host", baseUri.getAuthority());
     request.addHeader("Content-Length", body.length);
-    if (!settings.user().equals(ClientSettings.DEFAULT_USER)) {
-      byte[] credentials = (settings.user() + ":").getBytes(UTF_8);
-      request.addHeader(
-          "Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials));
-    }
     request.setEntity(new ByteArrayEntity(body, null));
     try {
+      if (authorization == null) {
+        authorization = settings.credentials().formatAuthorization(settings.user());
+      }
+      request.addHeader("Authorization", authorization);
       getConnection().sendRequestHeader(request);
       getConnection().sendRequestEntity(request);
       getConnection().flush();
@@ -106,7 +103,7 @@ final class HttpQueryClient implements QueryClient {
     if (connection == null) {
       SocketFactory sockets =
           baseUri.getScheme().equals("https")
-              ? SSLSocketFactory.getDefault()
+              ? settings.credentials().getSocketFactory()
               : SocketFactory.getDefault();
       Socket socket = sockets.createSocket(baseUri.getHost(), baseUri.getPort());
       connection = new DefaultBHttpClientConnection(Http1Config.DEFAULT);

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
-import java.net.Proxy;
 import java.net.URI;
 import java.sql.SQLException;
 import java.util.Map;
@@ -16,10 +15,11 @@ public final class StalledQuery {
   private final HttpURLConnection connection;
 
   /** Sends the request, and does not wait for the response. */
-  public StalledQuery(URI baseUri, String sql, Map<String, String> settings) throws IOException {
+  public StalledQuery(
+      URI baseUri, Credentials credentials, String sql, Map<String, String> settings)
+      throws IOException {
     byte[] body = JsonMapper.shared().writeValueAsBytes(Map.of("sql", sql, "settings", settings));
-    connection =
-        (HttpURLConnection) baseUri.resolve("/v1/query").toURL().openConnection(Proxy.NO_PROXY);
+    connection = credentials.openConnection(baseUri.resolve("/v1/query"));
     connection.setRequestProperty("Content-Type", "application/json");
     connection.setDoOutput(true);
     connection.setFixedLengthStreamingMode(body.length);

@@ -1,7 +1,9 @@
 package io.sluice.bench.client;
 
 import io.sluice.bench.duckdb.DuckDb;
+import java.io.IOException;
 import java.net.URI;
+import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
@@ -43,7 +45,17 @@ public final class Target implements AutoCloseable {
       properties.setProperty("binaryTransfer", "false");
     }
     return new JdbcQueryClient(
-        () -> DriverManager.getConnection(url, properties), isPostgres, clientSettings);
+        () -> openConnection(url, properties, clientSettings), isPostgres, clientSettings);
+  }
+
+  private static Connection openConnection(
+      String url, Properties properties, ClientSettings settings) throws SQLException {
+    try {
+      settings.credentials().addDriverProperties(properties, settings.user());
+    } catch (IOException e) {
+      throw new SQLException("cannot read the password of user=" + settings.user() + ": " + e, e);
+    }
+    return DriverManager.getConnection(url, properties);
   }
 
   @Override

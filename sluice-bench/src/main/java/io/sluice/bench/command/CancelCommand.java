@@ -63,7 +63,8 @@ final class CancelCommand implements Callable<Integer> {
     var releaseMicros = new Histogram(3);
     for (int index = 0; index < cancellationCount; index++) {
       String sql = texts.get(index % texts.size());
-      var query = new StalledQuery(coordinator, sql, options.settings);
+      var query =
+          new StalledQuery(coordinator, options.security.loadCredentials(), sql, options.settings);
       Thread.sleep(random.nextInt(1, maxDelayMillis + 1));
       boolean wasRunning = !isReleased(nodes);
       Duration releaseTime = cancelQuery(query, nodes);

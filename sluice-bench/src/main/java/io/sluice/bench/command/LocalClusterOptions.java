@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Selects a cluster that runs on this machine, for commands that observe its nodes. */
@@ -21,16 +23,23 @@ final class LocalClusterOptions {
 
   /** Returns the running nodes whose role passes {@code filter}; there is at least one. */
   List<NodeProcess> listNodes(Predicate<NodeRole> filter) {
-    List<NodeProcess> nodes =
-        new LocalCluster(stateDirectory)
-            .listNodes().stream()
-                .filter(node ->
-                    filter.test(node.getDefinition().role()) && node.findProcess().isPresent())
-                .toList();
+    List<NodeProcess> nodes = streamNodes(filter).toList();
     if (nodes.isEmpty()) {
       throw new IllegalArgumentException("no cluster runs in --state-directory=" + stateDirectory);
     }
     return nodes;
+  }
+
+  /** Returns the first running node whose role passes {@code filter}, or null. */
+  @Nullable NodeProcess findNode(Predicate<NodeRole> filter) {
+    return streamNodes(filter).findFirst().orElse(null);
+  }
+
+  private Stream<NodeProcess> streamNodes(Predicate<NodeRole> filter) {
+    return new LocalCluster(stateDirectory)
+        .listNodes().stream()
+            .filter(
+                node -> filter.test(node.getDefinition().role()) && node.findProcess().isPresent());
   }
 
   static URI getHttpUri(NodeProcess node) {

@@ -1,8 +1,10 @@
 package io.sluice.bench.command;
 
+import io.sluice.bench.client.Credentials;
 import io.sluice.bench.client.StalledQuery;
 import io.sluice.bench.result.QueryResult;
 import io.sluice.cluster.config.NodeRole;
+import io.sluice.server.launcher.NodeProcess;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -10,15 +12,19 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.stream.IntStream;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,7 +34,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "stall",
     description =
-        "Starts many wide queries on a local cluster, stalls their clients, measures the workers, and reads the results.")
+        "Starts many wide queries, stalls their clients, measures the workers, and reads the results.")
 final class StallCommand implements Callable<Integer> {
   /**
    * A scan of the dashboard's events and four shuffled joins, all streaming. The union first
@@ -50,9 +56,16 @@ final class StallCommand implements Callable<Integer> {
       """;
 
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(2);
-  private static final Duration MEASUREMENT_DURATION = Duration.ofSeconds(10);
+  private static final Duration MEASUREMENT_DURATION = Duration.ofSeconds(20);
 
   @Mixin final LocalClusterOptions cluster = new LocalClusterOptions();
+
+  @Mixin final SecurityOptions security = new SecurityOptions();
+
+  @Option(
+      names = "--url",
+      description = "A coordinator's HTTP URL. Repeatable. Default: those of the local cluster.")
+  List<URI> coordinators = List.of();
 
   @Option(names = "--queries", description = "Concurrent queries, spread over the coordinators.")
   int queryCount = 1_000;
@@ -72,47 +85,61 @@ final class StallCommand implements Callable<Integer> {
 
   @Option(
       names = "--histogram",
-      description = "File for the first worker's class histogram while stalled.")
+      description = "File for the first local worker's class histogram while stalled.")
   @Nullable Path histogramFile;
 
-  private final List<URI> coordinators = new ArrayList<>();
-  private final List<ProcessProbe> workers = new ArrayList<>();
+  private Credentials credentials = Credentials.NONE;
+
+  /** A row of {@code system.nodes}. */
+  private record WorkerSample(
+      double cpuMillis,
+      long threadCount,
+      long peerCount,
+      long sentMessageCount,
+      long liveInstanceCount,
+      long queryBytes) {}
 
   @Override
   public Integer call() throws Exception {
-    findNodes();
+    credentials = security.loadCredentials();
+    if (coordinators.isEmpty()) {
+      coordinators =
+          cluster.listNodes(NodeRole::isCoordinator).stream()
+              .map(LocalClusterOptions::getHttpUri)
+              .toList();
+    }
     String sql =
         customSql != null
             ? customSql
             : DEFAULT_SQL.replace("KEY_COUNT", Integer.toString(joinKeyCount));
     QueryResult expected = startQuery(0, sql, 0).readResult(0);
     startQuery(0, sql, partitionCount).readResult(0);
-    int idleThreadCount = countThreads();
-    long idleHeapBytes = workers.getFirst().measureLiveHeapBytes();
 
+    NodeProcess localWorker = cluster.findNode(NodeRole::isWorker);
+    long idleHeapBytes = localWorker == null ? 0 : createProbe(localWorker).measureLiveHeapBytes();
+    Map<String, WorkerSample> idle = sampleWorkers();
     List<StalledQuery> queries = new ArrayList<>();
     for (int index = 0; index < queryCount; index++) {
       queries.add(startQuery(index, sql, partitionCount));
     }
     waitUntilScansStop();
+    Map<String, WorkerSample> stalled = sampleWorkers();
+    reportWorkers(idle, stalled);
+    reportCpuUse(stalled);
+    if (localWorker != null) {
+      WorkerSample sample = stalled.get(localWorker.getDefinition().nodeId());
+      reportMemory(createProbe(localWorker), idleHeapBytes, Objects.requireNonNull(sample));
+    }
+    boolean isCorrect = readResults(queries, expected);
+    Thread.sleep(SAMPLE_INTERVAL);
     System.out.printf(
-        "engine threads on %d workers: %d idle, %d stalled%n",
-        workers.size(), idleThreadCount, countThreads());
-    reportCpuUse();
-    reportMemory(idleHeapBytes);
-    return readResults(queries, expected) ? 0 : 1;
-  }
-
-  private void findNodes() {
-    cluster
-        .listNodes(NodeRole::isCoordinator)
-        .forEach(node -> coordinators.add(LocalClusterOptions.getHttpUri(node)));
-    cluster
-        .listNodes(NodeRole::isWorker)
-        .forEach(node -> workers.add(new ProcessProbe(node.findProcess().orElseThrow())));
+        "messages that workers sent for each query: %d until the stall, %d in all%n",
+        countMessagesPerQuery(idle, stalled), countMessagesPerQuery(idle, sampleWorkers()));
+    return isCorrect ? 0 : 1;
   }
 
   private void waitUntilScansStop() throws IOException, SQLException, InterruptedException {
+    long startNanos = System.nanoTime();
     long previousRowCount = -1;
     for (long rowCount = sumScannedRows();
         rowCount != previousRowCount;
@@ -121,25 +148,37 @@ final class StallCommand implements Callable<Integer> {
       Thread.sleep(SAMPLE_INTERVAL);
     }
     System.out.printf(
-        "queries: %d running, %d queued; instances: %d started, %d live%n",
-        sumOverCoordinators("SELECT count(*) FROM system.queries WHERE state = 'running'"),
-        sumOverCoordinators(
-            "SELECT count(*) FROM system.queries WHERE state = 'queued' AND sql NOT LIKE '%system.queries%'"),
-        sumOverCoordinators(
-            "SELECT coalesce(sum(instance_count), 0) FROM system.queries WHERE state = 'running'"),
-        selectNumber(0, "SELECT sum(live_instance_count) FROM system.nodes"));
+        "scans stopped %d s after the last request; queries: %d running, %d queued; instances started: %d%n",
+        Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
+        sumOverCoordinators("count(*)", "running"),
+        sumOverCoordinators("count(*)", "queued"),
+        sumOverCoordinators("sum(instance_count)", "running"));
   }
 
-  private void reportCpuUse() throws IOException, SQLException, InterruptedException {
+  private static void reportWorkers(
+      Map<String, WorkerSample> idle, Map<String, WorkerSample> stalled) {
+    LongSummaryStatistics instances = summarizeWorkers(stalled, WorkerSample::liveInstanceCount);
+    System.out.printf(
+        "live instances: %d on %d workers, %d to %d on each%n",
+        instances.getSum(), instances.getCount(), instances.getMin(), instances.getMax());
+    System.out.printf(
+        "threads of all workers: %d idle, %d stalled; most peers of a worker: %d%n",
+        summarizeWorkers(idle, WorkerSample::threadCount).getSum(),
+        summarizeWorkers(stalled, WorkerSample::threadCount).getSum(),
+        summarizeWorkers(stalled, WorkerSample::peerCount).getMax());
+  }
+
+  private void reportCpuUse(Map<String, WorkerSample> before)
+      throws IOException, SQLException, InterruptedException {
     long startRowCount = sumScannedRows();
-    List<Duration> startTimes = workers.stream().map(ProcessProbe::getCpuTime).toList();
     Thread.sleep(MEASUREMENT_DURATION);
-    var percents =
-        IntStream.range(0, workers.size())
-            .mapToDouble(index ->
-                (double) workers.get(index).getCpuTime().minus(startTimes.get(index)).toNanos())
-            .map(nanos -> 100 * nanos / MEASUREMENT_DURATION.toNanos())
-            .summaryStatistics();
+    var percents = new DoubleSummaryStatistics();
+    sampleWorkers()
+        .forEach((nodeId, after) ->
+            percents.accept(
+                100
+                    * (after.cpuMillis - before.getOrDefault(nodeId, after).cpuMillis)
+                    / MEASUREMENT_DURATION.toMillis()));
     System.out.printf(
         Locale.ROOT,
         "stalled for %d s: %d rows scanned; CPU of a worker: mean %.2f%%, max %.2f%% of a core%n",
@@ -149,23 +188,20 @@ final class StallCommand implements Callable<Integer> {
         percents.getMax());
   }
 
-  private void reportMemory(long idleHeapBytes) throws IOException, SQLException {
-    double instanceCount =
-        (double) selectNumber(0, "SELECT sum(live_instance_count) FROM system.nodes")
-            / workers.size();
-    double reservedBytes =
-        (double)
-                selectNumber(
-                    0,
-                    "SELECT sum(query_memory_bytes) FROM system.nodes WHERE role <> 'coordinator'")
-            / workers.size();
+  private static ProcessProbe createProbe(NodeProcess node) {
+    return new ProcessProbe(node.findProcess().orElseThrow());
+  }
+
+  private void reportMemory(ProcessProbe probe, long idleHeapBytes, WorkerSample worker)
+      throws IOException {
     System.out.printf(
         Locale.ROOT,
-        "per live instance, buffered rows included: %.0f bytes of heap, %.0f bytes reserved%n",
-        (workers.getFirst().measureLiveHeapBytes() - idleHeapBytes) / instanceCount,
-        reservedBytes / instanceCount);
+        "for each of the first local worker's %d instances, buffered rows included: %.0f bytes of heap, %.0f bytes reserved%n",
+        worker.liveInstanceCount,
+        (double) (probe.measureLiveHeapBytes() - idleHeapBytes) / worker.liveInstanceCount,
+        (double) worker.queryBytes / worker.liveInstanceCount);
     if (histogramFile != null) {
-      Files.writeString(histogramFile, workers.getFirst().takeHeapHistogram());
+      Files.writeString(histogramFile, probe.takeHeapHistogram());
     }
   }
 
@@ -183,36 +219,69 @@ final class StallCommand implements Callable<Integer> {
     return outcomes.isAcceptable(Set.of());
   }
 
-  private int countThreads() throws IOException {
-    int threadCount = 0;
-    for (ProcessProbe worker : workers) {
-      threadCount += worker.countEngineThreads();
+  private long countMessagesPerQuery(
+      Map<String, WorkerSample> before, Map<String, WorkerSample> after) {
+    return (summarizeWorkers(after, WorkerSample::sentMessageCount).getSum()
+            - summarizeWorkers(before, WorkerSample::sentMessageCount).getSum())
+        / queryCount;
+  }
+
+  private static LongSummaryStatistics summarizeWorkers(
+      Map<String, WorkerSample> workers, ToLongFunction<WorkerSample> column) {
+    return workers.values().stream().mapToLong(column).summaryStatistics();
+  }
+
+  /** Returns each worker's last status, by node id. */
+  private Map<String, WorkerSample> sampleWorkers() throws IOException, SQLException {
+    String sql =
+        """
+        SELECT node_id, cpu_millis, process_thread_count, peer_count, sent_message_count,
+               live_instance_count, query_memory_bytes
+        FROM system.nodes WHERE role <> 'coordinator'
+        """;
+    Map<String, WorkerSample> workers = new HashMap<>();
+    for (List<String> row : selectRows(0, sql)) {
+      workers.put(
+          row.get(0),
+          new WorkerSample(
+              Double.parseDouble(row.get(1)),
+              Long.parseLong(row.get(2)),
+              Long.parseLong(row.get(3)),
+              Long.parseLong(row.get(4)),
+              Long.parseLong(row.get(5)),
+              Long.parseLong(row.get(6))));
     }
-    return threadCount;
+    return workers;
   }
 
   private long sumScannedRows() throws IOException, SQLException {
-    return sumOverCoordinators(
-        "SELECT coalesce(sum(scanned_row_count), 0) FROM system.queries WHERE state = 'running'");
+    return sumOverCoordinators("sum(scanned_row_count)", "running");
   }
 
-  private long sumOverCoordinators(String text) throws IOException, SQLException {
+  /** Sums {@code aggregate} over the queries in {@code state}, apart from these observations. */
+  private long sumOverCoordinators(String aggregate, String state)
+      throws IOException, SQLException {
+    String sql =
+        "SELECT coalesce(%s, 0) FROM system.queries WHERE state = '%s' AND sql NOT LIKE '%%system.%%'"
+            .formatted(aggregate, state);
     long sum = 0;
     for (int index = 0; index < coordinators.size(); index++) {
-      sum += selectNumber(index, text);
+      sum += Long.parseLong(selectRows(index, sql).getFirst().getFirst());
     }
     return sum;
   }
 
-  private long selectNumber(int coordinatorIndex, String text) throws IOException, SQLException {
-    return Long.parseLong(
-        Objects.requireNonNull(
-            startQuery(coordinatorIndex, text, 0).readResult(1024).decodeRows().getFirst()[0]));
+  private List<List<String>> selectRows(int coordinatorIndex, String sql)
+      throws IOException, SQLException {
+    return startQuery(coordinatorIndex, sql, 0).readResult(Integer.MAX_VALUE).decodeRows().stream()
+        .map(row -> Arrays.stream(row).<String>map(Objects::requireNonNull).toList())
+        .toList();
   }
 
   private StalledQuery startQuery(int index, String text, int partitions) throws IOException {
     return new StalledQuery(
         coordinators.get(index % coordinators.size()),
+        credentials,
         text,
         Map.of("sluice.partition_count", Integer.toString(partitions)));
   }

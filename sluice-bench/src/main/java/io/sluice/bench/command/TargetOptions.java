@@ -21,6 +21,7 @@ final class TargetOptions {
 
   @Mixin final WorkloadOptions workload = new WorkloadOptions();
   @Mixin final DuckDbOptions duckDb = new DuckDbOptions();
+  @Mixin final SecurityOptions security = new SecurityOptions();
 
   @Option(
       names = "--url",
@@ -73,7 +74,12 @@ final class TargetOptions {
         urls,
         embedded,
         new ClientSettings(
-            user, settings, Duration.ofSeconds(timeoutSeconds), fetchSize, !endMarkerOptional));
+            user,
+            settings,
+            Duration.ofSeconds(timeoutSeconds),
+            fetchSize,
+            !endMarkerOptional,
+            security.loadCredentials()));
   }
 
   DuckDb openSortedTables(DuckDb.Limits limits) throws IOException, SQLException {

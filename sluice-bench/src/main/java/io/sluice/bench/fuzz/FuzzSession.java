@@ -1,6 +1,7 @@
 package io.sluice.bench.fuzz;
 
 import io.sluice.bench.client.ClientSettings;
+import io.sluice.bench.client.Credentials;
 import io.sluice.bench.client.QueryClient;
 import io.sluice.bench.client.Target;
 import io.sluice.bench.duckdb.DuckDb;
@@ -53,7 +54,8 @@ final class FuzzSession implements AutoCloseable {
               Map.of("sluice.partition_count", Integer.toString(partitionCount), "TimeZone", "UTC"),
               Duration.ofSeconds(TIMEOUT_SECONDS),
               0,
-              true);
+              true,
+              Credentials.NONE);
       clients.put(partitionCount, new Target(List.of(url), null, settings).createClient(0, null));
     }
     postgres = postgresUrl == null ? null : DriverManager.getConnection(postgresUrl);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.bench.BenchMain;
 import io.sluice.bench.client.ClientSettings;
+import io.sluice.bench.client.Credentials;
 import io.sluice.bench.client.QueryClient;
 import io.sluice.bench.client.Target;
 import io.sluice.bench.duckdb.DuckDb;
@@ -102,7 +103,13 @@ class ClusterWorkloadTest {
     Map<String, String> settings =
         Map.of("sluice.partition_count", Integer.toString(partitionCount));
     var clientSettings =
-        new ClientSettings(ClientSettings.DEFAULT_USER, settings, Duration.ofMinutes(2), 0, true);
+        new ClientSettings(
+            ClientSettings.DEFAULT_USER,
+            settings,
+            Duration.ofMinutes(2),
+            0,
+            true,
+            Credentials.NONE);
     return new Target(List.of(url), null, clientSettings).createClient(0, null);
   }
 }
