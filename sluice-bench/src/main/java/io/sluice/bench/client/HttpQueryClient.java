@@ -35,7 +35,7 @@ final class HttpQueryClient implements QueryClient {
   private final ClientSettings settings;
 
   /** A blocking connection, like a JDBC driver's: an asynchronous client would dominate latency. */
-  private @Nullable DefaultBHttpClientConnection connection;
+  private volatile @Nullable DefaultBHttpClientConnection connection;
 
   private @Nullable String authorization;
 
@@ -57,6 +57,15 @@ final class HttpQueryClient implements QueryClient {
   public QueryResult executeQuery(String sql, int maxRetainedBytes) throws SQLException {
     sendQuery(sql);
     return readResult(maxRetainedBytes);
+  }
+
+  /** The server cancels a query whose connection closes. */
+  @Override
+  public void cancelQuery() {
+    DefaultBHttpClientConnection openConnection = connection;
+    if (openConnection != null) {
+      openConnection.close(CloseMode.IMMEDIATE);
+    }
   }
 
   private void sendQuery(String sql) throws SQLException {
@@ -100,7 +109,7 @@ final class HttpQueryClient implements QueryClient {
   }
 
   private DefaultBHttpClientConnection getConnection() throws IOException {
-    if (connection == null) {
+    if (connection == null || !connection.isOpen()) {
       SocketFactory sockets =
           baseUri.getScheme().equals("https")
               ? settings.credentials().getSocketFactory()

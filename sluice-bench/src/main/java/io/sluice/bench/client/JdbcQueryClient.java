@@ -23,6 +23,7 @@ final class JdbcQueryClient implements QueryClient {
   private final boolean isPostgres;
   private final ClientSettings settings;
   private @Nullable Connection connection;
+  private volatile @Nullable Statement lastStatement;
 
   JdbcQueryClient(Connector connector, boolean isPostgres, ClientSettings settings) {
     this.connector = connector;
@@ -33,6 +34,7 @@ final class JdbcQueryClient implements QueryClient {
   @Override
   public QueryResult executeQuery(String sql, int maxRetainedBytes) throws SQLException {
     try (Statement statement = getConnection().createStatement()) {
+      lastStatement = statement;
       statement.setEscapeProcessing(false);
       statement.setFetchSize(settings.fetchSize());
       try (ResultSet rows = statement.executeQuery(sql)) {
@@ -54,6 +56,18 @@ final class JdbcQueryClient implements QueryClient {
       // The session may be in an aborted transaction or lack its settings.
       close();
       throw exception;
+    }
+  }
+
+  @Override
+  public void cancelQuery() {
+    Statement statement = lastStatement;
+    try {
+      if (statement != null) {
+        statement.cancel();
+      }
+    } catch (SQLException _) {
+      // The statement has ended, or the driver cannot cancel it and it runs to its end.
     }
   }
 

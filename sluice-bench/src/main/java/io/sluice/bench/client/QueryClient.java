@@ -16,6 +16,9 @@ public interface QueryClient extends AutoCloseable {
    */
   QueryResult executeQuery(String sql, int maxRetainedBytes) throws SQLException;
 
+  /** Cancels the query that another thread is running in this session, if there is one. */
+  void cancelQuery();
+
   @Override
   void close() throws SQLException;
 }

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
       FuzzCommand.class,
       RunCommand.class,
       SlowdownCommand.class,
+      DashboardCommand.class,
       StallCommand.class,
       BurstCommand.class,
       CancelCommand.class,

@@ -8,9 +8,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.SQLException;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Options that {@code run} and {@code slowdown} share, and their check of the answers. */
+/** Options that the load commands share, and their check of the answers. */
 final class LoadOptions {
   /** From this many answers on, building DuckDB's sorted tables is cheaper than reading Parquet. */
   private static final int SORTED_TABLES_ANSWER_COUNT = 5_000;
@@ -26,6 +27,12 @@ final class LoadOptions {
       description = "Connect each heavy client as its own user: heavy_0, heavy_1 and so on.")
   boolean separateHeavyUsers;
 
+  @Option(
+      names = "--heavy-user",
+      description =
+          "User of all heavy clients. A tenant's id charges their queries to that tenant.")
+  @Nullable String heavyUser;
+
   @Option(names = "--check-limit", description = "Check a random sample of this many answers.")
   int checkLimit = Integer.MAX_VALUE;
 
@@ -36,9 +43,13 @@ final class LoadOptions {
     return new AnswerLog(!checkDisabled);
   }
 
+  /** Returns the user of a heavy client, or null for the user of the light clients. */
+  @Nullable String getHeavyUser(int clientIndex) {
+    return separateHeavyUsers ? "heavy_" + clientIndex : heavyUser;
+  }
+
   MeasurementWindow startWindow() {
-    long startNanos = System.nanoTime() + (long) (warmupSeconds * 1e9);
-    return new MeasurementWindow(startNanos, startNanos + (long) (durationSeconds * 1e9));
+    return MeasurementWindow.startAfter(warmupSeconds, durationSeconds);
   }
 
   /** Prints the errors and the outcome of the check, and returns the exit status. */

@@ -39,14 +39,14 @@ final class RunCommand implements Callable<Integer> {
           var generator = new LoadGenerator(workload, target, answers, options.workload.seed)) {
         MeasurementWindow window = load.startWindow();
         LatencyStatistics heavy =
-            generator.startHeavyClients(heavyClientCount, load.separateHeavyUsers, window);
+            generator.startHeavyClients(heavyClientCount, load::getHeavyUser, window);
         LatencyStatistics light =
             generator.startLightClients(clientCount, queriesPerSecond, window);
         generator.awaitClients();
         light.printQueries();
         heavy.printQueries();
-        light.printSummary("light", "s", 1);
-        heavy.printSummary("heavy", "min", 60);
+        light.printSummary("light", "queries/s", 1);
+        heavy.printSummary("heavy", "queries/min", 60);
       }
       return load.checkAnswers(answers, options);
     }

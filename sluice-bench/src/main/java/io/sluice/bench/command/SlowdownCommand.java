@@ -9,10 +9,12 @@ import io.sluice.bench.load.MeasurementWindow;
 import io.sluice.bench.load.SlowdownProbe;
 import io.sluice.bench.workload.Request;
 import io.sluice.bench.workload.Workload;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,8 +28,15 @@ final class SlowdownCommand implements Callable<Integer> {
   @Option(names = "--requests", description = "Length of the fixed list of light requests.")
   int requestCount = 500;
 
-  @Option(names = "--heavy-clients", description = "Clients that cycle through the heavy queries.")
-  int heavyClientCount = 4;
+  @Option(
+      names = "--heavy-clients",
+      split = ",",
+      description =
+          "Clients that cycle through the heavy queries, for each phase. 0 measures the noise.")
+  List<Integer> heavyClientCounts = List.of(0, 4);
+
+  @Option(names = "--samples", description = "File for the time and latency of every request.")
+  @Nullable Path samplesFile;
 
   @Override
   public Integer call() throws Exception {
@@ -45,16 +54,20 @@ final class SlowdownCommand implements Callable<Integer> {
           var generator = new LoadGenerator(workload, target, answers, options.workload.seed)) {
         var probe = new SlowdownProbe(requests, client, answers);
         probe.measureIdleLatencies(load.startWindow().startNanos());
-        long nowNanos = System.nanoTime();
-        probe.printSlowdown(
-            "no heavy clients",
-            new MeasurementWindow(nowNanos, nowNanos + (long) (load.durationSeconds * 1e9)));
-        MeasurementWindow window = load.startWindow();
-        LatencyStatistics heavy =
-            generator.startHeavyClients(heavyClientCount, load.separateHeavyUsers, window);
-        probe.printSlowdown(heavyClientCount + " heavy clients", window);
-        generator.awaitClients();
-        heavy.printSummary("heavy", "min", 60);
+        for (int clientCount : heavyClientCounts) {
+          MeasurementWindow window =
+              clientCount > 0
+                  ? load.startWindow()
+                  : MeasurementWindow.startAfter(0, load.durationSeconds);
+          LatencyStatistics heavy =
+              generator.startHeavyClients(clientCount, load::getHeavyUser, window);
+          probe.printSlowdown(clientCount, window);
+          generator.awaitClients();
+          heavy.printSummary("heavy", "queries/min", 60);
+        }
+        if (samplesFile != null) {
+          probe.writeSamples(samplesFile);
+        }
       }
       return load.checkAnswers(answers, options);
     }

@@ -35,6 +35,18 @@ final class TargetOptions {
   @Option(names = "--query", split = ",", description = "Names of the queries to run.")
   List<String> queryNames = List.of();
 
+  @Option(
+      names = "--query-file",
+      split = ",",
+      description = "Query files that replace the workload's queries of their class.")
+  List<Path> queryFiles = List.of();
+
+  @Option(names = "--binding", description = "Use only the bindings with this NAME=VALUE.")
+  Map<String, String> requiredValues = new LinkedHashMap<>();
+
+  @Option(names = "--exclude-binding", description = "Use no binding with this NAME=VALUE.")
+  Map<String, String> excludedValues = new LinkedHashMap<>();
+
   @Option(names = "--set", description = "Session setting, as NAME=VALUE.")
   Map<String, String> settings = new LinkedHashMap<>();
 
@@ -63,7 +75,9 @@ final class TargetOptions {
   Workload loadWorkload() throws IOException, SQLException {
     return Workload.bindDefinition(
             workload.loadDefinition(), dataDirectory, workload.seed, duckDb.createLimits())
-        .selectQueries(queryNames);
+        .replaceQueries(queryFiles)
+        .selectQueries(queryNames)
+        .selectBindings(requiredValues, excludedValues);
   }
 
   /** Opens the target. The caller closes it before it opens the same DuckDB file again. */

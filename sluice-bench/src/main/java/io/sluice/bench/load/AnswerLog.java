@@ -25,6 +25,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,10 +64,19 @@ public final class AnswerLog implements AutoCloseable {
 
   /** Returns the time at which the result was complete, or nothing if the request failed. */
   OptionalLong executeRequest(QueryClient client, Request request) throws IOException {
+    return executeRequest(client, request, () -> false);
+  }
+
+  /** Like the other overload, but a failure is no error if {@code isCancelled} is true by then. */
+  OptionalLong executeRequest(QueryClient client, Request request, BooleanSupplier isCancelled)
+      throws IOException {
     QueryResult result;
     try {
       result = client.executeQuery(request.renderSql(), recordsAnswers ? MAX_RETAINED_BYTES : 0);
     } catch (SQLException exception) {
+      if (isCancelled.getAsBoolean()) {
+        return OptionalLong.empty();
+      }
       errors
           .computeIfAbsent(
               request.query().name() + " sqlstate=" + exception.getSQLState(),

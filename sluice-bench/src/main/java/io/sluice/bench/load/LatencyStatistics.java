@@ -46,7 +46,7 @@ public final class LatencyStatistics {
     nanosByQuery.values().forEach(total::add);
     if (total.getTotalCount() > 0) {
       IO.println(
-          "%s: %.1f queries/%s  %s"
+          "%s: %.1f %s  %s"
               .formatted(
                   label,
                   total.getTotalCount() * 1e9 * unitSeconds / elapsedNanos.get(),

@@ -14,16 +14,23 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Runs light and heavy clients, each on its own thread and connection. */
 public final class LoadGenerator implements AutoCloseable {
+  private static final long CANCEL_INTERVAL_NANOS = 20_000_000;
+
   private final Workload workload;
   private final Target target;
   private final AnswerLog answers;
   private final SplittableRandom seedSource;
   private final ExecutorService executor = Executors.newCachedThreadPool();
   private final List<Future<?>> clients = new ArrayList<>();
+  private final List<HeavyClient> heavyClients = new ArrayList<>();
+
+  private record HeavyClient(QueryClient client, Future<?> task, MeasurementWindow window) {}
 
   public LoadGenerator(Workload workload, Target target, AnswerLog answers, long seed) {
     this.workload = workload;
@@ -67,9 +74,13 @@ public final class LoadGenerator implements AutoCloseable {
     return statistics;
   }
 
-  /** Starts clients that cycle through the heavy queries. Those that end in the window count. */
+  /**
+   * Starts clients that cycle through the heavy queries. Those that end in the window count.
+   *
+   * @param users maps a client's index to its user, or to null for the target's user
+   */
   public LatencyStatistics startHeavyClients(
-      int clientCount, boolean separateUsers, MeasurementWindow window) {
+      int clientCount, IntFunction<@Nullable String> users, MeasurementWindow window) {
     var statistics = new LatencyStatistics(window);
     List<QueryTemplate> queries = workload.queries().stream().filter(QueryTemplate::heavy).toList();
     if (clientCount > 0 && queries.isEmpty()) {
@@ -77,10 +88,10 @@ public final class LoadGenerator implements AutoCloseable {
           "%d heavy clients need a heavy query, but none is selected".formatted(clientCount));
     }
     for (int index = 0; index < clientCount; index++) {
-      QueryClient client = target.createClient(index, separateUsers ? "heavy_" + index : null);
+      QueryClient client = target.createClient(index, users.apply(index));
       RandomGenerator random = seedSource.split();
       int firstQueryIndex = index;
-      clients.add(
+      Future<?> task =
           executor.submit(() -> {
             try (client) {
               for (int queryIndex = firstQueryIndex;
@@ -89,7 +100,9 @@ public final class LoadGenerator implements AutoCloseable {
                 Request request =
                     workload.drawRequest(queries.get(queryIndex % queries.size()), random);
                 long sendNanos = System.nanoTime();
-                OptionalLong finishNanos = answers.executeRequest(client, request);
+                OptionalLong finishNanos =
+                    answers.executeRequest(
+                        client, request, () -> !window.isBeforeEnd(System.nanoTime()));
                 if (finishNanos.isPresent() && window.containsTime(finishNanos.getAsLong())) {
                   statistics.recordRequest(
                       request.query().name(), sendNanos, finishNanos.getAsLong());
@@ -97,12 +110,13 @@ public final class LoadGenerator implements AutoCloseable {
               }
               return null;
             }
-          }));
+          });
+      heavyClients.add(new HeavyClient(client, task, window));
     }
     return statistics;
   }
 
-  private static void waitUntil(long deadlineNanos) {
+  static void waitUntil(long deadlineNanos) {
     for (long remaining = deadlineNanos - System.nanoTime();
         remaining > 0;
         remaining = deadlineNanos - System.nanoTime()) {
@@ -110,10 +124,24 @@ public final class LoadGenerator implements AutoCloseable {
     }
   }
 
-  /** Waits for every client's last request. */
+  /**
+   * Waits for every light client's last request, and cancels the heavy queries that outlast their
+   * window.
+   */
   public void awaitClients() throws InterruptedException, ExecutionException {
     for (Future<?> client : clients) {
       client.get();
+    }
+    // A cancellation can arrive just before its query starts, so it is repeated.
+    while (heavyClients.stream().anyMatch(heavy -> !heavy.task().isDone())) {
+      for (HeavyClient heavy : heavyClients) {
+        waitUntil(heavy.window().endNanos());
+        heavy.client().cancelQuery();
+      }
+      LockSupport.parkNanos(CANCEL_INTERVAL_NANOS);
+    }
+    for (HeavyClient heavy : heavyClients) {
+      heavy.task().get();
     }
   }
 

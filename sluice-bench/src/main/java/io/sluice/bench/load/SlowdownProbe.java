@@ -3,6 +3,10 @@ package io.sluice.bench.load;
 import io.sluice.bench.client.QueryClient;
 import io.sluice.bench.workload.Request;
 import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
@@ -17,6 +21,11 @@ public final class SlowdownProbe {
   private final QueryClient client;
   private final AnswerLog answers;
   private final long[] idleNanos;
+  private final List<Sample> samples = new ArrayList<>();
+
+  /** One request after the idle passes. {@code latencyNanos} is -1 if it failed. */
+  private record Sample(
+      int requestIndex, long sendNanos, long latencyNanos, int heavyClientCount) {}
 
   public SlowdownProbe(List<Request> requests, QueryClient client, AnswerLog answers) {
     this.requests = requests;
@@ -32,7 +41,7 @@ public final class SlowdownProbe {
         measureLatency(request);
       }
     } while (System.nanoTime() - warmupEndNanos < 0);
-    long[][] samples = new long[requests.size()][IDLE_PASS_COUNT];
+    long[][] passNanos = new long[requests.size()][IDLE_PASS_COUNT];
     for (int pass = 0; pass < IDLE_PASS_COUNT; pass++) {
       for (int index = 0; index < requests.size(); index++) {
         Request request = requests.get(index);
@@ -42,29 +51,30 @@ public final class SlowdownProbe {
           throw new IOException(
               "Query %s failed on the idle target".formatted(request.query().name()));
         }
-        samples[index][pass] = latency;
+        passNanos[index][pass] = latency;
       }
     }
     var histogram = new Histogram(3);
     for (int index = 0; index < requests.size(); index++) {
-      Arrays.sort(samples[index]);
-      idleNanos[index] = samples[index][IDLE_PASS_COUNT / 2];
+      Arrays.sort(passNanos[index]);
+      idleNanos[index] = passNanos[index][IDLE_PASS_COUNT / 2];
       histogram.recordValue(idleNanos[index]);
     }
     IO.println("idle latency: " + LatencyStatistics.formatPercentiles(histogram));
   }
 
   /** Repeats the list until the window ends. A failed request counts as not within 3x. */
-  public void printSlowdown(String label, MeasurementWindow window) throws IOException {
+  public void printSlowdown(int heavyClientCount, MeasurementWindow window) throws IOException {
     var ratios = new Histogram(3);
     int sentCount = 0;
     int withinLimitCount = 0;
     for (int index = 0;
         window.isBeforeEnd(System.nanoTime());
         index = (index + 1) % requests.size()) {
-      boolean timed = window.containsTime(System.nanoTime());
+      long sendNanos = System.nanoTime();
       long latency = measureLatency(requests.get(index));
-      if (timed) {
+      samples.add(new Sample(index, sendNanos, latency, heavyClientCount));
+      if (window.containsTime(sendNanos)) {
         sentCount++;
         if (latency >= 0) {
           ratios.recordValue(latency * RATIO_SCALE / idleNanos[index]);
@@ -73,14 +83,33 @@ public final class SlowdownProbe {
       }
     }
     IO.println(
-        "slowdown with %s: p50 %.2f  p99 %.2f  max %.2f  within 3x %.2f%% of %d requests"
+        "slowdown with %d heavy clients: p50 %.2f  p99 %.2f  max %.2f  within 3x %.2f%% of %d requests"
             .formatted(
-                label,
+                heavyClientCount,
                 ratios.getValueAtPercentile(50) / (double) RATIO_SCALE,
                 ratios.getValueAtPercentile(99) / (double) RATIO_SCALE,
                 ratios.getMaxValue() / (double) RATIO_SCALE,
                 100.0 * withinLimitCount / sentCount,
                 sentCount));
+  }
+
+  /**
+   * Writes a tab-separated line for each request of {@link #printSlowdown}, untimed ones included.
+   */
+  public void writeSamples(Path file) throws IOException {
+    try (Writer output = Files.newBufferedWriter(file)) {
+      output.write("query\theavy_clients\tsend_nanos\tlatency_nanos\tidle_nanos\n");
+      for (Sample sample : samples) {
+        output.write(
+            "%s\t%d\t%d\t%d\t%d\n"
+                .formatted(
+                    requests.get(sample.requestIndex()).query().name(),
+                    sample.heavyClientCount(),
+                    sample.sendNanos(),
+                    sample.latencyNanos(),
+                    idleNanos[sample.requestIndex()]));
+      }
+    }
   }
 
   /** Returns the latency in nanoseconds, or -1 if the request fails. */

@@ -11,6 +11,7 @@ import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,6 +78,35 @@ public record Workload(List<QueryTemplate> queries, List<Map<String, String>> bi
         ? this
         : new Workload(
             queries.stream().filter(query -> names.contains(query.name())).toList(), bindings);
+  }
+
+  /** Returns this workload with the queries in {@code files} instead of those of the same class. */
+  public Workload replaceQueries(List<Path> files) throws IOException {
+    List<QueryTemplate> newQueries = new ArrayList<>(queries);
+    List<QueryTemplate> replacements = new ArrayList<>();
+    for (Path file : files) {
+      QueryTemplate replacement = QueryTemplate.parseFile(file);
+      replacements.add(replacement);
+      newQueries.removeIf(query -> query.heavy() == replacement.heavy());
+    }
+    newQueries.addAll(replacements);
+    return new Workload(List.copyOf(newQueries), bindings);
+  }
+
+  /** Returns this workload with the bindings that have all required values and no excluded one. */
+  public Workload selectBindings(
+      Map<String, String> requiredValues, Map<String, String> excludedValues) {
+    List<Map<String, String>> selected =
+        bindings.stream()
+            .filter(binding -> binding.entrySet().containsAll(requiredValues.entrySet()))
+            .filter(binding -> Collections.disjoint(binding.entrySet(), excludedValues.entrySet()))
+            .toList();
+    if (selected.isEmpty()) {
+      throw new IllegalArgumentException(
+          "No binding has required_values=%s without excluded_values=%s"
+              .formatted(requiredValues, excludedValues));
+    }
+    return new Workload(queries, selected);
   }
 
   public Request createRequest(QueryTemplate query, int bindingIndex) {
