@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       SlowdownCommand.class,
       DashboardCommand.class,
       StallCommand.class,
+      CapCommand.class,
       BurstCommand.class,
       CancelCommand.class,
       FaultsCommand.class

@@ -1,23 +1,35 @@
 package io.sluice.bench.command;
 
-import io.sluice.bench.client.StalledQuery;
+import io.sluice.bench.client.Credentials;
+import io.sluice.bench.client.QueryClient;
+import io.sluice.bench.client.StalledSession;
+import io.sluice.bench.client.Target;
+import io.sluice.bench.workload.QueryTemplate;
 import io.sluice.bench.workload.Workload;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.server.launcher.NodeProcess;
 import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
 import java.net.URI;
+import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.HdrHistogram.Histogram;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Measures the time from a client's disconnect until no node holds anything of its query. */
+/** Measures the time from a cancellation until no node holds anything of the query. */
 @Command(
     name = "cancel",
     description = "Cancels queries on an otherwise idle local cluster at random moments.")
@@ -30,77 +42,170 @@ final class CancelCommand implements Callable<Integer> {
           "sluice_unfinished_queries");
   private static final Duration LIMIT = Duration.ofSeconds(2);
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(30);
+  private static final String TOTAL_LABEL = "total";
+
+  enum Method {
+    CANCEL_REQUEST,
+    PG_CANCEL_BACKEND,
+    HTTP_DELETE,
+    DISCONNECT,
+    STATEMENT_TIMEOUT
+  }
 
   @Mixin final TargetOptions options = new TargetOptions();
   @Mixin final LocalClusterOptions cluster = new LocalClusterOptions();
 
-  @Option(
-      names = "--sql",
-      description = "A statement to cancel instead of the workload's. Repeatable.")
-  List<String> statements = List.of();
+  @Option(names = "--method", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
+  List<Method> methods = List.of(Method.values());
 
-  @Option(names = "--cancellations", description = "Queries to cancel, one after the other.")
+  @Option(names = "--cancellations", description = "Cancellations, one after the other.")
   int cancellationCount = 100;
+
+  @Option(
+      names = "--copies",
+      description =
+          "Copies of a query to cancel together. Those beyond the cluster's --tenant-concurrency are queued.")
+  int copyCount = 1;
 
   @Option(
       names = "--max-delay",
       description = "Longest time before a cancellation, in milliseconds.")
   int maxDelayMillis = 2_000;
 
+  private final Map<String, Histogram> releaseMicrosByLabel = new TreeMap<>();
+  private List<NodeProcess> nodes = List.of();
+
   @Override
   public Integer call() throws Exception {
     var random = new SplittableRandom(options.workload.seed);
     Workload workload = options.loadWorkload();
-    List<String> texts =
-        !statements.isEmpty()
-            ? statements
-            : workload.queries().stream()
-                .map(query -> workload.drawRequest(query, random).renderSql())
-                .toList();
-    List<NodeProcess> nodes = cluster.listNodes(_ -> true);
-    URI coordinator =
-        LocalClusterOptions.getHttpUri(cluster.listNodes(NodeRole::isCoordinator).getFirst());
-    var releaseMicros = new Histogram(3);
-    for (int index = 0; index < cancellationCount; index++) {
-      String sql = texts.get(index % texts.size());
-      var query =
-          new StalledQuery(coordinator, options.security.loadCredentials(), sql, options.settings);
-      Thread.sleep(random.nextInt(1, maxDelayMillis + 1));
-      boolean wasRunning = !isReleased(nodes);
-      Duration releaseTime = cancelQuery(query, nodes);
-      if (releaseTime.compareTo(LIMIT) > 0) {
-        System.out.printf("not released within %d ms: %s%n", releaseTime.toMillis(), sql);
-      }
-      if (wasRunning) {
-        releaseMicros.recordValue(releaseTime.toNanos() / 1_000);
+    nodes = cluster.listNodes(_ -> true);
+    try (Target target = options.openTarget();
+        QueryClient client = target.createClient(0, null)) {
+      client.openSession();
+      for (int index = 0; index < cancellationCount; index++) {
+        QueryTemplate query = workload.queries().get(index % workload.queries().size());
+        runTrial(
+            client,
+            query.name(),
+            workload.drawRequest(query, random).renderSql(),
+            methods.get(random.nextInt(methods.size())),
+            Duration.ofMillis(random.nextInt(1, maxDelayMillis + 1)));
       }
     }
-    System.out.printf(
-        Locale.ROOT,
-        "%d running queries cancelled; released on all nodes after p50 %.1f ms  p99 %.1f ms  max %.1f ms%n",
-        releaseMicros.getTotalCount(),
-        releaseMicros.getValueAtPercentile(50) / 1e3,
-        releaseMicros.getValueAtPercentile(99) / 1e3,
-        releaseMicros.getMaxValue() / 1e3);
-    return releaseMicros.getMaxValue() * 1_000 <= LIMIT.toNanos() ? 0 : 1;
+    releaseMicrosByLabel.forEach(CancelCommand::printPercentiles);
+    Histogram total = releaseMicrosByLabel.get(TOTAL_LABEL);
+    return total != null && total.getMaxValue() * 1_000 <= LIMIT.toNanos() ? 0 : 1;
   }
 
-  private static Duration cancelQuery(StalledQuery query, List<NodeProcess> nodes)
-      throws IOException, InterruptedException {
-    long startNanos = System.nanoTime();
-    query.closeConnection();
-    while (!isReleased(nodes) && System.nanoTime() - startNanos < RELEASE_TIMEOUT.toNanos()) {
-      Thread.sleep(1);
+  /** Starts the copies of {@code sql}, cancels them after {@code delay}, and records the time. */
+  private void runTrial(
+      QueryClient client, String queryName, String sql, Method method, Duration delay)
+      throws IOException, SQLException, InterruptedException {
+    List<StalledSession> sessions = openSessions(method, delay);
+    try {
+      for (StalledSession session : sessions) {
+        session.sendQuery(sql);
+      }
+      long timeoutNanos = System.nanoTime() + delay.toNanos();
+      Thread.sleep(method == Method.STATEMENT_TIMEOUT ? delay.dividedBy(2) : delay);
+      if (isReleased()) {
+        return;
+      }
+      List<String> queryIds = method == Method.HTTP_DELETE ? listQueryIds(client) : List.of();
+      long startNanos = method == Method.STATEMENT_TIMEOUT ? timeoutNanos : System.nanoTime();
+      Thread.sleep(Duration.ofNanos(startNanos - System.nanoTime()));
+      for (String queryId : queryIds) {
+        deleteQuery(queryId);
+      }
+      for (StalledSession session : sessions) {
+        switch (method) {
+          case CANCEL_REQUEST -> session.sendCancelRequest();
+          case PG_CANCEL_BACKEND ->
+              client.executeQuery("SELECT pg_cancel_backend(" + session.getProcessId() + ")", 0);
+          case DISCONNECT -> session.close();
+          case HTTP_DELETE, STATEMENT_TIMEOUT -> {}
+        }
+      }
+      while (!isReleased() && System.nanoTime() - startNanos < RELEASE_TIMEOUT.toNanos()) {
+        Thread.sleep(1);
+      }
+      recordRelease(queryName, method, Duration.ofNanos(System.nanoTime() - startNanos));
+    } finally {
+      for (StalledSession session : sessions) {
+        session.close();
+      }
     }
-    return Duration.ofNanos(System.nanoTime() - startNanos);
   }
 
-  private static boolean isReleased(List<NodeProcess> nodes) throws IOException {
+  private List<StalledSession> openSessions(Method method, Duration delay) throws IOException {
+    Map<String, String> settings = new HashMap<>(options.settings);
+    if (method == Method.STATEMENT_TIMEOUT) {
+      settings.put("statement_timeout", Long.toString(delay.toMillis()));
+    }
+    var coordinator = findCoordinator().getDefinition();
+    List<StalledSession> sessions = new ArrayList<>();
+    while (sessions.size() < copyCount) {
+      sessions.add(
+          new StalledSession(
+              new InetSocketAddress(coordinator.host(), coordinator.pgPort()), settings));
+    }
+    return sessions;
+  }
+
+  private static List<String> listQueryIds(QueryClient client) throws SQLException {
+    return client
+        .executeQuery(
+            "SELECT query_id FROM system.queries WHERE state IN ('queued', 'running')"
+                + " AND sql NOT LIKE '%system.queries%'",
+            Integer.MAX_VALUE)
+        .decodeRows()
+        .stream()
+        .map(row -> String.valueOf(row[0]))
+        .toList();
+  }
+
+  private void deleteQuery(String queryId) throws IOException {
+    URI uri = LocalClusterOptions.getHttpUri(findCoordinator()).resolve("/v1/query/" + queryId);
+    HttpURLConnection connection = Credentials.NONE.openConnection(uri);
+    connection.setRequestMethod("DELETE");
+    connection.getResponseCode();
+    connection.disconnect();
+  }
+
+  private NodeProcess findCoordinator() {
+ return nodes.stream().filter(node -> node.getDefinition().role().isCoordinator()).findFirst().orElseThrow();
+ }
+
+  private boolean isReleased() throws IOException {
     for (NodeProcess node : nodes) {
       if (LocalClusterOptions.sumMetrics(node, RESOURCE_METRICS) > 0) {
         return false;
       }
     }
     return true;
+  }
+
+  private void recordRelease(String queryName, Method method, Duration releaseTime) {
+    if (releaseTime.compareTo(LIMIT) > 0) {
+      System.out.printf(
+          "not released within %d ms: %s, %s%n", releaseTime.toMillis(), queryName, method);
+    }
+    for (String label : List.of("query " + queryName, "method " + method, TOTAL_LABEL)) {
+      releaseMicrosByLabel
+          .computeIfAbsent(label, _ -> new Histogram(3))
+          .recordValue(releaseTime.toNanos() / 1_000);
+    }
+  }
+
+  private static void printPercentiles(String label, Histogram releaseMicros) {
+    System.out.printf(
+        Locale.ROOT,
+        "%-28s %5d cancelled; released after p50 %6.1f ms  p99 %6.1f ms  max %6.1f ms%n",
+        label,
+        releaseMicros.getTotalCount(),
+        releaseMicros.getValueAtPercentile(50) / 1e3,
+        releaseMicros.getValueAtPercentile(99) / 1e3,
+        releaseMicros.getMaxValue() / 1e3);
   }
 }

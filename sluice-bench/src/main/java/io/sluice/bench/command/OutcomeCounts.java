@@ -6,6 +6,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts the outcomes of concurrent queries: correct, wrong, or each kind of error. Thread-safe.
@@ -17,13 +19,21 @@ final class OutcomeCounts {
 
   /** Runs {@code query} and compares its result with {@code expected}. */
   void recordOutcome(Callable<QueryResult> query, QueryResult expected) {
+    recordOutcome(
+        query,
+        result ->
+            result.rowCount() == expected.rowCount() && result.checksum() == expected.checksum()
+                ? null
+                : "row count or checksum");
+  }
+
+  /** Runs {@code query}, whose result is correct if {@code findDifference} returns null. */
+  void recordOutcome(
+      Callable<QueryResult> query, Function<QueryResult, @Nullable String> findDifference) {
     String outcome;
     try {
-      QueryResult result = query.call();
-      outcome =
-          result.rowCount() == expected.rowCount() && result.checksum() == expected.checksum()
-              ? CORRECT
-              : "WRONG";
+      String difference = findDifference.apply(query.call());
+      outcome = difference == null ? CORRECT : "WRONG " + difference;
     } catch (SQLException exception) {
       outcome =
           exception.getSQLState()

@@ -1,5 +1,6 @@
 package io.sluice.bench.command;
 
+import java.nio.file.Files;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -9,6 +10,25 @@ import java.util.regex.Pattern;
 /** Measures a JVM on this Linux machine from outside. */
 record ProcessProbe(ProcessHandle process) {
   private static final Pattern HISTOGRAM_TOTAL = Pattern.compile("Total\\s+\\d+\\s+(\\d+)");
+
+  /** Returns the kernel's high-water mark of resident memory. */
+  long readPeakResidentBytes() throws IOException {
+    return readProcessNumber("status", "VmHWM:\\s+(\\d+) kB") << 10;
+  }
+
+  /** Returns the heap's limit, which is a node's memory cap. */
+  long readMaxHeapBytes() throws IOException {
+    return readProcessNumber("cmdline", "-Xmx(\\d+)m") << 20;
+  }
+
+  private long readProcessNumber(String fileName, String pattern) throws IOException {
+    Path file = Path.of("/proc", Long.toString(process.pid()), fileName);
+    Matcher number = Pattern.compile(pattern).matcher(Files.readString(file));
+    if (!number.find()) {
+      throw new IOException(file + " has no match of " + pattern);
+    }
+    return Long.parseLong(number.group(1));
+  }
 
   /** Collects garbage, and returns the class histogram of the live objects. */
   String takeHeapHistogram() throws IOException {

@@ -1,0 +1,3 @@
+-- class: heavy
+-- weight: 1
+SELECT * FROM events
