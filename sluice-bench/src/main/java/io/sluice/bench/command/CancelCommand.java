@@ -6,12 +6,10 @@ import io.sluice.bench.client.StalledSession;
 import io.sluice.bench.client.Target;
 import io.sluice.bench.workload.QueryTemplate;
 import io.sluice.bench.workload.Workload;
-import io.sluice.cluster.config.NodeRole;
 import io.sluice.server.launcher.NodeProcess;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
-import java.net.Proxy;
 import java.net.URI;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -174,8 +172,11 @@ final class CancelCommand implements Callable<Integer> {
   }
 
   private NodeProcess findCoordinator() {
- return nodes.stream().filter(node -> node.getDefinition().role().isCoordinator()).findFirst().orElseThrow();
- }
+    return nodes.stream()
+        .filter(node -> node.getDefinition().role().isCoordinator())
+        .findFirst()
+        .orElseThrow();
+  }
 
   private boolean isReleased() throws IOException {
     for (NodeProcess node : nodes) {

@@ -136,7 +136,8 @@ final class CapCommand implements Callable<Integer> {
     }
     NodeProcess coordinator = cluster.listNodes(NodeRole::isCoordinator).getFirst();
     var query =
-        new StalledQuery(LocalClusterOptions.getHttpUri(coordinator), Credentials.NONE, sql, options.settings);
+        new StalledQuery(
+            LocalClusterOptions.getHttpUri(coordinator), Credentials.NONE, sql, options.settings);
     Thread.sleep(Duration.ofSeconds(stallSeconds));
     return query.readResult(MAX_RETAINED_BYTES);
   }
