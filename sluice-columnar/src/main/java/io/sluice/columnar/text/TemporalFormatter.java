@@ -24,27 +24,24 @@ public final class TemporalFormatter {
   /** Appends a UTC offset, with minutes if they are not zero or {@code forceMinutes} is set. */
   public static void appendOffset(long offsetMicros, boolean forceMinutes, TextBuffer target) {
     int seconds = (int) (Math.abs(offsetMicros) / Dates.MICROS_PER_SECOND);
-    target.appendByte(offsetMicros < 0 ? '-' : '+');
-    target.appendTwoDigits(seconds / 3600);
+    target.appendTwoDigits(offsetMicros < 0 ? '-' : '+', seconds / 3600);
     if (forceMinutes || seconds % 3600 != 0) {
-      target.appendByte(':');
-      target.appendTwoDigits(seconds / 60 % 60);
+      target.appendTwoDigits(':', seconds / 60 % 60);
     }
     if (seconds % 60 != 0) {
-      target.appendByte(':');
-      target.appendTwoDigits(seconds % 60);
+      target.appendTwoDigits(':', seconds % 60);
     }
   }
 
   /** Appends the magnitude of {@code micros} as hours, minutes and seconds. */
   static void appendTime(long micros, TextBuffer target) {
-    long seconds = Math.abs(micros / Dates.MICROS_PER_SECOND);
-    target.appendPadded(seconds / 3600, 2);
-    target.appendByte(':');
-    target.appendTwoDigits((int) (seconds / 60 % 60));
-    target.appendByte(':');
-    target.appendTwoDigits((int) (seconds % 60));
-    long fraction = Math.abs(micros % Dates.MICROS_PER_SECOND);
+    long hours = micros / Dates.MICROS_PER_HOUR;
+    long microsOfHour = Math.abs(micros - hours * Dates.MICROS_PER_HOUR);
+    int seconds = (int) (microsOfHour / Dates.MICROS_PER_SECOND);
+    target.appendPadded(Math.abs(hours), 2);
+    target.appendTwoDigits(':', seconds / 60);
+    target.appendTwoDigits(':', seconds % 60);
+    long fraction = microsOfHour - seconds * Dates.MICROS_PER_SECOND;
     if (fraction != 0) {
       target.appendByte('.');
       target.appendPadded(fraction, 6);
@@ -103,10 +100,8 @@ public final class TemporalFormatter {
     int civilDate = Dates.computeCivilDate(epochDay);
     int year = Dates.getYear(civilDate);
     target.appendPadded(year > 0 ? year : 1L - year, 4);
-    target.appendByte('-');
-    target.appendTwoDigits(Dates.getMonth(civilDate));
-    target.appendByte('-');
-    target.appendTwoDigits(Dates.getDayOfMonth(civilDate));
+    target.appendTwoDigits('-', Dates.getMonth(civilDate));
+    target.appendTwoDigits('-', Dates.getDayOfMonth(civilDate));
     return year;
   }
 

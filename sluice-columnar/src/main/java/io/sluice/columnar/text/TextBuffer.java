@@ -12,15 +12,8 @@ public final class TextBuffer {
   private static final int MAX_LENGTH = 1 << 30;
   private static final long EIGHT_DIGITS = 100_000_000;
   private static final byte[] EMPTY = {};
-  private static final byte[] DIGIT_PAIRS = new byte[200];
-  private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(StandardCharsets.US_ASCII);
 
-  static {
-    for (int number = 0; number < 100; number++) {
-      DIGIT_PAIRS[2 * number] = (byte) ('0' + number / 10);
-      DIGIT_PAIRS[2 * number + 1] = (byte) ('0' + number % 10);
-    }
-  }
+  private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(StandardCharsets.US_ASCII);
 
   private byte[] bytes = EMPTY;
   private int length;
@@ -88,11 +81,14 @@ public final class TextBuffer {
     }
   }
 
-  /** Appends a {@code value} from 0 to 99 as two digits. */
-  public void appendTwoDigits(int value) {
-    byte[] target = reserveBytes(2);
-    target[length++] = DIGIT_PAIRS[2 * value];
-    target[length++] = DIGIT_PAIRS[2 * value + 1];
+  /** Appends {@code separator} and then a {@code value} from 0 to 99 as two digits. */
+  public void appendTwoDigits(char separator, int value) {
+    int tens = (value * 103) >>> 10;
+    LittleEndian.writeInt(
+        reserveBytes(Integer.BYTES),
+        length,
+        separator | ('0' + tens) << 8 | ('0' + value - 10 * tens) << 16);
+    length += 3;
   }
 
   /** Appends the low {@code digitCount} hexadecimal digits of {@code value}. */

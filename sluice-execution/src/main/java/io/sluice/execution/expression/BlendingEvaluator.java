@@ -17,6 +17,7 @@ final class BlendingEvaluator extends Evaluator {
   private final Evaluator[] branches;
   private final Int64Vector result;
   private long[] maskBuffer = {};
+  private int[] selectedRows = {};
 
   BlendingEvaluator(
       CompiledExpression expression,
@@ -50,6 +51,9 @@ final class BlendingEvaluator extends Evaluator {
       upperBound = Math.max(upperBound, branch.getUpperBound());
       if (index == branches.length - 1) {
         current = branch;
+      } else if (current == null) {
+        keepSelectedRows(batch, index, branch);
+        current = result;
       } else {
         Int64Vector condition =
             coalesces ? null : (Int64Vector) conditions[index].evaluateFlat(batch);
@@ -65,6 +69,25 @@ final class BlendingEvaluator extends Evaluator {
 
   private static boolean isNullScalar(Evaluator branch, Batch batch) {
     return branch.expression.isScalar() && branch.evaluateOperand(batch).isNull(0);
+  }
+
+  /**
+   * Sets the result to {@code branch} where its condition, if any, is true, and elsewhere to NULL.
+   */
+  private void keepSelectedRows(Batch batch, int branchIndex, Int64Vector branch) {
+    int rowCount = batch.getRowCount();
+    System.arraycopy(branch.getValues(), 0, result.getValues(), 0, rowCount);
+    if (conditions.length > 0) {
+      selectedRows = ensureLength(selectedRows, rowCount);
+      int[] rows = selectedRows;
+      int count = conditions[branchIndex].selectRows(batch, rows);
+      boolean[] nulls = result.getWritableNulls();
+      Arrays.fill(nulls, 0, rowCount, true);
+      for (int index = 0; index < count; index++) {
+        nulls[rows[index]] = false;
+      }
+    }
+    result.addNullsFrom(branch);
   }
 
   /** Returns 1 for the rows where the condition is true or, without one, the branch is not NULL. */
@@ -92,20 +115,11 @@ final class BlendingEvaluator extends Evaluator {
     return mask;
   }
 
-  /** Sets the result to {@code branch} where the mask is 1, and elsewhere to the rest or NULL. */
-  private void overlayBranch(long[] mask, Int64Vector branch, @Nullable Int64Vector rest) {
+  /** Sets the result to {@code branch} where the mask is 1, and elsewhere to {@code rest}. */
+  private void overlayBranch(long[] mask, Int64Vector branch, Int64Vector rest) {
     int rowCount = result.getRowCount();
     long[] target = result.getValues();
     long[] values = branch.getValues();
-    if (rest == null) {
-      System.arraycopy(values, 0, target, 0, rowCount);
-      boolean[] nulls = result.getWritableNulls();
-      for (int row = 0; row < rowCount; row++) {
-        nulls[row] = mask[row] == 0;
-      }
-      result.addNullsFrom(branch);
-      return;
-    }
     long[] restValues = rest.getValues();
     for (int row = 0; row < rowCount; row++) {
       target[row] = restValues[row] ^ ((restValues[row] ^ values[row]) & -mask[row]);

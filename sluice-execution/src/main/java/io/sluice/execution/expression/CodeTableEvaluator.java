@@ -49,8 +49,14 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
     long[] target = result.resetRows(rowCount);
     byte[] codeStates = states;
     long[] codeValues = values;
-    for (int row = 0; row < rowCount; row++) {
-      target[row] = predicate ? codeStates[codes[row]] & 1 : codeValues[codes[row]];
+    if (predicate) {
+      for (int row = 0; row < rowCount; row++) {
+        target[row] = codeStates[codes[row]] & 1;
+      }
+    } else {
+      for (int row = 0; row < rowCount; row++) {
+        target[row] = codeValues[codes[row]];
+      }
     }
     if (hasNull) {
       boolean[] nulls = result.getWritableNulls();

@@ -1,6 +1,7 @@
 package io.sluice.execution.function;
 
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.decimal.Decimals;
 import io.sluice.columnar.time.Dates;
@@ -15,7 +16,7 @@ record Bounds(long lower, long upper) {
 
   private static final Bounds SMALLINTS = new Bounds(Short.MIN_VALUE, Short.MAX_VALUE);
   private static final Bounds INTEGERS = new Bounds(Integer.MIN_VALUE, Integer.MAX_VALUE);
-  private static final Bounds BIGINTS = new Bounds(Long.MIN_VALUE, Long.MAX_VALUE);
+  static final Bounds BIGINTS = new Bounds(Long.MIN_VALUE, Long.MAX_VALUE);
 
   /** Returns the values of an integer, narrow decimal, date or timestamp type. */
   static Bounds getTypeRange(DataType type) {
@@ -32,12 +33,14 @@ record Bounds(long lower, long upper) {
     };
   }
 
-  /** Returns the declared bounds, or else those of all rows, NULL ones included. */
-  static Bounds findBounds(Int64Vector vector) {
-    if (vector.hasBounds()) {
-      return new Bounds(vector.getLowerBound(), vector.getUpperBound());
+  /**
+   * Returns the declared bounds, or else those of the low words of all rows, NULL ones included.
+   */
+  static Bounds findBounds(FlatVector vector) {
+    if (vector instanceof Int64Vector longs && longs.hasBounds()) {
+      return new Bounds(longs.getLowerBound(), longs.getUpperBound());
     }
-    long[] values = vector.getValues();
+    long[] values = Vectors.getLowWords(vector);
     long lower = Long.MAX_VALUE;
     long upper = Long.MIN_VALUE;
     for (int row = 0, count = vector.getRowCount(); row < count; row++) {

@@ -26,7 +26,9 @@ final class ByteSearcher {
 
   /** Returns the searcher for an argument, and charges the worst case of searching the first. */
   static ByteSearcher getSearcher(Row row, int index) {
-    row.getCall().chargeWork((long) row.getLength(0) * row.getLength(index) / BYTES_PER_STEP);
+    if (row.getLength(index) > Long.BYTES) {
+      row.getCall().chargeWork((long) row.getLength(0) * row.getLength(index) / BYTES_PER_STEP);
+    }
     return row.getPrepared(
         index,
         index,
@@ -68,6 +70,18 @@ final class ByteSearcher {
       }
     }
     return -1;
+  }
+
+  /** Returns 1 if {@code data[start, end)} is the needle, else 0; a short one needs no branch. */
+  long testEquality(byte[] data, int start, int end) {
+    long difference = (long) end - start - needle.length;
+    if (start <= data.length - Long.BYTES) {
+      difference |= (LittleEndian.readLong(data, start) & prefixMask) ^ prefix;
+      if (needle.length <= Long.BYTES) {
+        return ~(difference | -difference) >>> 63;
+      }
+    }
+    return difference == 0 && occursAt(data, start) ? 1 : 0;
   }
 
   boolean occursAt(byte[] data, int offset) {

@@ -62,7 +62,7 @@ final class Casts {
   }
 
   static Implementation createRowCast(RowFunction function) {
-    return new Implementation.Scalar(() -> RowKernels.createKernel(function), true, false);
+    return new Implementation.Scalar(() -> new RowKernel(function), true, false);
   }
 
   private static void formatValue(Row row) {

@@ -95,7 +95,7 @@ final class ComparisonFunctions {
       FlatVector left = call.getColumn(0);
       FlatVector right = call.getColumn(1);
       if (call.getType(0).kind() == TypeKind.ARRAY) {
-        return RowKernels.computeRows(
+        return RowKernel.applyFunction(
             call, row -> row.returnBoolean(compareArguments(row, 0, 1) == 0));
       }
       Int64Vector result = (Int64Vector) equality.computeRows(call);
@@ -148,7 +148,7 @@ final class ComparisonFunctions {
     return call ->
         call.getResultType().getLayout() == Layout.INT64
             ? findInt64Extremum(call, sign)
-            : RowKernels.computeRows(call, general);
+            : RowKernel.applyFunction(call, general);
   }
 
   private static FlatVector findInt64Extremum(Invocation call, int sign) {

@@ -8,10 +8,12 @@ import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.ValueOrder;
+import org.jspecify.annotations.Nullable;
 
 /** Compares two vectors. The loops over 64-bit values have no branches, so they vectorize. */
 final class ComparisonKernel implements Kernel {
   private final Comparison comparison;
+  private @Nullable ByteSearcher expected;
   private long[] leftKeys = {};
   private long[] rightKeys = {};
 
@@ -37,6 +39,11 @@ final class ComparisonKernel implements Kernel {
       }
     } else if (type.getLayout() == Layout.INT128) {
       compareWords(call, target);
+    } else if (comparison.isEquality()
+        && call.isScalar(1)
+        && type.kind() != TypeKind.ARRAY
+        && !call.getVector(1).isNull(0)) {
+      compareWithString(call, target);
     } else {
       compareStrings(call, result);
     }
@@ -92,6 +99,20 @@ final class ComparisonKernel implements Kernel {
                   left.getLowWords()[row],
                   right.getHighWords()[row & rightMask],
                   right.getLowWords()[row & rightMask]));
+    }
+  }
+
+  private void compareWithString(Invocation call, long[] target) {
+    if (expected == null) {
+      expected = new ByteSearcher(call.getVector(1).getValue(0).toBytes());
+    }
+    ByteSearcher searcher = expected;
+    BytesVector column = (BytesVector) call.getColumn(0);
+    byte[] data = column.getData();
+    int[] offsets = column.getOffsets();
+    long ifUnequal = comparison.testOrder(1);
+    for (int row = 0, count = call.getRowCount(); row < count; row++) {
+      target[row] = searcher.testEquality(data, offsets[row], offsets[row + 1]) ^ ifUnequal;
     }
   }
 

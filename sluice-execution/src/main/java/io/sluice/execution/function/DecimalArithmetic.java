@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class DecimalArithmetic {
   private static final int MAX_FACTOR_DIGITS = DataType.MAX_INT64_DECIMAL_PRECISION;
 
+  /** An estimated fraction is off by less than 2^9, so that its remainder stays below 2^61. */
+  private static final Bounds ESTIMATED_DIVISORS = new Bounds(-(1L << 52), 1L << 52);
+
   private DecimalArithmetic() {}
 
   /** Adds for {@code sign} 1 and subtracts for -1. */
@@ -76,6 +79,17 @@ final class DecimalArithmetic {
   static FlatVector divideRows(Invocation call) {
     int scale = call.getResultType().scale();
     int extraDigits = scale + call.getType(1).scale() - call.getType(0).scale();
+    long[] dividends = findNarrowValues(call, 0);
+    long[] divisors = findNarrowValues(call, 1);
+    if (dividends != null
+        && divisors != null
+        && extraDigits >= 0
+        && extraDigits <= MAX_FACTOR_DIGITS
+        && call.getResultType().getLayout() == Layout.INT128
+        && call.getBounds(0).isInside(Bounds.BIGINTS)
+        && call.getBounds(1).isInside(ESTIMATED_DIVISORS)) {
+      return divideNarrowValues(call, dividends, divisors, Decimals.getPowerOfTen(extraDigits));
+    }
     return computeWideRows(
         call,
         (left, right) -> {
@@ -146,9 +160,50 @@ final class DecimalArithmetic {
     Int128Vector result = (Int128Vector) call.startFixedWidthResult();
     long[] high = result.getHighWords();
     long[] low = result.getLowWords();
-    for (int row = 0, count = call.getRowCount(); row < count; row++) {
-      high[row] = Math.multiplyHigh(left[row], right[row]);
+    int count = call.getRowCount();
+    for (int row = 0; row < count; row++) {
       low[row] = left[row] * right[row];
+    }
+    if (call.getBounds(0).multiply(call.getBounds(1)).isInside(Bounds.BIGINTS)) {
+      return Vectors.extendSigns(result);
+    }
+    for (int row = 0; row < count; row++) {
+      high[row] = Math.multiplyHigh(left[row], right[row]);
+    }
+    return result;
+  }
+
+  /**
+   * Computes {@code dividend * factor / divisor} as a whole part and a fraction. The fraction is
+   * estimated as a double, and the remainder of that estimate, which is small, corrects it.
+   */
+  private static FlatVector divideNarrowValues(
+      Invocation call, long[] dividends, long[] divisors, long factor) {
+    Int128Vector result = (Int128Vector) call.startFixedWidthResult();
+    long[] high = result.getHighWords();
+    long[] low = result.getLowWords();
+    for (int row = 0, count = call.getRowCount(); row < count; row++) {
+      long dividend = Math.abs(dividends[row]);
+      long divisor = Math.abs(divisors[row]);
+      if (divisor == 0) {
+        if (result.isNull(row)) {
+          continue;
+        }
+        throw NumericErrors.createDivisionByZeroError();
+      }
+      long whole = dividend / divisor;
+      long remainder = dividend - whole * divisor;
+      long estimate = (long) ((double) remainder * (double) factor / (double) divisor);
+      long error = remainder * factor - estimate * divisor;
+      long fraction = estimate + Math.floorDiv(2 * error + divisor, 2 * divisor);
+      long sign = ((dividends[row] ^ divisors[row]) >> 63) | 1;
+      long signedWhole = sign * whole;
+      long signedFraction = sign * fraction;
+      low[row] = signedWhole * factor + signedFraction;
+      high[row] =
+          Math.multiplyHigh(signedWhole, factor)
+              + (signedFraction >> 63)
+              + MutableInt128.getCarry(signedWhole * factor, signedFraction);
     }
     return result;
   }

@@ -60,7 +60,7 @@ final class EncodingFunctions {
         () -> {
           try {
             MessageDigest digest = MessageDigest.getInstance(algorithm);
-            return RowKernels.createKernel(row -> computeDigest(row, digest));
+            return new RowKernel(row -> computeDigest(row, digest));
           } catch (NoSuchAlgorithmException _) {
             throw QueryException.createUnsupported("digest " + algorithm);
           }

@@ -33,6 +33,10 @@ final class IntegerDivisionKernel implements Kernel {
     long[] target = result.getValues();
     int count = result.getRowCount();
     long constant = divisor.getDivisor();
+    if (!returnsRemainder && dividends.getLowerBound() >= 0) {
+      divisor.divideRows(dividends, 0, 1, 0, result);
+      return;
+    }
     if (returnsRemainder) {
       for (int row = 0; row < count; row++) {
         target[row] = source[row] - divisor.divideTruncated(source[row]) * constant;

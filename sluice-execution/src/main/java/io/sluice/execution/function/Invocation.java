@@ -135,9 +135,12 @@ public final class Invocation {
     return ((Int64Vector) getColumn(index)).getValues();
   }
 
-  /** Returns bounds of a 64-bit argument: the declared ones, or else those of its rows. */
+  /**
+   * Returns bounds of an argument that fits in 64 bits: the declared ones, or else those of its
+   * rows.
+   */
   Bounds getBounds(int index) {
-    return Bounds.findBounds((Int64Vector) arguments[index]);
+    return Bounds.findBounds(arguments[index]);
   }
 
   ZoneId getZone() {

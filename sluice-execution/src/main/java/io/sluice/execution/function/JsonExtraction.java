@@ -55,7 +55,7 @@ final class JsonExtraction implements RowFunction {
   }
 
   private static void addFunction(Registry registry, String signature, PathKind pathKind) {
-    registry.addKernel(signature, () -> RowKernels.createKernel(new JsonExtraction(pathKind)));
+    registry.addKernel(signature, () -> new RowKernel(new JsonExtraction(pathKind)));
   }
 
   /** Appends a JSON value as it is or, for type text, with a string unquoted and null as NULL. */

@@ -67,7 +67,7 @@ final class JsonFunctions {
     return new Implementation.Scalar(
         () -> {
           JsonScanner scanner = new JsonScanner();
-          return RowKernels.createKernel(row -> convertDocument(row, scanner, canonicalizes));
+          return new RowKernel(row -> convertDocument(row, scanner, canonicalizes));
         },
         true,
         false);

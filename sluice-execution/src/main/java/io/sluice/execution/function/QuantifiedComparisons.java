@@ -33,7 +33,7 @@ final class QuantifiedComparisons {
             call ->
                 membership && call.isScalar(1)
                     ? testMembership(call, all)
-                    : RowKernels.computeRows(call, general);
+                    : RowKernel.applyFunction(call, general);
         registry.addOverload(
             (all ? "all " : "any ") + comparison.getSymbol() + "(T, T[]) bool",
             null,

@@ -17,20 +17,18 @@ final class Registry {
 
   /** Adds a strict function. */
   void addRowFunction(String signature, RowFunction function) {
-    addKernel(signature, () -> RowKernels.createKernel(function));
+    addKernel(signature, () -> new RowKernel(function));
   }
 
   /** Adds a strict function whose result type is computed. */
   void addRowFunction(String signature, ResultTyper typer, RowFunction function) {
-    addKernel(signature, typer, () -> RowKernels.createKernel(function));
+    addKernel(signature, typer, () -> new RowKernel(function));
   }
 
   /** Adds a function that also receives NULL arguments. */
   void addNonStrictFunction(String signature, RowFunction function) {
     addOverload(
-        signature,
-        null,
-        new Implementation.Scalar(() -> RowKernels.createKernel(function), false, false));
+        signature, null, new Implementation.Scalar(() -> new RowKernel(function), false, false));
   }
 
   /** Adds a strict function. */

@@ -2,7 +2,6 @@ package io.sluice.execution.function;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
-import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.decimal.DecimalTypes;
@@ -81,7 +80,7 @@ final class RoundingFunctions {
             ? DecimalArithmetic.findNarrowValues(call, 0)
             : null;
     if (source == null) {
-      return RowKernels.computeRows(call, row -> roundDecimal(row, mode));
+      return RowKernel.applyFunction(call, row -> roundDecimal(row, mode));
     }
     long unit = Decimals.getPowerOfTen(droppedDigits);
     // The magnitude is rounded up if its remainder reaches the threshold for its sign.
@@ -91,7 +90,7 @@ final class RoundingFunctions {
         mode == RoundingMode.HALF_UP ? unit / 2 : mode == RoundingMode.FLOOR ? 1 : unit;
     ConstantDivisor divisor = new ConstantDivisor(unit);
     FlatVector result = call.startFixedWidthResult();
-    long[] target = getLowWords(result);
+    long[] target = Vectors.getLowWords(result);
     for (int row = 0, count = call.getRowCount(); row < count; row++) {
       long quotient = divisor.divideTruncated(source[row]);
       long remainder = source[row] - quotient * unit;
@@ -100,25 +99,7 @@ final class RoundingFunctions {
               + ((positiveThreshold - 1 - remainder) >>> 63)
               - ((negativeThreshold - 1 + remainder) >>> 63);
     }
-    return extendSigns(result);
-  }
-
-  private static long[] getLowWords(FlatVector vector) {
-    return vector instanceof Int128Vector words
-        ? words.getLowWords()
-        : ((Int64Vector) vector).getValues();
-  }
-
-  /** Completes a result of which only {@link #getLowWords} were written. */
-  private static FlatVector extendSigns(FlatVector result) {
-    if (result instanceof Int128Vector words) {
-      long[] high = words.getHighWords();
-      long[] low = words.getLowWords();
-      for (int row = 0, count = result.getRowCount(); row < count; row++) {
-        high[row] = low[row] >> 63;
-      }
-    }
-    return result;
+    return Vectors.extendSigns(result);
   }
 
   private static void roundDecimal(Row row, RoundingMode mode) {
@@ -127,6 +108,9 @@ final class RoundingFunctions {
     MutableInt128 value;
     int scale;
     if (row.getType(0).isFloatingPoint()) {
+      if (mode == RoundingMode.HALF_UP && digits == type.scale() && returnNearest(row, digits)) {
+        return;
+      }
       value = row.startNumber(0);
       scale = NumericCasts.convertToDecimal(row.getDouble(0), false, value);
     } else {
@@ -140,6 +124,17 @@ final class RoundingFunctions {
       throw NumericErrors.createOverflowError(type);
     }
     row.returnUnscaled(value);
+  }
+
+  /** Returns false near a half, where the result depends on the conversion to 15 digits. */
+  private static boolean returnNearest(Row row, int digits) {
+    double scaled = row.getDouble(0) * Decimals.getPowerOfTen(digits);
+    double nearest = Math.rint(scaled);
+    boolean decided = Math.abs(scaled) < 1e12 && Math.abs(scaled - nearest) < 0.498;
+    if (decided) {
+      row.returnUnscaled(row.startNumber((long) nearest));
+    }
+    return decided;
   }
 
   private static FlatVector roundDoubles(Invocation call, RoundingMode mode) {
@@ -164,7 +159,7 @@ final class RoundingFunctions {
     ConstantDivisor divisor = findConstantDivisor(call);
     long[] dividends = divisor == null ? null : DecimalArithmetic.findNarrowValues(call, 0);
     if (divisor == null || dividends == null) {
-      return RowKernels.computeRows(
+      return RowKernel.applyFunction(
           call,
           row ->
               row.returnDecimal(
@@ -172,12 +167,17 @@ final class RoundingFunctions {
                       .divide(ArithmeticFunctions.getDivisor(row), 0, RoundingMode.FLOOR)));
     }
     FlatVector result = call.startFixedWidthResult();
+    if (result instanceof Int64Vector quotients
+        && call.getColumn(0) instanceof Int64Vector column) {
+      divisor.divideRows(column, 0, 1, 0, quotients);
+      return result;
+    }
     int count = call.getRowCount();
-    long[] target = getLowWords(result);
+    long[] target = Vectors.getLowWords(result);
     for (int row = 0; row < count; row++) {
       target[row] = divisor.divideFloored(dividends[row]);
     }
-    return extendSigns(result);
+    return Vectors.extendSigns(result);
   }
 
   /** Returns a scalar divisor at the scale of the dividend, if that is a positive long. */

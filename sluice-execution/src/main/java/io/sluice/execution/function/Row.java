@@ -33,6 +33,10 @@ public final class Row {
   private final @Nullable Object[] preparedValues;
   private final byte[] @Nullable [] preparedKeys;
   private @Nullable FlatVector resultElements;
+
+  /** Every argument from this index on is a scalar. */
+  private final int allScalarFrom;
+
   private int rowIndex;
 
   Row(Invocation call, FlatVector[] arguments, boolean[] scalars, FlatVector result) {
@@ -44,7 +48,12 @@ public final class Row {
     this.formatters = new TextFormatter[arguments.length];
     this.preparedValues = new Object[arguments.length];
     this.preparedKeys = new byte[arguments.length][];
-    Arrays.setAll(rowMasks, index -> scalars[index] ? 0 : -1);
+    int scalarStart = 0;
+    for (int index = 0; index < scalars.length; index++) {
+      rowMasks[index] = scalars[index] ? 0 : -1;
+      scalarStart = scalars[index] ? scalarStart : index + 1;
+    }
+    this.allScalarFrom = scalarStart;
   }
 
   public void moveTo(int rowIndex) {
@@ -195,6 +204,9 @@ public final class Row {
    * ignored. The result is kept for as long as their values repeat.
    */
   <T> T getPrepared(int firstIndex, int lastIndex, Class<T> type, Function<Row, T> compiler) {
+    if (preparedValues[firstIndex] != null && allScalarFrom <= firstIndex) {
+      return type.cast(preparedValues[firstIndex]);
+    }
     boolean changed = false;
     for (int index = firstIndex; index <= lastIndex && index < arguments.length; index++) {
       changed |= updatePreparedKey(index);

@@ -84,7 +84,7 @@ final class StringFunctions {
     BytesVector texts = (BytesVector) call.getColumn(0);
     int byteCount = texts.getOffset(call.getRowCount());
     if (!Utf8.isAscii(texts.getData(), 0, byteCount)) {
-      return RowKernels.computeRows(
+      return RowKernel.applyFunction(
           call,
           row -> {
             Utf8.appendConverted(

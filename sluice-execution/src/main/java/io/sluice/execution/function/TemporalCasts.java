@@ -5,11 +5,12 @@ import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.time.Dates;
 import io.sluice.columnar.time.ZoneConverter;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Conversions among dates, times, timestamps and intervals. */
 final class TemporalCasts {
+  private static final ConstantDivisor DAY = new ConstantDivisor(Dates.MICROS_PER_DAY);
+
   private TemporalCasts() {}
 
   static @Nullable Implementation findCast(TypeKind source, TypeKind target) {
@@ -102,26 +103,18 @@ final class TemporalCasts {
   private static FlatVector convertToDates(Invocation call) {
     Int64Vector result = call.startInt64Result();
     Int64Vector column = (Int64Vector) call.getColumn(0);
-    long[] source = column.getValues();
-    long[] target = result.getValues();
-    int count = call.getRowCount();
-    boolean zoned = call.getType(0).kind() == TypeKind.TIMESTAMPTZ;
-    if (zoned) {
-      convertToLocal(source, call.getZoneConverter(), result);
-      source = target;
+    ZoneConverter zone =
+        call.getType(0).kind() == TypeKind.TIMESTAMPTZ ? call.getZoneConverter() : null;
+    if (zone == null || zone.isFixedOffset()) {
+      DAY.divideRows(column, zone == null ? 0 : -zone.getOffset(0), 1, 0, result);
+      return result;
     }
-    long firstDay = Dates.getEpochDay(column.getLowerBound()) - (zoned ? 1 : 0);
-    long lastDay = Dates.getEpochDay(column.getUpperBound()) + (zoned ? 1 : 0);
-    if (firstDay == lastDay) {
-      Arrays.fill(target, 0, count, firstDay);
-    } else {
-      for (int row = 0; row < count; row++) {
-        long sign = source[row] >> 63;
-        target[row] = ((source[row] ^ sign) / Dates.MICROS_PER_DAY) ^ sign;
-      }
-    }
+    convertToLocal(column.getValues(), zone, result);
+    DAY.divideRows(result, 0, 1, 0, result);
     if (column.hasBounds()) {
-      result.setBounds(firstDay, lastDay);
+      result.setBounds(
+          Dates.getEpochDay(column.getLowerBound()) - 1,
+          Dates.getEpochDay(column.getUpperBound()) + 1);
     }
     return result;
   }

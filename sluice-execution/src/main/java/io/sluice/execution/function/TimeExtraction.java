@@ -41,7 +41,7 @@ final class TimeExtraction implements Kernel {
   public FlatVector computeRows(Invocation call) {
     DataType type = call.getType(1);
     if (!call.isScalar(0) || type.kind() == TypeKind.INTERVAL) {
-      return RowKernels.computeRows(call, TimeExtraction::extractRow);
+      return RowKernel.applyFunction(call, TimeExtraction::extractRow);
     }
     TimeField field = getField(call.getRow());
     checkField(field, call);

@@ -211,7 +211,7 @@ final class TimeFunctions {
       return TemporalCasts.convertZone(call, 1, getZone(call.getRow(), 0));
     }
     boolean toLocal = call.getType(1).kind() == TypeKind.TIMESTAMPTZ;
-    return RowKernels.computeRows(
+    return RowKernel.applyFunction(
         call,
         row -> {
           ZoneConverter zone = getZone(row, 0);

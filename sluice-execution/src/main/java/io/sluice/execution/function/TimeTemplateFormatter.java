@@ -36,8 +36,7 @@ final class TimeTemplateFormatter implements RowFunction {
   static void registerFunctions(Registry registry) {
     for (String type : List.of("timestamptz", "timestamp", "interval")) {
       registry.addKernel(
-          "to_char(" + type + ", text) text",
-          () -> RowKernels.createKernel(new TimeTemplateFormatter()));
+          "to_char(" + type + ", text) text", () -> new RowKernel(new TimeTemplateFormatter()));
     }
   }
 

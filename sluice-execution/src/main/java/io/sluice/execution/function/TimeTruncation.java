@@ -10,7 +10,6 @@ import io.sluice.columnar.time.TimeField;
 import io.sluice.columnar.time.ZoneConverter;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** {@code date_trunc} and {@code date_bin}. */
@@ -38,7 +37,7 @@ final class TimeTruncation {
     @Override
     public FlatVector computeRows(Invocation call) {
       if (!call.isScalar(0) || (call.getArgumentCount() > 2 && !call.isScalar(2))) {
-        return RowKernels.computeRows(
+        return RowKernel.applyFunction(
             call, row -> row.returnLong(truncate(getUnit(row), row.getLong(1), findZone(row))));
       }
       if (unit == null) {
@@ -66,7 +65,7 @@ final class TimeTruncation {
     @Override
     public FlatVector computeRows(Invocation call) {
       if (!call.isScalar(0) || !call.isScalar(2)) {
-        return RowKernels.computeRows(call, TimeTruncation::binRow);
+        return RowKernel.applyFunction(call, TimeTruncation::binRow);
       }
       if (width == null) {
         width = new ConstantDivisor(getStride(call.getRow()));
@@ -83,23 +82,7 @@ final class TimeTruncation {
 
   private static void binRows(
       Int64Vector column, long origin, ConstantDivisor width, Int64Vector result) {
-    long[] source = column.getValues();
-    long[] target = result.getValues();
-    int count = result.getRowCount();
-    long stride = width.getDivisor();
-    long firstBin = width.divideFloored(column.getLowerBound() - origin) * stride + origin;
-    long lastBin = width.divideFloored(column.getUpperBound() - origin) * stride + origin;
-    boolean bounded = hasTimestampBounds(column);
-    if (bounded && firstBin == lastBin) {
-      Arrays.fill(target, 0, count, firstBin);
-    } else {
-      for (int row = 0; row < count; row++) {
-        target[row] = width.divideFloored(source[row] - origin) * stride + origin;
-      }
-    }
-    if (bounded) {
-      result.setBounds(firstBin, lastBin);
-    }
+    width.divideRows(column, origin, width.getDivisor(), origin, result);
   }
 
   private static void truncateRows(

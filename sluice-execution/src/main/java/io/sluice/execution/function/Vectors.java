@@ -37,6 +37,24 @@ public final class Vectors {
     }
   }
 
+  static long[] getLowWords(FlatVector vector) {
+    return vector instanceof Int128Vector words
+        ? words.getLowWords()
+        : ((Int64Vector) vector).getValues();
+  }
+
+  /** Completes a vector of numbers of which only {@link #getLowWords} were written. */
+  static FlatVector extendSigns(FlatVector vector) {
+    if (vector instanceof Int128Vector words) {
+      long[] high = words.getHighWords();
+      long[] low = words.getLowWords();
+      for (int row = 0, count = vector.getRowCount(); row < count; row++) {
+        high[row] = low[row] >> 63;
+      }
+    }
+    return vector;
+  }
+
   static void resetFixedWidthRows(FlatVector target, int rowCount) {
     if (target instanceof Int64Vector longs) {
       longs.resetRows(rowCount);

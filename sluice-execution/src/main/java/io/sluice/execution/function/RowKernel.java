@@ -2,16 +2,20 @@ package io.sluice.execution.function;
 
 import io.sluice.columnar.FlatVector;
 
-/** The loop of a {@link RowFunction}. Only copies of this class run; see {@link RowKernels}. */
-final class RowLoop implements Kernel {
+/** Applies a {@link RowFunction} to each row that is not NULL by strictness. */
+final class RowKernel implements Kernel {
   private final RowFunction function;
 
-  RowLoop(RowFunction function) {
+  RowKernel(RowFunction function) {
     this.function = function;
   }
 
   @Override
   public FlatVector computeRows(Invocation call) {
+    return applyFunction(call, function);
+  }
+
+  static FlatVector applyFunction(Invocation call, RowFunction function) {
     Row row = call.getRow();
     FlatVector result = call.startAppendedResult();
     boolean[] nulls = call.findNullRows();
