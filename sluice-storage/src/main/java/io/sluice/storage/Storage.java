@@ -13,6 +13,7 @@ import java.nio.file.Path;
 /** A node's access to a data location: its catalog if it coordinates, its cache if it scans. */
 public final class Storage implements AutoCloseable {
   private final String location;
+  private final MemoryPool pool;
   private final Clock clock;
   private final RoutingObjectStore store;
   private final FooterCache footers;
@@ -25,6 +26,7 @@ public final class Storage implements AutoCloseable {
         configured.contains("://")
             ? configured.replaceAll("/+$", "")
             : Path.of(configured).toAbsolutePath().normalize().toString();
+    this.pool = pool;
     this.clock = clock;
     this.store = new RoutingObjectStore(config.s3());
     this.footers = new FooterCache(store, pool);
@@ -38,7 +40,7 @@ public final class Storage implements AutoCloseable {
 
   /** Lists all tables and reads their footers. Blocks. */
   public RefreshingCatalog openCatalog(String tenantColumn) {
-    return RefreshingCatalog.openCatalog(location, tenantColumn, footers, clock);
+    return RefreshingCatalog.openCatalog(location, tenantColumn, footers, pool, clock);
   }
 
   public SegmentCache getSegmentCache() {

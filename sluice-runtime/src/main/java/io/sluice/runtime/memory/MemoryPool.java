@@ -33,6 +33,9 @@ public final class MemoryPool {
   /** Caches stop growing at this share of the capacity, so that light queries need not evict. */
   private static final double CACHE_LIMIT = 0.95;
 
+  /** The most that {@link PinnedMemory} may hold. */
+  private static final double PINNED_LIMIT = 0.5;
+
   /** A query that holds at least this share counts when the fair share is computed. */
   private static final double LARGE_QUERY_SHARE = 1.0 / 128;
 
@@ -52,6 +55,10 @@ public final class MemoryPool {
 
   @GuardedBy("this")
   private long cacheBytes;
+
+  /** The part of {@link #cacheBytes} that cannot be evicted. */
+  @GuardedBy("this")
+  private long pinnedBytes;
 
   @GuardedBy("this")
   private long peakBytes;
@@ -174,6 +181,29 @@ public final class MemoryPool {
     cacheBytes += bytes;
     peakBytes = Math.max(peakBytes, queryBytes + cacheBytes);
     return true;
+  }
+
+  boolean tryResizePinned(long addedBytes) {
+    long missingBytes;
+    do {
+      synchronized (this) {
+        if (pinnedBytes + addedBytes > getPinnedLimitBytes()) {
+          return false;
+        }
+        missingBytes = queryBytes + cacheBytes + addedBytes - capacityBytes;
+        if (missingBytes <= 0) {
+          pinnedBytes += addedBytes;
+          cacheBytes += addedBytes;
+          peakBytes = Math.max(peakBytes, queryBytes + cacheBytes);
+          return true;
+        }
+      }
+    } while (evictCaches(missingBytes, true));
+    return false;
+  }
+
+  long getPinnedLimitBytes() {
+    return computeShare(PINNED_LIMIT);
   }
 
   synchronized void releaseCache(long bytes) {

@@ -7,7 +7,6 @@ import io.sluice.storage.parquet.RowGroup;
 import io.sluice.storage.source.FileOverlay;
 import io.sluice.storage.source.FileSlice;
 import io.sluice.storage.store.StoredObject;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -43,7 +42,11 @@ record CatalogFile(
   }
 
   long getWeight() {
-    return Arrays.stream(rowGroupWeights).asLongStream().sum();
+    long weight = 0;
+    for (int rowGroupWeight : rowGroupWeights) {
+      weight += rowGroupWeight;
+    }
+    return weight;
   }
 
   FileSlice sliceRowGroups(int firstRowGroup, int endRowGroup) {

@@ -10,9 +10,6 @@ import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.store.StoredObject;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,7 +38,9 @@ final class DirectoryTable {
   private final Clock clock;
   private final TableAssembler assembler;
   private final Map<List<Column>, List<Column>> schemas = new ConcurrentHashMap<>();
-  private Map<String, FileState> states = Map.of();
+  private final FileReservation reservation;
+  private final ListedFiles<FileState> states = new ListedFiles<>();
+  private boolean isSnapshotStale;
   private @Nullable TableSnapshot snapshot;
 
   /** The outcome of reading the footer of one version of a file. */
@@ -57,57 +56,88 @@ final class DirectoryTable {
   private record Unreadable(StoredObject object, QueryException failure, boolean wasReadable)
       implements FileState {}
 
-  DirectoryTable(String location, TableAssembler assembler, FooterCache footers, Clock clock) {
+  /** A listed file whose footer must be read. */
+  private record Change(StoredObject object, @Nullable FileState previous) {}
+
+  DirectoryTable(
+      String location,
+      TableAssembler assembler,
+      FileReservation reservation,
+      FooterCache footers,
+      Clock clock) {
     this.location = location;
     this.footers = footers;
     this.clock = clock;
     this.assembler = assembler;
+    this.reservation = reservation;
   }
 
   /**
-   * Returns the table's snapshot for the current {@code listing} of its directory, or null if it
-   * has no files. If this throws, the next call starts from the same previous state.
+   * Lists the table's directory and returns its snapshot, or null if it has no files. If this
+   * throws, the next call repeats the unfinished work.
    *
    * @param isFirstListing whether nothing is known about when the files appeared
    */
-  @Nullable TableSnapshot refreshSnapshot(List<StoredObject> listing, boolean isFirstListing) {
-    Map<String, FileState> current = new HashMap<>();
-    List<StoredObject> changedObjects = new ArrayList<>();
-    for (StoredObject object : listing) {
-      FileState state = states.get(object.location());
-      if (state != null && state.object().equals(object) && !hasTransientFailure(state)) {
-        current.put(object.location(), expireState(state));
-      } else if (isDataFile(object)) {
-        changedObjects.add(object);
-      }
+  @Nullable TableSnapshot refreshSnapshot(boolean isFirstListing) {
+    try {
+      listChanges().stream()
+          .gather(
+              Gatherers.mapConcurrent(
+                  CONCURRENT_FOOTER_READS, change -> readState(change, isFirstListing)))
+          .forEach(this::updateState);
+      isSnapshotStale |= states.removeUnmarkedFiles();
+    } finally {
+      reservation.setFileCount(states.getFileCount());
     }
-    changedObjects.stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                CONCURRENT_FOOTER_READS, object -> readState(object, isFirstListing)))
-        .forEach(state -> current.put(state.object().location(), state));
-    if (!current.equals(states)) {
-      snapshot = assembleSnapshot(current.values());
-      states = current;
+    if (isSnapshotStale) {
+      snapshot = assembleSnapshot();
+      isSnapshotStale = false;
     }
     return snapshot;
   }
 
   /** Returns whether a file lacks its trailer, and has not been seen to be written. */
   boolean hasUndecidedFile() {
-    return states.values().stream()
+    return states
+        .streamStates()
         .anyMatch(state ->
             state instanceof Unreadable unreadable
                 && !unreadable.wasReadable()
                 && lacksTrailer(state.object()));
   }
 
-  private @Nullable TableSnapshot assembleSnapshot(Collection<FileState> current) {
-    List<FileState> sorted = new ArrayList<>(current);
-    sorted.sort(Comparator.comparing(state -> state.object().location()));
-    List<CatalogFile> files = new ArrayList<>();
+  private List<Change> listChanges() {
+    List<Change> changes = new ArrayList<>();
+    states.startListing();
+    footers
+        .getStore()
+        .visitObjects(
+            location,
+            object -> {
+              if (!isDataFile(object)) {
+                return;
+              }
+              FileState state = states.markFile(object.location());
+              if (state == null || !state.object().equals(object) || hasTransientFailure(state)) {
+                changes.add(new Change(object, state));
+                reservation.setFileCount(states.getFileCount() + changes.size());
+              } else if (state instanceof Incomplete incomplete
+                  && clock.getNanos() - incomplete.deadlineNanos() >= 0) {
+                updateState(new Unreadable(object, incomplete.failure(), false));
+              }
+            });
+    return changes;
+  }
+
+  private void updateState(FileState state) {
+    states.putState(state.object().location(), state);
+    isSnapshotStale = true;
+  }
+
+  private @Nullable TableSnapshot assembleSnapshot() {
+    List<CatalogFile> files = new ArrayList<>(states.getFileCount());
     QueryException failure = null;
-    for (FileState state : sorted) {
+    for (FileState state : states.streamStates().toList()) {
       if (state instanceof Complete readable) {
         files.add(readable.file());
       } else if (state instanceof Unreadable unreadable && failure == null) {
@@ -131,8 +161,9 @@ final class DirectoryTable {
     return columns.isEmpty() ? null : assembler.assembleTable(columns, List.of(), files);
   }
 
-  private FileState readState(StoredObject object, boolean isFirstListing) {
-    FileState previous = states.get(object.location());
+  private FileState readState(Change change, boolean isFirstListing) {
+    StoredObject object = change.object();
+    FileState previous = change.previous();
     boolean wasReadable =
         previous instanceof Complete
             || (previous instanceof Unreadable unreadable && unreadable.wasReadable());
@@ -162,13 +193,6 @@ final class DirectoryTable {
     } catch (QueryException failure) {
       return failure.getSqlState() == SqlState.UNDEFINED_FILE;
     }
-  }
-
-  private FileState expireState(FileState state) {
-    return state instanceof Incomplete incomplete
-            && clock.getNanos() - incomplete.deadlineNanos() >= 0
-        ? new Unreadable(state.object(), incomplete.failure(), false)
-        : state;
   }
 
   /** Returns whether reading the same version of a file again may succeed. */

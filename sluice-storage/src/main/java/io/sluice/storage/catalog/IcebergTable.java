@@ -13,12 +13,14 @@ import org.jspecify.annotations.Nullable;
 final class IcebergTable {
   private final FooterCache footers;
   private final TableAssembler assembler;
+  private final FileReservation reservation;
   private Map<StoredObject, CatalogFile> knownFiles = Map.of();
   private @Nullable String metadataLocation;
   private @Nullable TableSnapshot snapshot;
 
-  IcebergTable(TableAssembler assembler, FooterCache footers) {
+  IcebergTable(TableAssembler assembler, FileReservation reservation, FooterCache footers) {
     this.assembler = assembler;
+    this.reservation = reservation;
     this.footers = footers;
   }
 
@@ -26,6 +28,7 @@ final class IcebergTable {
   TableSnapshot refreshSnapshot(String currentLocation) {
     if (snapshot == null || !currentLocation.equals(metadataLocation)) {
       IcebergSnapshot table = IcebergSnapshot.readSnapshot(footers.getStore(), currentLocation);
+      reservation.setFileCount(table.getFiles().size());
       List<CatalogFile> files =
           table.getFiles().entrySet().stream()
               .gather(

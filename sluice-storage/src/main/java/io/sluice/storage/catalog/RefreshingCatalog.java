@@ -3,6 +3,7 @@ package io.sluice.storage.catalog;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.Timer;
+import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.storage.iceberg.RestCatalogClient;
 import io.sluice.storage.source.FooterCache;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
@@ -32,6 +34,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   private final String location;
   private final String tenantColumn;
   private final FooterCache footers;
+  private final MemoryPool pool;
   private final Clock clock;
   private final @Nullable RestCatalogClient restClient;
 
@@ -42,10 +45,11 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   private volatile boolean isClosed;
 
   private RefreshingCatalog(
-      String location, String tenantColumn, FooterCache footers, Clock clock) {
+      String location, String tenantColumn, FooterCache footers, MemoryPool pool, Clock clock) {
     this.location = location;
     this.tenantColumn = tenantColumn;
     this.footers = footers;
+    this.pool = pool;
     this.clock = clock;
     this.restClient =
         location.startsWith(RestCatalogClient.SCHEME_PREFIX)
@@ -55,8 +59,8 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
 
   /** Lists {@code location} and reads all footers, blocking until the first snapshot is ready. */
   public static RefreshingCatalog openCatalog(
-      String location, String tenantColumn, FooterCache footers, Clock clock) {
-    RefreshingCatalog catalog = new RefreshingCatalog(location, tenantColumn, footers, clock);
+      String location, String tenantColumn, FooterCache footers, MemoryPool pool, Clock clock) {
+    RefreshingCatalog catalog = new RefreshingCatalog(location, tenantColumn, footers, pool, clock);
     catalog.readTables(true);
     catalog.observeUndecidedFiles();
     return catalog;
@@ -121,13 +125,17 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
         restClient == null
             ? Set.copyOf(footers.getStore().listDirectories(location))
             : metadataLocations.keySet();
-    trackers.keySet().retainAll(names);
+    for (String name : List.copyOf(trackers.keySet())) {
+      if (!names.contains(name)) {
+        Objects.requireNonNull(trackers.remove(name)).releaseMemory();
+      }
+    }
     Set<TableSnapshot> tables = new HashSet<>();
     for (String name : names) {
       String tableLocation = restClient == null ? location + "/" + name : name;
       TableTracker tracker =
           trackers.computeIfAbsent(
-              name, _ -> new TableTracker(name, tableLocation, tenantColumn, footers, clock));
+              name, _ -> new TableTracker(name, tableLocation, tenantColumn, footers, pool, clock));
       String metadataLocation = metadataLocations.get(name);
       TableSnapshot table =
           metadataLocation == null

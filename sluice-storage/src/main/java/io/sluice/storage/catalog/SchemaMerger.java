@@ -23,15 +23,20 @@ final class SchemaMerger {
     Map<String, DataType> types = new LinkedHashMap<>();
     Map<String, Set<String>> partitionValues = new LinkedHashMap<>();
     Set<List<Column>> mergedSchemas = Collections.newSetFromMap(new IdentityHashMap<>());
+    String previousLocation = "";
     for (CatalogFile file : files) {
       if (mergedSchemas.add(file.columns())) {
         for (Column column : file.columns()) {
           types.merge(column.name(), column.type(), (known, _) -> widenType(known, column, file));
         }
       }
-      HivePartitions.parsePath(tableLocation, file.object().location())
-          .forEach((key, value) ->
-              value.ifPresent(partitionValues.computeIfAbsent(key, _ -> new HashSet<>())::add));
+      String location = file.object().location();
+      if (!location.regionMatches(0, previousLocation, 0, location.lastIndexOf('/') + 1)) {
+        HivePartitions.parsePath(tableLocation, location)
+            .forEach((key, value) ->
+                value.ifPresent(partitionValues.computeIfAbsent(key, _ -> new HashSet<>())::add));
+      }
+      previousLocation = location;
     }
     partitionValues.forEach(
         (key, values) -> types.computeIfAbsent(key, _ -> HivePartitions.inferType(values)));

@@ -5,6 +5,7 @@ import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.source.FileSlice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Groups a table's row groups into source sets of about a target weight, which is a row count
@@ -25,15 +26,23 @@ final class SourceSetPlanner {
 
   private static final long MIN_TAIL_WEIGHT = 1 << 20;
   private static final int TAIL_DIVISOR = 4;
-  private static final int MAX_FILES_PER_SET = 1024;
 
-  private final List<List<FileSlice>> sets = new ArrayList<>();
+  /**
+   * A file weighs at least this fraction of a set. A limit on the file count would instead move all
+   * later boundaries when one file is inserted.
+   */
+  private static final int TARGET_FILE_COUNT = 512;
 
-  private SourceSetPlanner() {}
+  private final Consumer<List<FileSlice>> consumer;
 
-  /** Groups {@code files}, which are sorted by location. */
-  static List<List<FileSlice>> planSets(List<CatalogFile> files, long targetWeight) {
-    SourceSetPlanner planner = new SourceSetPlanner();
+  private SourceSetPlanner(Consumer<List<FileSlice>> consumer) {
+    this.consumer = consumer;
+  }
+
+  /** Groups {@code files}, which are sorted by location, and reports each set. */
+  static void planSets(
+      List<CatalogFile> files, long targetWeight, Consumer<List<FileSlice>> consumer) {
+    SourceSetPlanner planner = new SourceSetPlanner(consumer);
     List<CatalogFile> smallFiles = new ArrayList<>();
     for (CatalogFile file : files) {
       if (file.getWeight() >= targetWeight / 4) {
@@ -43,7 +52,6 @@ final class SourceSetPlanner {
       }
     }
     planner.groupFiles(smallFiles, targetWeight);
-    return planner.sets;
   }
 
   private void divideFile(CatalogFile file, long targetWeight) {
@@ -55,7 +63,7 @@ final class SourceSetPlanner {
     for (int end = 1; end <= weights.length; end++) {
       weight += weights[end - 1];
       if (weight >= partWeight || end == weights.length) {
-        sets.add(List.of(file.sliceRowGroups(start, end)));
+        consumer.accept(List.of(file.sliceRowGroups(start, end)));
         start = end;
         weight = 0;
       }
@@ -67,10 +75,10 @@ final class SourceSetPlanner {
     long weight = 0;
     for (int end = 1; end <= files.size(); end++) {
       CatalogFile file = files.get(end - 1);
-      weight += file.getWeight();
-      if ((weight >= targetWeight / 2 && isBoundary(file, targetWeight / 2))
-          || weight >= targetWeight * 3 / 2
-          || end - start == MAX_FILES_PER_SET) {
+      long fileWeight = Math.max(file.getWeight(), targetWeight / TARGET_FILE_COUNT);
+      weight += fileWeight;
+      if ((weight >= targetWeight / 2 && isBoundary(file, fileWeight, targetWeight / 2))
+          || weight >= targetWeight * 3 / 2) {
         addSet(files.subList(start, end));
         start = end;
         weight = 0;
@@ -85,13 +93,13 @@ final class SourceSetPlanner {
   }
 
   /** Selects a file with a probability that gives one boundary per {@code meanWeight}. */
-  private static boolean isBoundary(CatalogFile file, long meanWeight) {
+  private static boolean isBoundary(CatalogFile file, long fileWeight, long meanWeight) {
     long hash = VectorHasher.hashValue(Value.fromText(file.object().location()));
-    return Math.unsignedMultiplyHigh(hash, meanWeight) < file.getWeight();
+    return Math.unsignedMultiplyHigh(hash, meanWeight) < fileWeight;
   }
 
   private void addSet(List<CatalogFile> files) {
-    sets.add(
+    consumer.accept(
         files.stream().map(file -> file.sliceRowGroups(0, file.rowGroupWeights().length)).toList());
   }
 }

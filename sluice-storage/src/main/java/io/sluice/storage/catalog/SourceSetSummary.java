@@ -38,11 +38,15 @@ final class SourceSetSummary {
     return index;
   }
 
+  /** Returns the bounds of a column in the whole set, as one run. */
+  ColumnBounds getBounds(int columnIndex) {
+    return index.getSummary(columnIndex).bounds();
+  }
+
   /** Returns the set's latest time, or 0 if it is unknown. Splits list sets in this order. */
   long getMaxTime() {
     int timeColumn = index.getLayout().timeColumnIndex();
-    Value max =
-        timeColumn < 0 ? Values.NULL : index.getSummary(timeColumn).bounds().getMaxes().getValue(0);
+    Value max = timeColumn < 0 ? Values.NULL : getBounds(timeColumn).getMaxes().getValue(0);
     return max.isNull() ? 0 : max.toLong();
   }
 
@@ -53,15 +57,13 @@ final class SourceSetSummary {
   /** Estimates the share of the set's rows whose time lies in {@code timeRange}. */
   double estimateTimeFraction(Int64Range timeRange) {
     int timeColumn = index.getLayout().timeColumnIndex();
-    return timeColumn < 0
-        ? 1
-        : timeRange.estimateFraction(index.getSummary(timeColumn).bounds(), 0);
+    return timeColumn < 0 ? 1 : timeRange.estimateFraction(getBounds(timeColumn), 0);
   }
 
   /** Estimates a tenant's rows in {@code timeRange}, or returns -1 if the set cannot hold any. */
   double estimateTenantRows(FlatVector tenants, int row, Int64Range timeRange) {
     TableLayout layout = index.getLayout();
-    ColumnBounds setBounds = index.getSummary(layout.tenantColumnIndex()).bounds();
+    ColumnBounds setBounds = getBounds(layout.tenantColumnIndex());
     if (!setBounds.mayContain(0, tenants, row)) {
       return -1;
     } else if (!index.isClustered()) {

@@ -4,7 +4,6 @@ import io.sluice.columnar.Column;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.source.FieldIdentity;
 import io.sluice.storage.source.FileBinder;
-import io.sluice.storage.source.FileSlice;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.SourceSet;
 import io.sluice.storage.source.TableLayout;
@@ -45,13 +44,19 @@ final class TableAssembler {
             ? SourceSetPlanner.CLUSTERED_TARGET_WEIGHT
             : SourceSetPlanner.UNCLUSTERED_TARGET_WEIGHT;
     Map<Long, SourceSetSummary> sets = new LinkedHashMap<>();
-    for (List<FileSlice> slices : SourceSetPlanner.planSets(files, targetWeight)) {
-      SourceSet set = SourceSet.describeFiles(new FileBinder(layout, location, identities), slices);
-      SourceSetSummary summary = setsById.get(set.id());
-      sets.put(
-          set.id(),
-          summary != null ? summary : new SourceSetSummary(set, set.openData(footers).getIndex()));
-    }
+    FileBinder binder = new FileBinder(layout, location, identities);
+    SourceSetPlanner.planSets(
+        files,
+        targetWeight,
+        slices -> {
+          SourceSet set = SourceSet.describeFiles(binder, slices);
+          SourceSetSummary summary = setsById.get(set.id());
+          sets.put(
+              set.id(),
+              summary != null
+                  ? summary
+                  : new SourceSetSummary(set, set.openData(footers).getIndex()));
+        });
     setsById = sets;
     List<SourceSetSummary> byTime =
         sets.values().stream()

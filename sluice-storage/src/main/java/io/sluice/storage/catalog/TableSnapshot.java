@@ -4,11 +4,9 @@ import io.sluice.columnar.Column;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Value;
 import io.sluice.runtime.error.QueryException;
-import io.sluice.storage.source.ColumnBounds;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.ColumnSummary;
 import io.sluice.storage.source.Int64Range;
-import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.SourceSet;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.source.TenantBuckets;
@@ -25,6 +23,7 @@ public final class TableSnapshot {
   private final TableLayout layout;
   private final int tenantColumnIndex;
   private final List<SourceSetSummary> sets;
+  private final SourceSetTree tree;
   private final long rowCount;
   private final List<ColumnStatistics> statistics = new ArrayList<>();
   private final @Nullable QueryException failure;
@@ -45,6 +44,7 @@ public final class TableSnapshot {
     this.layout = layout;
     this.tenantColumnIndex = tenantColumnIndex;
     this.sets = sets;
+    this.tree = new SourceSetTree(layout, sets);
     this.failure = failure;
     this.rowCount = sets.stream().mapToLong(set -> set.getIndex().getRowCount()).sum();
     for (int index = 0; index < layout.columns().size(); index++) {
@@ -106,12 +106,7 @@ public final class TableSnapshot {
         tenants = constraint.getOperands();
       }
     }
-    List<SourceSetSummary> selected = new ArrayList<>();
-    for (SourceSetSummary set : sets) {
-      if (mayMatchSet(set.getIndex(), constraints, columnIndexes)) {
-        selected.add(set);
-      }
-    }
+    List<SourceSetSummary> selected = tree.selectSets(constraints, columnIndexes);
     if (selected.isEmpty() || layout.tenantColumnIndex() < 0) {
       return splitBySourceSet(selected, tenants);
     }
@@ -128,17 +123,6 @@ public final class TableSnapshot {
     if (failure != null) {
       throw new QueryException(failure.getSqlState(), failure.getMessage(), failure);
     }
-  }
-
-  private static boolean mayMatchSet(
-      RowGroupIndex index, List<ColumnConstraint> constraints, int[] columnIndexes) {
-    for (int position = 0; position < columnIndexes.length; position++) {
-      ColumnBounds bounds = index.getSummary(columnIndexes[position]).bounds();
-      if (!constraints.get(position).mayMatchRun(bounds, 0)) {
-        return false;
-      }
-    }
-    return true;
   }
 
   /** A query for one tenant reads a small table on that tenant's worker. */

@@ -2,6 +2,7 @@ package io.sluice.storage.catalog;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.Clock;
+import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.storage.iceberg.IcebergDirectories;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.store.ObjectStore;
@@ -21,17 +22,24 @@ final class TableTracker {
   private final String location;
   private final ObjectStore store;
   private final TableAssembler assembler;
+  private final FileReservation reservation;
   private final DirectoryTable directoryTable;
   private final IcebergTable icebergTable;
   private @Nullable TableSnapshot snapshot;
 
   TableTracker(
-      String name, String location, String tenantColumn, FooterCache footers, Clock clock) {
+      String name,
+      String location,
+      String tenantColumn,
+      FooterCache footers,
+      MemoryPool pool,
+      Clock clock) {
     this.location = location;
     this.store = footers.getStore();
     this.assembler = new TableAssembler(name, location, tenantColumn, footers);
-    this.directoryTable = new DirectoryTable(location, assembler, footers, clock);
-    this.icebergTable = new IcebergTable(assembler, footers);
+    this.reservation = new FileReservation(location, pool);
+    this.directoryTable = new DirectoryTable(location, assembler, reservation, footers, clock);
+    this.icebergTable = new IcebergTable(assembler, reservation, footers);
   }
 
   /** Returns the snapshot of the table's directory, or null if that has no data files. */
@@ -43,8 +51,12 @@ final class TableTracker {
       } else if (!store.listObjects(location + "/_delta_log").isEmpty()) {
         throw QueryException.createUnsupported("Delta Lake table \"" + location + "\"");
       }
-      return directoryTable.refreshSnapshot(store.listObjects(location), isFirstListing);
+      return directoryTable.refreshSnapshot(isFirstListing);
     });
+  }
+
+  void releaseMemory() {
+    reservation.setFileCount(0);
   }
 
   boolean hasUndecidedFile() {

@@ -5,6 +5,7 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.ValueOrder;
 import io.sluice.columnar.Values;
 import java.util.BitSet;
+import java.util.List;
 
 /** For each of several runs of rows, bounds of one column's values and whether NULLs occur. */
 public final class ColumnBounds {
@@ -27,6 +28,13 @@ public final class ColumnBounds {
     hasOnlyNulls.set(getRunCount(), statistics.nullCount() == rowCount);
     mins.appendValue(statistics.min());
     maxes.appendValue(statistics.max());
+  }
+
+  /** Returns one run for each of {@code parts}, which covers all of that part's runs. */
+  public static ColumnBounds coverParts(DataType type, List<ColumnBounds> parts) {
+    ColumnBounds covers = new ColumnBounds(type, parts.size());
+    parts.forEach(part -> covers.appendCover(part, 0, part.getRunCount()));
+    return covers;
   }
 
   public int getRunCount() {
@@ -81,29 +89,46 @@ public final class ColumnBounds {
 
   /** Returns the bounds of all runs together, as one run. */
   ColumnBounds mergeRuns() {
-    int minRun = -1;
-    int maxRun = -1;
-    for (int run = hasOnlyNulls.nextClearBit(0);
-        run < getRunCount();
-        run = hasOnlyNulls.nextClearBit(run + 1)) {
-      if (minRun < 0 || mins.isNull(run) || (!mins.isNull(minRun) && isLess(mins, run, minRun))) {
-        minRun = run;
-      }
-      // An unknown maximum is NULL, which is ordered above every value.
-      if (maxRun < 0 || isLess(maxes, maxRun, run)) {
-        maxRun = run;
-      }
+    return coverParts(type, List.of(this));
+  }
+
+  /** Returns one run for each {@code groupSize} consecutive runs. */
+  public ColumnBounds coverGroups(int groupSize) {
+    ColumnBounds covers = new ColumnBounds(type, Math.ceilDiv(getRunCount(), groupSize));
+    for (int start = 0; start < getRunCount(); start += groupSize) {
+      covers.appendCover(this, start, Math.min(start + groupSize, getRunCount()));
     }
-    ColumnBounds merged = new ColumnBounds(type, 1);
-    merged.mins.appendValue(minRun < 0 ? Values.NULL : mins.getValue(minRun));
-    merged.maxes.appendValue(maxRun < 0 ? Values.NULL : maxes.getValue(maxRun));
-    merged.mayHaveNulls.set(0, !mayHaveNulls.isEmpty());
-    merged.hasOnlyNulls.set(0, minRun < 0);
-    return merged;
+    return covers;
   }
 
   long estimateRetainedBytes() {
     return mins.getRetainedBytes() + maxes.getRetainedBytes();
+  }
+
+  /** Appends a run that covers the runs {@code [start, end)} of {@code source}. */
+  private void appendCover(ColumnBounds source, int start, int end) {
+    int minRun = -1;
+    int maxRun = -1;
+    boolean coversNulls = false;
+    for (int run = start; run < end; run++) {
+      coversNulls |= source.mayHaveNulls(run);
+      if (source.hasOnlyNulls(run)) {
+        continue;
+      }
+      if (minRun < 0
+          || source.mins.isNull(run)
+          || (!source.mins.isNull(minRun) && isLess(source.mins, run, minRun))) {
+        minRun = run;
+      }
+      // An unknown maximum is NULL, which is ordered above every value.
+      if (maxRun < 0 || isLess(source.maxes, maxRun, run)) {
+        maxRun = run;
+      }
+    }
+    mayHaveNulls.set(getRunCount(), coversNulls);
+    hasOnlyNulls.set(getRunCount(), minRun < 0);
+    mins.appendValue(minRun < 0 ? Values.NULL : source.mins.getValue(minRun));
+    maxes.appendValue(maxRun < 0 ? Values.NULL : source.maxes.getValue(maxRun));
   }
 
   private boolean isLess(FlatVector bounds, int leftRun, int rightRun) {

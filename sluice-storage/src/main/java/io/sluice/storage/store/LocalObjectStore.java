@@ -8,9 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The local file system. Symbolic links are followed. */
@@ -31,16 +31,14 @@ final class LocalObjectStore implements ObjectStore {
   }
 
   @Override
-  public List<StoredObject> listObjects(String location) {
-    List<StoredObject> objects = new ArrayList<>();
+  public void visitObjects(String location, Consumer<StoredObject> visitor) {
     try {
       if (Files.isDirectory(toPath(location))) {
-        collectObjects(toPath(location), objects);
+        visitDirectory(toPath(location), visitor);
       }
     } catch (IOException exception) {
       throw ObjectStore.createIoError(location, exception);
     }
-    return objects;
   }
 
   @Override
@@ -73,7 +71,7 @@ final class LocalObjectStore implements ObjectStore {
     }
   }
 
-  private static void collectObjects(Path directory, List<StoredObject> objects)
+  private static void visitDirectory(Path directory, Consumer<StoredObject> visitor)
       throws IOException {
     try (DirectoryStream<Path> children = Files.newDirectoryStream(directory)) {
       for (Path child : children) {
@@ -83,9 +81,9 @@ final class LocalObjectStore implements ObjectStore {
         try {
           BasicFileAttributes attributes = Files.readAttributes(child, BasicFileAttributes.class);
           if (attributes.isDirectory()) {
-            collectObjects(child, objects);
+            visitDirectory(child, visitor);
           } else if (attributes.isRegularFile()) {
-            objects.add(
+            visitor.accept(
                 new StoredObject(child.toString(), attributes.size(), getVersion(attributes)));
           }
         } catch (NoSuchFileException _) {

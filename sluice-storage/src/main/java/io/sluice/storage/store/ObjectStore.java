@@ -2,7 +2,9 @@ package io.sluice.storage.store;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * A source of immutable objects. Thread-safe. Failures are {@link QueryException}s that name the
@@ -12,8 +14,14 @@ public interface ObjectStore {
   /** Returns the names of the directories directly below {@code location}, except hidden ones. */
   List<String> listDirectories(String location);
 
-  /** Returns the objects below {@code location}, if that exists, except hidden ones. */
-  List<StoredObject> listObjects(String location);
+  /** Reports the objects below {@code location}, if that exists, except hidden ones. */
+  void visitObjects(String location, Consumer<StoredObject> visitor);
+
+  default List<StoredObject> listObjects(String location) {
+    List<StoredObject> objects = new ArrayList<>();
+    visitObjects(location, objects::add);
+    return objects;
+  }
 
   long readSize(String location);
 

@@ -3,6 +3,7 @@ package io.sluice.storage.store;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the store by a location's scheme. The S3 client is created on first use. */
@@ -25,8 +26,8 @@ public final class RoutingObjectStore implements ObjectStore, AutoCloseable {
   }
 
   @Override
-  public List<StoredObject> listObjects(String location) {
-    return chooseStore(location).listObjects(location);
+  public void visitObjects(String location, Consumer<StoredObject> visitor) {
+    chooseStore(location).visitObjects(location, visitor);
   }
 
   @Override

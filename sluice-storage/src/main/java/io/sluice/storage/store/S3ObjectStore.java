@@ -101,9 +101,8 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   }
 
   @Override
-  public List<StoredObject> listObjects(String location) {
+  public void visitObjects(String location, Consumer<StoredObject> visitor) {
     Address address = Address.parseLocation(location);
-    List<StoredObject> objects = new ArrayList<>();
     listPages(
         location,
         null,
@@ -112,12 +111,11 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
             String[] elements = object.key().substring(address.getPrefix().length()).split("/");
             if (!object.key().endsWith("/")
                 && Arrays.stream(elements).noneMatch(ObjectStore::isHiddenName)) {
-              objects.add(
+              visitor.accept(
                   new StoredObject(address.root() + object.key(), object.size(), object.eTag()));
             }
           }
         });
-    return objects;
   }
 
   @Override

@@ -160,6 +160,23 @@ class RefreshingCatalogTest {
   }
 
   @Test
+  void failsTableWhoseFilesExceedMemoryUntilTheyAreDeleted() throws Exception {
+    Path original = files.writeFile("t/a.parquet", "SELECT 1 AS id");
+    files.writeFile("u/a.parquet", "SELECT 1 AS id");
+    RefreshingCatalog catalog =
+        new TestWorker(directory.toString(), 1 << 20).getStorage().openCatalog("tenant_id");
+    for (int index = 0; index < 1100; index++) {
+      Files.createLink(directory.resolve("t/" + index + ".parquet"), original);
+    }
+    assertThatThrownBy(() -> refreshAndReadIds(catalog)).hasMessageContaining("at most 1024 files");
+    assertThat(worker.readTable(catalog.getSnapshot().findTable("u"))).hasSize(1);
+    for (int index = 0; index < 1099; index++) {
+      Files.delete(directory.resolve("t/" + index + ".parquet"));
+    }
+    assertThat(refreshAndReadIds(catalog)).containsExactly(1L, 1L);
+  }
+
+  @Test
   void estimatesStatisticsFromFooters() throws Exception {
     files.writeFile(
         "t/a.parquet",

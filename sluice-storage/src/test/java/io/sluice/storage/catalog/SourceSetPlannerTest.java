@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.storage.source.FileOverlay;
 import io.sluice.storage.source.FileSlice;
 import io.sluice.storage.store.StoredObject;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -20,8 +21,7 @@ class SourceSetPlannerTest {
   void coversEveryRowGroupOfLargeFileOnce() {
     int[] weights = new int[100];
     Arrays.fill(weights, 1 << 20);
-    List<List<FileSlice>> sets =
-        SourceSetPlanner.planSets(List.of(createFile(0, weights)), TARGET_WEIGHT);
+    List<List<FileSlice>> sets = planSets(List.of(createFile(0, weights)));
     assertThat(sets).hasSize(6);
     assertThat(
             sets.stream()
@@ -34,6 +34,18 @@ class SourceSetPlannerTest {
   void keepsMostSetsWhenOldestFilesAreDeleted() {
     Set<List<FileSlice>> before = planFiles(0, 20_000);
     Set<List<FileSlice>> after = planFiles(137, 20_000);
+    after.removeAll(before);
+    assertThat(after.size()).isLessThan(before.size() / 8);
+  }
+
+  @Test
+  void keepsMostSetsOfTinyFilesWhenOneIsInserted() {
+    List<CatalogFile> files = new ArrayList<>();
+    IntStream.range(0, 50_000).forEach(index -> files.add(createFile(2 * index, 100)));
+    List<List<FileSlice>> before = planSets(files);
+    files.add(1, createFile(1, 100));
+    List<List<FileSlice>> after = planSets(files);
+    assertThat(after).allMatch(set -> set.size() <= 768);
     after.removeAll(before);
     assertThat(after.size()).isLessThan(before.size() / 8);
   }
@@ -55,7 +67,13 @@ class SourceSetPlannerTest {
   private static Set<List<FileSlice>> planFiles(int start, int end) {
     List<CatalogFile> files =
         IntStream.range(start, end).mapToObj(index -> createFile(index, FILE_ROW_COUNT)).toList();
-    return new HashSet<>(SourceSetPlanner.planSets(files, TARGET_WEIGHT));
+    return new HashSet<>(planSets(files));
+  }
+
+  private static List<List<FileSlice>> planSets(List<CatalogFile> files) {
+    List<List<FileSlice>> sets = new ArrayList<>();
+    SourceSetPlanner.planSets(files, TARGET_WEIGHT, sets::add);
+    return sets;
   }
 
   private static CatalogFile createFile(int index, int... weights) {
