@@ -29,11 +29,13 @@ public final class QueryOptimizer {
     CardinalityEstimator estimator = new CardinalityEstimator(catalog, sampleParameters);
     LogicalPlan root = LogicalOptimizer.optimizePlan(query.root(), query.allocator(), estimator);
     QueryPlan singleStagePlan = planStages(query, root, estimator, PlanScale.SINGLE_INSTANCE);
-    QueryPlan distributedPlan = planStages(query, root, estimator, PlanScale.DISTRIBUTED);
+    // Only large tenants get parallel plans, and their tables are too large to broadcast.
+    CardinalityEstimator parallelEstimator = estimator.assumeLargeTenant();
+    QueryPlan distributedPlan = planStages(query, root, parallelEstimator, PlanScale.DISTRIBUTED);
     QueryPlan singleWorkerPlan =
         singleStagePlan.getFinalStage().listNodes(PlanNode.Join.class).isEmpty()
             ? distributedPlan
-            : planStages(query, root, estimator, PlanScale.SINGLE_WORKER);
+            : planStages(query, root, parallelEstimator, PlanScale.SINGLE_WORKER);
     return new OptimizedQuery(singleStagePlan, singleWorkerPlan, distributedPlan);
   }
 

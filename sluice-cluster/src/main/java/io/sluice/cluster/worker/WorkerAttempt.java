@@ -85,7 +85,11 @@ final class WorkerAttempt implements InstanceListener {
     this.reservation = reservation;
     this.memory = reservation.getMemory();
     this.taskGroup = worker.getServices().scheduler().createGroup(attempt.tenant());
-    this.scanInputs = new ScanInputs(worker.getServices().segmentCache(), assignment.splits());
+    this.scanInputs =
+        new ScanInputs(
+            worker.getServices().segmentCache(),
+            assignment.splits(),
+            worker.getServices().scheduler().getThreadCount());
     ResultDefinition result = assignment.result();
     this.resultSender =
         result == null ? null : new ResultSender(session, attempt, result, taskGroup);

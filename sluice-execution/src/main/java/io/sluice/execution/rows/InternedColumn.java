@@ -138,7 +138,7 @@ final class InternedColumn implements StoredColumn {
       rowCodes[row] = known.findCode(values, indexes[row]);
       if (rowCodes[row] == StringCodes.NO_CODE) {
         int length = values.getLength(indexes[row]);
-        arena.reserveBytes((long) StringCodes.ENTRY_BYTES + length);
+        arena.reserveBytes(StringCodes.ENTRY_BYTES + 2L * length);
         entryBytes += length;
         rowCodes[row] = entries.rowCount + newCount;
         known.addCode(values, indexes[row], rowCodes[row]);

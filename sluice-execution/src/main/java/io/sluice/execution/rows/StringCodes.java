@@ -3,40 +3,35 @@ package io.sluice.execution.rows;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.LittleEndian;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.execution.hash.CodeCache;
 import io.sluice.execution.hash.VectorRows;
 import io.sluice.execution.state.StateArena;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** The code of each string of an {@link InternedColumn}. Any thread may look up while one adds. */
 final class StringCodes {
   static final int NO_CODE = -1;
 
-  /** The memory of an entry besides the string's bytes. */
-  static final int ENTRY_BYTES = 96;
+  /** The memory of an entry besides twice the string's bytes. */
+  static final int ENTRY_BYTES = 80;
 
-  private final Map<Key, Integer> codes = new ConcurrentHashMap<>();
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final VarHandle SLOTS = MethodHandles.arrayElementVarHandle(long[].class);
+
+  private volatile Table table = new Table(new long[64], new byte[256]);
   private volatile int nullCode = NO_CODE;
+  private int entryCount;
+  private int dataLength;
 
-  private record Key(byte[] data, int start, int end) {
-    static Key viewRow(BytesVector values, int row) {
-      return new Key(values.getData(), values.getOffset(row), values.getOffset(row + 1));
-    }
-
-    @Override
-    public boolean equals(Object other) {
-      return other instanceof Key key
-          && Arrays.equals(data, start, end, key.data, key.start, key.end);
-    }
-
-    @Override
-    public int hashCode() {
-      return (int) VectorHasher.hashBytes(data, start, end - start);
-    }
-  }
+  /**
+   * An open-addressing table. A slot is 0, or a hash followed by the offset in {@code data} after
+   * the entry's code and length. A reader of a replaced table misses only the newer entries.
+   */
+  private record Table(long[] slots, byte[] data) {}
 
   /** The lookups of one thread, which are cached by dictionary code. */
   final class Lookup {
@@ -77,15 +72,76 @@ final class StringCodes {
   }
 
   int findCode(BytesVector values, int row) {
-    return values.isNull(row) ? nullCode : codes.getOrDefault(Key.viewRow(values, row), NO_CODE);
+    if (values.isNull(row)) {
+      return nullCode;
+    }
+    Table current = table;
+    long[] slots = current.slots();
+    byte[] data = current.data();
+    int hash = (int) VectorHasher.hashRow(values, row);
+    for (int index = hash; ; index++) {
+      long slot = (long) SLOTS.getAcquire(slots, index & (slots.length - 1));
+      if (slot == 0) {
+        return NO_CODE;
+      }
+      int start = (int) slot;
+      if ((int) (slot >>> 32) == hash
+          && Arrays.equals(
+              data,
+              start,
+              start + LittleEndian.readInt(data, start - Integer.BYTES),
+              values.getData(),
+              values.getOffset(row),
+              values.getOffset(row + 1))) {
+        return LittleEndian.readInt(data, start - HEADER_BYTES);
+      }
+    }
   }
 
   void addCode(BytesVector values, int row, int code) {
     if (values.isNull(row)) {
       nullCode = code;
-    } else {
-      byte[] bytes = values.getValue(row).toBytes();
-      codes.put(new Key(bytes, 0, bytes.length), code);
+      return;
     }
+    int length = values.getLength(row);
+    int start = dataLength + HEADER_BYTES;
+    dataLength = start + length;
+    entryCount++;
+    Table current = growTable();
+    LittleEndian.writeInt(current.data(), start - HEADER_BYTES, code);
+    LittleEndian.writeInt(current.data(), start - Integer.BYTES, length);
+    System.arraycopy(values.getData(), values.getOffset(row), current.data(), start, length);
+    storeSlot(current.slots(), VectorHasher.hashRow(values, row) << 32 | start);
+  }
+
+  /** Returns a table with room for {@code entryCount} entries and {@code dataLength} bytes. */
+  private Table growTable() {
+    Table current = table;
+    boolean needsSlots = 2 * entryCount > current.slots().length;
+    if (!needsSlots && dataLength <= current.data().length) {
+      return current;
+    }
+    // The slots are never shared, because those of newer entries point beyond the older data.
+    long[] slots = new long[current.slots().length * (needsSlots ? 4 : 1)];
+    for (long slot : current.slots()) {
+      if (slot != 0) {
+        storeSlot(slots, slot);
+      }
+    }
+    byte[] data =
+        dataLength <= current.data().length
+            ? current.data()
+            : Arrays.copyOf(current.data(), 2 * dataLength);
+    current = new Table(slots, data);
+    table = current;
+    return current;
+  }
+
+  private static void storeSlot(long[] slots, long slot) {
+    int index = (int) (slot >>> 32) & (slots.length - 1);
+    while (slots[index] != 0) {
+      index = (index + 1) & (slots.length - 1);
+    }
+    SLOTS.setRelease(slots, index, slot);
   }
 }

@@ -3,15 +3,20 @@ package io.sluice.execution.scan;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.Split;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The splits that one query attempt scans on this worker. Registered as a query service. */
 public final class ScanInputs {
   private final SegmentCache cache;
   private final List<List<Split>> splitsByScanId;
+  private final int threadCount;
+  private final AtomicIntegerArray readerCounts;
   private final AtomicLong scannedRowCount = new AtomicLong();
 
-  public ScanInputs(SegmentCache cache, List<List<Split>> splitsByScanId) {
+  public ScanInputs(SegmentCache cache, List<List<Split>> splitsByScanId, int threadCount) {
+    this.threadCount = threadCount;
+    this.readerCounts = new AtomicIntegerArray(splitsByScanId.size());
     this.cache = cache;
     this.splitsByScanId = splitsByScanId;
   }
@@ -27,6 +32,14 @@ public final class ScanInputs {
 
   List<Split> getSplits(int scanId) {
     return splitsByScanId.get(scanId);
+  }
+
+  /**
+   * Returns whether the calling instance reads morsels. More readers than threads would finish no
+   * sooner, and each would fill a partial aggregation of its own.
+   */
+  boolean tryAddReader(int scanId) {
+    return !getSplits(scanId).isEmpty() && readerCounts.getAndIncrement(scanId) < threadCount;
   }
 
   void addScannedRows(long rowCount) {

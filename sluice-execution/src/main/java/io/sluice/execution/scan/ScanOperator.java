@@ -44,7 +44,11 @@ final class ScanOperator implements Operator {
   @Override
   public OperatorStatus advance() {
     if (reader == null) {
-      reader = new Reader(factory, context);
+      ScanInputs inputs = context.getQuery().getService(ScanInputs.class);
+      if (!inputs.tryAddReader(factory.getScan().scanId())) {
+        return OperatorStatus.FINISHED;
+      }
+      reader = new Reader(factory, context, inputs);
     }
     return reader.advance();
   }
@@ -80,11 +84,11 @@ final class ScanOperator implements Operator {
     private int nextRow;
     private int endRow;
 
-    Reader(ScanOperatorFactory factory, OperatorContext context) {
+    Reader(ScanOperatorFactory factory, OperatorContext context, ScanInputs inputs) {
       PlanNode.Scan node = factory.getScan();
       QueryContext query = context.getQuery();
       this.context = context;
-      this.inputs = query.getService(ScanInputs.class);
+      this.inputs = inputs;
       this.decoder = new ColumnDecoder(node.columns());
       for (RuntimeFilter link : node.runtimeFilters()) {
         addPublishedFilter(node, context.getScanFilter(link.filterId()), link.index());

@@ -47,7 +47,12 @@ public final class CardinalityEstimator {
   private static final double TABLE_FUNCTION_ROW_COUNT = 20;
   private static final double MIN_ANTI_JOIN_SELECTIVITY = 0.1;
 
+  /** The share of each table that {@link #assumeLargeTenant} gives a tenant, at least. */
+  private static final double LARGE_TENANT_SHARE = 0.05;
+
   private final CatalogSnapshot catalog;
+  private final List<Value> sampleParameters;
+  private final double minTenantShare;
   private final SelectivityEstimator selectivities;
   private final Map<ColumnReference, ColumnDomain> domains = new HashMap<>();
   private final IdentityHashMap<LogicalPlan, Estimate> estimates = new IdentityHashMap<>();
@@ -62,8 +67,20 @@ public final class CardinalityEstimator {
   }
 
   public CardinalityEstimator(CatalogSnapshot catalog, List<Value> sampleParameters) {
+    this(catalog, sampleParameters, 0);
+  }
+
+  private CardinalityEstimator(
+      CatalogSnapshot catalog, List<Value> sampleParameters, double minTenantShare) {
     this.catalog = catalog;
+    this.sampleParameters = sampleParameters;
+    this.minTenantShare = minTenantShare;
     this.selectivities = new SelectivityEstimator(this::getDomain, sampleParameters);
+  }
+
+  /** Returns an estimator for which a filter on the tenant selects a large one, not the mean. */
+  public CardinalityEstimator assumeLargeTenant() {
+    return new CardinalityEstimator(catalog, sampleParameters, LARGE_TENANT_SHARE);
   }
 
   public double estimateRowCount(LogicalPlan plan) {
@@ -170,15 +187,17 @@ public final class CardinalityEstimator {
     double rowCount = input.rowCount() * estimateSelectivity(filter.predicate());
     ColumnTest test = filter.input() instanceof Scan scan ? findTenantTest(scan, filter) : null;
     if (test != null) {
-      double tenantRowCount =
-          Math.max(1, input.rowCount() / getDomain(test.column()).distinctCount());
+      double meanShare = 1 / getDomain(test.column()).distinctCount();
+      double share = Math.max(meanShare, minTenantShare);
+      double tenantRowCount = Math.max(1, input.rowCount() * share);
       filter
           .getOutputs()
           .forEach(
               column -> domains.put(column, getDomain(column).limitDistinctCount(tenantRowCount)));
       // The plan is cached for other tenants and time ranges. Assuming a share between the sampled
       // one and all rows keeps one narrow request from making a fact table the build input.
-      return createEstimate(tenantRowCount).withRowCount(Math.sqrt(rowCount * tenantRowCount));
+      return createEstimate(tenantRowCount)
+          .withRowCount(Math.sqrt(rowCount * share / meanShare * tenantRowCount));
     }
     return input.withRowCount(rowCount);
   }

@@ -24,6 +24,9 @@ final class AggregatePlanner {
   /** With fewer groups, partitioning raw rows by the keys would leave partitions idle or skewed. */
   private static final double MIN_GROUP_COUNT_TO_PARTITION = 4096;
 
+  /** Up to this many rows, one partition can deduplicate the lists of all partial steps. */
+  private static final double MAX_UNPARTITIONED_ROW_COUNT = 8_000_000;
+
   private final StagePlanner planner;
   private final Aggregate aggregate;
   private final KeyColumns keyColumns;
@@ -72,7 +75,7 @@ final class AggregatePlanner {
             .collect(Collectors.toSet());
     boolean decomposable = calls.stream().allMatch(AggregateCatalog::isDecomposable);
     if (calls.stream().allMatch(AggregateCatalog::hasPartialState)
-        && (distinctArguments.isEmpty() || !hasFewGroups())) {
+        && (distinctArguments.isEmpty() || !hasFewGroups() || hasFewRows())) {
       return addTwoSteps(input, AggregateStep.PARTIAL);
     }
     input = removeDuplicates(input.retainColumns(used));
@@ -92,6 +95,10 @@ final class AggregatePlanner {
   private boolean hasFewGroups() {
     return planner.getEstimator().estimateGroupCount(aggregate.input(), aggregate.keys())
         < MIN_GROUP_COUNT_TO_PARTITION;
+  }
+
+  private boolean hasFewRows() {
+    return planner.getEstimator().estimateRowCount(aggregate.input()) < MAX_UNPARTITIONED_ROW_COUNT;
   }
 
   /** If every call is DISTINCT, duplicate rows need not cross the exchange. */
