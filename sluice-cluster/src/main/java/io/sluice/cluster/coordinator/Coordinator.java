@@ -35,6 +35,7 @@ import io.sluice.sql.StatementTypes;
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -56,6 +57,7 @@ public final class Coordinator implements QueryService {
   public Coordinator(
       NodeSettings settings, NodeRuntime runtime, Catalog catalog, Supplier<NodeUsage> localUsage) {
     long poolBytes = runtime.pool().getCapacityBytes();
+    Map<Long, Attempt> attempts = new ConcurrentHashMap<>();
     context =
         new CoordinatorContext(
             settings,
@@ -64,12 +66,12 @@ public final class Coordinator implements QueryService {
             new StatementPlanner<>(
                 settings.sharedTables(), poolBytes / PLAN_CACHE_DIVISOR, this::compileQuery),
             new Membership(runtime, new MemberEvents()),
-            new QueryPlacer(settings.rowsPerPartition()),
+            new QueryPlacer(settings.rowsPerPartition(), attempts::size),
             new QueryRegistry(poolBytes / QUERY_BUDGET_DIVISOR),
             new BackendRegistry(runtime.seed()),
             new RetryBudget(),
             new CoordinatorContext.Counters(new LongAdder(), new LongAdder()),
-            new ConcurrentHashMap<>(),
+            attempts,
             new ConcurrentHashMap<>(),
             localUsage,
             new AtomicLong(VectorHasher.hashLong(runtime.seed()) >>> 2 & ~1L));

@@ -10,7 +10,8 @@ import java.util.List;
  * @param workers the workers for new attempts: the active ones or, if there is none, the suspected
  * @param connectedWorkers the subset of {@code workers} for attempts that span several of them
  */
-public record ClusterView(List<Member> members, WorkerRing workers, WorkerRing connectedWorkers) {
+public record ClusterView(
+    List<Member> members, WorkerRing workers, WorkerRing connectedWorkers, int coordinatorCount) {
   /** Returns whether {@link #workers} are active rather than suspected. */
   public boolean hasActiveWorker() {
     return workers.getWorkerCount() > 0 && workers.getWorker(0).state == Member.State.ACTIVE;
@@ -26,7 +27,13 @@ public record ClusterView(List<Member> members, WorkerRing workers, WorkerRing c
     WorkerRing ring = new WorkerRing(workers);
     List<Member> connected = failedLinks.selectConnectedWorkers(workers);
     return new ClusterView(
-        members, ring, connected.size() == workers.size() ? ring : new WorkerRing(connected));
+        members,
+        ring,
+        connected.size() == workers.size() ? ring : new WorkerRing(connected),
+        (int)
+            members.stream()
+                .filter(member -> member.getDescription().role().isCoordinator())
+                .count());
   }
 
   private static List<Member> selectWorkers(List<Member> members, Member.State state) {

@@ -160,6 +160,11 @@ public final class Member {
     return interactiveCount.get() < description.threadCount();
   }
 
+  /** Returns this coordinator's attempts that wait for this node and are not interactive. */
+  public int getLongAttemptCount() {
+    return attemptCount.get() - interactiveCount.get();
+  }
+
   /** Returns the estimated work of this coordinator's interactive attempts, per thread. */
   public long getWorkPerThread() {
     return interactiveWork.get() / description.threadCount();

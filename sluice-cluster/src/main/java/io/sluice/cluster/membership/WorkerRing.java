@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,31 @@ public final class WorkerRing {
     return owners;
   }
 
+  /**
+   * Returns the offset of the worker that ranks highest for {@code key}, among the {@code
+   * workerCount} workers from {@code startIndex} on. Overlapping windows thus mostly agree.
+   */
+  public int findOwnerOffset(long key, int startIndex, int workerCount) {
+    if (workerCount == workers.length) {
+      return Math.floorMod(findOwners(key).firstIndex - startIndex, workers.length);
+    }
+    return findOwnerOffset(key, startIndex, workerCount, _ -> true);
+  }
+
+  /** As above, among the offsets that pass {@code filter}. Returns -1 if there is none. */
+  public int findOwnerOffset(long key, int startIndex, int workerCount, IntPredicate filter) {
+    int bestOffset = -1;
+    long bestScore = Long.MIN_VALUE;
+    for (int offset = 0; offset < workerCount; offset++) {
+      long score = computeScore(key, (startIndex + offset) % workers.length);
+      if (score >= bestScore && filter.test(offset)) {
+        bestOffset = offset;
+        bestScore = score;
+      }
+    }
+    return bestOffset;
+  }
+
   /** Returns the tenant buckets of which each worker is the first or the second owner. */
   Map<Member, OwnedBuckets> assignBuckets() {
     Map<Member, OwnedBuckets> buckets = new HashMap<>();
@@ -81,14 +107,18 @@ public final class WorkerRing {
     return buckets;
   }
 
+  /** The score must mix both words: a sum of two hashes would give the workers uneven arcs. */
+  private long computeScore(long key, int workerIndex) {
+    return VectorHasher.hashLong(key ^ hashes[workerIndex]);
+  }
+
   private Owners computeOwners(long key) {
     int firstIndex = 0;
     int secondIndex = 0;
     long firstScore = Long.MIN_VALUE;
     long secondScore = Long.MIN_VALUE;
     for (int index = 0; index < hashes.length; index++) {
-      // The score must mix both words: a sum of two hashes would give the workers uneven arcs.
-      long score = VectorHasher.hashLong(key ^ hashes[index]);
+      long score = computeScore(key, index);
       if (score >= firstScore) {
         secondIndex = firstIndex;
         secondScore = firstScore;

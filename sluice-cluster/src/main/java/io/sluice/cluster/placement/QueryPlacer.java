@@ -4,6 +4,8 @@ import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.membership.WorkerRing;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.IntSupplier;
 
 /**
  * Chooses the plan form, the workers and the partition count of each attempt. Thread-safe.
@@ -26,28 +28,26 @@ public final class QueryPlacer {
   /** A query for one tenant that would fill at most this many partitions is interactive. */
   private static final int INTERACTIVE_PARTITIONS = 16;
 
-  /** Bounds the peers of a worker, unless {@code sluice.partition_count} asks for more. */
+  /** Bounds the peers of a worker. */
   private static final int MAX_WORKER_COUNT = 256;
 
   private static final int MAX_PARTITION_COUNT = 1024;
 
-  /** A key gets this many times the owners that its share of the work would fill. */
-  private static final double OWNER_SLACK = 2;
-
   /**
-   * A key that makes up less than this part of one worker's work stays on its first owner. Moving
-   * it would hardly balance the load, and the other worker would have to decode its data first.
+   * A forced partition count takes at least this many workers, and more only for its rows: an
+   * exchange among W workers has W * W streams, whatever its partitions (journal/placement.md).
    */
-  private static final double MIN_REPLICATED_LOAD = 0.05;
-
-  /** The owners beyond the first two whose load is compared, for each query. */
-  private static final int SAMPLED_OWNER_COUNT = 3;
+  private static final int MIN_FORCED_WORKER_COUNT = 8;
 
   private final long rowsPerPartition;
-  private final KeyLoad keyLoad = new KeyLoad();
+  private final WindowChooser interactiveWindows;
+  private final WindowChooser longWindows;
 
-  public QueryPlacer(long rowsPerPartition) {
+  /** Creates a placer. {@code attemptCount} returns this coordinator's unfinished attempts. */
+  public QueryPlacer(long rowsPerPartition, IntSupplier attemptCount) {
     this.rowsPerPartition = rowsPerPartition;
+    this.interactiveWindows = new WindowChooser(true, attemptCount);
+    this.longWindows = new WindowChooser(false, attemptCount);
   }
 
   /**
@@ -70,39 +70,41 @@ public final class QueryPlacer {
     if (distributedForm.parallelStageCount() == 0) {
       return placeSingleInstance(query, view, randomBits);
     }
-    if (forcedPartitionCount > 0) {
-      int workerCount = Math.min(forcedPartitionCount, ring.getWorkerCount());
-      return spreadQuery(
-          query, ring, workerCount, forcedPartitionCount, false, isInteractive, randomBits);
-    }
-    if (fullPartitionCount <= SINGLE_INSTANCE_PARTITIONS || ring.getThreadCount() == 1) {
-      return placeSingleInstance(query, view, randomBits);
-    }
-    Member owner = ring.getWorker(ring.findOwners(getKey(query, randomBits)).firstIndex());
-    if (isInteractive && !owner.hasFreeThread()) {
-      return placeSingleInstance(query, view, randomBits);
-    }
     int threadCount = ring.getThreadCount() / ring.getWorkerCount();
     // A tenant's rows are cached on its owner, and those of all tenants on all workers.
     long fullWorkerCount =
         query.tenant() == null ? fullPartitionCount : Math.ceilDiv(fullPartitionCount, threadCount);
     int workerCount =
         (int) Math.min(fullWorkerCount, Math.min(ring.getWorkerCount(), MAX_WORKER_COUNT));
+    if (forcedPartitionCount > 0) {
+      int maxWorkerCount = Math.min(forcedPartitionCount, ring.getWorkerCount());
+      workerCount = Math.min(Math.max(MIN_FORCED_WORKER_COUNT, workerCount), maxWorkerCount);
+      return spreadQuery(
+          query,
+          view,
+          workerCount,
+          forcedPartitionCount,
+          distributedForm,
+          isInteractive,
+          randomBits);
+    }
+    if (fullPartitionCount <= SINGLE_INSTANCE_PARTITIONS
+        || ring.getThreadCount() == 1
+        || (isInteractive && !findFirstOwner(query, ring).hasFreeThread())) {
+      return placeSingleInstance(query, view, randomBits);
+    }
     int maxLocalCount = Math.min(threadCount, MAX_PARTITION_COUNT / workerCount);
     int localCount = (int) Math.min(Math.ceilDiv(fullPartitionCount, workerCount), maxLocalCount);
+    PlanForm form = workerCount == 1 ? query.statement().getSingleWorkerForm() : distributedForm;
     return spreadQuery(
-        query,
-        ring,
-        workerCount,
-        workerCount * localCount,
-        workerCount == 1,
-        isInteractive,
-        randomBits);
+        query, view, workerCount, workerCount * localCount, form, isInteractive, randomBits);
   }
 
   /** Places the single-stage form on one worker. The view must have a worker. */
   public Placement placeSingleInstance(PrunedQuery query, ClusterView view, long randomBits) {
-    Member worker = chooseOwner(query, view.workers(), randomBits);
+    WorkerRing ring = view.workers();
+    Member worker =
+        ring.getWorker(interactiveWindows.chooseStartIndex(query, view, ring, 1, randomBits));
     return new Placement(
         query.statement().getSingleStageForm(),
         List.of(new Placement.Share(worker, query.splits(), query.estimatedRowCount())),
@@ -110,54 +112,18 @@ public final class QueryPlacer {
         true);
   }
 
-  /**
-   * Returns the least loaded owner of a hot key whose first owner is busy, else the first owner.
-   */
-  private Member chooseOwner(PrunedQuery query, WorkerRing ring, long randomBits) {
-    int workerCount = ring.getWorkerCount();
-    if (workerCount == 1) {
-      return ring.getWorker(0);
-    }
-    if (query.anchorSplit() == null) {
-      return ring.getWorker(Math.floorMod(randomBits, workerCount));
-    }
-    long key = getKey(query, randomBits);
-    double share = keyLoad.recordWork(key, Placement.ATTEMPT_COST_ROWS + query.estimatedRowCount());
-    WorkerRing.Owners owners = ring.findOwners(key);
-    Member chosen = ring.getWorker(owners.firstIndex());
-    if (chosen.hasFreeThread() || share * workerCount < MIN_REPLICATED_LOAD) {
-      return chosen;
-    }
-    chosen = chooseLessLoaded(chosen, ring.getWorker(owners.secondIndex()));
-    int successorCount = Math.min(workerCount - 1, (int) (OWNER_SLACK * share * workerCount));
-    for (int sample = 0; sample < Math.min(successorCount, SAMPLED_OWNER_COUNT); sample++) {
-      int offset = 1 + Math.floorMod(randomBits + sample, successorCount);
-      chosen = chooseLessLoaded(chosen, ring.getWorker(owners.firstIndex() + offset));
-    }
-    return chosen;
-  }
-
-  private static Member chooseLessLoaded(Member preferred, Member other) {
-    return other.getWorkPerThread() < preferred.getWorkPerThread() ? other : preferred;
-  }
-
-  private static Placement spreadQuery(
+  private Placement spreadQuery(
       PrunedQuery query,
-      WorkerRing ring,
+      ClusterView view,
       int workerCount,
       int partitionCount,
-      boolean sharesTables,
+      PlanForm form,
       boolean isInteractive,
       long randomBits) {
-    // With all workers, the start only decides which of them runs the final stage.
+    WorkerRing ring = view.connectedWorkers();
     int startIndex =
-        workerCount == ring.getWorkerCount()
-            ? Math.floorMod(randomBits, workerCount)
-            : ring.findOwners(getKey(query, randomBits)).firstIndex();
-    PlanForm form =
-        sharesTables
-            ? query.statement().getSingleWorkerForm()
-            : query.statement().getDistributedForm();
+        (isInteractive ? interactiveWindows : longWindows)
+            .chooseStartIndex(query, view, ring, workerCount, randomBits);
     SplitAssigner assigner = new SplitAssigner(ring, startIndex, workerCount);
     for (int scanId = 0; scanId < query.splits().size(); scanId++) {
       assigner.assignScan(query.splits().get(scanId), form.parallelScanIds().get(scanId));
@@ -165,7 +131,9 @@ public final class QueryPlacer {
     return new Placement(form, assigner.listShares(), partitionCount, isInteractive);
   }
 
-  private static long getKey(PrunedQuery query, long randomBits) {
-    return query.anchorSplit() == null ? randomBits : query.anchorSplit().placementKey();
+  /** The query must read a split. */
+  private static Member findFirstOwner(PrunedQuery query, WorkerRing ring) {
+    long key = Objects.requireNonNull(query.anchorSplit()).placementKey();
+    return ring.getWorker(ring.findOwners(key).firstIndex());
   }
 }

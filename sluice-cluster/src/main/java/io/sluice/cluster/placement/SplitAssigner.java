@@ -3,10 +3,12 @@ package io.sluice.cluster.placement;
 import io.sluice.cluster.membership.WorkerRing;
 import io.sluice.storage.catalog.Split;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * Divides the splits of a query among consecutive workers of a ring, by consistent hashing with
+ * Divides the splits of a query among consecutive workers of a ring, by rendezvous hashing with
  * bounded loads: a split goes to its owner, which has it cached, unless that would exceed the
  * owner's share of the scan. The result depends only on the splits and the workers.
  */
@@ -19,6 +21,8 @@ final class SplitAssigner {
 
   /** A scan is not worth spreading in smaller parts than this. */
   private static final long MIN_WORKER_ROW_COUNT = 1 << 16;
+
+  private static final int MAX_PART_COUNT = 1 << 12;
 
   private final WorkerRing ring;
   private final int startIndex;
@@ -44,14 +48,25 @@ final class SplitAssigner {
       return;
     }
     long rowCount = splits.stream().mapToLong(Split::estimatedRowCount).sum();
-    double meanRowCount = (double) rowCount / workerCount;
+    double meanRowCount = (double) rowCount / roundDownWorkerCount();
     double maxRowCount = Math.max(MIN_WORKER_ROW_COUNT, LOAD_FACTOR * meanRowCount);
     long maxSplitRowCount = Math.max(MIN_WORKER_ROW_COUNT, (long) (MAX_SPLIT_SHARE * meanRowCount));
     long[] rowCounts = new long[workerCount];
+    List<Split> overflow = new ArrayList<>();
     for (Split split : divideLargeSplits(splits, maxSplitRowCount)) {
-      int workerIndex = chooseWorker(split, rowCounts, maxRowCount);
-      rowCounts[workerIndex] += split.estimatedRowCount();
-      addSplit(workerIndex, split);
+      int index = ring.findOwnerOffset(split.placementKey(), startIndex, workerCount);
+      if (hasRoom(rowCounts[index], split, maxRowCount)) {
+        rowCounts[index] += split.estimatedRowCount();
+        addSplit(index, split);
+      } else {
+        overflow.add(split);
+      }
+    }
+    // These come last, so that they displace no split from its owner.
+    for (Split split : overflow) {
+      int index = chooseOtherWorker(split, rowCounts, maxRowCount);
+      rowCounts[index] += split.estimatedRowCount();
+      addSplit(index, split);
     }
   }
 
@@ -67,13 +82,23 @@ final class SplitAssigner {
     return shares;
   }
 
+  /**
+   * Keeps four significant bits, so that most changes of a large cluster leave the limits as they
+   * are. Each change of a limit moves splits among all full workers.
+   */
+  private int roundDownWorkerCount() {
+    return workerCount & -Math.max(1, Integer.highestOneBit(workerCount) / 8);
+  }
+
   /** The parts come last, so that they fill the space that the undivided splits leave. */
   private static List<Split> divideLargeSplits(List<Split> splits, long maxRowCount) {
     List<Split> result = new ArrayList<>(splits.size());
     List<Split> parts = new ArrayList<>();
     for (Split split : splits) {
       if (split.estimatedRowCount() > maxRowCount) {
-        parts.addAll(split.divideBySourceSet());
+        int partCount =
+            (int) Math.min(MAX_PART_COUNT, Math.ceilDiv(split.estimatedRowCount(), maxRowCount));
+        parts.addAll(split.divideBySourceSet(Integer.highestOneBit(2 * partCount - 1)));
       } else {
         result.add(split);
       }
@@ -82,22 +107,24 @@ final class SplitAssigner {
     return result;
   }
 
-  /** Returns the first worker from the split's owner on that has room, or else the least loaded. */
-  private int chooseWorker(Split split, long[] rowCounts, double maxRowCount) {
-    int ownerIndex = ring.findOwners(split.placementKey()).firstIndex();
-    int firstChoice = Math.floorMod(ownerIndex - startIndex, ring.getWorkerCount());
-    if (firstChoice >= workerCount) {
-      firstChoice = Math.floorMod(split.placementKey(), workerCount);
-    }
-    int leastLoaded = firstChoice;
-    for (int step = 0; step < workerCount; step++) {
-      int index = (firstChoice + step) % workerCount;
-      if (rowCounts[index] == 0 || rowCounts[index] + split.estimatedRowCount() <= maxRowCount) {
-        return index;
-      }
-      leastLoaded = rowCounts[index] < rowCounts[leastLoaded] ? index : leastLoaded;
-    }
-    return leastLoaded;
+  /** Returns the highest-ranking worker that has room, or else the least loaded. */
+  private int chooseOtherWorker(Split split, long[] rowCounts, double maxRowCount) {
+    int index =
+        ring.findOwnerOffset(
+            split.placementKey(),
+            startIndex,
+            workerCount,
+            offset -> hasRoom(rowCounts[offset], split, maxRowCount));
+    return index >= 0
+        ? index
+        : IntStream.range(0, workerCount)
+            .boxed()
+            .min(Comparator.comparingLong(offset -> rowCounts[offset]))
+            .orElseThrow();
+  }
+
+  private static boolean hasRoom(long rowCount, Split split, double maxRowCount) {
+    return rowCount == 0 || rowCount + split.estimatedRowCount() <= maxRowCount;
   }
 
   private void addSplit(int workerIndex, Split split) {

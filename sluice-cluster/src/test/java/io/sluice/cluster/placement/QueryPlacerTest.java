@@ -24,6 +24,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class QueryPlacerTest {
   private static final long ROWS_PER_PARTITION = 1_000_000;
@@ -31,7 +33,8 @@ class QueryPlacerTest {
   private static final List<SourceSet> SETS =
       LongStream.range(0, 50).mapToObj(id -> new SourceSet(id, new byte[0])).toList();
 
-  private final QueryPlacer placer = new QueryPlacer(ROWS_PER_PARTITION);
+  private int attemptCount;
+  private final QueryPlacer placer = new QueryPlacer(ROWS_PER_PARTITION, () -> attemptCount);
   private final SplittableRandom random = new SplittableRandom(1);
 
   @Test
@@ -50,19 +53,9 @@ class QueryPlacerTest {
 
   @Test
   void balancesASkewedScanAndAssignsEachSourceSetOfEachBucketOnce() {
-    List<Split> splits =
-        IntStream.range(0, TenantBuckets.COUNT)
-            .mapToObj(bucket ->
-                new Split(
-                    SETS,
-                    null,
-                    bucket,
-                    40_000_000 / (bucket + 1),
-                    TenantBuckets.getPlacementKey(bucket)))
-            .toList();
-    long rowCount = splits.stream().mapToLong(Split::estimatedRowCount).sum();
-    PrunedQuery query =
-        new PrunedQuery(STATEMENT, List.of(splits), null, rowCount, splits.getFirst());
+    PrunedQuery query = createCrossTenantQuery(SETS, 40_000_000);
+    long rowCount = query.estimatedRowCount();
+
     Placement placement =
         placeQuery(query, 0, TestMembers.createView(TestMembers.createWorkers(20, 4)));
 
@@ -83,7 +76,8 @@ class QueryPlacerTest {
     ClusterView view = TestMembers.createView(TestMembers.createWorkers(1_000, 1));
     Map<Member, Set<Member>> peers = new HashMap<>();
     for (int bucket = 0; bucket < TenantBuckets.COUNT; bucket++) {
-      List<Member> workers = listWorkers(placeQuery(createTenantQuery(bucket, 100_000), 64, view));
+      List<Member> workers =
+          listWorkers(placeQuery(createTenantQuery(bucket, 1_000_000_000), 64, view));
       assertThat(workers).hasSize(64).doesNotHaveDuplicates();
       workers.forEach(
           worker -> peers.computeIfAbsent(worker, _ -> new HashSet<>()).addAll(workers));
@@ -97,7 +91,8 @@ class QueryPlacerTest {
     List<Member> workers = TestMembers.createWorkers(200, 1);
     ClusterView view = TestMembers.createView(workers);
     long work = Placement.ATTEMPT_COST_ROWS + 100_000;
-    int finishedCount = 8 * workers.size();
+    attemptCount = 8 * workers.size();
+    int finishedCount = attemptCount;
     for (int round = 0; round < 300; round++) {
       for (int index = 0; index < finishedCount; index++) {
         int bucket = random.nextBoolean() ? 0 : random.nextInt(TenantBuckets.COUNT);
@@ -111,6 +106,104 @@ class QueryPlacerTest {
       finishedCount = busyWorkers.size();
     }
     assertThat(finishedCount).isGreaterThanOrEqualTo(180);
+  }
+
+  @Test
+  void replicatesAHotTenantOnlyAsFarAsItsLoadNeeds() {
+    ClusterView view = TestMembers.createView(TestMembers.createWorkers(1_000, 1));
+    attemptCount = 4;
+    Set<Member> replicas = new HashSet<>();
+    for (int index = 0; index < 2_000; index++) {
+      Member worker = listWorkers(placeQuery(createTenantQuery(0, 100_000), 0, view)).getFirst();
+      worker.addInteractiveLoad(1, 1);
+      replicas.add(worker);
+    }
+    assertThat(replicas).hasSizeBetween(attemptCount, 2 * attemptCount + 2);
+  }
+
+  @Test
+  void spreadsWideQueriesOfOneKeyOverTheWholeRing() {
+    List<Member> workers = TestMembers.createWorkers(200, 1);
+    ClusterView view = TestMembers.createView(workers);
+    PrunedQuery query = createCrossTenantQuery(SETS.subList(0, 2), 20_000_000);
+    for (; attemptCount < 1_000; attemptCount++) {
+      listWorkers(placeQuery(query, 64, view)).forEach(worker -> worker.addAttempts(1));
+    }
+    assertThat(workers).allMatch(worker -> Math.abs(worker.getLongAttemptCount() - 320) < 32);
+  }
+
+  @Test
+  void packsForcedPartitionsOfFewRowsOnFewWorkers() {
+    ClusterView view = TestMembers.createView(TestMembers.createWorkers(200, 1));
+    Placement placement = placeQuery(createTenantQuery(1, 100_000), 64, view);
+    assertThat(placement.partitionCount()).isEqualTo(64);
+    assertThat(placement.shares()).hasSize(8);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 0", "200, 0", "200, 64"})
+  void movesLittleOfAScanWhenAWorkerIsLost(int workerCount, int forcedPartitionCount) {
+    List<Member> workers = TestMembers.createWorkers(workerCount, 1);
+    PrunedQuery query = createCrossTenantQuery(SETS, 400_000_000);
+    Placement before = placeQuery(query, forcedPartitionCount, TestMembers.createView(workers));
+    Set<String> cachedLocations = countRowsByLocation(before).keySet();
+    List<Member> lostWorkers = listWorkers(before).subList(1, 17);
+
+    long movedRowCount = 0;
+    for (Member lost : lostWorkers) {
+      ClusterView view =
+          TestMembers.createView(workers.stream().filter(worker -> worker != lost).toList());
+      Map<String, Long> rowCounts =
+          countRowsByLocation(placeQuery(query, forcedPartitionCount, view));
+      rowCounts.keySet().removeAll(cachedLocations);
+      movedRowCount += rowCounts.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    double shareRowCount = (double) query.estimatedRowCount() / before.shares().size();
+    assertThat(movedRowCount / shareRowCount / lostWorkers.size()).isLessThan(5);
+  }
+
+  @Test
+  void boundsTheSplitsOfAScanOfManySourceSets() {
+    List<SourceSet> sets =
+        LongStream.range(0, 10_000).mapToObj(id -> new SourceSet(id, new byte[0])).toList();
+    PrunedQuery query = createCrossTenantQuery(sets, 20_000_000_000L);
+    Placement placement =
+        placeQuery(query, 0, TestMembers.createView(TestMembers.createWorkers(200, 32)));
+    assertThat(placement.shares())
+        .allMatch(share -> share.estimatedRowCount() < 1.2 * query.estimatedRowCount() / 200)
+        .allMatch(share -> share.splits().getFirst().size() < 32);
+  }
+
+  /** Returns the rows of each combination of worker, bucket and source set. */
+  private static Map<String, Long> countRowsByLocation(Placement placement) {
+    Map<String, Long> rowCounts = new HashMap<>();
+    for (Placement.Share share : placement.shares()) {
+      for (Split split : share.splits().getFirst()) {
+        for (SourceSet set : split.sourceSets()) {
+          rowCounts.put(
+              share.worker().getNodeId() + "/" + split.bucket() + "/" + set.id(),
+              split.estimatedRowCount() / split.sourceSets().size());
+        }
+      }
+    }
+    return rowCounts;
+  }
+
+  /** The buckets have Zipf-distributed sizes. */
+  private static PrunedQuery createCrossTenantQuery(List<SourceSet> sets, long maxBucketRowCount) {
+    List<Split> splits =
+        IntStream.range(0, TenantBuckets.COUNT)
+            .mapToObj(bucket ->
+                new Split(
+                    sets,
+                    null,
+                    bucket,
+                    maxBucketRowCount / (bucket + 1),
+                    TenantBuckets.getPlacementKey(bucket)))
+            .toList();
+    long rowCount = splits.stream().mapToLong(Split::estimatedRowCount).sum();
+    return new PrunedQuery(STATEMENT, List.of(splits), null, rowCount, splits.getFirst());
   }
 
   private Placement placeQuery(PrunedQuery query, int forcedPartitionCount, ClusterView view) {

@@ -1,0 +1,104 @@
+package io.sluice.cluster.placement;
+
+import io.sluice.cluster.membership.ClusterView;
+import io.sluice.cluster.membership.Member;
+import io.sluice.cluster.membership.WorkerRing;
+import java.util.function.IntSupplier;
+
+/**
+ * Chooses a query's window: the consecutive workers of a ring on which it runs. Thread-safe.
+ *
+ * <p>A window starts at the first owner of the query's key, where the data is cached. Only a hot
+ * key whose window is busy also uses the second owner, and as many of the first owner's successors
+ * as its current load would fill. Interactive and other attempts have separate choosers, because
+ * the scheduler keeps the two from delaying each other.
+ */
+final class WindowChooser {
+  /** A key gets this many times the workers that its load would fill. */
+  private static final double OWNER_SLACK = 2;
+
+  /**
+   * A key that makes up less than this part of one window's work stays on its first owner. Moving
+   * it would hardly balance the load, and other workers would have to decode its data first.
+   */
+  private static final double MIN_REPLICATED_LOAD = 0.05;
+
+  /** The windows beyond those of both owners whose load is compared, for each query. */
+  private static final int SAMPLED_WINDOW_COUNT = 3;
+
+  /** Each takes all of a worker's threads, but not all the time. */
+  private static final int LONG_ATTEMPTS_PER_WORKER = 2;
+
+  private final boolean isInteractive;
+  private final IntSupplier attemptCount;
+  private final KeyLoad keyLoad = new KeyLoad();
+
+  /** Creates a chooser. {@code attemptCount} returns this coordinator's unfinished attempts. */
+  WindowChooser(boolean isInteractive, IntSupplier attemptCount) {
+    this.isInteractive = isInteractive;
+    this.attemptCount = attemptCount;
+  }
+
+  /** Returns the index in {@code ring} at which a window of {@code workerCount} workers starts. */
+  int chooseStartIndex(
+      PrunedQuery query, ClusterView view, WorkerRing ring, int workerCount, long randomBits) {
+    int ringSize = ring.getWorkerCount();
+    if (query.anchorSplit() == null || workerCount == ringSize) {
+      return Math.floorMod(randomBits, ringSize);
+    }
+    long key = query.anchorSplit().placementKey();
+    double share =
+        keyLoad.recordWork(
+            key, workerCount * Placement.ATTEMPT_COST_ROWS + query.estimatedRowCount());
+    WorkerRing.Owners owners = ring.findOwners(key);
+    int chosenIndex = owners.firstIndex();
+    if (share * ringSize < MIN_REPLICATED_LOAD * workerCount
+        || hasCapacity(ring, chosenIndex, workerCount)) {
+      return chosenIndex;
+    }
+    double busyWorkerCount = Math.min(ringSize, estimateBusyWorkers(view, ring) * workerCount);
+    int successorCount = Math.min(ringSize - 1, (int) (OWNER_SLACK * share * busyWorkerCount));
+    long chosenLoad = sumLoad(ring, chosenIndex, workerCount);
+    int sampleCount = Math.min(successorCount, SAMPLED_WINDOW_COUNT);
+    for (int sample = 0; sample <= sampleCount; sample++) {
+      int index = owners.secondIndex();
+      if (sample > 0) {
+        long offset = randomBits + (long) sample * successorCount / sampleCount;
+        index = owners.firstIndex() + 1 + Math.floorMod(offset, successorCount);
+      }
+      long load = sumLoad(ring, index, workerCount);
+      if (load < chosenLoad) {
+        chosenIndex = index % ringSize;
+        chosenLoad = load;
+      }
+    }
+    return chosenIndex;
+  }
+
+  /** Assumes one worker for each attempt, and as many attempts on each other coordinator. */
+  private double estimateBusyWorkers(ClusterView view, WorkerRing ring) {
+    double totalCount = (double) attemptCount.getAsInt() * Math.max(1, view.coordinatorCount());
+    return isInteractive ? totalCount * ring.getWorkerCount() / ring.getThreadCount() : totalCount;
+  }
+
+  private boolean hasCapacity(WorkerRing ring, int startIndex, int workerCount) {
+    for (int index = startIndex; index < startIndex + workerCount; index++) {
+      Member worker = ring.getWorker(index);
+      if (isInteractive
+          ? !worker.hasFreeThread()
+          : worker.getLongAttemptCount() >= LONG_ATTEMPTS_PER_WORKER) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private long sumLoad(WorkerRing ring, int startIndex, int workerCount) {
+    long load = 0;
+    for (int index = startIndex; index < startIndex + workerCount; index++) {
+      Member worker = ring.getWorker(index);
+      load += isInteractive ? worker.getWorkPerThread() : worker.getLongAttemptCount();
+    }
+    return load;
+  }
+}
