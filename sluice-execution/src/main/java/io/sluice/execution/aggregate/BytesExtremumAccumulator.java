@@ -3,6 +3,8 @@ package io.sluice.execution.aggregate;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.LittleEndian;
 import io.sluice.columnar.TypeKind;
@@ -12,6 +14,7 @@ import io.sluice.execution.state.PagedObjects;
 import io.sluice.execution.state.StateArena;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code min} and {@code max} of byte strings.
@@ -35,6 +38,13 @@ final class BytesExtremumAccumulator extends ResultStateAccumulator {
   private final GroupWords keys;
   private final PagedObjects<byte[]> longStrings;
   private int maxStringBytes;
+  private long[] rowKeys = {};
+
+  /** The last dictionary that had no more entries than a batch has rows, and the key of each. */
+  private @Nullable Dictionary keyedDictionary;
+
+  private long[] codeKeys = {};
+  private boolean dictionaryHasLongStrings;
 
   BytesExtremumAccumulator(boolean maximum, DataType type, StateArena arena) {
     super(arena);
@@ -62,24 +72,73 @@ final class BytesExtremumAccumulator extends ResultStateAccumulator {
   void addRows(ColumnVector[] inputs, GroupAssignment groups) {
     BytesVector strings = (BytesVector) VectorRows.getValues(inputs[0]);
     int[] indexes = VectorRows.getIndexes(inputs[0]);
+    int rowCount = groups.getRowCount();
+    int[] ids = groups.getGroupIds();
+    boolean hasLongStrings = loadRowKeys(inputs[0], strings, indexes, rowCount);
+    long[] candidates = rowKeys;
+    long[] flatKeys = keys.findFlatArray();
+    if (!hasLongStrings && flatKeys != null) {
+      for (int row = 0; row < rowCount; row++) {
+        flatKeys[ids[row]] = Math.max(flatKeys[ids[row]], candidates[row]);
+      }
+      return;
+    }
     byte[] data = strings.getData();
     int[] offsets = strings.getOffsets();
-    int[] ids = groups.getGroupIds();
-    // Arrays do not order like their bytes, so they all get the same prefix.
-    boolean hasPrefixes = type.kind() != TypeKind.ARRAY;
-    for (int row = 0, rowCount = groups.getRowCount(); row < rowCount; row++) {
-      int start = offsets[indexes[row]];
-      int end = offsets[indexes[row] + 1];
-      long prefix = hasPrefixes ? readPrefix(data, start, end - start) : LONG_STRING;
-      long key = (prefix + 1) ^ keyMask;
+    for (int row = 0; row < rowCount; row++) {
+      long key = candidates[row];
       long currentKey = keys.getLong(ids[row]);
       keys.setLong(ids[row], Math.max(key, currentKey));
-      if ((byte) prefix == LONG_STRING
-          && key >= currentKey
-          && (key > currentKey || supersedesString(ids[row], data, start, end))) {
-        storeString(ids[row], data, start, end);
+      if (key >= currentKey && isLongString(key)) {
+        int start = offsets[indexes[row]];
+        int end = offsets[indexes[row] + 1];
+        if (key > currentKey || supersedesString(ids[row], data, start, end)) {
+          storeString(ids[row], data, start, end);
+        }
       }
     }
+  }
+
+  /** Computes the key of each row, and returns whether any of them may be a long string's. */
+  private boolean loadRowKeys(
+      ColumnVector input, BytesVector strings, int[] indexes, int rowCount) {
+    rowKeys = arena.ensureBuffer(rowKeys, rowCount);
+    if (!(input instanceof DictionaryVector encoded)
+        || (encoded.getDictionary() != keyedDictionary && strings.getRowCount() > rowCount)) {
+      return computeKeys(strings, indexes, rowCount, rowKeys);
+    }
+    if (encoded.getDictionary() != keyedDictionary) {
+      keyedDictionary = encoded.getDictionary();
+      codeKeys = arena.ensureBuffer(codeKeys, strings.getRowCount());
+      dictionaryHasLongStrings =
+          computeKeys(strings, VectorRows.getIdentity(), strings.getRowCount(), codeKeys);
+    }
+    long[] source = codeKeys;
+    long[] target = rowKeys;
+    for (int row = 0; row < rowCount; row++) {
+      target[row] = source[indexes[row]];
+    }
+    return dictionaryHasLongStrings;
+  }
+
+  private boolean computeKeys(BytesVector strings, int[] indexes, int count, long[] target) {
+    byte[] data = strings.getData();
+    int[] offsets = strings.getOffsets();
+    // Arrays do not order like their bytes, so they all get the same prefix.
+    boolean hasPrefixes = type.kind() != TypeKind.ARRAY;
+    long prefixBits = 0;
+    for (int index = 0; index < count; index++) {
+      int start = offsets[indexes[index]];
+      long prefix =
+          hasPrefixes ? readPrefix(data, start, offsets[indexes[index] + 1] - start) : LONG_STRING;
+      target[index] = (prefix + 1) ^ keyMask;
+      prefixBits |= prefix;
+    }
+    return (prefixBits & LONG_STRING) != 0;
+  }
+
+  private boolean isLongString(long key) {
+    return (byte) ((key ^ keyMask) - 1) == LONG_STRING;
   }
 
   @Override
@@ -95,7 +154,7 @@ final class BytesExtremumAccumulator extends ResultStateAccumulator {
       long prefix = (key ^ keyMask) - 1;
       if (key == EMPTY_KEY) {
         strings.appendNull();
-      } else if ((byte) prefix == LONG_STRING) {
+      } else if (isLongString(key)) {
         byte[] string = Objects.requireNonNull(longStrings.getElement(group));
         strings.appendBytes(string, 0, string.length);
       } else {

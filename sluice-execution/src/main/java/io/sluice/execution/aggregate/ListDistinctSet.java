@@ -25,6 +25,11 @@ final class ListDistinctSet implements DistinctSet {
 
   private static final int TABLE_BYTES_PER_VALUE = 32;
 
+  /** A table that fits in the L2 cache is kept this sparse, which avoids mispredicted probes. */
+  private static final int SPARSE_SLOTS_PER_VALUE = 32;
+
+  private static final int MAX_SPARSE_SLOT_COUNT = 1 << 14;
+
   private final HashedDistinctSet fallback;
   private final Sink sink;
   private final StateArena arena;
@@ -239,24 +244,29 @@ final class ListDistinctSet implements DistinctSet {
 
   /** Moves the values of a range that are new to {@code group} to {@code count} onward. */
   private int retainNewValues(long[] values, int start, int end, int group, int count) {
-    int slotCount = 4 * Integer.highestOneBit(Math.max((int) heads.getLong(group), 16));
+    int groupSize = Integer.highestOneBit((int) heads.getLong(group));
+    int slotCount =
+        Math.max(
+            4 * groupSize, Math.min(SPARSE_SLOTS_PER_VALUE * groupSize, MAX_SPARSE_SLOT_COUNT));
     tableValues = arena.ensureBuffer(tableValues, slotCount);
     tableOwners = arena.ensureBuffer(tableOwners, slotCount);
     long[] slots = tableValues;
     int[] owners = tableOwners;
     int shift = Long.numberOfLeadingZeros(slotCount - 1L);
+    int owner = group + 1;
     int newCount = count;
     for (int index = start; index < end; index++) {
       long value = values[index];
       int slot = (int) (VectorHasher.hashLong(value) >>> shift);
-      while (owners[slot] == group + 1 && slots[slot] != value) {
+      // One rarely taken branch covers both usual outcomes: a free slot, and a duplicate.
+      while ((((owners[slot] ^ owner) - 1L) & ((slots[slot] ^ value) | -(slots[slot] ^ value)))
+          < 0) {
         slot = (slot + 1) & (slotCount - 1);
       }
-      if (owners[slot] != group + 1) {
-        owners[slot] = group + 1;
-        slots[slot] = value;
-        values[newCount++] = value;
-      }
+      values[newCount] = value;
+      newCount += -(owners[slot] ^ owner) >>> 31;
+      owners[slot] = owner;
+      slots[slot] = value;
     }
     return newCount;
   }

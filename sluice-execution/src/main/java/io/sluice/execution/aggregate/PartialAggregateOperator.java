@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A PARTIAL step. It never spills: it emits its groups and starts again when they outgrow the
  * caches or the memory. If that table hardly reduced its input, the following rows pass through as
- * single-row states, and then another table is tried.
+ * single-row states, and then another table is tried. Clustered keys are emitted sooner; see {@link
+ * KeyClustering}.
  */
 final class PartialAggregateOperator implements Operator {
   /** At this size a table that does not reduce its input is abandoned. */
@@ -32,6 +33,7 @@ final class PartialAggregateOperator implements Operator {
   private final OperatorContext context;
   private final MemoryAccount memory;
   private final StateArena arena;
+  private final KeyClustering clustering;
   private @Nullable PartialTable table;
   private @Nullable Batch input;
   private @Nullable Batch output;
@@ -47,12 +49,16 @@ final class PartialAggregateOperator implements Operator {
   PartialAggregateOperator(AggregationPlan plan, OperatorContext context) {
     this.plan = plan;
     this.context = context;
+    this.clustering = new KeyClustering(plan.keyIndexes);
     this.memory = context.createMemoryAccount();
     this.arena = new StateArena(memory, context.getQuery().getMemory().getPool().getPagePool());
   }
 
   @Override
   public OperatorStatus advance() {
+    if (flushing) {
+      return emitGroups();
+    }
     if (input != null && rowsToPassThrough > 0) {
       output = getTable().convertToStates(input);
       rowsToPassThrough -= input.getRowCount();
@@ -68,9 +74,10 @@ final class PartialAggregateOperator implements Operator {
         return OperatorStatus.IN_PROGRESS;
       }
       tableRowCount += input.getRowCount();
+      clustering.finishBatch(getTable().grouper.getGroups(), getTable().getGroupCount());
       input = null;
     }
-    flushing = flushing || (tableRowCount > 0 && shouldFlush());
+    flushing = tableRowCount > 0 && shouldFlush();
     if (flushing) {
       return emitGroups();
     }
@@ -80,6 +87,7 @@ final class PartialAggregateOperator implements Operator {
   @Override
   public void addInput(Batch batch) {
     input = batch;
+    flushing = clustering.startBatch(batch);
   }
 
   @Override
@@ -126,7 +134,7 @@ final class PartialAggregateOperator implements Operator {
       return OperatorStatus.HAS_OUTPUT;
     }
     long passedRowCount =
-        reducesInput() || plan.keyIndexes.length == 0
+        reducesInput() || clustering.isClustered() || plan.keyIndexes.length == 0
             ? 0
             : PASSED_ROWS_PER_TRIAL_ROW * tableRowCount;
     releaseTable();
@@ -144,6 +152,7 @@ final class PartialAggregateOperator implements Operator {
   private void releaseTable() {
     table = null;
     output = null;
+    clustering.startTable();
     arena.releaseAll();
     flushing = false;
     emittedGroupCount = 0;

@@ -7,6 +7,7 @@ import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.LittleEndian;
 import io.sluice.execution.hash.VectorRows;
 import io.sluice.execution.state.GroupWords;
+import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
 
 /**
@@ -16,17 +17,22 @@ import io.sluice.execution.state.StateArena;
  */
 final class ValueLog {
   private static final int MAX_VALUE_COUNT = 1 << 19;
-  private static final int SORTED_VALUES_PER_STEP = 1 << 15;
+  private static final int SORTED_BATCHES_PER_STEP = 8;
 
   private final StateArena arena;
   private final CodeStamps stamps;
-  private final GroupWords groupIds;
-  private final GroupWords values;
-  private final GroupWords sortedValues;
 
-  /** Each group's value count, until the counting sort turns it into its list's end. */
+  /** For each value, {@code group << 32 | index in the group's list}. */
+  private final PagedLongs listIndexes;
+
+  private final PagedLongs values;
+  private final PagedLongs sortedValues;
+
+  /** Each group's value count, until the counting sort turns it into its list's start. */
   private final GroupWords positions;
 
+  private long[] indexBuffer = {};
+  private long[] valueBuffer = {};
   private int groupCount;
   private int valueCount;
   private int sortedCount = -1;
@@ -34,9 +40,9 @@ final class ValueLog {
   ValueLog(StateArena arena) {
     this.arena = arena;
     this.stamps = new CodeStamps(1, arena);
-    this.groupIds = new GroupWords(arena, 0);
-    this.values = new GroupWords(arena, 0);
-    this.sortedValues = new GroupWords(arena, 0);
+    this.listIndexes = new PagedLongs(arena, 0);
+    this.values = new PagedLongs(arena, 0);
+    this.sortedValues = new PagedLongs(arena, 0);
     this.positions = new GroupWords(arena, 0);
   }
 
@@ -76,14 +82,9 @@ final class ValueLog {
       }
       sortedCount = 0;
     }
-    int endIndex = Math.min(valueCount, sortedCount + SORTED_VALUES_PER_STEP);
-    for (int index = sortedCount; index < endIndex; index++) {
-      int group = (int) groupIds.getLong(index);
-      int position = (int) positions.getLong(group);
-      positions.setLong(group, position + 1);
-      sortedValues.setLong(position, values.getLong(index));
+    for (int step = 0; step < SORTED_BATCHES_PER_STEP && sortedCount < valueCount; step++) {
+      scatterValues(Math.min(valueCount - sortedCount, indexBuffer.length));
     }
-    sortedCount = endIndex;
     return sortedCount == valueCount;
   }
 
@@ -113,7 +114,24 @@ final class ValueLog {
   }
 
   private int getListStart(int group) {
-    return group == 0 ? 0 : (int) positions.getLong(group - 1);
+    return group == groupCount ? valueCount : (int) positions.getLong(group);
+  }
+
+  /**
+   * Moves the next values to their lists. Loads and stores at random indexes get separate loops.
+   */
+  private void scatterValues(int count) {
+    long[] indexes = indexBuffer;
+    long[] words = valueBuffer;
+    listIndexes.copyRange(sortedCount, count, indexes, 0);
+    values.copyRange(sortedCount, count, words, 0);
+    for (int index = 0; index < count; index++) {
+      indexes[index] += positions.getLong((int) (indexes[index] >>> 32));
+    }
+    for (int index = 0; index < count; index++) {
+      sortedValues.setLong((int) indexes[index], words[index]);
+    }
+    sortedCount += count;
   }
 
   /** Adds a column of non-NULL values. */
@@ -122,13 +140,22 @@ final class ValueLog {
     long[] words = ((Int64Vector) VectorRows.getValues(column)).getValues();
     int[] indexes = VectorRows.getIndexes(column);
     int[] ids = groups.getGroupIds();
-    groupIds.ensureLength(valueCount + rowCount);
-    values.ensureLength(valueCount + rowCount);
+    indexBuffer = arena.ensureBuffer(indexBuffer, rowCount);
+    valueBuffer = arena.ensureBuffer(valueBuffer, rowCount);
+    long[] rowIndexes = indexBuffer;
+    long[] rowValues = valueBuffer;
     for (int row = 0; row < rowCount; row++) {
-      groupIds.setLong(valueCount + row, ids[row]);
-      values.setLong(valueCount + row, words[indexes[row]]);
-      positions.addLong(ids[row], 1);
+      rowValues[row] = words[indexes[row]];
     }
+    for (int row = 0; row < rowCount; row++) {
+      long count = positions.getLong(ids[row]);
+      positions.setLong(ids[row], count + 1);
+      rowIndexes[row] = (long) ids[row] << 32 | count;
+    }
+    listIndexes.ensureLength(valueCount + rowCount);
+    listIndexes.writeRange(valueCount, rowCount, rowIndexes);
+    values.ensureLength(valueCount + rowCount);
+    values.writeRange(valueCount, rowCount, rowValues);
     valueCount += rowCount;
   }
 }

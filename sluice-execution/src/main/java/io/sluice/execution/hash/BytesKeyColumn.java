@@ -28,9 +28,13 @@ final class BytesKeyColumn implements KeyColumn {
   }
 
   @Override
-  public void loadRows(ColumnVector vector, int rowCount, long[] hashes) {
+  public void loadRows(ColumnVector vector, int rowCount) {
     inputValues = (BytesVector) VectorRows.getValues(vector);
     inputIndexes = VectorRows.getIndexes(vector);
+  }
+
+  @Override
+  public void mixHashes(long[] hashes, int rowCount) {
     for (int row = 0; row < rowCount; row++) {
       long hash = VectorHasher.hashRow(inputValues, inputIndexes[row]);
       hashes[row] = KeyColumn.mixWord(hashes[row], hash);
@@ -54,18 +58,17 @@ final class BytesKeyColumn implements KeyColumn {
   }
 
   @Override
-  public boolean matchesAllRows(int[] ids, int rowCount) {
+  public int findMismatch(int[] ids, int startRow, int rowCount) {
     // A separate loop lets the cache misses on the addresses overlap.
     candidateAddresses = arena.ensureBuffer(candidateAddresses, rowCount);
-    for (int row = 0; row < rowCount; row++) {
+    for (int row = startRow; row < rowCount; row++) {
       candidateAddresses[row] = addresses.getLong(ids[row]);
     }
-    for (int row = 0; row < rowCount; row++) {
-      if (!matchesAddress(row, candidateAddresses[row])) {
-        return false;
-      }
+    int row = startRow;
+    while (row < rowCount && matchesAddress(row, candidateAddresses[row])) {
+      row++;
     }
-    return true;
+    return row;
   }
 
   @Override

@@ -14,13 +14,13 @@ final class HashIndex extends SlotTable {
    * Returns the number of added ids, and writes their rows to {@code newRows}.
    */
   int findOrAddEntries(int[] hashes, int rowCount, int[] ids, int[] newRows) {
-    prepareBatch(hashes, rowCount);
+    int[] starts = prepareBatch(hashes, rowCount);
     int newCount = 0;
     for (int row = 0; row < rowCount; row++) {
       int hash = hashes[row];
       long[] page = getPage(hash);
       int mask = page.length - 1;
-      int index = hash & mask;
+      int index = starts[row] & mask;
       long slot = page[index];
       while (slot != 0 && (int) (slot >>> 32) != hash) {
         index = (index + 1) & mask;
@@ -33,22 +33,30 @@ final class HashIndex extends SlotTable {
         ids[row] = (int) slot - 1;
       }
     }
+    finishBatch();
     return newCount;
   }
 
   /** Adds an id for each row, whether or not its hash is present. */
   void addEntries(int[] hashes, int rowCount) {
-    prepareBatch(hashes, rowCount);
+    int[] starts = prepareBatch(hashes, rowCount);
     for (int row = 0; row < rowCount; row++) {
-      findOrAddEntry(hashes[row], _ -> false);
+      findOrAddEntry(hashes[row], starts[row], _ -> false);
     }
+    finishBatch();
   }
 
   /** Returns the first id with {@code hash} that satisfies {@code matches}, or adds an id. */
   int findOrAddEntry(int hash, IntPredicate matches) {
+    int id = findOrAddEntry(hash, hash, matches);
+    finishBatch();
+    return id;
+  }
+
+  private int findOrAddEntry(int hash, int start, IntPredicate matches) {
     long[] page = getPage(hash);
     int mask = page.length - 1;
-    for (int index = hash & mask; ; index = (index + 1) & mask) {
+    for (int index = start & mask; ; index = (index + 1) & mask) {
       long slot = page[index];
       if (slot == 0) {
         return addEntry(page, index, hash);

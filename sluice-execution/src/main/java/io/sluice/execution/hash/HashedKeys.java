@@ -23,12 +23,7 @@ final class HashedKeys {
     this.arena = arena;
     this.index = new HashIndex(arena);
     this.columns = new KeyColumn[layouts.length];
-    for (int column = 0; column < columns.length; column++) {
-      columns[column] =
-          layouts[column] == Layout.BYTES
-              ? new BytesKeyColumn(arena)
-              : new WordKeyColumn(layouts[column], arena);
-    }
+    Arrays.setAll(columns, column -> KeyColumn.createColumn(layouts[column], arena));
   }
 
   int getKeyCount() {
@@ -43,9 +38,7 @@ final class HashedKeys {
     int newCount = index.findOrAddEntries(hashes, rowCount, ids, newRows);
     storeRows(newRows, newCount, firstId);
     for (int column = 0; newCount < rowCount && column < columns.length; column++) {
-      if (!columns[column].matchesAllRows(ids, rowCount)) {
-        resolveCollisions(columns[column], ids, rowCount);
-      }
+      resolveCollisions(columns[column], ids, rowCount);
     }
   }
 
@@ -75,7 +68,8 @@ final class HashedKeys {
     hashes = arena.ensureBuffer(hashes, rowCount);
     Arrays.fill(fullHashes, 0, rowCount, 0);
     for (int column = 0; column < columns.length; column++) {
-      columns[column].loadRows(keys[column], rowCount, fullHashes);
+      columns[column].loadRows(keys[column], rowCount);
+      columns[column].mixHashes(fullHashes, rowCount);
     }
     for (int row = 0; row < rowCount; row++) {
       hashes[row] = (int) (fullHashes[row] >>> 32);
@@ -89,10 +83,10 @@ final class HashedKeys {
   }
 
   private void resolveCollisions(KeyColumn column, int[] ids, int rowCount) {
-    for (int row = 0; row < rowCount; row++) {
-      if (!column.matchesRow(row, ids[row])) {
-        ids[row] = insertRow(row);
-      }
+    for (int row = column.findMismatch(ids, 0, rowCount);
+        row < rowCount;
+        row = column.findMismatch(ids, row + 1, rowCount)) {
+      ids[row] = insertRow(row);
     }
   }
 

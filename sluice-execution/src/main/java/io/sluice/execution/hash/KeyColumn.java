@@ -2,17 +2,29 @@ package io.sluice.execution.hash;
 
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Layout;
+import io.sluice.execution.state.StateArena;
 
-/** One column of the keys in a {@link HashedKeys}, indexed by id. */
+/** One column of the keys in a {@link KeyTable}, indexed by id. */
 sealed interface KeyColumn permits WordKeyColumn, BytesKeyColumn {
-  /** Makes {@code vector} the current input, and mixes each of its rows into {@code hashes}. */
-  void loadRows(ColumnVector vector, int rowCount, long[] hashes);
+  static KeyColumn createColumn(Layout layout, StateArena arena) {
+    return layout == Layout.BYTES ? new BytesKeyColumn(arena) : new WordKeyColumn(layout, arena);
+  }
+
+  /** Makes {@code vector} the current input. */
+  void loadRows(ColumnVector vector, int rowCount);
+
+  /** Mixes each row of the current input into {@code hashes}. */
+  void mixHashes(long[] hashes, int rowCount);
 
   /** Stores the listed rows of the current input under consecutive ids from {@code firstId}. */
   void storeRows(int[] rows, int count, int firstId);
 
-  /** Returns whether every row of the current input equals the key that {@code ids} names. */
-  boolean matchesAllRows(int[] ids, int rowCount);
+  /**
+   * Returns the first row from {@code startRow} that differs from its key in {@code ids}, or {@code
+   * rowCount}.
+   */
+  int findMismatch(int[] ids, int startRow, int rowCount);
 
   boolean matchesRow(int row, int id);
 

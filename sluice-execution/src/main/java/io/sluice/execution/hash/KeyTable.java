@@ -27,6 +27,12 @@ public final class KeyTable {
 
   private final ColumnVector[] decodedKeys;
   private @Nullable HashedKeys hashedKeys;
+
+  /** Holds all keys for as long as one of their columns determines the others. */
+  private @Nullable DependentKeys dependentKeys;
+
+  private boolean dependencyTried;
+
   private int keyCount;
   private boolean deferring;
   private boolean batchCovered;
@@ -55,6 +61,14 @@ public final class KeyTable {
    * a bounded amount of preparatory work; the caller then repeats the call with the same rows.
    */
   public boolean insertKeys(ColumnVector[] keys, int rowCount, int[] ids) {
+    if (dependentKeys != null) {
+      return insertDependentKeys(dependentKeys, keys, rowCount, ids);
+    }
+    if (keyCount == 0 && !dependencyTried && DependentKeys.isPromising(keys, layouts.length)) {
+      dependencyTried = true;
+      dependentKeys = new DependentKeys(layouts, keys, arena);
+      return false;
+    }
     if (!prepareCache(keys, rowCount)) {
       return false;
     }
@@ -72,6 +86,10 @@ public final class KeyTable {
    * valid until the next call of any method.
    */
   public void readKeys(int[] ids, int count, ColumnVector[] target) {
+    if (dependentKeys != null) {
+      dependentKeys.readKeys(ids, count, target);
+      return;
+    }
     if (!deferring) {
       getHashedKeys().readKeys(ids, count, target);
       return;
@@ -86,7 +104,25 @@ public final class KeyTable {
 
   /** Returns a bound on the bytes that {@link #readKeys} copies for one key. */
   public long getMaxKeyBytes() {
+    if (dependentKeys != null) {
+      return dependentKeys.getMaxKeyBytes();
+    }
     return hashedKeys == null ? (long) Long.BYTES * layouts.length : hashedKeys.getMaxKeyBytes();
+  }
+
+  private boolean insertDependentKeys(
+      DependentKeys table, ColumnVector[] keys, int rowCount, int[] ids) {
+    if (table.isViolated()) {
+      dependentKeys = hashDeferredKeys() ? null : table;
+      return false;
+    }
+    boolean inserted = table.insertKeys(keys, rowCount, ids);
+    if (keyCount == 0 && table.isViolated()) {
+      dependentKeys = null;
+    } else {
+      keyCount = table.getKeyCount();
+    }
+    return inserted;
   }
 
   private boolean prepareCache(ColumnVector[] keys, int rowCount) {

@@ -31,13 +31,13 @@ public final class LongSet extends SlotTable {
       slots[index] = mixBits(values[index], MULTIPLIER);
       hashes[index] = (int) (slots[index] >>> 32);
     }
-    prepareBatch(hashes, count);
+    int[] starts = prepareBatch(hashes, count);
     int newCount = 0;
     for (int index = 0; index < count; index++) {
       long slot = slots[index];
       long[] page = getPage(hashes[index]);
       int mask = page.length - 1;
-      int position = hashes[index] & mask;
+      int position = starts[index] & mask;
       while (page[position] != 0 && page[position] != slot) {
         position = (position + 1) & mask;
       }
@@ -46,6 +46,7 @@ public final class LongSet extends SlotTable {
         newIndexes[newCount++] = index;
       }
     }
+    finishBatch();
     return newCount;
   }
 

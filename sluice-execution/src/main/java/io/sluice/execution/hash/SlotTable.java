@@ -4,10 +4,14 @@ import static io.sluice.execution.state.PagedLongs.PAGE_LENGTH;
 import static io.sluice.execution.state.PagedLongs.PAGE_MASK;
 import static io.sluice.execution.state.PagedLongs.PAGE_SHIFT;
 
+import io.sluice.columnar.Batch;
 import io.sluice.execution.state.StateArena;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.util.Arrays;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Nonzero 64-bit slots, placed by extendible hashing. The upper half of a slot is its hash.
@@ -20,8 +24,10 @@ abstract sealed class SlotTable permits HashIndex, LongSet {
   private static final int MAX_PAGE_ENTRY_COUNT = PAGE_LENGTH * 5 / 8;
   private static final int MAX_DEPTH = Integer.SIZE - PAGE_SHIFT;
 
-  /** The directory depth from which the pages exceed the L2 cache. */
-  private static final int MIN_PREFETCH_DEPTH = 3;
+  private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+
+  /** Narrower vectors compare too few slots at once to replace the probe loop. */
+  private static final boolean PROBES_VECTORS = LONGS.length() >= 4;
 
   final StateArena arena;
   private long[][] directory = {{}};
@@ -36,8 +42,12 @@ abstract sealed class SlotTable permits HashIndex, LongSet {
   private int entryCount;
   private long[] movedSlots = {};
 
-  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching loads.
-  private long prefetchedBits;
+  private int[] probeStarts = {};
+
+  /** The hashes of the current batch that were added to full pages. */
+  private int[] overflowHashes = {};
+
+  private int overflowCount;
 
   SlotTable(StateArena arena) {
     this.arena = arena;
@@ -48,22 +58,50 @@ abstract sealed class SlotTable permits HashIndex, LongSet {
   }
 
   /**
-   * Loads each row's slot in a loop without branches, so that the cache misses overlap. The probe
-   * loop mispredicts too often for that.
+   * Returns for each row where to start probing, before it is reduced to the page's length. Rows
+   * are added until {@link #finishBatch}.
+   *
+   * <p>In a table of several pages, the start is the first slot that is empty or has the row's
+   * hash. That search has no unpredictable branch, so the cache misses of many rows overlap, and
+   * the probe loop then usually ends at once.
    */
-  final void prepareBatch(int[] hashes, int rowCount) {
+  final int[] prepareBatch(int[] hashes, int rowCount) {
     if (directory[0].length == 0) {
       resizeOnlyPage(Integer.highestOneBit(Math.clamp(4L * rowCount, 16, PAGE_LENGTH / 8)));
     }
-    if (depth >= MIN_PREFETCH_DEPTH) {
-      long[][] pages = directory;
-      int shift = Integer.SIZE - depth;
-      long bits = 0;
-      for (int row = 0; row < rowCount; row++) {
-        bits ^= pages[hashes[row] >>> shift][hashes[row] & PAGE_MASK];
-      }
-      prefetchedBits = bits;
+    if (depth == 0) {
+      return hashes;
     }
+    probeStarts = arena.ensureBuffer(probeStarts, rowCount);
+    int[] starts = probeStarts;
+    long[][] pages = directory;
+    int shift = Integer.SIZE - depth;
+    for (int row = 0; row < rowCount; row++) {
+      starts[row] = skipOtherSlots(pages[hashes[row] >>> shift], hashes[row]);
+    }
+    return starts;
+  }
+
+  /** Splits the pages that the batch has filled. A full page has room for one more batch. */
+  final void finishBatch() {
+    for (int index = 0; index < overflowCount; index++) {
+      int hash = overflowHashes[index];
+      while (freeSlotCounts[pageNumbers[getDirectoryEntry(hash)]] <= 0) {
+        splitPage(hash);
+      }
+    }
+    overflowCount = 0;
+  }
+
+  /** Returns an index in the probe sequence of {@code hash} that is not beyond its slot. */
+  private static int skipOtherSlots(long[] page, int hash) {
+    int index = hash & PAGE_MASK;
+    if (!PROBES_VECTORS || index > PAGE_LENGTH - LONGS.length()) {
+      long slot = page[index];
+      return index + (int) Math.min(1, Math.min(slot >>> 32, ((slot >>> 32) ^ Integer.toUnsignedLong(hash))));
+    }
+    LongVector slots = LongVector.fromArray(LONGS, page, index);
+    return index + slots.lanewise(VectorOperators.ASHR, 32).eq(hash).or(slots.eq(0)).firstTrue();
   }
 
   /** Returns the page of {@code hash}, whose length is a power of two. */
@@ -89,7 +127,8 @@ abstract sealed class SlotTable permits HashIndex, LongSet {
       if (page.length < PAGE_LENGTH) {
         resizeOnlyPage(Math.min(8 * page.length, PAGE_LENGTH));
       } else {
-        splitPage(hash);
+        overflowHashes = arena.ensureBuffer(overflowHashes, Batch.MAX_ROW_COUNT);
+        overflowHashes[overflowCount++] = hash;
       }
     }
   }

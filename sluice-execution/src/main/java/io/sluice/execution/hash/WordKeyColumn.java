@@ -47,7 +47,7 @@ final class WordKeyColumn implements KeyColumn {
   }
 
   @Override
-  public void loadRows(ColumnVector vector, int rowCount, long[] hashes) {
+  public void loadRows(ColumnVector vector, int rowCount) {
     input = vector;
     FlatVector values = VectorRows.getValues(vector);
     for (int part = 0; part < words.length; part++) {
@@ -58,6 +58,12 @@ final class WordKeyColumn implements KeyColumn {
         rowWords = gatheredWords[part];
       }
       inputWords[part] = rowWords;
+    }
+  }
+
+  @Override
+  public void mixHashes(long[] hashes, int rowCount) {
+    for (long[] rowWords : inputWords) {
       for (int row = 0; row < rowCount; row++) {
         hashes[row] = KeyColumn.mixWord(hashes[row], rowWords[row]);
       }
@@ -88,23 +94,26 @@ final class WordKeyColumn implements KeyColumn {
   }
 
   @Override
-  public boolean matchesAllRows(int[] ids, int rowCount) {
-    long difference = 0;
+  public int findMismatch(int[] ids, int startRow, int rowCount) {
+    int endRow = rowCount;
     for (int part = 0; part < words.length; part++) {
       long[][] pages = words[part].getPages();
       long[] rowWords = inputWords[part];
-      for (int row = 0; row < rowCount; row++) {
-        difference |= pages[ids[row] >>> PAGE_SHIFT][ids[row] & PAGE_MASK] ^ rowWords[row];
+      int row = startRow;
+      while (row < endRow
+          && pages[ids[row] >>> PAGE_SHIFT][ids[row] & PAGE_MASK] == rowWords[row]) {
+        row++;
       }
+      endRow = row;
     }
     if (hasNulls || input.mayHaveNulls()) {
-      for (int row = 0; row < rowCount; row++) {
+      for (int row = startRow; row < endRow; row++) {
         if (!matchesNullFlag(row, ids[row])) {
-          return false;
+          return row;
         }
       }
     }
-    return difference == 0;
+    return endRow;
   }
 
   @Override

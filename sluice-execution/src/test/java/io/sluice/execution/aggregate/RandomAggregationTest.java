@@ -3,13 +3,19 @@ package io.sluice.execution.aggregate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.BatchBuilder;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.PlanNode.AggregateStep;
 import io.sluice.plan.SortKey;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -19,6 +25,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -126,6 +133,61 @@ final class RandomAggregationTest {
         runner.runInTwoSteps(RandomEncoder.encodeRows(TYPES, rows, random), 2),
         ReferenceAggregates.aggregateRows(rows, keyIndexes, calls));
     assertThat(runner.getSpilledBytes() > 0).isEqualTo(memoryBytes < 1 << 30);
+  }
+
+  /**
+   * Each section has its own dictionary of keys, and the key determines the second column, except
+   * in every row of the last section whose index is a multiple of {@code violationInterval}.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {7, 9_000, Integer.MAX_VALUE})
+  void groupsClusteredAndDependentKeys(int violationInterval) {
+    Random random = new Random(violationInterval);
+    List<DataType> types = List.of(DataType.BIGINT, DataType.BIGINT, DataType.TEXT);
+    int sectionCount = 24;
+    int keyCount = 3_000;
+    List<List<Value>> rows = new ArrayList<>();
+    List<Batch> batches = new ArrayList<>();
+    for (int section = 0; section < sectionCount; section++) {
+      long firstKey = (long) (section % (sectionCount - 2)) * keyCount;
+      Dictionary dictionary =
+          new Dictionary(
+              new Int64Vector(
+                  LongStream.range(firstKey, firstKey + keyCount)
+                      .map(VectorHasher::hashLong)
+                      .toArray()),
+              true);
+      for (int batch = 0; batch < 5; batch++) {
+        DictionaryVector keys = new DictionaryVector();
+        int[] codes = keys.resetRows(dictionary, Batch.MAX_ROW_COUNT);
+        BatchBuilder builder = new BatchBuilder(types);
+        for (int row = 0; row < Batch.MAX_ROW_COUNT; row++) {
+          codes[row] = random.nextInt(keyCount);
+          long key = firstKey + codes[row];
+          boolean violates = section == sectionCount - 1 && rows.size() % violationInterval == 0;
+          rows.add(
+              List.of(
+                  keys.getValue(row),
+                  key % 100 == 0 || violates ? Values.NULL : Value.fromLong(key / 3 * 1_000_003),
+                  Value.fromText("k" + key % 50)));
+          builder.appendValues(rows.getLast());
+        }
+        batches.add(
+            new Batch(
+                Batch.MAX_ROW_COUNT,
+                new ColumnVector[] {keys, builder.getColumn(1), builder.getColumn(2)}));
+      }
+    }
+    List<Integer> keyIndexes = List.of(2, 0, 1);
+    List<AggregateCall> calls = List.of(AggregateCall.createPlain("count", DataType.BIGINT));
+    AggregationRunner runner = new AggregationRunner(types, keyIndexes, calls);
+    List<List<Value>> expected = ReferenceAggregates.aggregateRows(rows, keyIndexes, calls);
+
+    assertSameRows(runner.runSingle(batches), expected);
+    assertSameRows(runner.runInTwoSteps(batches, 1), expected);
+    assertThat(AggregationRunner.listRows(runner.runStep(AggregateStep.PARTIAL, batches)))
+        .as("states, which repeat because sections are emitted separately")
+        .hasSizeGreaterThan(expected.size());
   }
 
   private static void assertSameRows(List<List<Value>> actual, List<List<Value>> expected) {

@@ -1,0 +1,129 @@
+package io.sluice.execution.hash;
+
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Layout;
+import io.sluice.execution.state.StateArena;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Keys of several columns, on the assumption that one dictionary column determines the others, as a
+ * session determines its user. Only that column is looked up, by its codes. The others are stored
+ * by id and verified for every row.
+ */
+final class DependentKeys {
+  /** A smaller dictionary is rather a category than an identifier. */
+  private static final int MIN_ENTRY_COUNT = 256;
+
+  /** Up to these numbers of combinations, a {@link CodeCache} of all columns is cheaper. */
+  private static final int MAX_CACHED_COMBINATION_COUNT = 1 << 15;
+
+  private static final int MAX_CACHED_COMBINATIONS_PER_CODE = 32;
+
+  private final StateArena arena;
+  private final int determinantIndex;
+  private final KeyTable determinants;
+  private final ColumnVector[] determinantColumn = new ColumnVector[1];
+  private final List<Dependent> dependents = new ArrayList<>();
+  private int[] newRows = {};
+  private boolean violated;
+
+  private record Dependent(int keyIndex, KeyColumn column) {}
+
+  /**
+   * Creates a table for which {@code keys}, the first batch, are {@linkplain #isPromising
+   * promising}.
+   */
+  DependentKeys(Layout[] layouts, ColumnVector[] keys, StateArena arena) {
+    this.arena = arena;
+    this.determinantIndex = findLargestDictionary(keys, layouts.length);
+    this.determinants = new KeyTable(new Layout[] {layouts[determinantIndex]}, arena);
+    for (int index = 0; index < layouts.length; index++) {
+      if (index != determinantIndex) {
+        dependents.add(new Dependent(index, KeyColumn.createColumn(layouts[index], arena)));
+      }
+    }
+  }
+
+  /** Returns whether the columns have too many combinations, and one has a dictionary to try. */
+  static boolean isPromising(ColumnVector[] keys, int columnCount) {
+    double combinationCount = 1;
+    for (int index = 0; index < columnCount; index++) {
+      combinationCount *=
+          switch (keys[index]) {
+            case DictionaryVector encoded -> encoded.getDictionary().getEntryCount();
+            case Int64Vector longs -> (double) longs.getUpperBound() - longs.getLowerBound() + 1;
+            default -> Double.POSITIVE_INFINITY;
+          };
+    }
+    int entryCount = getEntryCount(keys[findLargestDictionary(keys, columnCount)]);
+    return entryCount > MIN_ENTRY_COUNT
+        && combinationCount
+            > Math.max(
+                MAX_CACHED_COMBINATION_COUNT,
+                (double) MAX_CACHED_COMBINATIONS_PER_CODE * entryCount);
+  }
+
+  int getKeyCount() {
+    return determinants.getKeyCount();
+  }
+
+  /** Returns whether a row has contradicted the assumption. The stored keys remain valid. */
+  boolean isViolated() {
+    return violated;
+  }
+
+  /** As {@link KeyTable#insertKeys}, but also returns false if the rows violate the assumption. */
+  boolean insertKeys(ColumnVector[] keys, int rowCount, int[] ids) {
+    int firstId = getKeyCount();
+    determinantColumn[0] = keys[determinantIndex];
+    if (!determinants.insertKeys(determinantColumn, rowCount, ids)) {
+      return false;
+    }
+    int newCount = getKeyCount() - firstId;
+    newRows = arena.ensureBuffer(newRows, rowCount + 1);
+    int[] rows = newRows;
+    for (int row = 0; newCount > 0 && row < rowCount; row++) {
+      // Rows with earlier ids all write the spare element at newCount.
+      rows[Math.min((ids[row] - firstId) & Integer.MAX_VALUE, newCount)] = row;
+    }
+    for (Dependent dependent : dependents) {
+      KeyColumn column = dependent.column();
+      column.loadRows(keys[dependent.keyIndex()], rowCount);
+      column.storeRows(rows, newCount, firstId);
+      violated = violated || column.findMismatch(ids, 0, rowCount) < rowCount;
+    }
+    return !violated;
+  }
+
+  void readKeys(int[] ids, int count, ColumnVector[] target) {
+    determinants.readKeys(ids, count, determinantColumn);
+    target[determinantIndex] = determinantColumn[0];
+    for (Dependent dependent : dependents) {
+      target[dependent.keyIndex()] = dependent.column().readKeys(ids, count);
+    }
+  }
+
+  long getMaxKeyBytes() {
+    long byteCount = determinants.getMaxKeyBytes();
+    for (Dependent dependent : dependents) {
+      byteCount += dependent.column().getMaxKeyBytes();
+    }
+    return byteCount;
+  }
+
+  private static int findLargestDictionary(ColumnVector[] keys, int columnCount) {
+    int largestIndex = 0;
+    for (int index = 1; index < columnCount; index++) {
+      largestIndex =
+          getEntryCount(keys[index]) > getEntryCount(keys[largestIndex]) ? index : largestIndex;
+    }
+    return largestIndex;
+  }
+
+  private static int getEntryCount(ColumnVector column) {
+    return column instanceof DictionaryVector encoded ? encoded.getDictionary().getEntryCount() : 0;
+  }
+}
