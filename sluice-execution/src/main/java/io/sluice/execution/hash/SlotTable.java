@@ -98,7 +98,9 @@ abstract sealed class SlotTable permits HashIndex, LongSet {
     int index = hash & PAGE_MASK;
     if (!PROBES_VECTORS || index > PAGE_LENGTH - LONGS.length()) {
       long slot = page[index];
-      return index + (int) Math.min(1, Math.min(slot >>> 32, ((slot >>> 32) ^ Integer.toUnsignedLong(hash))));
+      return index
+          + (int)
+              Math.min(1, Math.min(slot >>> 32, ((slot >>> 32) ^ Integer.toUnsignedLong(hash))));
     }
     LongVector slots = LongVector.fromArray(LONGS, page, index);
     return index + slots.lanewise(VectorOperators.ASHR, 32).eq(hash).or(slots.eq(0)).firstTrue();
