@@ -54,9 +54,9 @@ final class HttpQueryClient implements QueryClient {
   }
 
   @Override
-  public QueryResult executeQuery(String sql, int maxRetainedBytes) throws SQLException {
+  public QueryResult executeQuery(String sql, ResultBuilder builder) throws SQLException {
     sendQuery(sql);
-    return readResult(maxRetainedBytes);
+    return readResult(builder);
   }
 
   /** The server cancels a query whose connection closes. */
@@ -89,7 +89,7 @@ final class HttpQueryClient implements QueryClient {
   }
 
   /** Reads the response to {@link #sendQuery} and verifies its end marker. */
-  private QueryResult readResult(int maxRetainedBytes) throws SQLException {
+  private QueryResult readResult(ResultBuilder builder) throws SQLException {
     try {
       ClassicHttpResponse response = getConnection().receiveResponseHeader();
       if (response == null) {
@@ -97,7 +97,7 @@ final class HttpQueryClient implements QueryClient {
       }
       getConnection().receiveResponseEntity(response);
       try (InputStream body = response.getEntity().getContent()) {
-        return readResponse(body, maxRetainedBytes);
+        return readResponse(body, builder);
       } finally {
         if (response.containsHeader("Connection")) {
           close();
@@ -129,8 +129,8 @@ final class HttpQueryClient implements QueryClient {
         "POST %s/v1/query failed: %s".formatted(baseUri, cause), CONNECTION_FAILURE, cause);
   }
 
-  static QueryResult readResponse(InputStream response, int maxRetainedBytes) throws SQLException {
-    var builder = new ResultBuilder(maxRetainedBytes);
+  static QueryResult readResponse(InputStream response, ResultBuilder builder) throws SQLException {
+    long batchCount = 0;
     int columnCount = 0;
     EndMarker marker = null;
     try (JsonParser parser = JSON.createParser(response)) {
@@ -147,6 +147,9 @@ final class HttpQueryClient implements QueryClient {
         if ("error".equals(fields.get("type"))) {
           throw new SQLException(fields.get("message"), fields.get("sqlstate"));
         }
+        if ("batch".equals(fields.get("type"))) {
+          checkSequence(fields.get("sequence"), batchCount++);
+        }
         marker =
             "end".equals(fields.get("type"))
                 ? new EndMarker(
@@ -156,6 +159,14 @@ final class HttpQueryClient implements QueryClient {
       }
     }
     return builder.buildResult(columnCount, marker, true);
+  }
+
+  private static void checkSequence(@Nullable String sequence, long expected) throws SQLException {
+    if (!Long.toString(expected).equals(sequence)) {
+      throw new SQLException(
+          "Batch has sequence=%s, expected=%d".formatted(sequence, expected),
+          ResultBuilder.DATA_CORRUPTED);
+    }
   }
 
   private static int countElements(JsonParser parser) {

@@ -32,13 +32,13 @@ final class JdbcQueryClient implements QueryClient {
   }
 
   @Override
-  public QueryResult executeQuery(String sql, int maxRetainedBytes) throws SQLException {
+  public QueryResult executeQuery(String sql, ResultBuilder builder) throws SQLException {
     try (Statement statement = getConnection().createStatement()) {
       lastStatement = statement;
       statement.setEscapeProcessing(false);
       statement.setFetchSize(settings.fetchSize());
       try (ResultSet rows = statement.executeQuery(sql)) {
-        var builder = new ResultBuilder(maxRetainedBytes);
+
         int columnCount = rows.getMetaData().getColumnCount();
         if (!isPostgres) {
           JdbcRows.convertValues(rows, builder);

@@ -1,6 +1,7 @@
 package io.sluice.bench.client;
 
 import io.sluice.bench.result.QueryResult;
+import io.sluice.bench.result.ResultBuilder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -35,7 +36,7 @@ public final class StalledQuery {
     boolean isRefused = connection.getResponseCode() >= HttpURLConnection.HTTP_BAD_REQUEST;
     try (InputStream response =
         isRefused ? connection.getErrorStream() : connection.getInputStream()) {
-      return HttpQueryClient.readResponse(response, maxRetainedBytes);
+      return HttpQueryClient.readResponse(response, new ResultBuilder(maxRetainedBytes));
     }
   }
 

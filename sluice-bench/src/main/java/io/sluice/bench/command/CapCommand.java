@@ -7,6 +7,7 @@ import io.sluice.bench.client.Target;
 import io.sluice.bench.duckdb.DuckDb;
 import io.sluice.bench.oracle.ExpectedResult;
 import io.sluice.bench.oracle.Oracle;
+import io.sluice.bench.process.ProcessProbe;
 import io.sluice.bench.result.QueryResult;
 import io.sluice.bench.workload.QueryTemplate;
 import io.sluice.bench.workload.Workload;

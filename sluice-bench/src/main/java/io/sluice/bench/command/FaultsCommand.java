@@ -1,218 +1,157 @@
 package io.sluice.bench.command;
 
-import io.sluice.bench.client.QueryClient;
-import io.sluice.bench.client.Target;
-import io.sluice.bench.duckdb.DuckDb;
-import io.sluice.bench.fault.Fault;
+import io.sluice.bench.client.Credentials;
+import io.sluice.bench.client.NodeApi;
+import io.sluice.bench.fault.FaultEvent;
 import io.sluice.bench.fault.FaultInjector;
-import io.sluice.bench.fault.HistoryEntry;
-import io.sluice.bench.fault.HistoryEntry.Reference;
-import io.sluice.bench.fault.HistoryRecorder;
-import io.sluice.bench.oracle.ExpectedResult;
-import io.sluice.bench.oracle.Oracle;
-import io.sluice.bench.result.QueryResult;
-import io.sluice.bench.workload.QueryTemplate;
-import io.sluice.bench.workload.Workload;
-import io.sluice.cluster.config.NodeRole;
-import io.sluice.server.launcher.LocalCluster;
-import io.sluice.server.launcher.NodeProcess;
+import io.sluice.bench.fault.FaultPlan;
+import io.sluice.bench.fault.NamespaceCluster;
+import io.sluice.bench.fault.PrivateNamespace;
+import io.sluice.bench.fault.ResourceChecker;
+import io.sluice.bench.fault.ResourceMonitor;
+import io.sluice.bench.fault.ResourceSample;
+import io.sluice.bench.history.ClusterMonitor;
+import io.sluice.bench.history.History;
+import io.sluice.bench.history.HistoryChecker;
+import io.sluice.bench.history.HistoryRecorder;
+import io.sluice.bench.history.HistorySummary;
+import io.sluice.bench.history.RequestClass;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Random;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.Spec;
 
-/** Records the clients' history while workers fail, and checks it against the promises. */
-@Command(name = "faults", description = "Checks every answer under load while workers fail.")
+/** Records the clients' history while nodes fail, and checks it against the guarantees. */
+@Command(
+    name = "faults",
+    description = {
+      "Checks every request under mixed load while nodes fail.",
+      "Starts a cluster in network namespaces and injects the faults. With --url, which must name the"
+          + " HTTP port of each coordinator, it checks a cluster whose faults come from elsewhere."
+    })
 final class FaultsCommand implements Callable<Integer> {
-  private static final Duration LATENCY_WINDOW = Duration.ofSeconds(5);
-  private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(30);
-  private static final int MAX_PRINTED_VIOLATIONS = 10;
-  private static final String BUSY_NODES_SQL =
-      "SELECT node_id FROM system.nodes WHERE query_memory_bytes > 0 OR live_instance_count > 0";
+  private static final int MAX_PRINTED_VIOLATIONS = 20;
 
-  @Mixin final TargetOptions options = new TargetOptions();
-  @Mixin final LocalClusterOptions cluster = new LocalClusterOptions();
+  @Spec CommandSpec spec = CommandSpec.create();
+  @Mixin final MixedLoadOptions load = new MixedLoadOptions();
+  @Mixin final FaultOptions faults = new FaultOptions();
 
-  @Option(names = "--faults", description = "Faults to inject into the local cluster's workers.")
-  int faultCount = 10;
+  @Option(names = "--duration", description = "Seconds of load after the last injected fault.")
+  int durationSeconds = 5;
 
-  @Option(names = "--kind", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
-  List<Fault> kinds = List.of(Fault.values());
-
-  @Option(names = "--rolling", description = "Take the workers in turn instead of at random.")
-  boolean rolling;
-
-  @Option(names = "--max-outage", description = "Longest outage of a worker, in milliseconds.")
-  long maxOutageMillis = 3000;
-
-  @Option(names = "--duration", description = "Seconds of load after the last fault.")
-  int durationSeconds = 2;
-
-  @Option(names = "--clients", description = "Clients that send light queries.")
-  int lightClientCount = 8;
-
-  @Option(names = "--heavy-clients", description = "Clients that send heavy queries.")
-  int heavyClientCount = 2;
-
-  @Option(names = "--pause", description = "Milliseconds between a client's requests.")
-  long pauseMillis = 10;
-
-  @Option(names = "--bindings", description = "Bindings of each light query.")
-  int bindingCount = 10;
+  @Option(
+      names = "--reliable",
+      split = ",",
+      description = "Requests that must not fail: any of ${COMPLETION-CANDIDATES}.")
+  Set<RequestClass> reliableClasses = Set.of();
 
   @Option(names = "--history", description = "File that receives every request and its outcome.")
   @Nullable Path historyFile;
 
+  @Option(
+      names = "--resources",
+      description = "File that receives samples of each node's resources, which must stay flat.")
+  @Nullable Path resourceFile;
+
+  /** Injects faults under load, and returns them unless they are not known. */
+  private interface FaultSource {
+    @Nullable List<FaultEvent> injectFaults(long originNanos) throws Exception;
+  }
+
   @Override
   public Integer call() throws Exception {
-    try (Target target = options.openTarget()) {
-      List<HistoryEntry> history = recordHistory(target, computeReferences(target));
-      if (historyFile != null) {
-        Files.write(historyFile, history.stream().map(HistoryEntry::formatLine).toList());
+    ParseResult arguments = spec.commandLine().getParseResult();
+    List<String> violations;
+    if (arguments.hasMatchedOption("--url")) {
+      violations =
+          checkHistory(load.target.urls, load.target.security.loadCredentials(), _ -> null);
+    } else if (PrivateNamespace.isInside()) {
+      violations = checkOwnCluster(faults.createPlan());
+    } else {
+      return PrivateNamespace.runInside(spec.root().commandLine().getParseResult().originalArgs());
+    }
+    violations.stream().limit(MAX_PRINTED_VIOLATIONS).forEach(IO::println);
+    IO.println("violations: " + violations.size());
+    return violations.isEmpty() ? 0 : 1;
+  }
+
+  private List<String> checkOwnCluster(FaultPlan plan) throws Exception {
+    long seed = load.target.workload.seed;
+    try (NamespaceCluster cluster = faults.startCluster(load.target.dataDirectory, seed)) {
+      ResourceMonitor resources = new ResourceMonitor(cluster);
+      List<ResourceSample> samples = new ArrayList<>();
+      List<String> violations =
+          checkHistory(
+              cluster.listUrls(),
+              cluster.getCredentials(),
+              originNanos -> {
+                if (resourceFile != null) {
+                  resources.startSampling();
+                }
+                List<FaultEvent> events =
+                    new FaultInjector(cluster, originNanos).injectFaults(plan, seed);
+                samples.addAll(resources.stopSampling());
+                return events;
+              });
+      violations.addAll(resources.listLeakedFiles());
+      violations.addAll(cluster.listNodeFailures());
+      if (resourceFile != null) {
+        writeLines(resourceFile, samples.stream().map(ResourceSample::formatLine));
+        violations.addAll(ResourceChecker.checkSamples(samples, cluster.getSettings().memoryCap()));
       }
-      List<String> violations = new ArrayList<>();
-      for (HistoryEntry entry : history) {
-        if (entry.findViolation() instanceof String violation) {
-          violations.add(entry.formatLine() + " " + violation);
-        }
-      }
-      if (!waitForRelease(target)) {
-        violations.add("leak: nodes hold query memory or instances after " + RELEASE_TIMEOUT);
-      }
-      printSummary(history);
-      violations.stream().limit(MAX_PRINTED_VIOLATIONS).forEach(IO::println);
-      IO.println("violations: " + violations.size());
-      return violations.isEmpty() ? 0 : 1;
+      return violations;
     }
   }
 
-  /** Runs each request on the idle cluster, and checks that result against DuckDB. */
-  private List<Reference> computeReferences(Target target) throws IOException, SQLException {
-    Workload workload = options.loadWorkload();
-    List<Reference> references = new ArrayList<>();
-    try (QueryClient client = target.createClient(0, null);
-        DuckDb database =
-            DuckDb.openParquetViews(options.dataDirectory, options.duckDb.createLimits())) {
-      for (QueryTemplate query : workload.queries()) {
-        int count = query.heavy() ? 1 : Math.min(bindingCount, workload.bindings().size());
-        for (int index = 0; index < count; index++) {
-          String sql = workload.createRequest(query, index).renderSql();
-          long startNanos = System.nanoTime();
-          QueryResult result = client.executeQuery(sql, Integer.MAX_VALUE);
-          long elapsedNanos = System.nanoTime() - startNanos;
-          ExpectedResult expected = new Oracle(database).computeExpected(sql, Integer.MAX_VALUE);
-          if (expected.findDifference(result) instanceof String difference) {
-            throw new SQLException(
-                "%s differs from DuckDB before any fault: %s".formatted(query.name(), difference));
-          }
-          references.add(
-              new Reference(
-                  query.name() + "#" + index,
-                  sql,
-                  query.heavy(),
-                  expected.isOrdered(),
-                  result.replaceRows(null),
-                  elapsedNanos));
-        }
-      }
+  private List<String> checkHistory(List<String> urls, Credentials credentials, FaultSource source)
+      throws Exception {
+    List<NodeApi> coordinators =
+        urls.stream()
+            .filter(url -> url.startsWith("http"))
+            .map(url -> new NodeApi(URI.create(url), credentials))
+            .toList();
+    if (coordinators.isEmpty()) {
+      throw new IllegalArgumentException("--url=" + urls + " names no HTTP port");
     }
-    return references;
-  }
-
-  private List<HistoryEntry> recordHistory(Target target, List<Reference> references)
-      throws IOException, InterruptedException {
-    HistoryRecorder recorder = new HistoryRecorder();
-    List<HistoryEntry> history;
-    try {
-      for (int index = 0; index < lightClientCount + heavyClientCount; index++) {
-        boolean heavy = index >= lightClientCount;
-        List<Reference> choices =
-            references.stream().filter(each -> each.heavy() == heavy).toList();
-        if (!choices.isEmpty()) {
-          recorder.startClient(
-              target.createClient(index, null),
-              choices,
-              Duration.ofMillis(pauseMillis),
-              options.workload.seed + index);
-        }
-      }
-      if (faultCount > 0) {
-        injectFaults(recorder);
-      }
-      Thread.sleep(Duration.ofSeconds(durationSeconds));
-    } finally {
-      history = recorder.stopClients();
-    }
-    return history;
-  }
-
-  private void injectFaults(HistoryRecorder recorder) throws IOException, InterruptedException {
-    List<NodeProcess> workers = cluster.listNodes(role -> role == NodeRole.WORKER);
-    Random random = new Random(options.workload.seed);
-    FaultInjector injector =
-        new FaultInjector(
-            new LocalCluster(cluster.stateDirectory), Duration.ofMillis(maxOutageMillis), random);
-    for (int index = 0; index < faultCount; index++) {
-      Thread.sleep(random.nextLong(maxOutageMillis / 2 + 1));
-      Fault fault = kinds.get(random.nextInt(kinds.size()));
-      NodeProcess worker =
-          workers.get(rolling ? index % workers.size() : random.nextInt(workers.size()));
+    try (ClusterMonitor monitor = new ClusterMonitor(coordinators)) {
+      long workerCount = monitor.countWorkers();
+      HistoryRecorder recorder = load.startClients(monitor, urls, credentials);
+      long startNanos = System.nanoTime();
       IO.println(
-          "%.1f s: %s %s"
-              .formatted(recorder.getElapsedNanos() / 1e9, fault, worker.getDefinition().nodeId()));
-      injector.injectFault(fault, worker);
+          "%.1f s: warm-up has ended".formatted((startNanos - recorder.getOriginNanos()) / 1e9));
+      List<FaultEvent> events = source.injectFaults(recorder.getOriginNanos());
+      Thread.sleep(Duration.ofSeconds(durationSeconds));
+      History history = recorder.stopClients();
+      if (historyFile != null) {
+        writeLines(
+            historyFile,
+            history.entries().stream().map(entry -> entry.formatLine(history.originNanos())));
+      }
+      HistoryChecker checker = new HistoryChecker(history, events, reliableClasses);
+      new HistorySummary(checker).printSummary(startNanos);
+      List<String> violations = new ArrayList<>(checker.listViolations());
+      violations.addAll(monitor.waitForRecovery(workerCount));
+      return violations;
     }
   }
 
-  private static boolean waitForRelease(Target target) throws SQLException, InterruptedException {
-    long startNanos = System.nanoTime();
-    try (QueryClient client = target.createClient(0, null)) {
-      while (client.executeQuery(BUSY_NODES_SQL, 0).rowCount() > 0) {
-        if (System.nanoTime() - startNanos > RELEASE_TIMEOUT.toNanos()) {
-          return false;
-        }
-        Thread.sleep(Duration.ofSeconds(1));
-      }
+  private static void writeLines(Path file, Stream<String> lines) throws IOException {
+    try (PrintWriter output = new PrintWriter(Files.newBufferedWriter(file))) {
+      lines.forEachOrdered(output::println);
     }
-    return true;
-  }
-
-  private static void printSummary(List<HistoryEntry> history) {
-    Map<String, Integer> outcomeCounts = new TreeMap<>();
-    Map<Long, List<Long>> lightLatenciesByWindow = new HashMap<>();
-    for (HistoryEntry entry : history) {
-      String outcome =
-          entry.error() == null ? "complete" : "sqlstate=" + entry.error().getSQLState();
-      outcomeCounts.merge(
-          (entry.reference().heavy() ? "heavy " : "light ") + outcome, 1, Integer::sum);
-      if (!entry.reference().heavy()) {
-        lightLatenciesByWindow
-            .computeIfAbsent(entry.startNanos() / LATENCY_WINDOW.toNanos(), _ -> new ArrayList<>())
-            .add(entry.elapsedNanos());
-      }
-    }
-    outcomeCounts.forEach((outcome, count) -> IO.println(outcome + ": " + count));
-    long worstNanos = 0;
-    for (List<Long> latencies : lightLatenciesByWindow.values()) {
-      latencies.sort(null);
-      worstNanos = Math.max(worstNanos, latencies.get(latencies.size() * 99 / 100));
-    }
-    IO.println("worst light p99 of a 5 s window: %.0f ms".formatted(worstNanos / 1e6));
-    IO.println(
-        "longest request: %.0f ms"
-            .formatted(
-                history.stream().mapToLong(HistoryEntry::elapsedNanos).max().orElse(0) / 1e6));
   }
 }

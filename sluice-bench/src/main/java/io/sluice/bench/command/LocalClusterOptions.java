@@ -1,13 +1,12 @@
 package io.sluice.bench.command;
 
+import io.sluice.bench.client.Credentials;
+import io.sluice.bench.client.NodeApi;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.server.launcher.LocalCluster;
 import io.sluice.server.launcher.NodeProcess;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.Proxy;
 import java.net.URI;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -49,17 +48,6 @@ final class LocalClusterOptions {
 
   /** Returns the sum of the metrics of {@code node} that are called one of {@code names}. */
   static double sumMetrics(NodeProcess node, Set<String> names) throws IOException {
-    try (InputStream body =
-        getHttpUri(node)
-            .resolve("/metrics")
-            .toURL()
-            .openConnection(Proxy.NO_PROXY)
-            .getInputStream()) {
-      return new String(body.readAllBytes(), StandardCharsets.UTF_8)
-          .lines()
-          .filter(line -> names.contains(line.split("[ {]", 2)[0]))
-          .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
-          .sum();
-    }
+    return new NodeApi(getHttpUri(node), Credentials.NONE).sumMetrics(names);
   }
 }

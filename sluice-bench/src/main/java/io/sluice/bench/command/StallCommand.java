@@ -2,6 +2,7 @@ package io.sluice.bench.command;
 
 import io.sluice.bench.client.Credentials;
 import io.sluice.bench.client.StalledQuery;
+import io.sluice.bench.process.ProcessProbe;
 import io.sluice.bench.result.QueryResult;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.server.launcher.NodeProcess;

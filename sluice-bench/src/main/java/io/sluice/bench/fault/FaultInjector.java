@@ -1,82 +1,168 @@
 package io.sluice.bench.fault;
 
-import io.sluice.server.launcher.LocalCluster;
+import io.sluice.bench.fault.NamespaceNetwork.Direction;
+import io.sluice.bench.fault.PacketRelay.Impairment;
+import io.sluice.server.launcher.NodeDefinition;
 import io.sluice.server.launcher.NodeProcess;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
-/** Applies faults to the processes of a local cluster, one at a time. */
+/** Carries out a {@link FaultPlan}. Faults of different nodes overlap when they last long. */
 public final class FaultInjector {
-  private final LocalCluster cluster;
-  private final Duration maxOutage;
-  private final RandomGenerator random;
+  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+  private static final double MAX_LOSS_PROBABILITY = 0.3;
+  private static final double MAX_CORRUPTION_PROBABILITY = 0.01;
 
-  public FaultInjector(LocalCluster cluster, Duration maxOutage, RandomGenerator random) {
+  private final NamespaceCluster cluster;
+  private final long originNanos;
+  private final AtomicInteger cacheFileCount = new AtomicInteger();
+  private final AtomicInteger spillFileCount = new AtomicInteger();
+
+  /** Creates an injector that prints each fault with its time since {@code originNanos}. */
+  public FaultInjector(NamespaceCluster cluster, long originNanos) {
     this.cluster = cluster;
-    this.maxOutage = maxOutage;
-    this.random = random;
+    this.originNanos = originNanos;
   }
 
-  /** Returns once {@code node} runs again. */
-  public void injectFault(Fault fault, NodeProcess node) throws IOException, InterruptedException {
-    String nodeId = node.getDefinition().nodeId();
-    ProcessHandle process =
-        node.findProcess()
-            .orElseThrow(() -> new IOException("node " + nodeId + " exited without a fault"));
-    long outageMillis = random.nextLong(maxOutage.toMillis() + 1);
-    if (fault == Fault.PAUSE) {
-      sendSignal("STOP", process);
-      try {
-        Thread.sleep(outageMillis);
-      } finally {
-        sendSignal("CONT", process);
-      }
-      return;
-    }
-    if (fault != Fault.RESTART) {
-      process.destroyForcibly();
-      Thread.sleep(outageMillis);
-      while (node.findProcess().isPresent()) {
-        Thread.sleep(10);
-      }
-    }
-    if (fault == Fault.WIPE || fault == Fault.DAMAGE) {
-      changeCache(fault, node.getLogFile().resolveSibling("cache"));
-    }
-    cluster.restartNode(nodeId);
-  }
-
-  private void changeCache(Fault fault, Path directory) throws IOException {
-    try (Stream<Path> paths = Files.exists(directory) ? Files.walk(directory) : Stream.empty()) {
-      for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
-        if (fault == Fault.WIPE) {
-          Files.delete(file);
-        } else if (Files.size(file) > 0) {
-          invertByte(file, random.nextLong(Files.size(file)));
+  /** Returns once every fault has ended. */
+  public List<FaultEvent> injectFaults(FaultPlan plan, long seed)
+      throws InterruptedException, ExecutionException {
+    NamespaceCluster.Settings settings = cluster.getSettings();
+    List<Future<FaultEvent>> faults = new ArrayList<>();
+    Map<Integer, Future<FaultEvent>> lastFaultByHost = new HashMap<>();
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      for (FaultPlan.Step step :
+          plan.drawSteps(settings.coordinatorCount(), settings.workerCount(), seed)) {
+        Thread.sleep(step.delayMillis());
+        Future<FaultEvent> previous = lastFaultByHost.get(step.hostIndex());
+        Future<FaultEvent> fault =
+            executor.submit(() -> {
+              if (previous != null) {
+                previous.get();
+              }
+              return injectFault(step);
+            });
+        faults.add(fault);
+        lastFaultByHost.put(step.hostIndex(), fault);
+        if (plan.rolling()) {
+          fault.get();
         }
       }
     }
+    List<FaultEvent> events = new ArrayList<>();
+    for (Future<FaultEvent> fault : faults) {
+      events.add(fault.get());
+    }
+    IO.println(
+        "faults: %d; changed cache files: %d; changed spill files: %d; relayed packets: %d"
+            .formatted(
+                events.size(),
+                cacheFileCount.get(),
+                spillFileCount.get(),
+                cluster.getNetwork().getRelayedPacketCount()));
+    return events;
   }
 
-  private static void invertByte(Path file, long position) throws IOException {
-    try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
-      content.seek(position);
-      int original = content.read();
-      content.seek(position);
-      content.write(~original);
+  private FaultEvent injectFault(FaultPlan.Step step) throws IOException, InterruptedException {
+    NodeProcess node = cluster.getNodes().get(step.hostIndex());
+    NodeDefinition definition = node.getDefinition();
+    List<NodeDefinition> nodes =
+        step.kind() == Fault.CUT_LINK
+            ? List.of(definition, cluster.getNodes().get(step.peerIndex()).getDefinition())
+            : List.of(definition);
+    ProcessHandle process =
+        node.findProcess()
+            .orElseThrow(() ->
+                new IOException("node_id=" + definition.nodeId() + " exited without a fault"));
+    long startNanos = System.nanoTime();
+    IO.println(
+        "%.1f s: %s %s for %.1f s"
+            .formatted(
+                (startNanos - originNanos) / 1e9,
+                step.kind(),
+                nodes.stream().map(NodeDefinition::nodeId).toList(),
+                step.outageMillis() / 1e3));
+    applyOutage(step, node, process);
+    long repairNanos = System.nanoTime();
+    if (step.kind().endsProcess()) {
+      cluster.getProcesses().restartNode(definition.nodeId());
+    }
+    return new FaultEvent(step.kind(), nodes, startNanos, repairNanos, System.nanoTime());
+  }
+
+  private void applyOutage(FaultPlan.Step step, NodeProcess node, ProcessHandle process)
+      throws IOException, InterruptedException {
+    NamespaceNetwork network = cluster.getNetwork();
+    SplittableRandom random = new SplittableRandom(step.seed());
+    NodeFiles files = new NodeFiles(node);
+    int index = step.hostIndex();
+    long millis = step.outageMillis();
+    double severity = random.nextDouble();
+    switch (step.kind()) {
+      case KILL -> killProcess(process, millis);
+      case RESTART -> {}
+      case WIPE -> {
+        killProcess(process, millis);
+        cacheFileCount.addAndGet(files.deleteCache());
+      }
+      case DAMAGE -> {
+        killProcess(process, millis);
+        cacheFileCount.addAndGet(files.damageCache(random));
+      }
+      case CORRUPT_FILES -> {
+        cacheFileCount.addAndGet(files.damageCache(random));
+        spillFileCount.addAndGet(files.damageNextSpillFiles(random, millis));
+      }
+      case PAUSE -> pauseProcess(process, millis);
+      case CUT, CUT_INBOUND, CUT_OUTBOUND, CUT_LINK ->
+          network.dropPackets(index, listCutDirections(step), millis);
+      case DELAY ->
+          network.impairPackets(
+              index, new Impairment((long) (severity * MAX_DELAY_NANOS), 0, 0), millis);
+      case LOSS ->
+          network.impairPackets(
+              index, new Impairment(0, severity * MAX_LOSS_PROBABILITY, 0), millis);
+      case CORRUPT_PACKETS ->
+          network.impairPackets(
+              index, new Impairment(0, 0, severity * MAX_CORRUPTION_PROBABILITY), millis);
     }
   }
 
-  private static void sendSignal(String name, ProcessHandle process)
+  private static List<Direction> listCutDirections(FaultPlan.Step step) {
+    String address = NamespaceNetwork.getAddress(step.hostIndex());
+    return switch (step.kind()) {
+      case CUT_INBOUND -> List.of(new Direction(NamespaceNetwork.ALL_HOSTS, address));
+      case CUT_OUTBOUND -> List.of(new Direction(address, NamespaceNetwork.ALL_HOSTS));
+      case CUT_LINK ->
+          List.of(new Direction(address, NamespaceNetwork.getAddress(step.peerIndex())));
+      default -> NamespaceNetwork.listBothDirections(step.hostIndex());
+    };
+  }
+
+  private static void killProcess(ProcessHandle process, long outageMillis)
+      throws InterruptedException {
+    process.destroyForcibly();
+    Thread.sleep(outageMillis);
+    process.onExit().join();
+  }
+
+  private static void pauseProcess(ProcessHandle process, long outageMillis)
       throws IOException, InterruptedException {
-    if (new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid()).start().waitFor()
-        != 0) {
-      throw new IOException("cannot send SIG%s to pid=%d".formatted(name, process.pid()));
+    SystemCommand.runCommand(List.of("sh"), "kill -STOP " + process.pid());
+    try {
+      Thread.sleep(outageMillis);
+    } finally {
+      SystemCommand.runCommand(List.of("sh"), "kill -CONT " + process.pid());
     }
   }
 }

@@ -1,2 +1,5 @@
-/** Injects faults into real processes under load, and checks what the clients received. */
+/**
+ * Runs a cluster of real processes, each in a network namespace of its own, injects faults into
+ * them, and watches their resources.
+ */
 package io.sluice.bench.fault;

@@ -5,14 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.airlift.compress.v3.xxhash.XxHash64Hasher;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes and hashes rows as they arrive, and verifies the end marker against them. */
 public final class ResultBuilder {
-  private static final String DATA_CORRUPTED = "XX001";
+  /** The SQLSTATE of a response that does not verify. */
+  public static final String DATA_CORRUPTED = "XX001";
+
   private static final long DIGEST_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final int maxRetainedBytes;
+  private final LongConsumer rowCountListener;
   private ByteBuffer buffer = ByteBuffer.allocate(2048);
   private boolean retainsRows = true;
   private int rowOffset;
@@ -22,7 +26,13 @@ public final class ResultBuilder {
 
   /** Creates a builder that keeps only hashes once the rows exceed {@code maxRetainedBytes}. */
   public ResultBuilder(int maxRetainedBytes) {
+    this(maxRetainedBytes, _ -> {});
+  }
+
+  /** Creates a builder that also calls {@code rowCountListener} after each row. */
+  public ResultBuilder(int maxRetainedBytes, LongConsumer rowCountListener) {
     this.maxRetainedBytes = maxRetainedBytes;
+    this.rowCountListener = rowCountListener;
   }
 
   /** Appends a value's PostgreSQL text form in UTF-8, or NULL, to the current row. */
@@ -55,6 +65,7 @@ public final class ResultBuilder {
       buffer.clear();
     }
     rowOffset = buffer.position();
+    rowCountListener.accept(rowCount);
   }
 
   /**

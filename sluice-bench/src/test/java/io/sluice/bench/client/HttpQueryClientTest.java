@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.airlift.compress.v3.xxhash.XxHash64Hasher;
 import io.sluice.bench.result.QueryResult;
+import io.sluice.bench.result.ResultBuilder;
 import java.io.ByteArrayInputStream;
 import java.sql.SQLException;
 import java.util.HexFormat;
@@ -32,6 +33,10 @@ final class HttpQueryClientTest {
     assertThatThrownBy(() -> readResponse(ROWS)).hasMessageContaining("no end marker");
     assertThatThrownBy(() -> readResponse(ROWS + formatEndLine(2, CHECKSUM)))
         .hasMessageContaining("row_count=2");
+    assertThatThrownBy(() ->
+            readResponse(
+                ROWS.replace("\"sequence\":0", "\"sequence\":1") + formatEndLine(1, CHECKSUM)))
+        .hasMessage("Batch has sequence=1, expected=0");
     assertThatThrownBy(() -> readResponse(ROWS + formatEndLine(1, 0)))
         .hasMessageContaining("checksum=0000000000000000");
     assertThatThrownBy(() ->
@@ -46,6 +51,7 @@ final class HttpQueryClientTest {
   }
 
   private static QueryResult readResponse(String text) throws SQLException {
-    return HttpQueryClient.readResponse(new ByteArrayInputStream(text.getBytes(UTF_8)), 1024);
+    return HttpQueryClient.readResponse(
+        new ByteArrayInputStream(text.getBytes(UTF_8)), new ResultBuilder(1024));
   }
 }

@@ -1,45 +1,42 @@
 package io.sluice.bench.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sluice.bench.BenchMain;
-import io.sluice.bench.demo.ManagedCluster;
-import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A short run of {@code bench faults} on real processes. */
+/** A short run of {@code bench faults} on real processes in network namespaces, with TLS. */
 class FaultRunTest {
   @Test
-  void keepsPromisesWhileWorkersFail(@TempDir Path directory) throws IOException {
+  void keepsGuaranteesWhileNodesAndLinksFail(@TempDir Path directory) throws InterruptedException {
+    assumeTrue(
+        PrivateNamespace.isSupported(), "needs iproute2, network namespaces and TUN devices");
     Path data = directory.resolve("data");
-    Path state = directory.resolve("state");
     assertThat(BenchMain.executeCommand("bench", "generate", "--rows=200000", "--output=" + data))
         .isZero();
-    try (ManagedCluster cluster =
-        ManagedCluster.startCluster(
-            state,
-            "--data=" + data,
-            "--workers=3",
-            "--threads=1",
-            "--memory=512MB",
-            "--rows-per-partition=20000")) {
-      assertThat(
-              BenchMain.executeCommand(
-                  "bench",
-                  "faults",
-                  "--url=" + cluster.getJdbcUrl(),
-                  "--url=" + cluster.getHttpUrl(),
-                  "--data=" + data,
-                  "--state-directory=" + state,
-                  "--faults=4",
-                  "--max-outage=1000",
-                  "--clients=2",
-                  "--bindings=2",
-                  "--timeout=120",
-                  "--duckdb-threads=2"))
-          .isZero();
-    }
+    assertThat(
+            BenchMain.executeCommand(
+                "bench",
+                "faults",
+                "--data=" + data,
+                "--state-directory=" + directory.resolve("state"),
+                "--workers=3",
+                "--node-option=--rows-per-partition=20000",
+                "--faults=12",
+                "--interval=2",
+                "--max-outage=12",
+                "--warmup=2",
+                "--duration=1",
+                "--clients=4",
+                "--rate=10",
+                "--bindings=2",
+                "--long-query=3",
+                "--cancel-clients=0",
+                "--timeout=120",
+                "--duckdb-threads=2"))
+        .isZero();
   }
 }

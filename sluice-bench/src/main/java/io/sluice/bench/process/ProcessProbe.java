@@ -1,4 +1,4 @@
-package io.sluice.bench.command;
+package io.sluice.bench.process;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -8,16 +8,24 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Measures a JVM on this Linux machine from outside. */
-record ProcessProbe(ProcessHandle process) {
+public record ProcessProbe(ProcessHandle process) {
   private static final Pattern HISTOGRAM_TOTAL = Pattern.compile("Total\\s+\\d+\\s+(\\d+)");
 
   /** Returns the kernel's high-water mark of resident memory. */
-  long readPeakResidentBytes() throws IOException {
+  public long readPeakResidentBytes() throws IOException {
     return readProcessNumber("status", "VmHWM:\\s+(\\d+) kB") << 10;
   }
 
+  public long readResidentBytes() throws IOException {
+    return readProcessNumber("status", "VmRSS:\\s+(\\d+) kB") << 10;
+  }
+
+  public long readThreadCount() throws IOException {
+    return readProcessNumber("status", "Threads:\\s+(\\d+)");
+  }
+
   /** Returns the heap's limit, which is a node's memory cap. */
-  long readMaxHeapBytes() throws IOException {
+  public long readMaxHeapBytes() throws IOException {
     return readProcessNumber("cmdline", "-Xmx(\\d+)m") << 20;
   }
 
@@ -31,14 +39,14 @@ record ProcessProbe(ProcessHandle process) {
   }
 
   /** Collects garbage, and returns the class histogram of the live objects. */
-  String takeHeapHistogram() throws IOException {
+  public String takeHeapHistogram() throws IOException {
     String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
     Process command =
         new ProcessBuilder(jcmd, Long.toString(process.pid()), "GC.class_histogram").start();
     return new String(command.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
   }
 
-  long measureLiveHeapBytes() throws IOException {
+  public long measureLiveHeapBytes() throws IOException {
     Matcher total = HISTOGRAM_TOTAL.matcher(takeHeapHistogram());
     if (!total.find()) {
       throw new IOException("jcmd printed no class histogram for pid=" + process.pid());

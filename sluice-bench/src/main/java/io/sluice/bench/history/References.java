@@ -1,0 +1,97 @@
+package io.sluice.bench.history;
+
+import io.sluice.bench.client.QueryClient;
+import io.sluice.bench.duckdb.DuckDb;
+import io.sluice.bench.oracle.ExpectedResult;
+import io.sluice.bench.oracle.Oracle;
+import io.sluice.bench.result.JdbcRows;
+import io.sluice.bench.result.QueryResult;
+import io.sluice.bench.result.ResultBuilder;
+import io.sluice.bench.workload.QueryTemplate;
+import io.sluice.bench.workload.TextTemplate;
+import io.sluice.bench.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+
+/** Computes references before any fault, so that the oracle takes no cores from the cluster. */
+public record References(DuckDb database) {
+  /** The long query is timed at a size that takes at least this share of its duration. */
+  private static final int CALIBRATION_DIVISOR = 30;
+
+  /**
+   * Runs the light or the heavy queries on the cluster, and confirms each result with DuckDB. Each
+   * reference is repeated by its query's weight.
+   */
+  public List<Reference> confirmQueries(
+      QueryClient client, Workload workload, boolean heavy, int bindingCount) throws SQLException {
+    List<Reference> references = new ArrayList<>();
+    for (QueryTemplate query : workload.queries()) {
+      int count = query.heavy() == heavy ? Math.min(bindingCount, workload.bindings().size()) : 0;
+      for (int index = 0; index < count; index++) {
+        String sql = workload.createRequest(query, index).renderSql();
+        QueryResult result = client.executeQuery(sql, Integer.MAX_VALUE);
+        ExpectedResult expected = new Oracle(database).computeExpected(sql, Integer.MAX_VALUE);
+        if (expected.findDifference(result) instanceof String difference) {
+          throw new SQLException(
+              "%s differs from DuckDB before any fault: %s".formatted(query.name(), difference));
+        }
+        String name = query.name() + "#" + index;
+        references.addAll(
+            Collections.nCopies(
+                query.weight(),
+                new Reference(name, sql, expected.isOrdered(), result.replaceRows(null))));
+      }
+    }
+    return references;
+  }
+
+  /**
+   * Sizes the workload's {@code long_query.sql} to take {@code duration} under the present load.
+   * DuckDB computes its result from the equivalent {@code long_query_expected.sql}.
+   */
+  public Reference calibrateLongQuery(QueryClient client, Path workloadDirectory, Duration duration)
+      throws IOException, SQLException {
+    Path file = workloadDirectory.resolve("long_query.sql");
+    long stepCount = 1;
+    long elapsedNanos;
+    do {
+      stepCount *= 2;
+      // The faster of two runs excludes cold caches and compilation.
+      String sql = renderFile(file, stepCount);
+      long firstNanos = measureNanos(client, sql);
+      elapsedNanos = Math.min(firstNanos, measureNanos(client, sql));
+    } while (elapsedNanos < duration.toNanos() / CALIBRATION_DIVISOR);
+    stepCount = Math.ceilDiv(stepCount * duration.toNanos(), elapsedNanos);
+
+    String expectedSql = renderFile(file.resolveSibling("long_query_expected.sql"), stepCount);
+    try (Connection connection = database.openPostgresCompatibleConnection();
+        Statement statement = connection.createStatement();
+        ResultSet rows = statement.executeQuery(expectedSql)) {
+      ResultBuilder builder = new ResultBuilder(0);
+      JdbcRows.convertValues(rows, builder);
+      QueryResult result = builder.buildResult(rows.getMetaData().getColumnCount(), null, false);
+      return new Reference("long_query#" + stepCount, renderFile(file, stepCount), true, result);
+    }
+  }
+
+  private static long measureNanos(QueryClient client, String sql) throws SQLException {
+    long startNanos = System.nanoTime();
+    client.executeQuery(sql, 0);
+    return System.nanoTime() - startNanos;
+  }
+
+  private static String renderFile(Path file, long stepCount) throws IOException {
+    return TextTemplate.parseText(Files.readString(file))
+        .renderText(Map.of("step_count", stepCount));
+  }
+}

@@ -1,0 +1,2 @@
+/** Measures a node from outside its process. */
+package io.sluice.bench.process;

@@ -1,0 +1,45 @@
+package io.sluice.bench.fault;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.bench.fault.ResourceSample.Resource;
+import io.sluice.server.config.ByteSize;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ResourceCheckerTest {
+  @Test
+  void catchesGrowthButNotWarmUpOrSpikes() {
+    assertThat(checkMinutes(Resource.DESCRIPTORS, minute -> Math.min(100, 10 * minute))).isEmpty();
+    assertThat(checkMinutes(Resource.DESCRIPTORS, minute -> minute == 29 ? 900 : 100)).isEmpty();
+    assertThat(checkMinutes(Resource.DESCRIPTORS, minute -> 100 + 2 * minute))
+        .singleElement()
+        .asString()
+        .startsWith("growth");
+  }
+
+  @Test
+  void catchesResidentMemoryAboveTheCap() {
+    assertThat(checkMinutes(Resource.RESIDENT_BYTES, minute -> minute == 3 ? 2L << 30 : 1L << 30))
+        .singleElement()
+        .asString()
+        .startsWith("memory");
+  }
+
+  private static List<String> checkMinutes(Resource resource, LongUnaryOperator valueByMinute) {
+    return ResourceChecker.checkSamples(
+        LongStream.range(0, 30)
+            .mapToObj(minute ->
+                new ResourceSample(
+                    Instant.ofEpochSecond(60 * minute),
+                    "worker",
+                    1,
+                    Map.of(resource, valueByMinute.applyAsLong(minute))))
+            .toList(),
+        new ByteSize(ByteSize.GIBIBYTE));
+  }
+}
