@@ -81,6 +81,12 @@ public final class ClusterOptions {
       description = "First coordinator's port for traffic between nodes. Default: free ports.")
   int internalPort;
 
+  @Option(
+      names = "--worker-port",
+      paramLabel = "N",
+      description = "First of the workers' consecutive ports, two for each. Default: free ports.")
+  int workerPort;
+
   /**
    * Returns the definitions of all nodes, coordinators first.
    *
@@ -109,7 +115,11 @@ public final class ClusterOptions {
       nodes.add(defineNode(common, arguments, role, index, nodePorts));
     }
     for (int index = 0; index < workerCount; index++) {
-      Ports nodePorts = new Ports(0, ports.allocatePort(), ports.allocatePort());
+      Ports nodePorts =
+          new Ports(
+              0,
+              ports.allocatePort("--worker-port", workerPort, 2 * index),
+              ports.allocatePort("--worker-port", workerPort, 2 * index + 1));
       nodes.add(defineNode(common, arguments, NodeRole.WORKER, index, nodePorts));
     }
     return nodes;

@@ -38,7 +38,7 @@ final class PortAllocator {
     return firstPort + index;
   }
 
-  int allocatePort() {
+  private int allocatePort() {
     while (probedCount < PORT_COUNT) {
       int port = FIRST_PORT + (startOffset + probedCount++) % PORT_COUNT;
       if (isFree(port)) {
