@@ -4,6 +4,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A vector of byte strings. Row {@code r} is {@code data[offsets[r], offsets[r + 1])}, and {@code
@@ -14,6 +15,13 @@ public final class BytesVector extends FlatVector {
   private static final byte[] NO_DATA = {};
   private static final int[] NO_OFFSETS = {0};
 
+  /** Learns of each growth of the data array before it is allocated, and may throw to stop it. */
+  @FunctionalInterface
+  public interface GrowthListener {
+    void prepareGrowth(int requiredBytes, int addedBytes);
+  }
+
+  private @Nullable GrowthListener growthListener;
   private byte[] data = NO_DATA;
   private int[] offsets = NO_OFFSETS;
 
@@ -24,6 +32,11 @@ public final class BytesVector extends FlatVector {
     this.data = data;
     this.offsets = offsets;
     this.rowCount = offsets.length - 1;
+  }
+
+  /** Sets the listener. After it has thrown, the vector's content is undefined. */
+  public void setGrowthListener(GrowthListener listener) {
+    growthListener = listener;
   }
 
   public byte[] getData() {
@@ -163,7 +176,11 @@ public final class BytesVector extends FlatVector {
             "variable-length values of one column need byte_count=%d, above the limit of %d"
                 .formatted(byteCount, MAX_DATA_BYTES));
       }
-      data = Arrays.copyOf(data, growCapacity(data.length, (int) byteCount));
+      int capacity = growCapacity(data.length, (int) byteCount);
+      if (growthListener != null) {
+        growthListener.prepareGrowth((int) byteCount, capacity - data.length);
+      }
+      data = Arrays.copyOf(data, capacity);
     }
     return data;
   }

@@ -39,9 +39,4 @@ public final class StalledQuery {
       return HttpQueryClient.readResponse(response, new ResultBuilder(maxRetainedBytes));
     }
   }
-
-  /** Closes the connection, which cancels the query. */
-  public void closeConnection() {
-    connection.disconnect();
-  }
 }

@@ -1,5 +1,12 @@
 package io.sluice.bench.command;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import java.io.StringReader;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Properties;
 import io.sluice.bench.client.Credentials;
 import io.sluice.bench.client.QueryClient;
 import io.sluice.bench.client.StalledQuery;
@@ -35,9 +42,10 @@ import picocli.CommandLine.Option;
         "Runs the heavy queries on a local cluster, alone and together, and checks each node's memory.")
 final class CapCommand implements Callable<Integer> {
   private static final int MAX_RETAINED_BYTES = 16 << 20;
+  private static final String ORDERED = "ordered";
   private static final double MEBIBYTE = 1 << 20;
 
-  private record CheckedQuery(String name, String sql, ExpectedResult expected) {}
+  private record CheckedQuery(String name, String sql, Function<QueryResult, @Nullable String> findDifference) {}
 
   @Mixin final TargetOptions options = new TargetOptions();
   @Mixin final LocalClusterOptions cluster = new LocalClusterOptions();
@@ -59,11 +67,20 @@ final class CapCommand implements Callable<Integer> {
       description = "SQLSTATEs that are no failure, such as 53100 with a full spill disk.")
   Set<String> permittedSqlStates = Set.of();
 
+  @Option(
+      names = "--digests",
+      description = "File of the digests of answers that matched DuckDB's. Later runs on the same rows use it instead of DuckDB.")
+  @Nullable Path digestFile;
+
+  private final Properties digests = new Properties();
   private List<NodeProcess> nodes = List.of();
 
   @Override
   public Integer call() throws Exception {
     nodes = cluster.listNodes(_ -> true);
+    if (digestFile != null && Files.exists(digestFile)) {
+      digests.load(new StringReader(Files.readString(digestFile)));
+    }
     List<CheckedQuery> queries = computeExpectedResults();
     boolean passed = true;
     try (Target target = options.openTarget()) {
@@ -75,6 +92,11 @@ final class CapCommand implements Callable<Integer> {
           }
           passed &= runGroup(target, group);
         }
+      }
+    }
+    if (digestFile != null) {
+      try (Writer writer = Files.newBufferedWriter(digestFile)) {
+        digests.store(writer, null);
       }
     }
     for (NodeProcess node : nodes) {
@@ -91,15 +113,32 @@ final class CapCommand implements Callable<Integer> {
       for (QueryTemplate query : workload.queries()) {
         if (query.heavy() || !options.queryNames.isEmpty()) {
           String sql = workload.createRequest(query, 0).renderSql();
-          queries.add(
-              new CheckedQuery(
-                  query.name(),
-                  sql,
-                  new Oracle(database).computeExpected(sql, MAX_RETAINED_BYTES)));
+          queries.add(new CheckedQuery(query.name(), sql, createCheck(database, sql)));
         }
       }
     }
     return queries;
+  }
+
+  private Function<QueryResult, @Nullable String> createCheck(DuckDb database, String sql) throws SQLException {
+    String digest = digests.getProperty(sql);
+    if (digest != null) {
+      return result -> formatDigest(result, digest.startsWith(ORDERED)).equals(digest) ? null : "digest";
+    }
+    ExpectedResult expected = new Oracle(database).computeExpected(sql, MAX_RETAINED_BYTES);
+    return result -> {
+      String difference = expected.findDifference(result);
+      if (difference == null) {
+        digests.setProperty(sql, formatDigest(result, expected.isOrdered()));
+      }
+      return difference;
+    };
+  }
+
+  private static String formatDigest(QueryResult result, boolean isOrdered) {
+    return isOrdered
+        ? "%s %d %016x".formatted(ORDERED, result.rowCount(), result.orderedDigest())
+        : "%d %016x".formatted(result.rowCount(), result.checksum());
   }
 
   /** Submits {@code group} at once, and returns whether it passed. */
@@ -116,7 +155,7 @@ final class CapCommand implements Callable<Integer> {
                           () ->
                               outcomes.recordOutcome(
                                   () -> executeQuery(target, query.sql()),
-                                  result -> query.expected().findDifference(result)),
+                                  query.findDifference()),
                           clients))
                   .toArray(CompletableFuture[]::new)));
       System.out.printf(

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * An aggregation that emits each group once, after all input.
  *
  * <p>When memory runs short, in any phase, the table is spilled and a new one starts. After the
- * input, the spilled DISTINCT pairs are deduplicated and folded into states, and then all spilled
- * states are merged one partition at a time.
+ * input, the spilled DISTINCT pairs are deduplicated and folded into states, the rows of holistic
+ * calls are sorted and reduced to results, and then all spilled states are merged one partition at
+ * a time.
  */
 final class AggregateOperator implements Operator {
   private enum Phase {
@@ -120,7 +121,7 @@ final class AggregateOperator implements Operator {
       return false;
     }
     boolean divisible =
-        table.getGroupCount() - emittedGroupCount > 1
+        table.getGroupCount() - emittedGroupCount > (table.hasHolisticCalls() ? 0 : 1)
             || (holdsPairs() && plan.distinctInputs.length > 0);
     if (divisible) {
       memory.markSpillable(context.getWaker());
@@ -199,6 +200,10 @@ final class AggregateOperator implements Operator {
 
   private OperatorStatus mergeStates() {
     if (replay == null) {
+      OperatorStatus holisticStatus = getSpill().finishHolisticCalls();
+      if (holisticStatus != OperatorStatus.FINISHED) {
+        return holisticStatus;
+      }
       replay = getSpill().replayStates();
     }
     OperatorStatus status = replay.advance();

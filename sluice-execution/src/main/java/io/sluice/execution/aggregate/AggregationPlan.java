@@ -54,8 +54,17 @@ public final class AggregationPlan {
 
   final int partialColumnCount;
 
-  /** The keys followed by the state columns of all calls, as they are spilled. */
+  /**
+   * The keys followed by the state columns of all calls, as they are spilled. The state of a
+   * holistic call is its result; see {@link HolisticSpill}.
+   */
   final List<DataType> stateRowTypes;
+
+  /** The first column of each call in {@link #stateRowTypes}, followed by their count. */
+  final int[] spilledStateIndexes;
+
+  /** Whether each call needs all rows of a group at once, to compute its result. */
+  final boolean[] holisticCalls;
 
   private final List<AggregateCall> calls;
 
@@ -77,6 +86,8 @@ public final class AggregationPlan {
     Map<DistinctKey, List<Integer>> distinctCallIndexes = new LinkedHashMap<>();
     List<DataType> stateTypes = new ArrayList<>(keyTypes);
     this.partialStateIndexes = new int[calls.size()];
+    this.spilledStateIndexes = new int[calls.size() + 1];
+    this.holisticCalls = new boolean[calls.size()];
     int partialStateIndex = keyTypes.size();
     for (int index = 0; index < specs.length; index++) {
       AggregateCall call = calls.get(index);
@@ -89,8 +100,11 @@ public final class AggregationPlan {
         call = renumberColumns(call, key.columns());
       }
       specs[index] = AggregateSpec.compile(call);
-      stateTypes.addAll(specs[index].stateTypes);
+      holisticCalls[index] = !writesStates && !AggregateCatalog.isDecomposable(call);
+      spilledStateIndexes[index] = stateTypes.size();
+      stateTypes.addAll(holisticCalls[index] ? List.of(call.type()) : specs[index].stateTypes);
     }
+    spilledStateIndexes[specs.length] = stateTypes.size();
     this.partialColumnCount = partialStateIndex;
     this.stateRowTypes = List.copyOf(stateTypes);
     this.distinctInputs =
@@ -116,7 +130,7 @@ public final class AggregationPlan {
 
   /** Returns the plan that turns this one's spilled states into its output. */
   AggregationPlan createMergePlan() {
-    List<AggregateCall> plainCalls = calls.stream().map(AggregateCall::withoutDistinct).toList();
+    List<AggregateCall> plainCalls = calls.stream().map(this::createMergeCall).toList();
     return new AggregationPlan(
         listPositions(keyTypes.size()), keyTypes, plainCalls, true, writesStates);
   }
@@ -130,6 +144,13 @@ public final class AggregationPlan {
   /** Returns the types of the keys followed by those of a DISTINCT input. */
   List<DataType> getPairTypes(int inputIndex) {
     return Stream.concat(keyTypes.stream(), distinctInputs[inputIndex].types().stream()).toList();
+  }
+
+  /** At most one spilled row of a group has the result of a holistic call. */
+  private AggregateCall createMergeCall(AggregateCall call) {
+    return writesStates || AggregateCatalog.isDecomposable(call)
+        ? call.withoutDistinct()
+        : AggregateCall.createPlain("any_value", call.type(), new ColumnReference(0, call.type()));
   }
 
   private static List<ColumnReference> listColumns(AggregateCall call) {

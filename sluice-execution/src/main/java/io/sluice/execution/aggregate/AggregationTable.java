@@ -127,7 +127,10 @@ abstract sealed class AggregationTable permits CompleteTable, PartialTable {
   final FlatVector[] resetStateColumns(int call) {
     FlatVector[] vectors = stateColumns[call];
     if (vectors == null) {
-      vectors = createVectors(plan.specs[call].stateTypes);
+      vectors =
+          createVectors(
+              plan.stateRowTypes.subList(
+                  plan.spilledStateIndexes[call], plan.spilledStateIndexes[call + 1]));
       stateColumns[call] = vectors;
     }
     for (FlatVector vector : vectors) {

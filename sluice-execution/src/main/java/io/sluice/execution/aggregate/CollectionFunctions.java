@@ -9,12 +9,12 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.text.JsonTree;
 import io.sluice.columnar.text.TextBuffer;
 import io.sluice.execution.aggregate.AggregateSpec.AccumulatorFactory;
-import io.sluice.execution.aggregate.HolisticAccumulator.Finisher;
 import io.sluice.execution.expression.CompiledExpression;
 import io.sluice.execution.expression.Evaluator;
 import io.sluice.execution.expression.ExpressionCompiler;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.sort.SortOrder;
+import io.sluice.execution.state.StateArena;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
@@ -24,7 +24,8 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code string_agg}, {@code array_agg} and the JSON aggregates. A row holds the arguments and then
@@ -32,6 +33,12 @@ import java.util.function.Function;
  * the same in every arrival order.
  */
 final class CollectionFunctions {
+  /** A result is built in a buffer that doubles, and is copied three times on its way out. */
+  private static final int BYTES_PER_RESULT_BYTE = 5;
+
+  /** The objects of a parsed document, as a multiple of its text. */
+  private static final int BYTES_PER_PARSED_BYTE = 24;
+
   private CollectionFunctions() {}
 
   static AccumulatorFactory createFactory(AggregateFunction function, AggregateCall call) {
@@ -45,28 +52,30 @@ final class CollectionFunctions {
       keys.add(SortKey.createAscending(new ColumnReference(index, types.get(index))));
     }
     SortOrder order = new SortOrder(types, keys);
-    Function<QueryContext, Finisher> finisher =
+    BiFunction<QueryContext, StateArena, Finisher> finisher =
         switch (function) {
-          case STRING_AGG -> _ -> new StringJoiner();
-          case ARRAY_AGG -> _ -> new ArrayBuilder(types.getFirst().createVector());
+          case STRING_AGG -> (_, _) -> new StringJoiner();
+          case ARRAY_AGG -> (_, _) -> new ArrayBuilder(types.getFirst().createVector());
           default -> compileJsonBuilder(call);
         };
     return (query, arena) ->
-        new HolisticAccumulator(new RowElements(order, arena), finisher.apply(query), arena);
+        new HolisticAccumulator(
+            new RowElements(order, arena), finisher.apply(query, arena), call.type(), arena);
   }
 
-  private static Function<QueryContext, Finisher> compileJsonBuilder(AggregateCall call) {
+  private static BiFunction<QueryContext, StateArena, Finisher> compileJsonBuilder(
+      AggregateCall call) {
     DataType valueType = call.arguments().getLast().type();
     CompiledExpression conversion =
         ExpressionCompiler.compile(
             new Expression.Call(
                 "to_json", List.of(new ColumnReference(0, valueType)), DataType.JSON));
-    return query ->
+    return (query, arena) ->
         new JsonBuilder(
             call.arguments().size() == 2,
             call.type().equals(DataType.JSONB),
             valueType.createVector(),
-            conversion.createEvaluator(query));
+            conversion.createEvaluator(query, arena));
   }
 
   private static void appendRowBytes(BytesVector source, int row, TextBuffer target) {
@@ -75,37 +84,70 @@ final class CollectionFunctions {
 
   private static final class StringJoiner implements Finisher {
     private final BytesVector parts = new BytesVector();
+    private final TextBuffer text = new TextBuffer();
 
     @Override
-    public void appendResult(ElementStore store, long[] elements, int count, FlatVector target) {
-      BytesVector strings = (BytesVector) target;
-      int length = 0;
-      for (int index = 0; index < count; index++) {
+    public long @Nullable [] startGroup(long rowCount) {
+      text.clear();
+      return null;
+    }
+
+    @Override
+    public void addElements(
+        ElementStore store, long[] elements, int start, int end, long firstRank) {
+      for (int index = start; index < end; index++) {
         parts.clear();
-        if (index > 0) {
+        if (index > start || firstRank > 0) {
           store.appendValue(elements[index], 1, parts);
           if (parts.isNull(0)) {
             parts.clear();
           }
         }
         store.appendValue(elements[index], 0, parts);
-        byte[] data = strings.reserveData((long) length + parts.getDataLength());
-        System.arraycopy(
-            parts.getData(), 0, data, strings.getDataLength() + length, parts.getDataLength());
-        length += parts.getDataLength();
+        text.appendBytes(parts.getData(), 0, parts.getDataLength());
       }
-      strings.appendReserved(length);
+    }
+
+    @Override
+    public void appendResult(FlatVector target) {
+      ((BytesVector) target).appendBytes(text.getBytes(), 0, text.getLength());
+    }
+
+    @Override
+    public long estimateResultBytes() {
+      return (long) BYTES_PER_RESULT_BYTE * text.getLength();
     }
   }
 
   private record ArrayBuilder(FlatVector values) implements Finisher {
+    /**
+     * The room that {@link ArrayCodec#appendArray} takes for an element besides a string's bytes.
+     */
+    private static final int ELEMENT_BYTES = 20;
+
     @Override
-    public void appendResult(ElementStore store, long[] elements, int count, FlatVector target) {
+    public long @Nullable [] startGroup(long rowCount) {
       values.clear();
-      for (int index = 0; index < count; index++) {
+      return null;
+    }
+
+    @Override
+    public void addElements(
+        ElementStore store, long[] elements, int start, int end, long firstRank) {
+      for (int index = start; index < end; index++) {
         store.appendValue(elements[index], 0, values);
       }
-      ArrayCodec.appendArray(values, 0, count, (BytesVector) target);
+    }
+
+    @Override
+    public void appendResult(FlatVector target) {
+      ArrayCodec.appendArray(values, 0, values.getRowCount(), (BytesVector) target);
+    }
+
+    @Override
+    public long estimateResultBytes() {
+      return BYTES_PER_RESULT_BYTE * values.getUsedBytes()
+          + (long) ELEMENT_BYTES * values.getRowCount();
     }
   }
 
@@ -126,12 +168,19 @@ final class CollectionFunctions {
     }
 
     @Override
-    public void appendResult(ElementStore store, long[] elements, int count, FlatVector target) {
+    public long @Nullable [] startGroup(long rowCount) {
       text.clear();
       text.appendText(object ? "{ " : "[");
-      for (int start = 0; start < count; start += Batch.MAX_ROW_COUNT) {
-        appendMembers(store, elements, start, Math.min(count - start, Batch.MAX_ROW_COUNT));
-      }
+      return null;
+    }
+
+    @Override
+    public long estimateResultBytes() {
+      return (long) (canonical ? BYTES_PER_PARSED_BYTE : BYTES_PER_RESULT_BYTE) * text.getLength();
+    }
+
+    @Override
+    public void appendResult(FlatVector target) {
       text.appendText(object ? " }" : "]");
       if (canonical) {
         Object document = JsonTree.parseJson(text.getBytes(), 0, text.getLength());
@@ -141,7 +190,10 @@ final class CollectionFunctions {
       ((BytesVector) target).appendBytes(text.getBytes(), 0, text.getLength());
     }
 
-    private void appendMembers(ElementStore store, long[] elements, int start, int count) {
+    @Override
+    public void addElements(
+        ElementStore store, long[] elements, int start, int end, long firstRank) {
+      int count = end - start;
       values.clear();
       for (int row = 0; row < count; row++) {
         store.appendValue(elements[start + row], object ? 1 : 0, values);
@@ -149,7 +201,7 @@ final class CollectionFunctions {
       BytesVector members =
           (BytesVector) conversion.evaluateFlat(new Batch(count, new ColumnVector[] {values}));
       for (int row = 0; row < count; row++) {
-        text.appendText(start + row == 0 ? "" : ", ");
+        text.appendText(firstRank + row == 0 ? "" : ", ");
         if (object) {
           appendKey(store, elements[start + row]);
         }

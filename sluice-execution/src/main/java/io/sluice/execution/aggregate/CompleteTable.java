@@ -8,6 +8,8 @@ import io.sluice.execution.hash.KeyTable;
 import io.sluice.execution.hash.VectorRows;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.state.StateArena;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A table that sees all rows of its groups, and so evaluates DISTINCT itself. */
@@ -16,6 +18,7 @@ final class CompleteTable extends AggregationTable {
   private static final int NONE = -1;
 
   private final DistinctSet[] distinctSets;
+  private final List<ElementLists> holisticLists = new ArrayList<>();
   private int pendingDistinctIndex = NONE;
   private FlatVector @Nullable [] resultColumns;
   private int[] pairGroupIds = {};
@@ -26,10 +29,26 @@ final class CompleteTable extends AggregationTable {
     for (int index = 0; index < distinctSets.length; index++) {
       distinctSets[index] = createDistinctSet(index);
     }
+    for (Aggregator aggregator : aggregators) {
+      if (!plan.writesStates
+          && aggregator.getAccumulator() instanceof HolisticAccumulator holistic) {
+        holistic.getLists().permitOverflow();
+        holisticLists.add(holistic.getLists());
+      }
+    }
   }
 
-  /** Returns whether another batch could exceed the range of some id. */
+  boolean hasHolisticCalls() {
+    return !holisticLists.isEmpty();
+  }
+
+  /** Returns whether a list has overflowed, or another batch could exceed the range of some id. */
   boolean isFull() {
+    for (int index = 0; index < holisticLists.size(); index++) {
+      if (holisticLists.get(index).hasOverflowed()) {
+        return true;
+      }
+    }
     int entryCount = getGroupCount();
     for (DistinctSet distinctSet : distinctSets) {
       entryCount = Math.max(entryCount, distinctSet.getEntryCount());
@@ -98,6 +117,7 @@ final class CompleteTable extends AggregationTable {
 
   /**
    * Returns the next states from {@code startGroup} on, as those of calls without DISTINCT.
+   * Holistic calls get empty states, because their rows are spilled.
    *
    * @param omitDistinct whether DISTINCT calls get empty states, because their pairs are spilled
    */
@@ -107,7 +127,7 @@ final class CompleteTable extends AggregationTable {
     int column = keyCount;
     for (int call = 0; call < aggregators.length; call++) {
       FlatVector[] states = resetStateColumns(call);
-      if (omitDistinct && plan.distinctCalls[call]) {
+      if (plan.holisticCalls[call] || (omitDistinct && plan.distinctCalls[call])) {
         // Merging skips a row whose first state column is NULL.
         for (FlatVector vector : states) {
           for (int row = 0; row < count; row++) {

@@ -17,7 +17,7 @@ final class ElementSorter {
   private final ElementStore store;
   private final boolean comparesWords;
   private long[] elements = {};
-  private int @Nullable [] ranks;
+  private long @Nullable [] ranks;
 
   /** Pairs of start and end of the ranges that wait to be partitioned. */
   private int[] stack = new int[16];
@@ -46,7 +46,7 @@ final class ElementSorter {
    *
    * @param newRanks the ascending positions that must become final, or null for all
    */
-  void startSort(long[] newElements, int count, int @Nullable [] newRanks) {
+  void startSort(long[] newElements, int count, long @Nullable [] newRanks) {
     elements = newElements;
     ranks = newRanks;
     stackSize = 0;

@@ -1,8 +1,10 @@
 package io.sluice.execution.aggregate;
 
+import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
+import io.sluice.execution.sort.SortOrder;
 import java.util.List;
 
 /** Represents each input row of a {@link HolisticAccumulator} by one long, its element. */
@@ -23,4 +25,15 @@ sealed interface ElementStore permits WordElements, RowElements {
 
   /** Returns the mean size of a row. */
   long getMeanRowBytes();
+
+  /**
+   * Returns the columns of spilled elements, and the order that equals {@link #compareElements}.
+   */
+  SortOrder getSpillOrder();
+
+  /** Appends one column of an element in its spilled form. */
+  void appendSpilledValue(long element, int column, FlatVector target);
+
+  /** Makes spilled {@code rows} the only ones in the store, and writes their elements. */
+  void loadSpilledRows(Batch rows, long[] elements);
 }

@@ -5,91 +5,103 @@ import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.BatchCodec;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
-import io.sluice.execution.state.PagedLongs;
-import io.sluice.execution.state.PagedObjects;
 import io.sluice.execution.state.StateArena;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A function of all rows of a group, in sorted order. Each group has a list of elements, and its
  * state is the sequence of encoded batches that hold its rows.
  */
 final class HolisticAccumulator extends Accumulator {
-  /** Computes the result of a group that has rows. */
-  interface Finisher {
-    /** Returns the ascending positions that {@link #appendResult} reads, or null for all. */
-    default int @Nullable [] listRanks(int elementCount) {
-      return null;
-    }
-
-    void appendResult(ElementStore store, long[] elements, int elementCount, FlatVector target);
-  }
-
   /** The word comparisons of one step. */
   private static final long STEP_BUDGET = 1 << 16;
 
   /** The fixed cost of a result, in word comparisons. */
   private static final int GROUP_COST = 64;
 
-  private static final int ARRAY_HEADER_BYTES = 16;
-  private static final int INITIAL_LIST_LENGTH = 4;
+  /** The cost of adding one element to a result, in word comparisons. */
+  private static final int ELEMENT_COST = 8;
 
   private final ElementStore store;
   private final Finisher finisher;
   private final ElementSorter sorter;
-  private final PagedObjects<long[]> lists;
-  private final PagedLongs lengths;
+  private final ElementLists lists;
+  private final FlatVector results;
   private long[] batchElements = {};
+  private long resultBytes;
 
-  /** The groups in this range are sorted. The sorter may have started on the next one. */
-  private int sortedStart;
+  /** {@link #results} holds this range of groups. Work may have started on the next one. */
+  private int preparedStart;
 
-  private int sortedEnd;
-  private boolean sortStarted;
+  private int preparedEnd;
 
-  HolisticAccumulator(ElementStore store, Finisher finisher, StateArena arena) {
+  /** The elements of that group that the finisher has received, or -1 if it has not started. */
+  private int finishedCount = -1;
+
+  private boolean needsAllRanks;
+
+  HolisticAccumulator(
+      ElementStore store, Finisher finisher, DataType resultType, StateArena arena) {
     super(arena);
     this.store = store;
     this.finisher = finisher;
     this.sorter = new ElementSorter(store);
-    this.lists = new PagedObjects<>(arena);
-    this.lengths = new PagedLongs(arena, 0);
+    this.lists = new ElementLists(arena);
+    this.results = resultType.createVector();
+  }
+
+  ElementStore getStore() {
+    return store;
+  }
+
+  ElementLists getLists() {
+    return lists;
+  }
+
+  Finisher getFinisher() {
+    return finisher;
+  }
+
+  /** Passes elements to the finisher, and reserves what the growing result needs. */
+  void addSortedElements(long[] elements, int start, int end, long firstRank) {
+    finisher.addElements(store, elements, start, end, firstRank);
+    long addedBytes = finisher.estimateResultBytes() - resultBytes;
+    if (addedBytes > 0) {
+      arena.reserveBytes(addedBytes);
+      resultBytes += addedBytes;
+    }
   }
 
   @Override
   void ensureGroupCount(int groupCount) {
-    lengths.ensureLength(groupCount);
+    lists.ensureGroupCount(groupCount);
   }
 
   @Override
   void clearGroups(int groupCount) {
-    lengths.resetPrefix(groupCount);
-    restartSorting(0);
+    lists.clearGroups(groupCount);
+    discardResults(0);
   }
 
   @Override
   void addRows(ColumnVector[] inputs, GroupAssignment groups) {
-    restartSorting(0);
+    discardResults(0);
     batchElements = arena.ensureBuffer(batchElements, groups.getRowCount());
     store.encodeRows(inputs, groups.getRowCount(), batchElements);
     if (groups.hasRuns()) {
       for (int run = 0; run < groups.getRunCount(); run++) {
         int start = groups.getRunStart(run);
         int count = groups.getRunEnd(run) - start;
-        int length = getLength(groups.getRunGroup(run));
-        long[] list = extendList(groups.getRunGroup(run), length, count);
-        System.arraycopy(batchElements, start, list, length, count);
+        lists.appendElements(groups.getRunGroup(run), batchElements, start, count);
       }
       return;
     }
     int[] ids = groups.getGroupIds();
     for (int row = 0, rowCount = groups.getRowCount(); row < rowCount; row++) {
-      int length = getLength(ids[row]);
-      extendList(ids[row], length, 1)[length] = batchElements[row];
+      lists.appendElement(ids[row], batchElements[row]);
     }
   }
 
@@ -115,7 +127,7 @@ final class HolisticAccumulator extends Accumulator {
     long remainingRowCount = limitRowCount(Integer.MAX_VALUE, store.getMeanRowBytes());
     int groupCount = 0;
     while (groupCount < count && remainingRowCount > 0) {
-      remainingRowCount -= getLength(startGroup + groupCount++);
+      remainingRowCount -= lists.getLength(startGroup + groupCount++);
     }
     return groupCount;
   }
@@ -126,7 +138,7 @@ final class HolisticAccumulator extends Accumulator {
     BatchBuilder rows = new BatchBuilder(store.getColumnTypes());
     for (int group = startGroup; group < startGroup + count; group++) {
       int byteCount = 0;
-      for (int start = 0; start < getLength(group); start += Batch.MAX_ROW_COUNT) {
+      for (int start = 0; start < lists.getLength(group); start += Batch.MAX_ROW_COUNT) {
         Batch batch = readRows(group, start, rows);
         int batchBytes = BatchCodec.getEncodedBytes(batch);
         byte[] data = target.reserveData((long) byteCount + batchBytes);
@@ -140,43 +152,69 @@ final class HolisticAccumulator extends Accumulator {
 
   @Override
   int prepareResults(int startGroup, int count) {
-    if (startGroup < sortedStart || startGroup > sortedEnd) {
-      restartSorting(startGroup);
+    if (startGroup < preparedStart || startGroup > preparedEnd) {
+      discardResults(startGroup);
+    } else if (startGroup < preparedEnd) {
+      return Math.min(count, preparedEnd - startGroup);
     }
+    results.clear();
+    preparedStart = startGroup;
     long budget = STEP_BUDGET;
-    while (sortedEnd < startGroup + count && budget > 0) {
-      int length = getLength(sortedEnd);
-      if (length > 1) {
-        if (!sortStarted) {
-          sorter.startSort(getList(sortedEnd), length, finisher.listRanks(length));
-        }
-        budget = sorter.advanceSort(budget);
-        sortStarted = !sorter.isFinished();
-      }
-      budget -= GROUP_COST;
-      sortedEnd += sortStarted ? 0 : 1;
+    while (preparedEnd < startGroup + count && budget > 0) {
+      budget = advanceGroup(preparedEnd, budget);
     }
-    return Math.min(count, sortedEnd - startGroup);
+    return preparedEnd - startGroup;
   }
 
   @Override
   void appendResults(int startGroup, int count, FlatVector target) {
-    int preparedCount = 0;
-    while (preparedCount < count) {
-      preparedCount = prepareResults(startGroup, count);
-    }
-    for (int group = startGroup; group < startGroup + count; group++) {
-      if (getLength(group) == 0) {
-        target.appendNull();
-      } else {
-        finisher.appendResult(store, getList(group), getLength(group), target);
+    for (int group = startGroup; group < startGroup + count; ) {
+      int preparedCount = prepareResults(group, startGroup + count - group);
+      if (preparedCount > 0) {
+        target.appendRange(results, group - preparedStart, preparedCount);
+        group += preparedCount;
       }
     }
   }
 
+  /** Does the next step toward the result of {@code group}, and returns the remaining budget. */
+  private long advanceGroup(int group, long budget) {
+    int length = lists.getLength(group);
+    if (length == 0) {
+      results.appendNull();
+      preparedEnd++;
+      return budget - 1;
+    }
+    long[] list = lists.getList(group);
+    if (finishedCount < 0) {
+      long[] ranks = finisher.startGroup(length);
+      needsAllRanks = ranks == null;
+      sorter.startSort(list, length, ranks);
+      finishedCount = 0;
+    }
+    long remainingBudget = sorter.advanceSort(budget);
+    if (!sorter.isFinished()) {
+      return remainingBudget;
+    }
+    int end = needsAllRanks ? finishedCount + limitElementCount(length - finishedCount) : length;
+    addSortedElements(list, finishedCount, end, finishedCount);
+    remainingBudget -= needsAllRanks ? (long) ELEMENT_COST * (end - finishedCount) : 0;
+    finishedCount = end;
+    if (end == length) {
+      finisher.appendResult(results);
+      finishedCount = -1;
+      preparedEnd++;
+    }
+    return remainingBudget - GROUP_COST;
+  }
+
+  private int limitElementCount(int count) {
+    return limitRowCount(Math.min(count, Batch.MAX_ROW_COUNT), store.getMeanRowBytes());
+  }
+
   private Batch readRows(int group, int start, BatchBuilder rows) {
-    int end = Math.min(getLength(group), start + Batch.MAX_ROW_COUNT);
-    long[] list = getList(group);
+    int end = Math.min(lists.getLength(group), start + Batch.MAX_ROW_COUNT);
+    long[] list = lists.getList(group);
     rows.clear();
     Batch batch = rows.viewBatch();
     for (int column = 0; column < batch.getColumnCount(); column++) {
@@ -188,33 +226,9 @@ final class HolisticAccumulator extends Accumulator {
     return batch;
   }
 
-  private void restartSorting(int group) {
-    sortedStart = group;
-    sortedEnd = group;
-    sortStarted = false;
-  }
-
-  private int getLength(int group) {
-    return (int) lengths.getLong(group);
-  }
-
-  private long[] getList(int group) {
-    return Objects.requireNonNull(lists.getElement(group));
-  }
-
-  private long[] extendList(int group, int length, int addedCount) {
-    int newLength = Math.addExact(length, addedCount);
-    lengths.setLong(group, newLength);
-    long[] list = lists.getElement(group);
-    return list != null && newLength <= list.length ? list : growList(group, list, newLength);
-  }
-
-  private long[] growList(int group, long @Nullable [] list, int minLength) {
-    int capacity = Math.clamp(minLength * 2L, INITIAL_LIST_LENGTH, Integer.MAX_VALUE - 8);
-    arena.reserveBytes((long) Long.BYTES * capacity);
-    long[] grown = list == null ? new long[capacity] : Arrays.copyOf(list, capacity);
-    arena.reserveBytes(list == null ? ARRAY_HEADER_BYTES : (long) -Long.BYTES * list.length);
-    lists.setElement(group, grown);
-    return grown;
+  private void discardResults(int group) {
+    preparedStart = group;
+    preparedEnd = group;
+    finishedCount = -1;
   }
 }

@@ -10,8 +10,8 @@ import io.sluice.columnar.Intervals;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.ValueOrder;
 import io.sluice.execution.aggregate.AggregateSpec.AccumulatorFactory;
-import io.sluice.execution.aggregate.HolisticAccumulator.Finisher;
 import io.sluice.execution.sort.SortOrder;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression.ColumnReference;
@@ -20,6 +20,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** {@code percentile_cont}, {@code percentile_disc} and {@code mode}. */
 final class OrderedSetFunctions {
@@ -36,31 +37,104 @@ final class OrderedSetFunctions {
                 ? new WordElements(type, key.descending())
                 : new RowElements(order, arena),
             function == AggregateFunction.MODE
-                ? OrderedSetFunctions::appendMode
+                ? new Mode(type)
                 : new Percentiles(
                     function == AggregateFunction.PERCENTILE_CONT,
                     type,
                     call.arguments().getFirst().type().kind() == TypeKind.ARRAY,
                     AggregateSpec.evaluateConstant(call.arguments().getFirst(), query)),
+            call.type(),
             arena);
   }
 
   /** Among equally frequent values, the first in sort order is the mode. */
-  private static void appendMode(
-      ElementStore store, long[] elements, int count, FlatVector target) {
-    int bestStart = 0;
-    int bestLength = 0;
-    int start = 0;
-    for (int end = 1; end <= count; end++) {
-      if (end == count || !store.matchesValue(elements[start], elements[end])) {
-        if (end - start > bestLength) {
-          bestStart = start;
-          bestLength = end - start;
+  private static final class Mode implements Finisher {
+    private final DataType type;
+    private final FlatVector best;
+
+    /** The first value of the run that reached the end of the added rows. */
+    private final FlatVector openRun;
+
+    private final FlatVector nextValue;
+    private long bestLength;
+    private long runLength;
+    private long rowCount;
+
+    Mode(DataType type) {
+      this.type = type;
+      this.best = type.createVector();
+      this.openRun = type.createVector();
+      this.nextValue = type.createVector();
+    }
+
+    @Override
+    public long @Nullable [] startGroup(long groupRowCount) {
+      rowCount = groupRowCount;
+      bestLength = 0;
+      runLength = 0;
+      return null;
+    }
+
+    @Override
+    public void addElements(
+        ElementStore store, long[] elements, int start, int end, long firstRank) {
+      int runStart = runLength > 0 ? extendOpenRun(store, elements, start, end) : start;
+      int bestStart = -1;
+      while (runStart < end) {
+        int runEnd = findRunEnd(store, elements, runStart, end);
+        if (runEnd == end && firstRank + (end - start) < rowCount) {
+          copyValue(store, elements[runStart], openRun);
+          runLength = (long) runEnd - runStart;
+        } else if (runEnd - runStart > bestLength) {
+          bestStart = runStart;
+          bestLength = (long) runEnd - runStart;
         }
-        start = end;
+        runStart = runEnd;
+      }
+      if (bestStart >= 0) {
+        copyValue(store, elements[bestStart], best);
       }
     }
-    store.appendValue(elements[bestStart], 0, target);
+
+    @Override
+    public void appendResult(FlatVector target) {
+      closeRun();
+      target.appendRow(best, 0);
+    }
+
+    /** Returns the end of the elements from {@code start} on that continue the open run. */
+    private int extendOpenRun(ElementStore store, long[] elements, int start, int end) {
+      copyValue(store, elements[start], nextValue);
+      boolean continues = ValueOrder.compareRows(type, openRun, 0, nextValue, 0) == 0;
+      int runEnd = continues ? findRunEnd(store, elements, start, end) : start;
+      runLength += runEnd - start;
+      if (runEnd < end) {
+        closeRun();
+      }
+      return runEnd;
+    }
+
+    private void closeRun() {
+      if (runLength > bestLength) {
+        best.clear();
+        best.appendRow(openRun, 0);
+        bestLength = runLength;
+      }
+      runLength = 0;
+    }
+
+    private static int findRunEnd(ElementStore store, long[] elements, int start, int end) {
+      int runEnd = start + 1;
+      while (runEnd < end && store.matchesValue(elements[start], elements[runEnd])) {
+        runEnd++;
+      }
+      return runEnd;
+    }
+
+    private static void copyValue(ElementStore store, long element, FlatVector target) {
+      target.clear();
+      store.appendValue(element, 0, target);
+    }
   }
 
   /** One fraction, or an array of them. */
@@ -68,15 +142,21 @@ final class OrderedSetFunctions {
     private final boolean continuous;
     private final boolean returnsArray;
     private final List<Value> fractions;
-    private final FlatVector neighbors;
+
+    /** The value at each of {@link #ranks}. */
+    private final FlatVector selected;
+
     private final FlatVector results;
+    private final long[] ranks;
+    private long rowCount;
 
     Percentiles(boolean continuous, DataType type, boolean isArray, Value argument) {
       this.continuous = continuous;
       this.returnsArray = isArray && !argument.isNull();
       this.fractions =
           returnsArray ? ArrayCodec.decodeArray(DataType.DOUBLE, argument) : List.of(argument);
-      this.neighbors = type.createVector();
+      this.selected = type.createVector();
+      this.ranks = new long[2 * fractions.size()];
       this.results = type.createVector();
       for (Value fraction : fractions) {
         if (!fraction.isNull() && !(fraction.toDouble() >= 0 && fraction.toDouble() <= 1)) {
@@ -88,20 +168,31 @@ final class OrderedSetFunctions {
     }
 
     @Override
-    public int[] listRanks(int elementCount) {
-      int[] ranks = new int[2 * fractions.size()];
+    public long[] startGroup(long groupRowCount) {
+      rowCount = groupRowCount;
+      selected.clear();
       for (int index = 0; index < fractions.size(); index++) {
         Value fraction = fractions.get(index);
-        double position = fraction.isNull() ? 0 : computePosition(fraction, elementCount);
-        ranks[2 * index] = (int) position;
-        ranks[2 * index + 1] = (int) Math.ceil(position);
+        double position = fraction.isNull() ? 0 : computePosition(fraction);
+        ranks[2 * index] = (long) position;
+        ranks[2 * index + 1] = (long) Math.ceil(position);
       }
       Arrays.sort(ranks);
       return ranks;
     }
 
     @Override
-    public void appendResult(ElementStore store, long[] elements, int count, FlatVector target) {
+    public void addElements(
+        ElementStore store, long[] elements, int start, int end, long firstRank) {
+      for (int index = selected.getRowCount();
+          index < ranks.length && ranks[index] - firstRank < end - start;
+          index++) {
+        store.appendValue(elements[start + (int) (ranks[index] - firstRank)], 0, selected);
+      }
+    }
+
+    @Override
+    public void appendResult(FlatVector target) {
       FlatVector values = returnsArray ? results : target;
       results.clear();
       for (Value fraction : fractions) {
@@ -109,15 +200,14 @@ final class OrderedSetFunctions {
           values.appendNull();
           continue;
         }
-        double position = computePosition(fraction, count);
-        int rank = (int) position;
-        if (rank == position) {
-          store.appendValue(elements[rank], 0, values);
+        double position = computePosition(fraction);
+        long rank = (long) position;
+        int lower = Arrays.binarySearch(ranks, rank);
+        if ((double) rank == position) {
+          values.appendRow(selected, lower);
         } else {
-          neighbors.clear();
-          store.appendValue(elements[rank], 0, neighbors);
-          store.appendValue(elements[rank + 1], 0, neighbors);
-          appendInterpolation(position - rank, values);
+          appendInterpolation(
+              lower, Arrays.binarySearch(ranks, rank + 1), position - (double) rank, values);
         }
       }
       if (returnsArray) {
@@ -125,32 +215,33 @@ final class OrderedSetFunctions {
       }
     }
 
-    private double computePosition(Value fraction, int count) {
+    private double computePosition(Value fraction) {
       return continuous
-          ? fraction.toDouble() * (count - 1)
-          : Math.max(0, Math.ceil(fraction.toDouble() * count) - 1);
+          ? fraction.toDouble() * (double) (rowCount - 1)
+          : Math.max(0, Math.ceil(fraction.toDouble() * (double) rowCount) - 1);
     }
 
-    private void appendInterpolation(double weight, FlatVector target) {
-      if (neighbors instanceof Int64Vector doubles) {
-        double lower = doubles.getDouble(0);
-        ((Int64Vector) target).appendDouble(lower + weight * (doubles.getDouble(1) - lower));
+    private void appendInterpolation(int lower, int upper, double weight, FlatVector target) {
+      if (selected instanceof Int64Vector doubles) {
+        double lowerValue = doubles.getDouble(lower);
+        ((Int64Vector) target)
+            .appendDouble(lowerValue + weight * (doubles.getDouble(upper) - lowerValue));
         return;
       }
-      long[] highWords = ((Int128Vector) neighbors).getHighWords();
-      long[] micros = ((Int128Vector) neighbors).getLowWords();
-      int lowerMonths = Intervals.getMonths(highWords[0]);
-      int lowerDays = Intervals.getDays(highWords[0]);
-      double months = weight * ((double) Intervals.getMonths(highWords[1]) - lowerMonths);
+      long[] highWords = ((Int128Vector) selected).getHighWords();
+      long[] micros = ((Int128Vector) selected).getLowWords();
+      int lowerMonths = Intervals.getMonths(highWords[lower]);
+      int lowerDays = Intervals.getDays(highWords[lower]);
+      double months = weight * ((double) Intervals.getMonths(highWords[upper]) - lowerMonths);
       double days =
-          weight * ((double) Intervals.getDays(highWords[1]) - lowerDays)
+          weight * ((double) Intervals.getDays(highWords[upper]) - lowerDays)
               + months % 1 * Intervals.DAYS_PER_MONTH;
       double addedMicros =
-          weight * ((double) micros[1] - micros[0]) + days % 1 * Intervals.MICROS_PER_DAY;
+          weight * ((double) micros[upper] - micros[lower]) + days % 1 * Intervals.MICROS_PER_DAY;
       ((Int128Vector) target)
           .appendWords(
               Intervals.packHighWord(lowerMonths + (int) months, lowerDays + (int) days),
-              micros[0] + (long) Math.rint(addedMicros));
+              micros[lower] + (long) Math.rint(addedMicros));
     }
   }
 }

@@ -78,6 +78,27 @@ final class RowElements implements ElementStore {
     return totalBytes / Math.max(totalRowCount, 1);
   }
 
+  @Override
+  public SortOrder getSpillOrder() {
+    return order;
+  }
+
+  @Override
+  public void appendSpilledValue(long element, int column, FlatVector target) {
+    appendValue(element, column, target);
+  }
+
+  @Override
+  public void loadSpilledRows(Batch rows, long[] elements) {
+    long retainedBytes = builder.getRetainedBytes();
+    builder.clear();
+    builder.appendBatch(rows);
+    arena.reserveBytes(builder.getRetainedBytes() - retainedBytes);
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      elements[row] = row;
+    }
+  }
+
   private Batch getChunk(long element) {
     return chunks.get((int) (element >>> 32));
   }

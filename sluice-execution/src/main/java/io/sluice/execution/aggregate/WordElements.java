@@ -1,15 +1,24 @@
 package io.sluice.execution.aggregate;
 
+import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.ValueOrder;
 import io.sluice.execution.hash.VectorRows;
+import io.sluice.execution.sort.SortOrder;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.SortKey;
 import java.util.List;
 
 /** Rows of one non-NULL 64-bit value, each encoded so that the elements order as signed longs. */
 record WordElements(DataType type, boolean descending) implements ElementStore {
+  private static final SortOrder SPILL_ORDER =
+      new SortOrder(
+          List.of(DataType.BIGINT),
+          List.of(SortKey.createAscending(new ColumnReference(0, DataType.BIGINT))));
+
   @Override
   public List<DataType> getColumnTypes() {
     return List.of(type);
@@ -45,6 +54,22 @@ record WordElements(DataType type, boolean descending) implements ElementStore {
   @Override
   public long getMeanRowBytes() {
     return Long.BYTES;
+  }
+
+  @Override
+  public SortOrder getSpillOrder() {
+    return SPILL_ORDER;
+  }
+
+  @Override
+  public void appendSpilledValue(long element, int column, FlatVector target) {
+    ((Int64Vector) target).appendLong(element);
+  }
+
+  @Override
+  public void loadSpilledRows(Batch rows, long[] elements) {
+    new WordElements(DataType.BIGINT, false)
+        .encodeRows(new ColumnVector[] {rows.getColumn(0)}, rows.getRowCount(), elements);
   }
 
   private long decodeElement(long element) {

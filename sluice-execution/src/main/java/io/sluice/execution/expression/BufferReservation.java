@@ -13,14 +13,11 @@ final class BufferReservation {
     this.context = context;
   }
 
-  /** Grows the reservation to {@code byteCount}; buffers never shrink. */
-  void growTo(long byteCount) {
-    if (account == null && byteCount > 0) {
+  void reserveBytes(long byteCount) {
+    if (account == null) {
       account = context.createMemoryAccount();
     }
-    if (account != null && byteCount > account.getReservedBytes()) {
-      account.resizeReservation(byteCount);
-    }
+    account.reserve(byteCount);
   }
 
   void release() {

@@ -40,7 +40,8 @@ final class CallSite {
         strict,
         resultType,
         context.createBuffer(resultType),
-        context.getTimeZone());
+        context.getTimeZone(),
+        context);
   }
 
   /** Sets the arguments of {@code invocation}; returns false if a scalar makes every row NULL. */

@@ -3,6 +3,7 @@ package io.sluice.execution.expression;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.state.StateArena;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Constant;
 import io.sluice.plan.Expression.Parameter;
@@ -45,8 +46,9 @@ public final class CompiledExpression {
     return factory.createEvaluator(this, context);
   }
 
-  public Evaluator createEvaluator(QueryContext query) {
-    return createEvaluator(new EvaluationContext(query));
+  /** Creates an evaluator whose memory remains in {@code arena}. */
+  public Evaluator createEvaluator(QueryContext query, StateArena arena) {
+    return createEvaluator(new EvaluationContext(query, arena::reserveBytes));
   }
 
   /** Returns the value of an expression that reads no column. */

@@ -70,7 +70,7 @@ final class DerivedDictionaryEvaluator extends PerCodeEvaluator {
     for (int chunk = 0;
         chunk < MAX_CHUNKS_PER_BATCH && mapped.getRowCount() < source.getEntryCount();
         chunk++) {
-      int count = Math.min(Batch.MAX_ROW_COUNT, source.getEntryCount() - mapped.getRowCount());
+      int count = Math.min(context.getRowLimit(), source.getEntryCount() - mapped.getRowCount());
       FlatVector entries = source.getValues();
       if (count < source.getEntryCount()) {
         entries = startEntries(source);
@@ -78,7 +78,8 @@ final class DerivedDictionaryEvaluator extends PerCodeEvaluator {
       }
       try {
         mapped.appendRange(evaluateEntries(entries), 0, count);
-      } catch (QueryException _) {
+      } catch (QueryException exception) {
+        context.rethrowResourceError(exception);
         return false;
       }
       if (mapped.getUsedBytes() > MAX_DICTIONARY_BYTES) {

@@ -1,37 +1,117 @@
 package io.sluice.execution.expression;
 
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Value;
+import io.sluice.execution.function.CallBudget;
 import io.sluice.execution.operator.QueryContext;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** The parameters and time zone of an execution, and the buffers of the evaluators that use it. */
-public final class EvaluationContext {
+/**
+ * The parameters and time zone of an execution, and the memory of the evaluators that use it. One
+ * thread uses it at a time.
+ *
+ * <p>Strings, caches and workspaces are reserved before they are allocated. Fixed-width buffers,
+ * which a batch's row count bounds, are reserved by {@link #finishBatch}.
+ *
+ * <p>The caller of a <em>sliced</em> context passes at most {@link #getRowLimit} rows. If they need
+ * too many bytes or too much time, an evaluator throws, and the caller passes the exception to
+ * {@link #reduceRowLimit} and repeats those rows with new evaluators.
+ */
+public final class EvaluationContext implements CallBudget {
+  private static final int MAX_SLICE_BYTES = 2 * Batch.TARGET_BYTE_COUNT;
+
   private final List<Value> parameters;
   private final ZoneId timeZone;
+  private final LongConsumer reserver;
+  private final @Nullable AdaptiveRowLimit rowLimit;
   private final List<FlatVector> buffers = new ArrayList<>();
   private long cacheBytes;
+  private long reservedBytes;
 
-  /** Creates a context, which one thread uses at a time. */
-  public EvaluationContext(List<Value> parameters, ZoneId timeZone) {
+  /** Creates a context for constants, which reserves nothing. */
+  EvaluationContext(List<Value> parameters, ZoneId timeZone) {
+    this(parameters, timeZone, _ -> {}, null);
+  }
+
+  /** Creates a context that passes each increase of its memory to {@code reserver}. */
+  EvaluationContext(QueryContext query, LongConsumer reserver) {
+    this(query.getParameters(), query.getTimeZone(), reserver, null);
+  }
+
+  private EvaluationContext(
+      List<Value> parameters,
+      ZoneId timeZone,
+      LongConsumer reserver,
+      @Nullable AdaptiveRowLimit rowLimit) {
     this.parameters = parameters;
     this.timeZone = timeZone;
+    this.reserver = reserver;
+    this.rowLimit = rowLimit;
   }
 
-  public EvaluationContext(QueryContext query) {
-    this(query.getParameters(), query.getTimeZone());
+  static EvaluationContext createSliced(QueryContext query, LongConsumer reserver) {
+    return new EvaluationContext(
+        query.getParameters(), query.getTimeZone(), reserver, new AdaptiveRowLimit());
   }
 
-  /** Returns the bytes of the evaluators' result buffers and per-code caches. */
-  public long getRetainedBytes() {
-    long byteCount = cacheBytes;
-    for (int index = 0; index < buffers.size(); index++) {
-      byteCount += buffers.get(index).getRetainedBytes();
+  @Override
+  public boolean isDivisible() {
+    return rowLimit != null && rowLimit.getRowCount() > 1;
+  }
+
+  @Override
+  public FlatVector createBuffer(DataType type) {
+    FlatVector buffer = type.createVector();
+    if (buffer instanceof BytesVector strings) {
+      strings.setGrowthListener(this::reserveStringBytes);
     }
-    return byteCount;
+    buffers.add(buffer);
+    return buffer;
+  }
+
+  @Override
+  public void addCacheBytes(long byteCount) {
+    cacheBytes += byteCount;
+    reserveRetainedBytes(0);
+  }
+
+  /** Reserves the buffers of the evaluated batch, and {@code outputBytes} of the caller's. */
+  void finishBatch(long outputBytes) {
+    reserveRetainedBytes(outputBytes);
+    if (rowLimit != null) {
+      rowLimit.recordSuccess();
+    }
+  }
+
+  /** Returns a power of two. */
+  int getRowLimit() {
+    return rowLimit == null ? Batch.MAX_ROW_COUNT : rowLimit.getRowCount();
+  }
+
+  /** Invalidates all evaluators, or rethrows {@code exception} if fewer rows cannot avoid it. */
+  void reduceRowLimit(QueryException exception) {
+    if (rowLimit == null || !asksForFewerRows(exception)) {
+      throw exception;
+    }
+    rowLimit.recordFailure();
+    buffers.clear();
+    cacheBytes = 0;
+  }
+
+  /** Rethrows {@code exception} unless it was caused by the value of a row. */
+  void rethrowResourceError(QueryException exception) {
+    if (exception.getSqlState() == SqlState.OUT_OF_MEMORY || asksForFewerRows(exception)) {
+      throw exception;
+    }
   }
 
   Value getParameter(int index) {
@@ -42,13 +122,29 @@ public final class EvaluationContext {
     return timeZone;
   }
 
-  FlatVector createBuffer(DataType type) {
-    FlatVector buffer = type.createVector();
-    buffers.add(buffer);
-    return buffer;
+  private boolean asksForFewerRows(QueryException exception) {
+    return exception.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED && isDivisible();
   }
 
-  void addCacheBytes(long byteCount) {
-    cacheBytes += byteCount;
+  private void reserveStringBytes(int requiredBytes, int addedBytes) {
+    if (requiredBytes > MAX_SLICE_BYTES && isDivisible()) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a slice needs byte_count=%d, above the limit of %d"
+              .formatted(requiredBytes, MAX_SLICE_BYTES));
+    }
+    reserveRetainedBytes(addedBytes);
+  }
+
+  /** The reservation never shrinks, because the next batch reuses the buffers. */
+  private void reserveRetainedBytes(long extraBytes) {
+    long byteCount = cacheBytes + extraBytes;
+    for (int index = 0; index < buffers.size(); index++) {
+      byteCount += buffers.get(index).getRetainedBytes();
+    }
+    if (byteCount > reservedBytes) {
+      reserver.accept(byteCount - reservedBytes);
+      reservedBytes = byteCount;
+    }
   }
 }

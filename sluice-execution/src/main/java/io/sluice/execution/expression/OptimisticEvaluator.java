@@ -29,7 +29,8 @@ final class OptimisticEvaluator extends Evaluator {
     if (fallback != null) {
       try {
         return current.evaluate(batch);
-      } catch (QueryException _) {
+      } catch (QueryException exception) {
+        context.rethrowResourceError(exception);
         current = fallback.get();
         fallback = null;
       }

@@ -4,6 +4,7 @@ import io.sluice.columnar.Batch;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
+import io.sluice.runtime.error.QueryException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -16,14 +17,15 @@ final class ProjectOperator implements Operator {
   private final BufferReservation reservation;
   private final List<Projection> projections;
   private final List<UnaryOperator<Batch>> projectors = new ArrayList<>();
+  private final BatchSlicer slicer = new BatchSlicer();
   private @Nullable Batch input;
   private @Nullable Batch output;
   private int nextIndex;
   private boolean finished;
 
   ProjectOperator(OperatorContext context, List<Projection> projections) {
-    this.evaluation = new EvaluationContext(context.getQuery());
     this.reservation = new BufferReservation(context);
+    this.evaluation = EvaluationContext.createSliced(context.getQuery(), reservation::reserveBytes);
     this.projections = projections;
   }
 
@@ -33,11 +35,23 @@ final class ProjectOperator implements Operator {
       input = null;
       return finished ? OperatorStatus.FINISHED : OperatorStatus.NEEDS_INPUT;
     }
-    if (nextIndex == projectors.size()) {
-      projectors.add(projections.get(nextIndex).createProjector(evaluation));
+    while (nextIndex >= projectors.size()) {
+      projectors.add(projections.get(projectors.size()).createProjector(evaluation));
     }
-    output = projectors.get(nextIndex++).apply(input);
-    reservation.growTo(evaluation.getRetainedBytes());
+    if (!slicer.hasRows()) {
+      slicer.startBatch(input);
+    }
+    Batch slice = slicer.peekSlice(evaluation.getRowLimit());
+    try {
+      output = projectors.get(nextIndex).apply(slice);
+    } catch (QueryException exception) {
+      evaluation.reduceRowLimit(exception);
+      projectors.clear();
+      return OperatorStatus.IN_PROGRESS;
+    }
+    evaluation.finishBatch(0);
+    slicer.skipRows(slice.getRowCount());
+    nextIndex += slicer.hasRows() ? 0 : 1;
     return OperatorStatus.HAS_OUTPUT;
   }
 

@@ -36,8 +36,8 @@ final class TableFunctionOperator implements Operator {
 
   TableFunctionOperator(
       OperatorContext context, List<SetCall.Factory> factories, boolean ordinality) {
-    this.evaluation = new EvaluationContext(context.getQuery());
     this.reservation = new BufferReservation(context);
+    this.evaluation = new EvaluationContext(context.getQuery(), reservation::reserveBytes);
     this.calls =
         factories.stream().map(factory -> new SetCall(factory, evaluation)).toArray(SetCall[]::new);
     this.ordinals = ordinality ? (Int64Vector) evaluation.createBuffer(DataType.BIGINT) : null;
@@ -54,7 +54,7 @@ final class TableFunctionOperator implements Operator {
       return OperatorStatus.IN_PROGRESS;
     }
     output = assembleOutput(input, rowCount);
-    reservation.growTo(evaluation.getRetainedBytes() + output.getRetainedBytes());
+    evaluation.finishBatch(output.getRetainedBytes());
     return OperatorStatus.HAS_OUTPUT;
   }
 

@@ -32,6 +32,7 @@ final class ValuesOperator implements Operator {
     if (nextRow == rows.size()) {
       return OperatorStatus.FINISHED;
     }
+    long previousBytes = nextRow == 0 ? 0 : builder.getRetainedBytes();
     builder.clear();
     List<Value> values = new ArrayList<>();
     while (nextRow < rows.size()
@@ -43,7 +44,7 @@ final class ValuesOperator implements Operator {
       }
       builder.appendValues(values);
     }
-    reservation.growTo(builder.getRetainedBytes());
+    reservation.reserveBytes(builder.getRetainedBytes() - previousBytes);
     return OperatorStatus.HAS_OUTPUT;
   }
 

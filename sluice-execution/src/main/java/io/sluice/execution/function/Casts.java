@@ -115,7 +115,8 @@ final class Casts {
               true,
               targetElement,
               targetElement.createVector(),
-              row.getCall().getZone());
+              row.getCall().getZone(),
+              CallBudget.NESTED);
       call.startBatch(elements.getRowCount());
       call.setArgument(0, elements);
       row.returnArray(

@@ -21,14 +21,18 @@ public final class Invocation {
   /** Bounds the memory of one result vector. */
   static final int MAX_RESULT_BYTES = 32 << 20;
 
-  /** Bounds the time of one batch, in steps of roughly 10 ns, so that cancellation is prompt. */
+  /** Bounds the time of a batch that cannot be divided, in steps of roughly 10 ns. */
   private static final long MAX_WORK_STEPS = 100_000_000;
+
+  /** A batch that needs more steps is divided, so that the instance yields and can be cancelled. */
+  private static final long MAX_SLICE_WORK_STEPS = 500_000;
 
   private final List<DataType> argumentTypes;
   private final DataType resultType;
   private final boolean[] scalars;
   private final boolean strict;
   private final ZoneId zone;
+  private final CallBudget budget;
   private final FlatVector result;
   private final FlatVector[] arguments;
   private @Nullable FlatVector @Nullable [] broadcasts;
@@ -37,6 +41,7 @@ public final class Invocation {
   private @Nullable Row row;
   private int rowCount;
   private long workSteps;
+  private long workspaceBytes;
 
   public Invocation(
       List<DataType> argumentTypes,
@@ -44,7 +49,9 @@ public final class Invocation {
       boolean strict,
       DataType resultType,
       FlatVector result,
-      ZoneId zone) {
+      ZoneId zone,
+      CallBudget budget) {
+    this.budget = budget;
     this.argumentTypes = argumentTypes;
     this.scalars = scalars;
     this.strict = strict;
@@ -122,7 +129,7 @@ public final class Invocation {
     }
     FlatVector column = broadcasts[index];
     if (column == null) {
-      column = arguments[index].getLayout().createVector();
+      column = budget.createBuffer(argumentTypes.get(index));
       broadcasts[index] = column;
     }
     if (column.getRowCount() < rowCount) {
@@ -191,11 +198,20 @@ public final class Invocation {
   /** Counts work that is more than linear in the input, and throws 54000 past the limit. */
   void chargeWork(long stepCount) {
     workSteps += stepCount;
-    if (workSteps > MAX_WORK_STEPS) {
+    if (workSteps > MAX_SLICE_WORK_STEPS && (workSteps > MAX_WORK_STEPS || budget.isDivisible())) {
       throw new QueryException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a function needs step_count=%d for one batch of rows, above the limit of %d"
               .formatted(workSteps, MAX_WORK_STEPS));
+    }
+  }
+
+  /** Reserves a workspace of {@code byteCount} bytes, which replaces any earlier one. */
+  void reserveWorkspace(long byteCount) {
+    if (byteCount > workspaceBytes) {
+      long addedBytes = Math.max(byteCount - workspaceBytes, workspaceBytes / 4);
+      budget.addCacheBytes(addedBytes);
+      workspaceBytes += addedBytes;
     }
   }
 

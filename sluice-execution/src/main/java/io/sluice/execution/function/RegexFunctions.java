@@ -50,7 +50,7 @@ final class RegexFunctions {
   }
 
   static Regex compileRegex(Row row, String pattern, String flags) {
-    return new Regex(pattern, flags, row.getCall()::chargeWork);
+    return new Regex(pattern, flags, row.getCall()::chargeWork, row.getCall()::reserveWorkspace);
   }
 
   static boolean matchText(Row row, Regex regex) {

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A cursor over the arguments of an {@link Invocation}, which appends one result for each row. */
 public final class Row {
+  /** A function may build its value in a buffer that doubles, which is reserved from this size. */
+  private static final int LARGE_VALUE_BYTES = 16 << 10;
+
   private final Invocation call;
   private final FlatVector[] arguments;
   private final int[] rowMasks;
@@ -213,6 +216,8 @@ public final class Row {
     }
     Object prepared = preparedValues[firstIndex];
     if (changed || prepared == null) {
+      // The keys are already those of this row, even if the compiler throws.
+      preparedValues[firstIndex] = null;
       prepared = compiler.apply(this);
       preparedValues[firstIndex] = prepared;
     }
@@ -249,6 +254,9 @@ public final class Row {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a function returns byte_count=%d for one batch of rows, above the limit of %d"
               .formatted(totalBytes, Invocation.MAX_RESULT_BYTES));
+    }
+    if (byteCount > LARGE_VALUE_BYTES) {
+      call.reserveWorkspace(2 * byteCount);
     }
   }
 

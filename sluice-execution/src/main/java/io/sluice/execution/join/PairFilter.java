@@ -1,9 +1,10 @@
 package io.sluice.execution.join;
 
 import io.sluice.columnar.Batch;
-import io.sluice.execution.expression.Evaluator;
+import io.sluice.execution.expression.SlicedPredicate;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.state.StateArena;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which of the pairs of rows that an index proposes are matches. */
@@ -13,8 +14,11 @@ final class PairFilter {
   private final @Nullable RightColumns rightKeys;
   private final @Nullable Condition condition;
   private int[] selectedPairs = {};
+  private int[] deferredLeftRows = {};
+  private int[] deferredRightRows = {};
+  private int deferredCount;
 
-  private record Condition(Evaluator evaluator, PairColumns columns) {}
+  private record Condition(SlicedPredicate predicate, PairColumns columns) {}
 
   PairFilter(
       JoinFactory join, JoinTable table, JoinIndex index, QueryContext query, StateArena arena) {
@@ -26,7 +30,7 @@ final class PairFilter {
         join.condition == null
             ? null
             : new Condition(
-                join.condition.expression().createEvaluator(query),
+                new SlicedPredicate(join.condition.expression(), query, arena::reserveBytes),
                 new PairColumns(join.condition.columnIndexes(), join.leftTypes.size(), index));
   }
 
@@ -34,7 +38,28 @@ final class PairFilter {
     return rightKeys == null && condition == null;
   }
 
-  /** Moves the matches to the front of both arrays, in order, and returns their count. */
+  boolean hasDeferredPairs() {
+    return deferredCount > 0;
+  }
+
+  void discardDeferredPairs() {
+    deferredCount = 0;
+  }
+
+  /** Moves as many deferred pairs as the condition accepts at once, and returns their count. */
+  int takeDeferredPairs(int[] leftRows, int[] rightRows) {
+    int count =
+        Math.min(deferredCount, Objects.requireNonNull(condition).predicate().getRowLimit());
+    deferredCount -= count;
+    System.arraycopy(deferredLeftRows, deferredCount, leftRows, 0, count);
+    System.arraycopy(deferredRightRows, deferredCount, rightRows, 0, count);
+    return count;
+  }
+
+  /**
+   * Moves the matches to the front of both arrays, in order, and returns their count. If the
+   * condition is too costly for so many pairs, it defers them and returns 0.
+   */
   int retainMatches(Batch left, int[] leftRows, int[] rightRows, int pairCount) {
     int count = pairCount;
     if (rightKeys != null) {
@@ -51,11 +76,24 @@ final class PairFilter {
     condition.columns().setRightRows(rightRows, count);
     selectedPairs = arena.ensureBuffer(selectedPairs, count);
     int matchCount =
-        condition.evaluator().selectRows(condition.columns().getBatch(), selectedPairs);
+        condition.predicate().trySelectRows(condition.columns().getBatch(), selectedPairs);
+    if (matchCount == SlicedPredicate.TOO_MANY_ROWS) {
+      deferPairs(leftRows, rightRows, count);
+      return 0;
+    }
     for (int index = 0; index < matchCount; index++) {
       leftRows[index] = leftRows[selectedPairs[index]];
       rightRows[index] = rightRows[selectedPairs[index]];
     }
     return matchCount;
+  }
+
+  /** Pairs that were just taken return to the same position, so the buffers grow only if empty. */
+  private void deferPairs(int[] leftRows, int[] rightRows, int count) {
+    deferredLeftRows = arena.ensureBuffer(deferredLeftRows, deferredCount + count);
+    deferredRightRows = arena.ensureBuffer(deferredRightRows, deferredCount + count);
+    System.arraycopy(leftRows, 0, deferredLeftRows, deferredCount, count);
+    System.arraycopy(rightRows, 0, deferredRightRows, deferredCount, count);
+    deferredCount += count;
   }
 }

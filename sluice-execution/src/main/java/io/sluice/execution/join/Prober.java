@@ -102,7 +102,8 @@ final class Prober implements Operator {
     int outputCount =
         switch (state) {
           case PROBING -> probeBatch();
-          case EXPANDING -> cursors.hasPairs() ? expandChains() : finishLeftRows();
+          case EXPANDING ->
+              cursors.hasPairs() || filter.hasDeferredPairs() ? expandChains() : finishLeftRows();
           default -> emitRightRows();
         };
     if (outputCount == 0) {
@@ -156,6 +157,11 @@ final class Prober implements Operator {
     if (!filter.acceptsAllPairs() || type.tracksRightMatches()) {
       int count = RowPairs.listPairs(matches, rowCount, leftRows, rightRows);
       count = filter.retainMatches(left, leftRows, rightRows, count);
+      if (filter.hasDeferredPairs()) {
+        filter.discardDeferredPairs();
+        startExpansion(rowCount);
+        return 0;
+      }
       markRightRows(count);
       RowPairs.storePairs(leftRows, rightRows, count, matches, rowCount);
     }
@@ -223,7 +229,10 @@ final class Prober implements Operator {
   }
 
   private int expandChains() {
-    int count = cursors.listPairs(leftRows, rightRows, maxPairCount);
+    int count =
+        filter.hasDeferredPairs()
+            ? filter.takeDeferredPairs(leftRows, rightRows)
+            : cursors.listPairs(leftRows, rightRows, maxPairCount);
     count = filter.retainMatches(left, leftRows, rightRows, count);
     markRightRows(count);
     if (type == JoinType.INNER || type == JoinType.RIGHT) {

@@ -37,6 +37,7 @@ final class RangeIndex implements JoinIndex {
   private final PagedInts nextRows;
   private final RowStore rightValues;
   private final PagedLongs[] envelopes;
+  private final Evaluator[] rightEvaluators;
   private @Nullable RowSorter sorter;
 
   /** Creates the index of {@code table}, which is complete once {@code schedule} has run. */
@@ -49,9 +50,13 @@ final class RangeIndex implements JoinIndex {
     this.rightValues = new RowStore(types, table.getArena());
     this.envelopes = new PagedLongs[bounds.size()];
     Arrays.setAll(envelopes, _ -> new PagedLongs(table.getArena(), 0));
+    this.rightEvaluators =
+        bounds.stream()
+            .map(bound -> bound.right().expression().createEvaluator(query, table.getArena()))
+            .toArray(Evaluator[]::new);
     if (!bounds.isEmpty()) {
       schedule.addSerialPhase(
-          rowCount, table.getStepRowCount(), (start, end) -> appendValues(join, query, start, end));
+          rowCount, table.getStepRowCount(), (start, end) -> appendValues(join, start, end));
       schedule.addLoopPhase(() -> sortRows(types));
       schedule.addSerialPhase(rowCount, Batch.MAX_ROW_COUNT, this::extendEnvelopes);
     }
@@ -85,7 +90,7 @@ final class RangeIndex implements JoinIndex {
     return false;
   }
 
-  private void appendValues(JoinFactory join, QueryContext query, int start, int end) {
+  private void appendValues(JoinFactory join, int start, int end) {
     Batch values = new Batch(bounds.size());
     for (int index = 0; index < bounds.size(); index++) {
       JoinExpression right = bounds.get(index).right();
@@ -96,7 +101,7 @@ final class RangeIndex implements JoinIndex {
       Batch columns =
           new RightColumns(table.getColumns(columnIndexes))
               .gatherRange(start, end, new int[end - start]);
-      values.setColumn(index, right.expression().createEvaluator(query).evaluate(columns));
+      values.setColumn(index, rightEvaluators[index].evaluate(columns));
       envelopes[index].ensureLength(end);
     }
     values.setRowCount(end - start);
@@ -181,7 +186,7 @@ final class RangeIndex implements JoinIndex {
     SectionFinder(QueryContext query, StateArena arena) {
       this.arena = arena;
       Arrays.setAll(
-          evaluators, index -> bounds.get(index).left().expression().createEvaluator(query));
+          evaluators, index -> bounds.get(index).left().expression().createEvaluator(query, arena));
     }
 
     @Override

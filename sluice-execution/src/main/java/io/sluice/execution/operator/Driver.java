@@ -156,7 +156,10 @@ public final class Driver implements Task, OperatorContext {
         case HAS_OUTPUT -> position = passOutput(position, operator.getOutput());
         case IN_PROGRESS -> {}
         case BLOCKED -> {
-          return TaskStatus.BLOCKED;
+          if (!advanceIdleSpills(position)) {
+            return TaskStatus.BLOCKED;
+          }
+          waitReason = null;
         }
         case FINISHED -> {
           if (position == 0) {
@@ -170,6 +173,19 @@ public final class Driver implements Task, OperatorContext {
       }
     }
     return TaskStatus.FINISHED;
+  }
+
+  /** Lets the operators below a blocked one spill, and returns whether any made progress. */
+  private boolean advanceIdleSpills(int blockedPosition) {
+    for (int position = blockedPosition + 1;
+        position < tree.getSubtreeEnd(blockedPosition);
+        position++) {
+      Operator operator = operators[position];
+      if (operator != null && operator.advanceIdleSpill()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private int passOutput(int position, Batch batch) {

@@ -41,6 +41,14 @@ public interface Operator {
   }
 
   /**
+   * Does a bounded part of a spill that the pool has requested, while an operator above is blocked.
+   * The last output stays valid. Returns false if there is nothing to do until the next wake-up.
+   */
+  default boolean advanceIdleSpill() {
+    return false;
+  }
+
+  /**
    * Releases memory, files and streams. Called exactly once, in any state: after FINISHED, when the
    * consumer needs no more rows, or after a failure or cancellation.
    */

@@ -24,6 +24,7 @@ final class Backtracker {
   private final RegexProgram program;
   private final boolean prefersLongest;
   private final LongConsumer workMeter;
+  private final LongConsumer growthMeter;
   private final int[] bounds;
   private final int[] matchBounds;
   private long[] visited = {};
@@ -41,7 +42,12 @@ final class Backtracker {
   private int searchStart;
 
   Backtracker(
-      RegexProgram program, int groupCount, boolean prefersLongest, LongConsumer workMeter) {
+      RegexProgram program,
+      int groupCount,
+      boolean prefersLongest,
+      LongConsumer workMeter,
+      LongConsumer growthMeter) {
+    this.growthMeter = growthMeter;
     this.program = program;
     this.prefersLongest = prefersLongest;
     this.workMeter = workMeter;
@@ -86,6 +92,7 @@ final class Backtracker {
     long wordCount = (textEnd - searchStart + 1L) * program.getSplitCount() / Long.SIZE + 1;
     if (wordCount > visited.length) {
       checkWorkspace(wordCount * Long.BYTES);
+      growthMeter.accept((wordCount - visited.length) * Long.BYTES);
       visited = new long[(int) wordCount];
     } else {
       Arrays.fill(visited, 0, dirtyWordCount, 0);
@@ -179,6 +186,7 @@ final class Backtracker {
   private void pushPair(int target, int value) {
     if (stackSize == stack.length) {
       checkWorkspace(2L * Integer.BYTES * stackSize);
+      growthMeter.accept((long) Integer.BYTES * stackSize);
       stack = Arrays.copyOf(stack, 2 * stackSize);
     }
     stack[stackSize++] = target;

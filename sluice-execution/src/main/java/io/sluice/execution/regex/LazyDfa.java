@@ -35,12 +35,14 @@ final class LazyDfa {
 
   private final RegexProgram program;
   private final LongConsumer workMeter;
+  private final LongConsumer growthMeter;
   private final List<State> states = new ArrayList<>();
   private final Map<State, Integer> rowsByState = new HashMap<>();
   private final Map<Long, Integer> nonAsciiTransitions = new HashMap<>();
   private int[] table = new int[0];
 
-  LazyDfa(RegexProgram program, LongConsumer workMeter) {
+  LazyDfa(RegexProgram program, LongConsumer workMeter, LongConsumer growthMeter) {
+    this.growthMeter = growthMeter;
     this.program = program;
     this.workMeter = workMeter;
     clearCache();
@@ -140,7 +142,10 @@ final class LazyDfa {
           states.add(state);
           int row = states.size() * ROW_LENGTH;
           if (row + ROW_LENGTH > table.length) {
-            table = Arrays.copyOf(table, 2 * (row + ROW_LENGTH));
+            int length = 2 * (row + ROW_LENGTH);
+            // A state and its map entries take at most as much as its row.
+            growthMeter.accept(2L * Integer.BYTES * (length - table.length));
+            table = Arrays.copyOf(table, length);
           }
           return row;
         });

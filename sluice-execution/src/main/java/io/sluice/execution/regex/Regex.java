@@ -6,10 +6,13 @@ import java.util.function.LongConsumer;
 
 /** A compiled regular expression, with the state of its last search. Not thread-safe. */
 public final class Regex {
+  private static final int INSTRUCTION_BYTES = 64;
+
   private final LazyDfa dfa;
   private final Backtracker backtracker;
   private final int groupCount;
   private final boolean global;
+  private long retainedBytes;
   private byte[] data = {};
   private int start;
   private int end;
@@ -18,8 +21,9 @@ public final class Regex {
    * Compiles {@code pattern} with PostgreSQL's single-letter {@code flags}.
    *
    * @param workMeter receives the work done, in steps of about 10 ns, and may throw to end it
+   * @param memoryMeter receives the total bytes of the automaton and workspace before they grow
    */
-  public Regex(String pattern, String flags, LongConsumer workMeter) {
+  public Regex(String pattern, String flags, LongConsumer workMeter, LongConsumer memoryMeter) {
     workMeter.accept(200L * pattern.length());
     RegexParser parser = new RegexParser(pattern, flags);
     RegexNode root = parser.parsePattern();
@@ -27,9 +31,12 @@ public final class Regex {
     workMeter.accept(50L * program.getInstructionCount());
     groupCount = parser.getGroupCount();
     global = flags.contains("g");
-    dfa = new LazyDfa(program, workMeter);
+    LongConsumer growthMeter = addedBytes -> memoryMeter.accept(retainedBytes += addedBytes);
+    growthMeter.accept((long) INSTRUCTION_BYTES * program.getInstructionCount());
+    dfa = new LazyDfa(program, workMeter, growthMeter);
     backtracker =
-        new Backtracker(program, groupCount, findGreediness(root).orElse(true), workMeter);
+        new Backtracker(
+            program, groupCount, findGreediness(root).orElse(true), workMeter, growthMeter);
   }
 
   /** Returns the regular expression that is equivalent to a SIMILAR TO pattern. */

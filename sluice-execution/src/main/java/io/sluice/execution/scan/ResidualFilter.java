@@ -1,19 +1,21 @@
 package io.sluice.execution.scan;
 
 import io.sluice.columnar.Batch;
-import io.sluice.execution.expression.Evaluator;
+import io.sluice.execution.expression.SlicedPredicate;
 import io.sluice.storage.segment.RowFilter;
 import io.sluice.storage.segment.RowSelection;
 
 /** Evaluates a scan's filter expression, decoding only the columns that it references. */
 final class ResidualFilter implements RowFilter {
-  private final Evaluator evaluator;
+  private final SlicedPredicate predicate;
   private final int[] positions;
   private final Batch batch;
   private final ColumnDecoder decoder;
+  private boolean hasRejectedBlock;
 
-  ResidualFilter(Evaluator evaluator, int[] positions, int columnCount, ColumnDecoder decoder) {
-    this.evaluator = evaluator;
+  ResidualFilter(
+      SlicedPredicate predicate, int[] positions, int columnCount, ColumnDecoder decoder) {
+    this.predicate = predicate;
     this.positions = positions;
     this.batch = new Batch(columnCount);
     this.decoder = decoder;
@@ -26,6 +28,20 @@ final class ResidualFilter implements RowFilter {
       batch.setColumn(position, decoder.readColumn(position, selection));
     }
     int[] indexes = selection.getScratch();
-    selection.retainIndexes(indexes, evaluator.selectRows(batch, indexes));
+    int count = predicate.trySelectRows(batch, indexes);
+    hasRejectedBlock = count == SlicedPredicate.TOO_MANY_ROWS;
+    selection.retainIndexes(indexes, Math.max(0, count));
+  }
+
+  /** Returns the most rows that a block may have, a power of two. */
+  int getRowLimit() {
+    return predicate.getRowLimit();
+  }
+
+  /** Returns, once, whether a block was emptied because it must be repeated in smaller parts. */
+  boolean pollRejection() {
+    boolean wasRejected = hasRejectedBlock;
+    hasRejectedBlock = false;
+    return wasRejected;
   }
 }

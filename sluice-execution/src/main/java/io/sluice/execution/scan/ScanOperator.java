@@ -81,6 +81,7 @@ final class ScanOperator implements Operator {
     private final RowSelection blockRows = new RowSelection();
     private final RowSelection outputRows = new RowSelection();
     private @Nullable RowRun run;
+    private long decoderBytes;
     private int nextRow;
     private int endRow;
 
@@ -95,7 +96,8 @@ final class ScanOperator implements Operator {
       }
       ScanFilter topRows = context.getScanFilter(ScanFilter.getTopRowsId(node.scanId()));
       addPublishedFilter(node, topRows, topRows == null ? -1 : topRows.getColumnIndex());
-      this.residualFilter = factory.createResidualFilter(query, decoder);
+      this.memory = context.createMemoryAccount();
+      this.residualFilter = factory.createResidualFilter(query, decoder, memory);
       this.scan =
           factory.getTableScan(
               query,
@@ -103,7 +105,6 @@ final class ScanOperator implements Operator {
               topRows != null
                   && topRows.getPreferredOrder() == ScanFilter.PreferredOrder.DESCENDING);
       this.isDescending = scan.isDescending();
-      this.memory = context.createMemoryAccount();
       this.output = new Batch(node.outputColumnCount());
       this.cursor = scan.openCursor(context.getWaker());
     }
@@ -125,6 +126,10 @@ final class ScanOperator implements Operator {
         if (collectRows()) {
           decodeOutput();
           return OperatorStatus.HAS_OUTPUT;
+        }
+        if (getFilterRowLimit() < Batch.MAX_ROW_COUNT) {
+          // One block of a costly filter is enough work for a call.
+          break;
         }
       }
       return OperatorStatus.IN_PROGRESS;
@@ -166,15 +171,19 @@ final class ScanOperator implements Operator {
         return;
       }
       inputs.addScannedRows(endRow - nextRow);
-      long missingBytes = decoder.estimateBufferBytes(endRow - nextRow) - memory.getReservedBytes();
+      long missingBytes = decoder.estimateBufferBytes(endRow - nextRow) - decoderBytes;
       if (missingBytes > 0) {
         memory.reserve(missingBytes);
+        decoderBytes += missingBytes;
       }
     }
 
     private void filterNextBlock() {
       int firstRow = nextRow;
-      nextRow = Math.min(endRow, (firstRow | (decoder.getBatchRowLimit() - 1)) + 1);
+      nextRow =
+          Math.min(
+              endRow,
+              (firstRow | (Math.min(decoder.getBatchRowLimit(), getFilterRowLimit()) - 1)) + 1);
       for (int index = 0; index < publishedFilters.size(); index++) {
         if (publishedFilters.get(index).excludesRows(firstRow, nextRow - 1)) {
           return;
@@ -184,6 +193,13 @@ final class ScanOperator implements Operator {
       for (int index = 0; index < filters.size() && blockRows.getRowCount() > 0; index++) {
         filters.get(index).narrowSelection(blockRows);
       }
+      if (residualFilter != null && residualFilter.pollRejection()) {
+        nextRow = firstRow;
+      }
+    }
+
+    private int getFilterRowLimit() {
+      return residualFilter == null ? Batch.MAX_ROW_COUNT : residualFilter.getRowLimit();
     }
 
     /** Moves the block's rows to the output, and returns whether that is due to be emitted. */

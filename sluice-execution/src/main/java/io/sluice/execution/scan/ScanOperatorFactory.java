@@ -2,6 +2,7 @@ package io.sluice.execution.scan;
 
 import io.sluice.execution.expression.CompiledExpression;
 import io.sluice.execution.expression.ExpressionCompiler;
+import io.sluice.execution.expression.SlicedPredicate;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorFactory;
@@ -9,6 +10,7 @@ import io.sluice.execution.operator.QueryContext;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.PlanNode;
+import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.storage.scan.ScanConditions;
 import io.sluice.storage.scan.TableScan;
 import org.jspecify.annotations.Nullable;
@@ -60,10 +62,14 @@ public final class ScanOperatorFactory implements OperatorFactory {
                 query.getTaskGroup()));
   }
 
-  @Nullable ResidualFilter createResidualFilter(QueryContext query, ColumnDecoder decoder) {
+  @Nullable ResidualFilter createResidualFilter(
+      QueryContext query, ColumnDecoder decoder, MemoryAccount memory) {
     return residualFilter == null
         ? null
         : new ResidualFilter(
-            residualFilter.createEvaluator(query), residualColumns, scan.columns().size(), decoder);
+            new SlicedPredicate(residualFilter, query, memory::reserve),
+            residualColumns,
+            scan.columns().size(),
+            decoder);
   }
 }

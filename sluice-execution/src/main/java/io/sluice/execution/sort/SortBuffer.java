@@ -80,6 +80,13 @@ final class SortBuffer {
     return reader.output();
   }
 
+  /** Leaves the last batch unchanged for its consumer, also after {@link #close}. */
+  void detachOutput() {
+    if (reader != null) {
+      reader = new Reader(reader.sorter(), reader.rows(), store.createOutputBatch());
+    }
+  }
+
   private int getOutputRowCount() {
     return (int) Math.min(store.getRowCount(), limit);
   }

@@ -25,6 +25,11 @@ public final class SortFactory implements OperatorFactory {
             : null;
   }
 
+  /** Creates a sort without a limit, for an operator that drives it itself. */
+  public static Operator createSort(SortOrder order, OperatorContext context) {
+    return new SortOperator(order, RowLimit.UNLIMITED, null, context);
+  }
+
   @Override
   public Operator createOperator(OperatorContext context) {
     long limit = rowLimit.evaluateEnd(context.getQuery());

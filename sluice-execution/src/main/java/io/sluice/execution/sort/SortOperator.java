@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Rows collect in a buffer, which is drained in sorted order in three cases: into a new buffer
  * when it has far more rows than the limit, into a run on disk when memory is short, and to the
- * output at the end of an input that was never spilled.
+ * output at the end of an input that was never spilled. If memory becomes short during that output,
+ * even with a blocked consumer, the remaining rows go to disk.
  */
 final class SortOperator implements Operator {
   /** The least number of rows beyond the limit for which a compaction is worth its fixed cost. */
@@ -59,6 +60,7 @@ final class SortOperator implements Operator {
     if (remainingRowCount == 0) {
       return OperatorStatus.FINISHED;
     }
+    spillRemainingRowsIfRequested();
     return switch (state) {
       case READING -> chooseNextState();
       case COMPACTING, SPILLING, EMITTING -> drainBuffer(Objects.requireNonNull(drainedBuffer));
@@ -68,6 +70,16 @@ final class SortOperator implements Operator {
         yield status == OperatorStatus.HAS_OUTPUT ? emitBatch(spilledRuns.getOutput()) : status;
       }
     };
+  }
+
+  @Override
+  public boolean advanceIdleSpill() {
+    spillRemainingRowsIfRequested();
+    if (state != State.SPILLING || !inputFinished || !Objects.requireNonNull(runs).isWritable()) {
+      return false;
+    }
+    drainBuffer(Objects.requireNonNull(drainedBuffer));
+    return true;
   }
 
   @Override
@@ -135,16 +147,30 @@ final class SortOperator implements Operator {
       return OperatorStatus.NEEDS_INPUT;
     }
     if (state == State.SPILLING) {
-      if (runs == null) {
-        runs = new SpilledRuns(order, context);
-      }
-      runs.startRun();
-    } else {
+      startRun();
+    } else if (state == State.COMPACTING) {
       buffer.getMemory().markUnspillable();
     }
     drainedBuffer = buffer;
     buffer = null;
     return OperatorStatus.IN_PROGRESS;
+  }
+
+  private void startRun() {
+    if (runs == null) {
+      runs = new SpilledRuns(order, context);
+    }
+    runs.startRun();
+  }
+
+  /** Makes the rows that have not been emitted the only run of a merge. */
+  private void spillRemainingRowsIfRequested() {
+    if (state == State.EMITTING
+        && Objects.requireNonNull(drainedBuffer).getMemory().isSpillRequested()) {
+      drainedBuffer.detachOutput();
+      startRun();
+      state = State.SPILLING;
+    }
   }
 
   private OperatorStatus drainBuffer(SortBuffer source) {

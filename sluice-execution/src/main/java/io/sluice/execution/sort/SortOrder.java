@@ -35,6 +35,10 @@ public final class SortOrder {
     return types;
   }
 
+  public List<SortKey> listKeys() {
+    return List.of(keys);
+  }
+
   SortWord[] getWords() {
     return words;
   }

@@ -32,11 +32,17 @@ public final class SpillFile implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SpillFile.class);
   private static final long MAX_PENDING_BYTES = 256 << 10;
 
+  /** A {@link SpillBlock} and its entry in the list of a run. */
+  private static final int INDEX_BYTES_PER_BLOCK = 32;
+
   private final SpillContext context;
   private final Waker writerWaker;
 
   @GuardedBy("this")
   private final MemoryAccount pendingMemory;
+
+  @GuardedBy("this")
+  private final MemoryAccount indexMemory;
 
   @GuardedBy("this")
   private final ArrayDeque<byte[]> pendingBlocks = new ArrayDeque<>();
@@ -65,6 +71,7 @@ public final class SpillFile implements AutoCloseable {
     this.context = context;
     this.writerWaker = writerWaker;
     this.pendingMemory = context.createAccount();
+    this.indexMemory = context.createAccount();
   }
 
   /** Creates an empty run of batches with columns of {@code types}. */
@@ -85,6 +92,7 @@ public final class SpillFile implements AutoCloseable {
         return;
       }
       closed = true;
+      indexMemory.releaseAll();
       waiters.clear();
       if (writing || appendedBytes == 0) {
         return;
@@ -105,6 +113,7 @@ public final class SpillFile implements AutoCloseable {
     SpillBlock block;
     synchronized (this) {
       checkUsable();
+      indexMemory.reserve(INDEX_BYTES_PER_BLOCK);
       pendingMemory.reserve(byteCount);
       try {
         context.reserveSpace(byteCount);

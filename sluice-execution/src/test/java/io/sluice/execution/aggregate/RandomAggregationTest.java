@@ -96,9 +96,10 @@ final class RandomAggregationTest {
                 createCall("sum", DECIMAL, true, true),
                 createCall("avg", DOUBLE, false, false),
                 createCall("max", TEXT, false, true)));
+    calls.add(createCall("percentile_disc", INTEGER, false, false));
+    calls.add(createCall("mode", TEXT, false, true));
     if (keyColumnCount > 0) {
       calls.add(createCall("string_agg", TEXT, true, false));
-      calls.add(createCall("percentile_disc", INTEGER, false, false));
     }
     AggregationRunner runner =
         new AggregationRunner(TYPES, keyIndexes, calls)

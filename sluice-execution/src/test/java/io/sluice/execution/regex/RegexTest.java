@@ -24,7 +24,7 @@ class RegexTest {
           (random.nextInt(8) == 0 ? "^" : "")
               + createPattern(random, 2)
               + (random.nextInt(8) == 0 ? "$" : "");
-      Regex regex = new Regex(pattern, "", _ -> {});
+      Regex regex = new Regex(pattern, "", _ -> {}, _ -> {});
       var reference =
           com.google.re2j.Pattern.compile(pattern, com.google.re2j.Pattern.LONGEST_MATCH);
       for (int textIndex = 0; textIndex < 10; textIndex++) {
@@ -45,14 +45,14 @@ class RegexTest {
   @Test
   void worksInProportionToTheText() {
     AtomicLong stepCount = new AtomicLong();
-    Regex regex = new Regex("(a*)*(a|aa)+b|a$", "", stepCount::addAndGet);
+    Regex regex = new Regex("(a*)*(a|aa)+b|a$", "", stepCount::addAndGet, _ -> {});
     assertThat(listMatches(regex, "a".repeat(100_000))).containsExactly("a");
     assertThat(stepCount.get()).isLessThan(100 * 100_000);
   }
 
   @Test
   void staysCorrectWhenTheStateCacheOverflows() {
-    Regex regex = new Regex("a[ab]{12}$", "", _ -> {});
+    Regex regex = new Regex("a[ab]{12}$", "", _ -> {}, _ -> {});
     Random random = new Random(2);
     for (int index = 0; index < 200; index++) {
       String text =
@@ -67,7 +67,7 @@ class RegexTest {
 
   @Test
   void refusesAPatternThatExpandsTooFar() {
-    assertThatThrownBy(() -> new Regex("((a{200}){200}){200}", "", _ -> {}))
+    assertThatThrownBy(() -> new Regex("((a{200}){200}){200}", "", _ -> {}, _ -> {}))
         .isInstanceOf(QueryException.class)
         .hasMessageContaining("max_size");
   }

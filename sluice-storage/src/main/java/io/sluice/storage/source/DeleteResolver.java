@@ -6,6 +6,7 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.storage.parquet.ColumnCursor;
 import io.sluice.storage.parquet.ColumnReader;
 import io.sluice.storage.parquet.ParquetFile;
@@ -13,6 +14,7 @@ import io.sluice.storage.parquet.ParquetFooter;
 import io.sluice.storage.parquet.RowGroup;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ReadableObject;
+import io.sluice.storage.store.ScopedBudget;
 import io.sluice.storage.store.StoredObject;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
@@ -32,14 +34,25 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
  * Finds the rows that Iceberg delete files remove from the data files of one source set. A delete
- * file that applies to several of them is read once. Calls block.
+ * file that applies to several of them is read once. Calls block. What it reads is reserved from
+ * the node's pool until it is closed, and SQLSTATE 53200 reports delete files that do not fit.
  */
-final class DeleteResolver {
+final class DeleteResolver implements MemoryBudget, AutoCloseable {
+  /** A position in a compressed bitmap, with its share of the containers. */
+  private static final int POSITION_BYTES = 4;
+
+  /** A hash table entry with its list, or with an empty bitmap. */
+  private static final int ENTRY_BYTES = 160;
+
+  /** A boxed value, apart from the bytes of a string. */
+  private static final int VALUE_BYTES = 40;
+
   /** A deletion vector has a length and a magic number before its bitmap, and a CRC after it. */
   private static final int VECTOR_HEADER_BYTES = 2 * Integer.BYTES;
 
   private final FileBinder binder;
   private final FooterCache footers;
+  private final MemoryAccount memory;
   private final Map<StoredObject, Map<Value, Roaring64NavigableMap>> positionsByFile =
       new HashMap<>();
   private final Map<StoredObject, Set<List<Value>>> keysByFile = new HashMap<>();
@@ -47,6 +60,22 @@ final class DeleteResolver {
   DeleteResolver(FileBinder binder, FooterCache footers) {
     this.binder = binder;
     this.footers = footers;
+    this.memory = footers.getPool().createQueryMemory().createAccount();
+  }
+
+  @Override
+  public void reserve(long bytes) {
+    memory.reserve(bytes);
+  }
+
+  @Override
+  public void release(long bytes) {
+    memory.release(bytes);
+  }
+
+  @Override
+  public void close() {
+    memory.releaseAll();
   }
 
   /** Returns the deleted rows of each row group of {@code slice}. */
@@ -83,6 +112,7 @@ final class DeleteResolver {
           columns.stream().map(column -> bindings[column]).toList(),
           key -> {
             if (keySets.stream().anyMatch(keys -> keys.contains(key))) {
+              reserve(POSITION_BYTES);
               positions.addLong(position[0]);
             }
             position[0]++;
@@ -113,6 +143,8 @@ final class DeleteResolver {
   }
 
   private Roaring64NavigableMap readVector(FileOverlay.DeletionVector vector) {
+    // The blob, its bitmap, and the union with the other deletes.
+    reserve(3L * vector.length());
     byte[] blob = new byte[vector.length()];
     try (ReadableObject input = footers.getStore().openObject(vector.object())) {
       input.readFully(vector.offset(), blob, 0, blob.length);
@@ -145,10 +177,13 @@ final class DeleteResolver {
         object,
         footer.rowGroups(),
         requireStored(object, List.of(byName.bindColumns(object, footer, FileOverlay.NONE))),
-        row ->
-            positions
-                .computeIfAbsent(row.getFirst(), _ -> new Roaring64NavigableMap())
-                .addLong(row.getLast().toLong()));
+        row -> {
+          boolean isNewFile = !positions.containsKey(row.getFirst());
+          reserve(2 * POSITION_BYTES + (isNewFile ? estimateEntryBytes(row) : 0));
+          positions
+              .computeIfAbsent(row.getFirst(), _ -> new Roaring64NavigableMap())
+              .addLong(row.getLast().toLong());
+        });
     return positions;
   }
 
@@ -160,8 +195,19 @@ final class DeleteResolver {
         object,
         footer.rowGroups(),
         requireStored(object, columns.stream().map(column -> bindings[column]).toList()),
-        keys::add);
+        key -> {
+          reserve(estimateEntryBytes(key));
+          keys.add(key);
+        });
     return keys;
+  }
+
+  private static long estimateEntryBytes(List<Value> row) {
+    long byteCount = ENTRY_BYTES;
+    for (Value value : row) {
+      byteCount += VALUE_BYTES + (value instanceof Value.Bytes ? value.toBytes().length : 0);
+    }
+    return byteCount;
   }
 
   private static List<ColumnBinding> requireStored(
@@ -179,11 +225,10 @@ final class DeleteResolver {
       List<RowGroup> rowGroups,
       List<ColumnBinding> bindings,
       Consumer<List<Value>> consumer) {
-    try (ParquetFile file = new ParquetFile(object, footers.getStore().openObject(object))) {
+    try (ParquetFile file = new ParquetFile(object, footers.getStore().openObject(object));
+        ScopedBudget readerBudget = new ScopedBudget(this)) {
       List<ColumnReader> readers =
-          bindings.stream()
-              .map(binding -> binding.createReader(file, MemoryBudget.UNLIMITED))
-              .toList();
+          bindings.stream().map(binding -> binding.createReader(file, readerBudget)).toList();
       for (RowGroup rowGroup : rowGroups) {
         readers.forEach(reader -> reader.openRowGroup(rowGroup));
         for (int remaining = rowGroup.rowCount();

@@ -21,11 +21,13 @@ public final class FooterCache {
   private static final int CAPACITY_DIVISOR = 16;
 
   private final ObjectStore store;
+  private final MemoryPool pool;
   private final CacheMemory memory;
   private final Cache<StoredObject, ParquetFooter> footers;
 
   public FooterCache(ObjectStore store, MemoryPool pool) {
     this.store = store;
+    this.pool = pool;
     this.footers =
         Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -38,6 +40,10 @@ public final class FooterCache {
 
   public ObjectStore getStore() {
     return store;
+  }
+
+  MemoryPool getPool() {
+    return pool;
   }
 
   /** Returns the footer of {@code object}, blocking while it is read. */

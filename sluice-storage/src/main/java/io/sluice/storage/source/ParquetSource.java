@@ -58,18 +58,18 @@ final class ParquetSource implements SourceData {
                 .gather(Gatherers.mapConcurrent(CONCURRENT_FOOTER_READS, reader))
                 .toList()
             : slices.stream().map(reader).toList();
-    DeleteResolver deletes = null;
-    for (int position = 0; position < slices.size(); position++) {
-      FileSlice slice = slices.get(position);
-      ParquetFooter footer = sliceFooters.get(position);
-      BoundFile file =
-          new BoundFile(slice, binder.bindColumns(slice.object(), footer, slice.overlay()));
-      List<BitSet> deletedRows = List.of();
-      if (!slice.overlay().deletes().isEmpty()) {
-        deletes = deletes == null ? new DeleteResolver(binder, footers) : deletes;
-        deletedRows = deletes.findDeletedRows(slice, footer, file.bindings());
+    try (DeleteResolver deletes = new DeleteResolver(binder, footers)) {
+      for (int position = 0; position < slices.size(); position++) {
+        FileSlice slice = slices.get(position);
+        ParquetFooter footer = sliceFooters.get(position);
+        BoundFile file =
+            new BoundFile(slice, binder.bindColumns(slice.object(), footer, slice.overlay()));
+        List<BitSet> deletedRows =
+            slice.overlay().deletes().isEmpty()
+                ? List.of()
+                : deletes.findDeletedRows(slice, footer, file.bindings());
+        addRowGroups(file, footer, deletedRows);
       }
-      addRowGroups(file, footer, deletedRows);
     }
     this.index =
         new RowGroupIndex(

@@ -1,0 +1,110 @@
+package io.sluice.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.memory.MemoryAccount;
+import io.sluice.runtime.memory.MemoryPool;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs queries whose groups, values or batches exceed a small pool. */
+class MemoryCapTest {
+  private static final long POOL_BYTES = 16 << 20;
+
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(1).setResources(POOL_BYTES, 1, 64 << 10).startNodes(1, 0);
+
+  @AfterEach
+  void assertNothingLeaks() {
+    cluster.assertReleasedWithin(Duration.ofSeconds(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT percentile_cont(ARRAY[0, 0.37, 1]) WITHIN GROUP (ORDER BY n * 7919 % 1000003 DESC), count(*) FROM numbers",
+        "SELECT n % 3 = 0, mode() WITHIN GROUP (ORDER BY (n::bigint * n % 1009)::text), sum(n) FROM numbers GROUP BY 1",
+        "SELECT mode() WITHIN GROUP (ORDER BY least(n, 1000000)), mode() WITHIN GROUP (ORDER BY n) FILTER (WHERE n < 0) FROM numbers",
+        """
+        SELECT n % 50021, string_agg(DISTINCT (n % 7)::text, ','), json_agg(n ORDER BY n DESC), array_agg(n)
+        FROM numbers WHERE n < 200000 GROUP BY 1\
+        """
+      })
+  void holisticAggregatesSpill(String sql) {
+    assertSameResultWithoutCap(
+        "WITH numbers AS (SELECT n::bigint FROM generate_series(1, 1100000) AS s (n)) " + sql);
+  }
+
+  @Test
+  void collectionThatExceedsThePoolFailsExplicitly() {
+    RecordedQuery query =
+        cluster.runQuery("SELECT length(string_agg(repeat(label, 50), ',')) FROM events", 0);
+    assertThat(query.getError().getSqlState()).isEqualTo(SqlState.OUT_OF_MEMORY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(length(repeat(event_id::text, 4000))) / 4000 FROM events",
+        "SELECT sum(length(event_id::text)) FROM events WHERE repeat(event_id::text, 4000) || label LIKE '%number%'",
+        """
+        SELECT sum(length(event_id::text)) FROM (SELECT event_id, count(*) AS n FROM events GROUP BY 1) AS g
+        WHERE length(repeat(event_id::text, 4000)) > n\
+        """,
+        """
+        SELECT sum(length(a.event_id::text)) FROM events a JOIN events b
+        ON a.event_id = b.event_id AND length(repeat(a.event_id::text, 4000)) > b.amount\
+        """,
+        """
+        SELECT sum(length(a.event_id::text)) FROM events a JOIN (VALUES (-1), (4000), (0)) AS b (n)
+        ON length(repeat(a.event_id::text, b.n)) > 0\
+        """
+      })
+  void wideValuesAreEvaluatedInSlices(String sql) {
+    assertThat(cluster.runQuery(sql, 0).getRows()).containsExactly("88890");
+  }
+
+  @Test
+  void costlyRowsAreEvaluatedInSlices() {
+    RecordedQuery query =
+        cluster.runQuery(
+            "SELECT count(*) FROM events WHERE event_id < 3000"
+                + " AND repeat('b', 400) || event_id::text LIKE '%' || repeat('a_', 2000) || '%'",
+            0);
+    assertThat(query.getRows()).containsExactly("0");
+  }
+
+  @Test
+  void sortSpillsWhileItsClientIsStalled() {
+    String sql =
+        "SELECT n * 7 % 150001, repeat('x', 10) FROM generate_series(1, 150000) AS s (n) ORDER BY 1";
+    RecordedQuery expected = cluster.runQuery(sql, 0);
+    RecordedQuery stalled = cluster.startQuery(sql, 0);
+    stalled.setReading(false);
+    cluster.getSimulation().runFor(Duration.ofSeconds(5));
+    MemoryPool pool = cluster.getProcess("c0").pool();
+    long stalledBytes = pool.getQueryBytes();
+
+    MemoryAccount competitor = pool.createQueryMemory().createAccount();
+    assertThat(competitor.tryReserve(POOL_BYTES / 2)).isFalse();
+    cluster.getSimulation().runFor(Duration.ofSeconds(5));
+    assertThat(pool.getQueryBytes()).isLessThan(stalledBytes - (2 << 20));
+
+    stalled.setReading(true);
+    cluster.runUntil(stalled::hasEnded);
+    assertThat(stalled.getRows()).isEqualTo(expected.getRows());
+  }
+
+  private void assertSameResultWithoutCap(String sql) {
+    RecordedQuery expected =
+        new SimulatedCluster(0)
+            .setResources(1L << 30, 1, 1 << 20)
+            .startNodes(1, 0)
+            .runQuery(sql, 0);
+    assertThat(cluster.runQuery(sql, 0).getChecksum()).isEqualTo(expected.getChecksum());
+  }
+}
