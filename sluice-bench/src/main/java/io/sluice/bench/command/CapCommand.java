@@ -1,12 +1,5 @@
 package io.sluice.bench.command;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
-import java.io.StringReader;
-import java.io.Writer;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Properties;
 import io.sluice.bench.client.Credentials;
 import io.sluice.bench.client.QueryClient;
 import io.sluice.bench.client.StalledQuery;
@@ -21,16 +14,23 @@ import io.sluice.bench.workload.Workload;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.server.launcher.NodeProcess;
 import java.io.IOException;
+import java.io.StringReader;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -45,7 +45,8 @@ final class CapCommand implements Callable<Integer> {
   private static final String ORDERED = "ordered";
   private static final double MEBIBYTE = 1 << 20;
 
-  private record CheckedQuery(String name, String sql, Function<QueryResult, @Nullable String> findDifference) {}
+  private record CheckedQuery(
+      String name, String sql, Function<QueryResult, @Nullable String> findDifference) {}
 
   @Mixin final TargetOptions options = new TargetOptions();
   @Mixin final LocalClusterOptions cluster = new LocalClusterOptions();
@@ -69,7 +70,8 @@ final class CapCommand implements Callable<Integer> {
 
   @Option(
       names = "--digests",
-      description = "File of the digests of answers that matched DuckDB's. Later runs on the same rows use it instead of DuckDB.")
+      description =
+          "File of the digests of answers that matched DuckDB's. Later runs on the same rows use it instead of DuckDB.")
   @Nullable Path digestFile;
 
   private final Properties digests = new Properties();
@@ -120,10 +122,12 @@ final class CapCommand implements Callable<Integer> {
     return queries;
   }
 
-  private Function<QueryResult, @Nullable String> createCheck(DuckDb database, String sql) throws SQLException {
+  private Function<QueryResult, @Nullable String> createCheck(DuckDb database, String sql)
+      throws SQLException {
     String digest = digests.getProperty(sql);
     if (digest != null) {
-      return result -> formatDigest(result, digest.startsWith(ORDERED)).equals(digest) ? null : "digest";
+      return result ->
+          formatDigest(result, digest.startsWith(ORDERED)).equals(digest) ? null : "digest";
     }
     ExpectedResult expected = new Oracle(database).computeExpected(sql, MAX_RETAINED_BYTES);
     return result -> {
@@ -154,8 +158,7 @@ final class CapCommand implements Callable<Integer> {
                       CompletableFuture.runAsync(
                           () ->
                               outcomes.recordOutcome(
-                                  () -> executeQuery(target, query.sql()),
-                                  query.findDifference()),
+                                  () -> executeQuery(target, query.sql()), query.findDifference()),
                           clients))
                   .toArray(CompletableFuture[]::new)));
       System.out.printf(
