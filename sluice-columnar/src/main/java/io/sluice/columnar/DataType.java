@@ -71,10 +71,17 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
 
   /**
    * Returns whether two values are equal exactly when their representations are. This is false for
-   * floating point (-0.0, NaN) and intervals (1 day, 24 hours).
+   * floating point (-0.0, NaN), intervals (1 day, 24 hours), jsonb (1, 1.0) and arrays of those.
    */
   public boolean hasBitwiseEquality() {
-    return !isFloatingPoint() && kind != TypeKind.INTERVAL;
+    return element != null
+        ? element.hasBitwiseEquality()
+        : !isFloatingPoint() && kind != TypeKind.INTERVAL && kind != TypeKind.JSONB;
+  }
+
+  /** Returns whether values are byte strings whose order is not that of their bytes. */
+  public boolean hasStructuralOrder() {
+    return kind == TypeKind.ARRAY || kind == TypeKind.JSONB;
   }
 
   /** Returns PostgreSQL's name of the type. */

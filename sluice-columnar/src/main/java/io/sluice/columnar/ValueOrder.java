@@ -1,5 +1,6 @@
 package io.sluice.columnar;
 
+import io.sluice.columnar.text.JsonbOrder;
 import java.util.Arrays;
 
 /**
@@ -95,9 +96,12 @@ public final class ValueOrder {
       byte[] right,
       int rightStart,
       int rightEnd) {
+    if (!type.hasStructuralOrder()) {
+      return Arrays.compareUnsigned(left, leftStart, leftEnd, right, rightStart, rightEnd);
+    }
     return type.kind() == TypeKind.ARRAY
         ? compareArrays(type.getElementType(), left, leftStart, right, rightStart)
-        : Arrays.compareUnsigned(left, leftStart, leftEnd, right, rightStart, rightEnd);
+        : JsonbOrder.compareDocuments(left, leftStart, leftEnd, right, rightStart, rightEnd);
   }
 
   private static int compareArrays(

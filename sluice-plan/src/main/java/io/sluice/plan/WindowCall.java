@@ -24,7 +24,11 @@ public record WindowCall(
         name,
         arguments.stream().map(mapper).toList(),
         filter == null ? null : (Expression.ColumnReference) mapper.apply(filter),
-        new Frame(frame.unit(), mapBound(frame.start(), mapper), mapBound(frame.end(), mapper)),
+        new Frame(
+            frame.unit(),
+            mapBound(frame.start(), mapper),
+            mapBound(frame.end(), mapper),
+            frame.exclusion()),
         type);
   }
 
@@ -35,13 +39,21 @@ public record WindowCall(
   }
 
   /** The rows of the partition that the function sees for each row. */
-  public record Frame(FrameUnit unit, FrameBound start, FrameBound end) {
+  public record Frame(FrameUnit unit, FrameBound start, FrameBound end, Exclusion exclusion) {
     /** RANGE BETWEEN UNBOUNDED PRECEDING AND CURRENT ROW. */
     public static final Frame DEFAULT =
         new Frame(
             FrameUnit.RANGE,
             new FrameBound(BoundKind.UNBOUNDED_PRECEDING, null),
             new FrameBound(BoundKind.CURRENT_ROW, null));
+
+    public Frame(FrameUnit unit, FrameBound start, FrameBound end) {
+      this(unit, start, end, Exclusion.NO_OTHERS);
+    }
+
+    public boolean excludesPeers() {
+      return exclusion == Exclusion.GROUP || exclusion == Exclusion.TIES;
+    }
   }
 
   /**
@@ -52,6 +64,14 @@ public record WindowCall(
    *     type or in a type that differs only in integer width or decimal precision
    */
   public record FrameBound(BoundKind kind, @Nullable Expression offset) {}
+
+  /** The rows that EXCLUDE removes from a frame. TIES are the peers of the current row. */
+  public enum Exclusion {
+    NO_OTHERS,
+    CURRENT_ROW,
+    GROUP,
+    TIES
+  }
 
   public enum FrameUnit {
     ROWS,

@@ -21,6 +21,8 @@ import io.sluice.sql.catalog.VisibleCatalog;
 import io.sluice.sql.logical.BoundQuery;
 import io.sluice.sql.parser.SqlParsing;
 import io.sluice.storage.catalog.CatalogSnapshot;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -131,7 +133,10 @@ public final class StatementPlanner<P> {
    */
   public List<Batch> listCatalogRows(String qualifiedName, PlanRequest request) {
     CatalogRows rows =
-        new CatalogRows(createCatalog(request.session(), request.snapshot()), request.session());
+        new CatalogRows(
+            createCatalog(request.session(), request.snapshot()),
+            request.session(),
+            Instant.EPOCH.plus(request.nowMicros(), ChronoUnit.MICROS));
     return VirtualTables.createBatches(qualifiedName, rows.listRows(qualifiedName));
   }
 

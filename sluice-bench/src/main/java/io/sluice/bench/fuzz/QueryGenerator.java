@@ -370,7 +370,9 @@ final class QueryGenerator {
 
   private String createLimit() {
     return " LIMIT "
-        + choices.drawLiteral(0, 50)
+        + choices
+            .chooseText("%s", "%s", "%s", "(SELECT %s)")
+            .replace("%s", Integer.toString(choices.drawLiteral(0, 50)))
         + (choices.drawChance(30) ? " OFFSET " + choices.drawLiteral(0, 20) : "");
   }
 

@@ -106,8 +106,7 @@ class SecureClusterTest {
               .formatted(queryValues(owner, "SELECT pg_backend_pid()").getFirst());
       FutureTask<String> outcome = startEndlessQuery(owner);
       String queryId = waitUntilRunning(observer);
-      // The function only confirms that its request was sent.
-      queryValues(otherTenant, cancelSql);
+      assertThat(queryValues(otherTenant, cancelSql)).containsExactly("f");
       assertThat(deleteQuery("second", queryId)).isEqualTo(404);
       // Status 200 shows that the query outlasted the other tenant's requests on the same link.
       assertThat(deleteQuery("first", queryId)).isEqualTo(200);
@@ -115,7 +114,7 @@ class SecureClusterTest {
 
       outcome = startEndlessQuery(owner);
       String secondQueryId = waitUntilRunning(observer);
-      queryValues(sameTenant, cancelSql);
+      assertThat(queryValues(sameTenant, cancelSql)).containsExactly("t");
       assertThat(outcome.get()).isEqualTo("57014");
 
       owner.createStatement().execute("SET statement_timeout = 100");

@@ -4,6 +4,7 @@ import io.sluice.cluster.api.QueryRequest;
 import io.sluice.cluster.placement.PrunedQuery;
 import io.sluice.cluster.protocol.ResultDefinition;
 import io.sluice.columnar.Value;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -20,4 +21,11 @@ record PreparedQuery(
     List<Value> parameters,
     String tenant,
     Map<String, List<byte[]>> virtualRows,
-    boolean isAnalyzed) {}
+    boolean isAnalyzed) {
+  /** Returns this {@code pg_cancel_backend} statement with its result, the last parameter. */
+  PreparedQuery withSignalOutcome(boolean wasApplied) {
+    List<Value> values = new ArrayList<>(parameters);
+    values.set(values.size() - 1, Value.fromBoolean(wasApplied));
+    return new PreparedQuery(request, pruned, values, tenant, virtualRows, isAnalyzed);
+  }
+}

@@ -194,17 +194,30 @@ final class QueryExecution implements QueryHandle {
     boolean returnsRows = statement.explainMode() == ExplainMode.NONE;
     listener.onSchema(
         returnsRows ? query.pruned().statement().getColumns() : PlannedStatement.EXPLAIN_COLUMNS);
-    if (returnsRows || isAnalyzed) {
-      BackendSignal signal = statement.signal();
-      if (signal != null) {
-        Signal.Kind kind =
-            signal.terminate() ? Signal.Kind.TERMINATE_BACKEND : Signal.Kind.CANCEL_BACKEND;
-        signals.routeSignal(new Signal(kind, signal.processId(), request.session().tenant(), null));
-      }
-      supervisor = new AttemptSupervisor(context, this, record, query);
-      supervisor.beginAttempt();
+    BackendSignal signal = statement.signal();
+    if (signal != null) {
+      sendSignal(signal, query);
+    } else if (returnsRows || isAnalyzed) {
+      startAttempts(query);
     } else {
       completeWithLines(ExplainReport.describePlan(context, query));
+    }
+  }
+
+  private void sendSignal(BackendSignal signal, PreparedQuery query) {
+    Signal.Kind kind =
+        signal.terminate() ? Signal.Kind.TERMINATE_BACKEND : Signal.Kind.CANCEL_BACKEND;
+    var _ =
+        signals
+            .routeSignal(new Signal(kind, signal.processId(), request.session().tenant(), null))
+            .thenAccept(wasApplied ->
+                mailbox.submitAction(() -> startAttempts(query.withSignalOutcome(wasApplied))));
+  }
+
+  private void startAttempts(PreparedQuery query) {
+    if (!hasEnded) {
+      supervisor = new AttemptSupervisor(context, this, record, query);
+      supervisor.beginAttempt();
     }
   }
 

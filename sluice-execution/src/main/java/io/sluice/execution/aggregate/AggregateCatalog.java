@@ -224,7 +224,7 @@ public final class AggregateCatalog {
   }
 
   private static boolean isOrderable(DataType type) {
-    return type.kind() != TypeKind.JSON && type.kind() != TypeKind.JSONB;
+    return type.kind() != TypeKind.JSON;
   }
 
   private static boolean convertsToDouble(DataType type) {

@@ -124,8 +124,8 @@ final class BytesExtremumAccumulator extends ResultStateAccumulator {
   private boolean computeKeys(BytesVector strings, int[] indexes, int count, long[] target) {
     byte[] data = strings.getData();
     int[] offsets = strings.getOffsets();
-    // Arrays do not order like their bytes, so they all get the same prefix.
-    boolean hasPrefixes = type.kind() != TypeKind.ARRAY;
+    // Arrays and jsonb do not order like their bytes, so they all get the same prefix.
+    boolean hasPrefixes = !type.hasStructuralOrder();
     long prefixBits = 0;
     for (int index = 0; index < count; index++) {
       int start = offsets[indexes[index]];

@@ -1,7 +1,6 @@
 package io.sluice.execution.function;
 
 import io.sluice.columnar.DataType;
-import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.text.JsonTree;
 import io.sluice.columnar.text.TextParser;
@@ -10,7 +9,6 @@ import io.sluice.runtime.error.SqlState;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.ZoneOffset;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The conversions between types. */
@@ -100,27 +98,9 @@ final class Casts {
   }
 
   private static @Nullable Implementation findArrayCast(DataType source, DataType target) {
-    DataType sourceElement = source.getElementType();
-    DataType targetElement = target.getElementType();
-    Implementation elementCast = findCast(sourceElement, targetElement);
-    if (!(elementCast instanceof Implementation.Scalar scalar)) {
-      return elementCast;
-    }
-    return createRowCast(row -> {
-      FlatVector elements = row.getElements(0);
-      Invocation call =
-          new Invocation(
-              List.of(sourceElement),
-              new boolean[1],
-              true,
-              targetElement,
-              targetElement.createVector(),
-              row.getCall().getZone(),
-              CallBudget.NESTED);
-      call.startBatch(elements.getRowCount());
-      call.setArgument(0, elements);
-      row.returnArray(
-          elements.getRowCount() == 0 ? elements : scalar.kernelFactory().get().computeRows(call));
-    });
+    Implementation elementCast = findCast(source.getElementType(), target.getElementType());
+    return elementCast instanceof Implementation.Scalar scalar
+        ? createRowCast(row -> row.returnElementResults(scalar.kernelFactory().get()))
+        : elementCast;
   }
 }

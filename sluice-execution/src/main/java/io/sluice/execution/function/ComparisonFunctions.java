@@ -3,11 +3,9 @@ package io.sluice.execution.function;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
-import io.sluice.columnar.Intervals;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.ValueOrder;
-import io.sluice.columnar.time.Dates;
 import io.sluice.plan.FunctionNames;
 import java.util.Arrays;
 import java.util.Set;
@@ -49,11 +47,6 @@ final class ComparisonFunctions {
     registry.addNonStrictFunction(
         "num_nonnulls(any...) int4",
         row -> row.returnLong(row.getArgumentCount() - countNulls(row)));
-    registry.addKernel("normalize_key(float8) float8", () -> ComparisonFunctions::normalizeDoubles);
-    registry.addKernel("normalize_key(float4) float4", () -> ComparisonFunctions::normalizeDoubles);
-    registry.addRowFunction(
-        "normalize_key(interval) interval", ComparisonFunctions::normalizeInterval);
-    registry.addOverload("normalize_key(T) T", null, new Implementation.Identity());
   }
 
   private static void addSpeculable(
@@ -194,29 +187,5 @@ final class ComparisonFunctions {
 
   private static long countNulls(Row row) {
     return IntStream.range(0, row.getArgumentCount()).filter(row::isNull).count();
-  }
-
-  private static FlatVector normalizeDoubles(Invocation call) {
-    Int64Vector result = call.startInt64Result();
-    long[] source = call.getLongs(0);
-    long[] target = result.getValues();
-    for (int row = 0, count = call.getRowCount(); row < count; row++) {
-      target[row] = Double.doubleToLongBits(Double.longBitsToDouble(source[row]) + 0.0);
-    }
-    return result;
-  }
-
-  /** Represents a span as days and a time of the same sign, which is how timestamps differ. */
-  private static void normalizeInterval(Row row) {
-    long days = Intervals.getSpanDays(row.getHighWord(0), row.getLowWord(0));
-    long micros = Intervals.getSpanMicros(row.getLowWord(0));
-    if (days < 0 && micros > 0) {
-      days++;
-      micros -= Dates.MICROS_PER_DAY;
-    }
-    long months = days == (int) days ? 0 : days / Intervals.DAYS_PER_MONTH;
-    row.returnWords(
-        Intervals.packHighWord((int) months, (int) (days - months * Intervals.DAYS_PER_MONTH)),
-        micros);
   }
 }

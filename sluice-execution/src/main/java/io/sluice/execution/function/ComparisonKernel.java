@@ -6,7 +6,6 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
-import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.ValueOrder;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +40,7 @@ final class ComparisonKernel implements Kernel {
       compareWords(call, target);
     } else if (comparison.isEquality()
         && call.isScalar(1)
-        && type.kind() != TypeKind.ARRAY
+        && !type.hasStructuralOrder()
         && !call.getVector(1).isNull(0)) {
       compareWithString(call, target);
     } else {
@@ -122,7 +121,7 @@ final class ComparisonKernel implements Kernel {
     BytesVector right = (BytesVector) call.getVector(1);
     int leftMask = call.getRowMask(0);
     int rightMask = call.getRowMask(1);
-    boolean lengthDecides = comparison.isEquality() && type.kind() != TypeKind.ARRAY;
+    boolean lengthDecides = comparison.isEquality() && type.hasBitwiseEquality();
     long[] target = result.getValues();
     for (int row = 0, count = call.getRowCount(); row < count; row++) {
       int leftStart = left.getOffset(row & leftMask);

@@ -19,6 +19,8 @@ public final class FunctionCatalog {
 
   static {
     ComparisonFunctions.registerFunctions(REGISTRY);
+    RowCounts.registerFunctions(REGISTRY);
+    KeyNormalization.registerFunctions(REGISTRY);
     ArithmeticFunctions.registerFunctions(REGISTRY);
     MathFunctions.registerFunctions(REGISTRY);
     RoundingFunctions.registerFunctions(REGISTRY);

@@ -17,6 +17,7 @@ import io.sluice.runtime.error.SqlState;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -334,6 +335,23 @@ public final class Row {
   void returnArray(FlatVector elements, int startRow, int count) {
     ArrayCodec.appendArray(elements, startRow, count, (BytesVector) result);
     checkResultSize(0);
+  }
+
+  /** Returns the array of the results of {@code kernel} for the elements of the only argument. */
+  void returnElementResults(Kernel kernel) {
+    FlatVector elements = getElements(0);
+    DataType resultType = call.getResultType().getElementType();
+    Invocation elementCall =
+        new Invocation(
+            List.of(getType(0).getElementType()),
+            new boolean[1],
+            true,
+            resultType,
+            resultType.createVector(),
+            call.getZone(), CallBudget.NESTED);
+    elementCall.startBatch(elements.getRowCount());
+    elementCall.setArgument(0, elements);
+    returnArray(elements.getRowCount() == 0 ? elements : kernel.computeRows(elementCall));
   }
 
   private boolean updatePreparedKey(int index) {

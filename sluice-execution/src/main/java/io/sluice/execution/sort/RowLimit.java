@@ -1,12 +1,12 @@
 package io.sluice.execution.sort;
 
 import io.sluice.columnar.Value;
+import io.sluice.columnar.Values;
 import io.sluice.execution.expression.CompiledExpression;
 import io.sluice.execution.expression.ExpressionCompiler;
+import io.sluice.execution.function.RowCounts;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.plan.Expression;
-import io.sluice.runtime.error.QueryException;
-import io.sluice.runtime.error.SqlState;
 import org.jspecify.annotations.Nullable;
 
 /** Compiled OFFSET and LIMIT clauses. */
@@ -22,13 +22,11 @@ final class RowLimit {
   }
 
   long evaluateOffset(QueryContext query) {
-    return evaluateCount(
-        offset, query, 0, "OFFSET", SqlState.INVALID_ROW_COUNT_IN_RESULT_OFFSET_CLAUSE);
+    return RowCounts.checkOffset(evaluateCount(offset, query));
   }
 
   long evaluateLimit(QueryContext query) {
-    return evaluateCount(
-        limit, query, UNLIMITED, "LIMIT", SqlState.INVALID_ROW_COUNT_IN_LIMIT_CLAUSE);
+    return RowCounts.checkLimit(evaluateCount(limit, query));
   }
 
   /** Returns the number of rows up to the last one that the clauses return. */
@@ -37,23 +35,9 @@ final class RowLimit {
     return end < 0 ? UNLIMITED : end;
   }
 
-  private static long evaluateCount(
-      @Nullable CompiledExpression expression,
-      QueryContext query,
-      long defaultCount,
-      String clause,
-      SqlState negativeState) {
-    if (expression == null) {
-      return defaultCount;
-    }
-    Value count = expression.evaluateConstant(query.getParameters(), query.getTimeZone());
-    if (count.isNull()) {
-      return defaultCount;
-    }
-    if (count.toLong() < 0) {
-      throw new QueryException(
-          negativeState, "%s must not be negative: row_count=%d".formatted(clause, count.toLong()));
-    }
-    return count.toLong();
+  private static Value evaluateCount(@Nullable CompiledExpression expression, QueryContext query) {
+    return expression == null
+        ? Values.NULL
+        : expression.evaluateConstant(query.getParameters(), query.getTimeZone());
   }
 }

@@ -54,7 +54,7 @@ public final class SortOrder {
       }
     }
     for (SortKey key : keys) {
-      if (SortWord.hasEquivalentValues(key.column().type())) {
+      if (!key.column().type().hasBitwiseEquality()) {
         int index = key.column().index();
         DataType rawType = SortWord.getRawType(key.column().type());
         int order =
@@ -117,7 +117,7 @@ public final class SortOrder {
       return type.isFloatingPoint() ? ValueOrder.getDoubleSortKey(value) : value;
     }
     if (vector instanceof BytesVector strings) {
-      return type.kind() == TypeKind.ARRAY
+      return type.hasStructuralOrder()
           ? 0
           : SortWord.getBytesWord(
               strings.getData(), strings.getOffset(row), strings.getLength(row));

@@ -36,7 +36,7 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
     /** Repeats at increasing depth until the strings end. */
     STRING,
     /** The comparison with a pivot row, repeated on both sides of it as in quicksort. */
-    ARRAY
+    PIVOT
   }
 
   static List<SortWord> listWords(List<SortKey> keys) {
@@ -49,18 +49,11 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
     }
     for (SortKey key : keys) {
       DataType type = key.column().type();
-      if (hasEquivalentValues(type)) {
+      if (!type.hasBitwiseEquality()) {
         addValueWords(key.column().index(), getRawType(type), 0, words);
       }
     }
     return words;
-  }
-
-  /** Returns whether values of {@code type} with different bits can compare as equal. */
-  static boolean hasEquivalentValues(DataType type) {
-    return type.kind() == TypeKind.ARRAY
-        ? hasEquivalentValues(type.getElementType())
-        : !type.hasBitwiseEquality();
   }
 
   /** Returns the type that orders the values of {@code type} by their bits. */
@@ -91,7 +84,7 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
     long plainWord = word ^ inversionMask;
     return kind == Kind.STRING
         ? (plainWord & 0xFF) > STRING_BYTES_PER_WORD
-        : kind == Kind.ARRAY && plainWord != 0;
+        : kind == Kind.PIVOT && plainWord != 0;
   }
 
   /**
@@ -118,7 +111,7 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
       case LOW_WORD -> ((Int128Column) column).getLowWords().gatherElements(rows, count, words);
       case SPAN_DAYS, SPAN_MICROS -> loadSpans((Int128Column) column, rows, count, words);
       case STRING -> loadStrings((BytesColumn) column, rows, count, depth, words);
-      case ARRAY -> compareWithPivot((BytesColumn) column, rows, count, pivotRow, words);
+      case PIVOT -> compareWithPivot((BytesColumn) column, rows, count, pivotRow, words);
     }
     if (inversionMask != 0) {
       for (int index = 0; index < count; index++) {
@@ -137,7 +130,7 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
         switch (type.getLayout()) {
           case INT64 -> type.isFloatingPoint() ? Kind.FLOATING_POINT : Kind.INTEGER;
           case INT128 -> Kind.HIGH_WORD;
-          case BYTES -> type.kind() == TypeKind.ARRAY ? Kind.ARRAY : Kind.STRING;
+          case BYTES -> type.hasStructuralOrder() ? Kind.PIVOT : Kind.STRING;
         };
     long unsignedMask = mask ^ Long.MIN_VALUE;
     words.add(new SortWord(kind, index, type, type.kind() == TypeKind.UUID ? unsignedMask : mask));
@@ -175,7 +168,7 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
     long pivot = column.getAddresses().getLong(pivotRow);
     for (int index = 0; index < count; index++) {
       long address = column.getAddresses().getLong(rows[index]);
-      // Rows that tie on the NULL flag are either all NULL or all arrays.
+      // Rows that tie on the NULL flag are either all NULL or all values.
       words[index] =
           column.isNull(pivotRow)
               ? 0

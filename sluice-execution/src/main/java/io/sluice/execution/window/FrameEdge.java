@@ -67,6 +67,13 @@ final class FrameEdge {
     distance = (kind == BoundKind.PRECEDING ? -count : count) + (isEnd ? 1 : 0);
   }
 
+  /** Creates an edge of the current row or, for {@code unit} GROUPS, of its peer group. */
+  static FrameEdge createCurrent(
+      FrameUnit unit, boolean isEnd, WindowBuffer buffer, QueryContext query) {
+    return new FrameEdge(
+        unit, new FrameBound(BoundKind.CURRENT_ROW, null), isEnd, List.of(), buffer, query);
+  }
+
   /** Creates the end edge of the peer group or the partition. */
   static FrameEdge createEnd(BoundKind kind, WindowBuffer buffer, QueryContext query) {
     return new FrameEdge(

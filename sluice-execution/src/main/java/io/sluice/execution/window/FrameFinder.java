@@ -3,19 +3,83 @@ package io.sluice.execution.window;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.plan.SortKey;
 import io.sluice.plan.WindowCall;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the frames of consecutive rows. Neither end of the frame ever moves backward. */
+/**
+ * Finds the frames of consecutive rows, or one contiguous part of frames with EXCLUDE. Neither end
+ * of the frame ever moves backward.
+ */
 final class FrameFinder {
   private final FrameEdge startEdge;
   private final FrameEdge endEdge;
+  private final @Nullable FrameEdge startLimit;
+  private final @Nullable FrameEdge endLimit;
   private long start;
   private long end;
 
-  FrameFinder(
+  private FrameFinder(
+      WindowCall.Frame frame,
+      List<SortKey> orderKeys,
+      @Nullable FrameEdge startLimit,
+      @Nullable FrameEdge endLimit,
+      WindowBuffer buffer,
+      QueryContext query) {
+    this.startEdge = new FrameEdge(frame.unit(), frame.start(), false, orderKeys, buffer, query);
+    this.endEdge = new FrameEdge(frame.unit(), frame.end(), true, orderKeys, buffer, query);
+    this.startLimit = startLimit;
+    this.endLimit = endLimit;
+  }
+
+  /** Creates a finder for each contiguous part of {@code frame}, in the order of their rows. */
+  static List<FrameFinder> createParts(
       WindowCall.Frame frame, List<SortKey> orderKeys, WindowBuffer buffer, QueryContext query) {
-    startEdge = new FrameEdge(frame.unit(), frame.start(), false, orderKeys, buffer, query);
-    endEdge = new FrameEdge(frame.unit(), frame.end(), true, orderKeys, buffer, query);
+    if (frame.exclusion() == WindowCall.Exclusion.NO_OTHERS) {
+      return List.of(new FrameFinder(frame, orderKeys, null, null, buffer, query));
+    }
+    WindowCall.FrameUnit unit =
+        frame.excludesPeers() ? WindowCall.FrameUnit.GROUPS : WindowCall.FrameUnit.ROWS;
+    List<FrameFinder> parts = new ArrayList<>();
+    parts.add(
+        new FrameFinder(
+            frame,
+            orderKeys,
+            null,
+            FrameEdge.createCurrent(unit, false, buffer, query),
+            buffer,
+            query));
+    if (frame.exclusion() == WindowCall.Exclusion.TIES) {
+      parts.add(
+          new FrameFinder(
+              frame,
+              orderKeys,
+              FrameEdge.createCurrent(WindowCall.FrameUnit.ROWS, false, buffer, query),
+              FrameEdge.createCurrent(WindowCall.FrameUnit.ROWS, true, buffer, query),
+              buffer,
+              query));
+    }
+    parts.add(
+        new FrameFinder(
+            frame,
+            orderKeys,
+            FrameEdge.createCurrent(unit, true, buffer, query),
+            null,
+            buffer,
+            query));
+    return parts;
+  }
+
+  /** Calls {@link #findFrame} for all {@code parts}; false means: suspend. */
+  static boolean findParts(List<FrameFinder> parts, WindowBlock block, int offset) {
+    for (int index = 0; index < parts.size(); index++) {
+      if (!parts.get(index).findFrame(block, offset)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Finds the frame of row {@code offset} of {@code block}; false means: suspend. */
@@ -26,8 +90,14 @@ final class FrameFinder {
     if (newEnd == FrameEdge.SUSPENDED) {
       return false;
     }
-    start = newStart;
-    end = Math.max(newStart, newEnd);
+    newEnd = Math.max(newStart, newEnd);
+    long partStart = startLimit == null ? newStart : startLimit.findEdge(block, offset);
+    long partEnd = endLimit == null ? newEnd : endLimit.findEdge(block, offset);
+    if (partStart == FrameEdge.SUSPENDED || partEnd == FrameEdge.SUSPENDED) {
+      return false;
+    }
+    start = Math.min(Math.max(partStart, newStart), newEnd);
+    end = Math.min(Math.max(partEnd, newStart), newEnd);
     return true;
   }
 
@@ -42,6 +112,10 @@ final class FrameFinder {
 
   /** Returns the first row that finding further frames may read. */
   long getFirstNeededRow() {
-    return Math.min(startEdge.getFirstNeededRow(), endEdge.getFirstNeededRow());
+    return Stream.of(startEdge, endEdge, startLimit, endLimit)
+        .filter(Objects::nonNull)
+        .mapToLong(FrameEdge::getFirstNeededRow)
+        .min()
+        .orElseThrow();
   }
 }

@@ -6,24 +6,28 @@ import io.sluice.plan.Expressions;
 import io.sluice.plan.WindowCall;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import java.util.List;
 
 /** {@code first_value}, {@code last_value} and {@code nth_value}. */
 final class FrameValueFunction implements WindowFunction {
+  private static final long NO_ROW = -1;
+
   private final Argument value;
   private final Argument ordinal;
   private final boolean fromEnd;
-  private final FrameFinder frames;
+  private final List<FrameFinder> parts;
   private final WindowBuffer buffer;
   private final WindowBuffer.Cursor cursor;
 
-  FrameValueFunction(WindowCall call, FrameFinder frames, WindowBuffer buffer, QueryContext query) {
+  FrameValueFunction(
+      WindowCall call, List<FrameFinder> parts, WindowBuffer buffer, QueryContext query) {
     this.value = new Argument(call.arguments().getFirst(), query);
     this.ordinal =
         new Argument(
             call.arguments().size() > 1 ? call.arguments().get(1) : Expressions.createBigint(1),
             query);
     this.fromEnd = call.name().equals("last_value");
-    this.frames = frames;
+    this.parts = parts;
     this.buffer = buffer;
     this.cursor = buffer.createCursor();
   }
@@ -31,15 +35,14 @@ final class FrameValueFunction implements WindowFunction {
   @Override
   public boolean appendResults(WindowBlock block, FlatVector results) {
     for (int offset = results.getRowCount(); offset < block.getRowCount(); offset++) {
-      if (!buffer.chargeCost(3) || !frames.findFrame(block, offset)) {
+      if (!buffer.chargeCost(3) || !FrameFinder.findParts(parts, block, offset)) {
         return false;
       }
-      if (ordinal.isNull(block, offset)
-          || readOrdinal(block, offset) > frames.getEnd() - frames.getStart()) {
+      long row = ordinal.isNull(block, offset) ? NO_ROW : findRow(readOrdinal(block, offset));
+      if (row == NO_ROW) {
         results.appendNull();
         continue;
       }
-      long row = fromEnd ? frames.getEnd() - 1 : frames.getStart() + readOrdinal(block, offset) - 1;
       WindowBlock source = cursor.moveTo(row);
       if (source == null) {
         return false;
@@ -51,7 +54,27 @@ final class FrameValueFunction implements WindowFunction {
 
   @Override
   public long getFirstNeededRow(WindowBlock block) {
-    return Math.min(frames.getFirstNeededRow(), fromEnd ? frames.getEnd() - 1 : frames.getStart());
+    long row = Long.MAX_VALUE;
+    for (FrameFinder part : parts) {
+      row =
+          Math.min(
+              row,
+              Math.min(part.getFirstNeededRow(), fromEnd ? part.getEnd() - 1 : part.getStart()));
+    }
+    return row;
+  }
+
+  /** Returns the row with the one-based {@code number} in the frame, or {@link #NO_ROW}. */
+  private long findRow(long number) {
+    long remainingCount = number;
+    for (int index = 0; index < parts.size(); index++) {
+      FrameFinder part = parts.get(fromEnd ? parts.size() - 1 - index : index);
+      if (remainingCount <= part.getEnd() - part.getStart()) {
+        return fromEnd ? part.getEnd() - remainingCount : part.getStart() + remainingCount - 1;
+      }
+      remainingCount -= part.getEnd() - part.getStart();
+    }
+    return NO_ROW;
   }
 
   private long readOrdinal(WindowBlock block, int offset) {

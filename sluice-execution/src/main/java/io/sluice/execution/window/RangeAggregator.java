@@ -73,6 +73,11 @@ final class RangeAggregator {
     return cursor.moveTo(row);
   }
 
+  /** Moves the end of the range to at least {@code row}, without adding rows. */
+  void skipRowsBefore(long row) {
+    end = Math.max(end, row);
+  }
+
   /** Adds the rows before {@code newEnd}; false means: suspend. */
   boolean extendRange(long newEnd) {
     while (end < newEnd) {

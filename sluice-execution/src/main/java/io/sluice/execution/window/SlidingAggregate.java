@@ -7,6 +7,7 @@ import io.sluice.execution.operator.QueryContext;
 import io.sluice.runtime.memory.MemoryAccount;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 
 /**
  * An aggregate over frames whose start moves, in amortized constant time for each row and without
@@ -85,17 +86,14 @@ final class SlidingAggregate implements WindowFunction {
 
   @Override
   public boolean appendResults(WindowBlock block, FlatVector results) {
-    while (results.getRowCount() < block.getRowCount()) {
-      int offset = results.getRowCount() + pendingCount;
-      if (pendingCount == MERGE_ROW_COUNT || offset == block.getRowCount()) {
-        appendPendingResults(block, results);
-      } else if (!buffer.chargeCost(STATE_COST)
-          || !frames.findFrame(block, offset)
-          || !addFrame(block)) {
-        return false;
-      }
-    }
-    return true;
+    return appendOutputs(
+        block, results, count -> merger.getAggregator().appendResults(0, count, results));
+  }
+
+  /** Like {@link #appendResults}, but appends the state of each frame to {@code states}. */
+  boolean appendStates(WindowBlock block, FlatVector[] states) {
+    return appendOutputs(
+        block, states[0], count -> merger.getAggregator().appendStates(0, count, states));
   }
 
   @Override
@@ -109,6 +107,21 @@ final class SlidingAggregate implements WindowFunction {
     front.close();
     merger.close();
     memory.releaseAll();
+  }
+
+  /** {@code writer} appends the given number of the merger's groups to {@code output}. */
+  private boolean appendOutputs(WindowBlock block, FlatVector output, IntConsumer writer) {
+    while (output.getRowCount() < block.getRowCount()) {
+      int offset = output.getRowCount() + pendingCount;
+      if (pendingCount == MERGE_ROW_COUNT || offset == block.getRowCount()) {
+        writePendingGroups(block, writer);
+      } else if (!buffer.chargeCost(STATE_COST)
+          || !frames.findFrame(block, offset)
+          || !addFrame(block)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Makes the current frame the next group of the merger; false means: suspend. */
@@ -246,7 +259,7 @@ final class SlidingAggregate implements WindowFunction {
     }
   }
 
-  private void appendPendingResults(WindowBlock block, FlatVector results) {
+  private void writePendingGroups(WindowBlock block, IntConsumer writer) {
     merger.flushListedRows(block);
     int stateCount = pendingBacks[0].getRowCount();
     if (stateCount > 0) {
@@ -254,7 +267,7 @@ final class SlidingAggregate implements WindowFunction {
       merger.getAggregator().mergeStates(pendingFronts, groups);
       merger.getAggregator().mergeStates(pendingBacks, groups);
     }
-    merger.getAggregator().appendResults(0, pendingCount, results);
+    writer.accept(pendingCount);
     memory.resizeReservation(
         blockStateBytes
             + getRetainedBytes(rowStates)
@@ -265,17 +278,17 @@ final class SlidingAggregate implements WindowFunction {
     pendingCount = 0;
   }
 
-  private FlatVector[] createStates() {
+  FlatVector[] createStates() {
     return stateTypes.stream().map(DataType::createVector).toArray(FlatVector[]::new);
   }
 
-  private static void clearStates(FlatVector[] states) {
+  static void clearStates(FlatVector[] states) {
     for (FlatVector column : states) {
       column.clear();
     }
   }
 
-  private static long getRetainedBytes(FlatVector[] states) {
+  static long getRetainedBytes(FlatVector[] states) {
     long byteCount = 0;
     for (FlatVector column : states) {
       byteCount += column.getRetainedBytes();

@@ -50,7 +50,11 @@ public final class WindowFactory implements OperatorFactory {
       case "lag", "lead" -> (buffer, query) -> new OffsetFunction(call, buffer, query);
       case "first_value", "last_value", "nth_value" ->
           (buffer, query) ->
-              new FrameValueFunction(call, createFrameFinder(call, buffer, query), buffer, query);
+              new FrameValueFunction(
+                  call,
+                  FrameFinder.createParts(call.frame(), orderKeys, buffer, query),
+                  buffer,
+                  query);
       default -> compileAggregate(call);
     };
   }
@@ -59,15 +63,17 @@ public final class WindowFactory implements OperatorFactory {
     WindowAggregate aggregate = WindowAggregate.compile(call, blockTypes);
     boolean keepsStart = call.frame().start().kind() == WindowCall.BoundKind.UNBOUNDED_PRECEDING;
     return (buffer, query) -> {
-      FrameFinder frames = createFrameFinder(call, buffer, query);
+      List<FrameFinder> parts = FrameFinder.createParts(call.frame(), orderKeys, buffer, query);
+      if (parts.size() > 1) {
+        return aggregate.stateTypes().isEmpty()
+            ? new ExcludingCollection(aggregate, parts, buffer, query)
+            : new ExcludingAggregate(aggregate, parts, buffer, query);
+      }
+      FrameFinder frames = parts.getFirst();
       return keepsStart || aggregate.stateTypes().isEmpty()
           ? new GrowingAggregate(
               new RangeAggregator(aggregate, buffer, query), frames, keepsStart, buffer)
           : new SlidingAggregate(aggregate, frames, buffer, query);
     };
-  }
-
-  private FrameFinder createFrameFinder(WindowCall call, WindowBuffer buffer, QueryContext query) {
-    return new FrameFinder(call.frame(), orderKeys, buffer, query);
   }
 }

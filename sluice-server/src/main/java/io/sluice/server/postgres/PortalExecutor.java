@@ -66,10 +66,11 @@ final class PortalExecutor {
 
   private Operation sendResult(
       Portal portal, Statement statement, long rowLimit, boolean isSimple) {
+    // The query may read pg_stat_activity as soon as it starts.
+    session.setRunningPortal(portal);
     RowSender rows = openRows(portal, portal.getFormat());
     rows.beginRun(isSimple);
     return runRows(
-        portal,
         rows,
         rowLimit,
         false,
@@ -108,9 +109,9 @@ final class PortalExecutor {
     }
     long fetchCount =
         portal.getRemainingFetchCount() < 0 ? fetch.rowCount() : portal.getRemainingFetchCount();
+    session.setRunningPortal(cursor);
     rows.beginRun(false);
     return runRows(
-        cursor,
         rows,
         fetch.move() ? fetchCount : Math.min(rowLimit, fetchCount),
         fetch.move(),
@@ -127,14 +128,9 @@ final class PortalExecutor {
 
   /** Returns the operation that sends one run of rows, and the end marker if they are the last. */
   private Operation runRows(
-      Portal portal,
-      RowSender rows,
-      long rowLimit,
-      boolean isSkipping,
-      Consumer<RowSender.Progress> completion) {
+      RowSender rows, long rowLimit, boolean isSkipping, Consumer<RowSender.Progress> completion) {
     ResultStream stream = rows.getStream();
     boolean wasComplete = stream.isComplete();
-    session.setRunningPortal(portal);
     return () -> {
       RowSender.Progress progress = rows.sendRows(writer, rowLimit, isSkipping);
       if (progress == RowSender.Progress.WAITING) {

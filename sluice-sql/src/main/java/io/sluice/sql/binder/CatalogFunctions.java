@@ -74,6 +74,7 @@ final class CatalogFunctions {
       case "pg_type_is_visible",
           "pg_function_is_visible",
           "pg_collation_is_visible",
+          "pg_statistics_obj_is_visible",
           "pg_has_role" ->
           Expressions.TRUE;
       case "pg_is_other_temp_schema", "pg_relation_is_publishable" -> Expressions.FALSE;
@@ -115,7 +116,7 @@ final class CatalogFunctions {
       Map<Long, String> names = catalog.mapOidsToNames(typeName);
       return types.resolveCall(
           FunctionNames.COALESCE,
-          findEntry(
+          types.findEntry(
               types.convertType(operand, DataType.BIGINT),
               createArray(DataType.BIGINT, names.keySet(), Value::fromLong),
               createArray(DataType.TEXT, names.values(), Value::fromText)),
@@ -149,7 +150,7 @@ final class CatalogFunctions {
     Expression unquoted =
         types.resolveCall(
             "replace", name, TypeResolver.createText("\""), TypeResolver.createText(""));
-    return findEntry(
+    return types.findEntry(
         unquoted,
         createArray(DataType.TEXT, oids.keySet(), Value::fromText),
         createArray(DataType.BIGINT, oids.values(), Value::fromLong));
@@ -178,10 +179,6 @@ final class CatalogFunctions {
             types.resolveCall("%", digits, scaleRange),
             TypeResolver.createText(")")),
         name);
-  }
-
-  private Expression findEntry(Expression key, Expression keys, Expression values) {
-    return types.resolveCall("subscript", values, types.resolveCall("array_position", keys, key));
   }
 
   private static <T> Expression createArray(

@@ -1,5 +1,6 @@
 package io.sluice.sql.binder;
 
+import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
@@ -15,6 +16,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -49,6 +51,9 @@ public record ExecutionInputs(
       case ParameterSource.SessionValue.NOW -> Value.fromLong(nowMicros);
       case ParameterSource.SessionValue.USER -> Value.fromText(session.user());
       case ParameterSource.SessionValue.PROCESS_ID -> Value.fromLong(session.processId());
+      case ParameterSource.SessionValue.SIGNAL_OUTCOME -> Values.NULL;
+      case ParameterSource.SessionValue.SETTING_NAMES -> encodeTexts(session.settings().keySet());
+      case ParameterSource.SessionValue.SETTING_VALUES -> encodeTexts(session.settings().values());
       case ParameterSource.Setting(Expression name, boolean optional) ->
           readSetting(
               ConstantEvaluator.evaluate(name, earlierValues, session.timeZone()), optional);
@@ -93,5 +98,9 @@ public record ExecutionInputs(
           "unrecognized configuration parameter \"" + name.toText() + "\"");
     }
     return value == null ? Values.NULL : Value.fromText(value);
+  }
+
+  private static Value encodeTexts(Collection<String> texts) {
+    return ArrayCodec.encodeArray(DataType.TEXT, texts.stream().map(Value::fromText).toList());
   }
 }

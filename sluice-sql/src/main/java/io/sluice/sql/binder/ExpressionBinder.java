@@ -41,6 +41,7 @@ import io.sluice.sql.ast.ExpressionNode.WhenClause;
 import io.sluice.sql.ast.SortItem;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the expressions of one clause. The result may still have type UNKNOWN. */
 final class ExpressionBinder {
@@ -48,8 +49,14 @@ final class ExpressionBinder {
   private final Clause clause;
   private final BindContext context;
   private final TypeResolver types;
+  private final @Nullable BranchGuard guard;
 
   ExpressionBinder(QueryBlock block, Clause clause) {
+    this(block, clause, null);
+  }
+
+  private ExpressionBinder(QueryBlock block, Clause clause, @Nullable BranchGuard guard) {
+    this.guard = guard;
     this.block = block;
     this.clause = clause;
     this.context = block.environment().context();
@@ -66,6 +73,30 @@ final class ExpressionBinder {
 
   BindContext getContext() {
     return context;
+  }
+
+  /** Returns the predicate on the rows that evaluate this binder's expressions. */
+  Expression buildGuard() {
+    // The guard of a join condition could read both inputs, and the subquery only one.
+    return guard == null || clause == Clause.JOIN
+        ? Expressions.TRUE
+        : context.copyExpression(guard.buildPredicate());
+  }
+
+  /** Binds the arguments of COALESCE, each of which is evaluated only after NULLs. */
+  List<Expression> bindAlternatives(List<ExpressionNode> nodes) {
+    List<Expression> alternatives = new ArrayList<>();
+    ExpressionBinder remainder = this;
+    for (ExpressionNode node : nodes) {
+      Expression alternative = remainder.bindExpression(node);
+      alternatives.add(alternative);
+      if (!TypeResolver.isUntyped(alternative)) {
+        remainder =
+            remainder.addGuard(
+                Expressions.createPredicate(FunctionNames.IS_NOT_NULL, alternative), false);
+      }
+    }
+    return alternatives;
   }
 
   Expression bindExpression(ExpressionNode node) {
@@ -174,25 +205,31 @@ final class ExpressionBinder {
         : Expressions.combineDisjuncts(operands);
   }
 
+  private ExpressionBinder addGuard(Expression condition, boolean expected) {
+    return new ExpressionBinder(block, clause, new BranchGuard(condition, expected, guard));
+  }
+
   private Expression bindCase(Case node) {
     Expression subject =
         node.subject() == null ? null : types.resolveUntyped(bindShared(node.subject()));
     List<Expression> conditions = new ArrayList<>();
     List<Expression> results = new ArrayList<>();
+    ExpressionBinder remainder = this;
     for (WhenClause when : node.clauses()) {
       conditions.add(
           subject == null
-              ? bindCondition(when.condition(), "CASE/WHEN")
+              ? remainder.bindCondition(when.condition(), "CASE/WHEN")
               : types.resolveCall(
                   FunctionNames.EQUAL,
                   context.copyExpression(subject),
-                  bindExpression(when.condition())));
-      results.add(bindExpression(when.result()));
+                  remainder.bindExpression(when.condition())));
+      results.add(remainder.addGuard(conditions.getLast(), true).bindExpression(when.result()));
+      remainder = remainder.addGuard(conditions.getLast(), false);
     }
     results.add(
         node.otherwise() == null
             ? Expressions.createNull(DataType.UNKNOWN)
-            : bindExpression(node.otherwise()));
+            : remainder.bindExpression(node.otherwise()));
     List<Expression> unified = types.unifyTypes("CASE", results);
     List<Expression> arguments = new ArrayList<>();
     for (int index = 0; index < conditions.size(); index++) {

@@ -91,6 +91,7 @@ final class FunctionBinder {
     }
     return switch (name) {
       case "make_interval" -> bindScalar(name, binder.bindAll(orderIntervalArguments(call)));
+      case FunctionNames.COALESCE -> bindScalar(name, binder.bindAlternatives(call.arguments()));
       case "position" -> bindScalar("strpos", binder.bindAll(call.arguments()));
       case "row_to_json" -> bindScalar("to_json", bindJsonArguments(binder, call));
       case "to_json",
@@ -129,7 +130,7 @@ final class FunctionBinder {
       context.countVolatileCall();
     }
     if (!FunctionCatalog.isSetReturning(name)) {
-      return call;
+      return NumericResults.convertResult(name, Expressions.getTypes(arguments), call);
     }
     requireClause(
         binder.getClause().allowsSetReturningCalls(),
@@ -162,6 +163,7 @@ final class FunctionBinder {
             modifiers.withinGroup()
                 ? order.stream().map(item -> item.expression().type()).toList()
                 : List.of());
+    List<DataType> argumentTypes = Expressions.getTypes(arguments);
     arguments = types.convertAll(arguments, signature.argumentTypes());
     if (modifiers.withinGroup()) {
       if (!arguments.stream().allMatch(Expressions::isRowIndependent)) {
@@ -186,16 +188,19 @@ final class FunctionBinder {
           SqlState.INVALID_COLUMN_REFERENCE,
           "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
     }
-    return block
-        .grouping()
-        .addCall(
-            new Grouping.BoundCall(
-                call.name(),
-                arguments,
-                modifiers.distinct(),
-                filter,
-                order,
-                signature.resultType()));
+    return NumericResults.convertResult(
+        call.name(),
+        argumentTypes,
+        block
+            .grouping()
+            .addCall(
+                new Grouping.BoundCall(
+                    call.name(),
+                    arguments,
+                    modifiers.distinct(),
+                    filter,
+                    order,
+                    signature.resultType())));
   }
 
   /**

@@ -25,6 +25,13 @@ public sealed interface ParameterSource {
   enum SessionValue implements ParameterSource {
     NOW,
     USER,
-    PROCESS_ID
+    PROCESS_ID,
+    /** The array of the names of all settings. */
+    SETTING_NAMES,
+    /** The array of their values, in the same order. */
+    SETTING_VALUES,
+
+    /** NULL until the coordinator knows whether the target of a {@link SignalStatement} exists. */
+    SIGNAL_OUTCOME
   }
 }

@@ -41,10 +41,9 @@ final class PredicateBinder {
     this.types = context.getTypes();
   }
 
+  /** Keeps a double negation, because {@code predicate} may be a grouping key. */
   static Expression negatePredicate(Expression predicate) {
-    return Expressions.isCall(predicate, FunctionNames.NOT)
-        ? ((Call) predicate).getArgument(0)
-        : Expressions.createPredicate(FunctionNames.NOT, predicate);
+    return Expressions.createPredicate(FunctionNames.NOT, predicate);
   }
 
   Expression bindOperator(OperatorCall call) {

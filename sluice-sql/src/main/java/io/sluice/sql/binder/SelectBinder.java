@@ -26,6 +26,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -193,26 +194,62 @@ final class SelectBinder {
   private void addSortAndLimit(List<SortKey> sortKeys, List<ColumnReference> columns) {
     Expression offset = bindRowCount(query.offset(), "OFFSET");
     Expression limit = bindRowCount(query.limit(), "LIMIT");
-    if (query.withTies() && limit != null) {
-      if (query.orderBy().isEmpty()) {
-        throw createError(
-            SqlState.SYNTAX_ERROR,
-            query.position(),
-            "WITH TIES cannot be specified without ORDER BY clause");
-      }
-      Expression lastRank =
-          offset == null ? limit : context.getTypes().resolveCall("+", offset, limit);
-      builder.addFilter(
-          Expressions.createPredicate(
-              FunctionNames.LESS_OR_EQUAL, addRanking("rank", List.of(), sortKeys), lastRank));
+    if (query.withTies() && query.orderBy().isEmpty()) {
+      throw createError(
+          SqlState.SYNTAX_ERROR,
+          query.position(),
+          "WITH TIES cannot be specified without ORDER BY clause");
+    }
+    boolean computesOffset = offset != null && !Expressions.isRowIndependent(offset);
+    boolean computesLimit =
+        limit != null
+            && (computesOffset || query.withTies() || !Expressions.isRowIndependent(limit));
+    boolean filtersRanks = computesOffset || computesLimit;
+    if (filtersRanks) {
+      addRankFilter(sortKeys, columns, offset, limit);
     }
     if (!sortKeys.isEmpty()) {
       builder.addNode(input -> new LogicalPlan.Sort(input, sortKeys, columns));
     }
-    Expression rowLimit = query.withTies() ? null : limit;
-    if (offset != null || rowLimit != null) {
-      builder.addNode(input -> new LogicalPlan.Limit(input, offset, rowLimit));
+    if (!filtersRanks && (offset != null || limit != null)) {
+      builder.addNode(input -> new LogicalPlan.Limit(input, offset, limit));
     }
+  }
+
+  /** Applies OFFSET and LIMIT by numbering the rows, for WITH TIES and for computed counts. */
+  private void addRankFilter(
+      List<SortKey> sortKeys,
+      List<ColumnReference> columns,
+      @Nullable Expression offset,
+      @Nullable Expression limit) {
+    List<BoundSortItem> totalOrder = new ArrayList<>(BoundSortItem.convertKeys(sortKeys));
+    builder.setRewriter(UnaryOperator.identity());
+    columns.forEach(column -> totalOrder.add(new BoundSortItem(column, false, false)));
+    List<SortKey> totalKeys = builder.projectSortKeys(totalOrder);
+    List<Expression> tests = new ArrayList<>();
+    Expression skippedCount = offset == null ? null : checkRowCount("offset", offset);
+    if (limit != null) {
+      Expression lastRank = checkRowCount("limit", limit);
+      tests.add(
+          Expressions.createPredicate(
+              FunctionNames.LESS_OR_EQUAL,
+              query.withTies()
+                  ? addRanking("rank", List.of(), sortKeys)
+                  : addRanking("row_number", List.of(), totalKeys),
+              skippedCount == null
+                  ? lastRank
+                  : context.getTypes().resolveCall("+", skippedCount, lastRank)));
+    }
+    if (skippedCount != null) {
+      tests.add(
+          Expressions.createPredicate(
+              FunctionNames.GREATER, addRanking("row_number", List.of(), totalKeys), skippedCount));
+    }
+    builder.addFilter(Expressions.combineConjuncts(tests));
+  }
+
+  private Expression checkRowCount(String clause, Expression count) {
+    return context.getTypes().resolveCall("check." + clause, count);
   }
 
   private ColumnReference addRanking(
@@ -231,8 +268,16 @@ final class SelectBinder {
       return null;
     }
     Expression count = block.createBinder(Clause.LIMIT).bindExpression(node);
-    if (!Expressions.isRowIndependent(count)) {
-      throw createUnsupported("a column or subquery in " + construct, node.position());
+    Set<ColumnReference> inputs = builder.collectInputColumns(count);
+    if (block.scope().fields().stream().anyMatch(field -> inputs.contains(field.column()))) {
+      throw createError(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          node.position(),
+          "argument of %s must not contain variables",
+          construct);
+    }
+    if (Expressions.isVolatile(count)) {
+      throw createUnsupported("a volatile function in " + construct, node.position());
     }
     return count.type().isNumeric()
         ? context.getTypes().convertType(count, DataType.BIGINT)

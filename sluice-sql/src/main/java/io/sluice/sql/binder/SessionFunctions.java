@@ -43,6 +43,7 @@ final class SessionFunctions {
       case "pg_backend_pid/0" -> parameters.addParameter(SessionValue.PROCESS_ID, DataType.INTEGER);
       case "current_database/0", "current_catalog/0" ->
           TypeResolver.createText(VisibleCatalog.DATABASE_NAME);
+      case "getdatabaseencoding/0", "pg_client_encoding/0" -> TypeResolver.createText("UTF8");
       case "current_schema/0" -> TypeResolver.createText(VisibleCatalog.DATA_SCHEMA);
       case "current_schemas/1" ->
           bindSchemas(types.requireType(arguments.getFirst(), DataType.BOOLEAN, name));
@@ -92,10 +93,14 @@ final class SessionFunctions {
   }
 
   private Expression bindSetting(Expression name, boolean optional) {
-    if (!Expressions.isRowIndependent(name)) {
-      throw QueryException.createUnsupported("current_setting of a column (use pg_settings)");
-    }
     Expression text = types.requireType(name, DataType.TEXT, "current_setting");
+    if (!Expressions.isRowIndependent(name)) {
+      DataType type = DataType.createArray(DataType.TEXT);
+      return types.findEntry(
+          types.resolveCall("lower", text),
+          parameters.addParameter(SessionValue.SETTING_NAMES, type),
+          parameters.addParameter(SessionValue.SETTING_VALUES, type));
+    }
     return parameters.addParameter(new ParameterSource.Setting(text, optional), DataType.TEXT);
   }
 }

@@ -13,10 +13,8 @@ import io.sluice.sql.ast.ExpressionNode.ColumnName;
 import io.sluice.sql.ast.ExpressionNode.FunctionCall;
 import io.sluice.sql.ast.ExpressionNode.OperatorCall;
 import io.sluice.sql.ast.QueryBody.Select;
-import io.sluice.sql.ast.QueryBody.SelectItem;
 import io.sluice.sql.ast.QueryNode;
 import io.sluice.sql.ast.TableNode.NamedTable;
-import io.sluice.sql.logical.LogicalPlan;
 import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -66,14 +64,22 @@ public record SignalStatement(Expression processId, boolean terminate) {
         : null;
   }
 
-  /** Creates the result of the statement {@code query}: one row that confirms the request. */
+  /**
+   * Creates the result of the statement {@code query}. The outcome is the plan's last parameter.
+   */
   static Relation createResult(QueryNode query, BindContext context) {
-    SelectItem item = ((Select) query.body()).items().getFirst();
-    List<ColumnReference> columns = List.of(context.allocateColumn(DataType.BOOLEAN));
+    Select select = (Select) query.body();
+    Expression outcome =
+        context
+            .getParameters()
+            .addParameter(ParameterSource.SessionValue.SIGNAL_OUTCOME, DataType.BOOLEAN);
+    PlanBuilder builder = new PlanBuilder(context, PlanBuilder.SINGLE_ROW);
+    if (!select.from().isEmpty()) {
+      builder.addFilter(outcome);
+    }
+    List<ColumnReference> columns = List.of(builder.projectExpression(outcome));
     return new Relation(
-        new LogicalPlan.ValuesList(List.of(List.of(Expressions.TRUE)), columns),
-        columns,
-        List.of(ColumnNames.deriveName(item)));
+        builder.buildPlan(), columns, List.of(ColumnNames.deriveName(select.items().getFirst())));
   }
 
   private static @Nullable ExpressionNode findProcessId(Select select, ExpressionNode argument) {

@@ -16,6 +16,7 @@ import io.sluice.sql.ast.ExpressionNode.Subquery;
 import io.sluice.sql.ast.QueryNode;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.optimizer.Plans;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,13 +38,13 @@ final class SubqueryBinder {
   Expression bindSubquery(Subquery subquery) {
     Relation relation = bindQuery(subquery.query());
     if (subquery.kind() == ExpressionNode.SubqueryKind.EXISTS) {
-      return deferMark(LogicalPlan.SubqueryKind.EXISTS, relation.plan(), Expressions.TRUE);
+      return deferMark(LogicalPlan.SubqueryKind.EXISTS, relation.plan(), binder.buildGuard());
     }
     if (relation.columns().size() != 1) {
       throw new QueryException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
     }
     return subquery.kind() == ExpressionNode.SubqueryKind.SCALAR
-        ? deferScalar(relation.plan(), relation.columns()).getFirst()
+        ? bindScalar(relation)
         : collectArray(relation);
   }
 
@@ -79,6 +80,30 @@ final class SubqueryBinder {
     return new QueryBinder(block.environment().withOuterScope(outerScope)).bindQuery(query);
   }
 
+  /** In a branch of CASE, the subquery's final projections move into that branch. */
+  private Expression bindScalar(Relation relation) {
+    Expression value = relation.columns().getFirst();
+    LogicalPlan plan = relation.plan();
+    if (binder.buildGuard().equals(Expressions.TRUE)) {
+      return deferScalar(plan, relation.columns()).getFirst();
+    }
+    while (plan instanceof LogicalPlan.Project project) {
+      value = context.copyExpression(Plans.substituteColumns(value, Plans.getDefinitions(project)));
+      plan = project.input();
+    }
+    if (plan == relation.plan() || Expressions.isVolatile(value)) {
+      return deferScalar(relation.plan(), relation.columns()).getFirst();
+    }
+    PlanBuilder subquery = new PlanBuilder(context, plan);
+    ColumnReference hasRow = subquery.projectExpression(Expressions.TRUE);
+    List<ColumnReference> columns = new ArrayList<>(Expressions.collectColumns(value));
+    columns.retainAll(plan.getOutputs());
+    columns.add(hasRow);
+    deferScalar(subquery.buildPlan(), columns);
+    return Expressions.createCall(
+        FunctionNames.CASE, value.type(), hasRow, value, Expressions.createNull(value.type()));
+  }
+
   private Expression collectArray(Relation relation) {
     ColumnReference element = relation.columns().getFirst();
     ColumnReference array = context.allocateColumn(DataType.createArray(element.type()));
@@ -96,7 +121,7 @@ final class SubqueryBinder {
 
   private List<ColumnReference> deferScalar(LogicalPlan subquery, List<ColumnReference> columns) {
     PlanBuilder.DeferredColumn join =
-        createJoin(LogicalPlan.SubqueryKind.SCALAR, subquery, Expressions.TRUE, null);
+        createJoin(LogicalPlan.SubqueryKind.SCALAR, subquery, binder.buildGuard(), null);
     for (ColumnReference column : columns) {
       block
           .builder()

@@ -55,6 +55,13 @@ final class TypeResolver {
         : resolveCall(name, typed);
   }
 
+  /**
+   * Returns the element of the array {@code values} at the index of {@code key} in {@code keys}.
+   */
+  Expression findEntry(Expression key, Expression keys, Expression values) {
+    return resolveCall("subscript", values, resolveCall("array_position", keys, key));
+  }
+
   /** Returns the common type of the branches of {@code construct}, such as CASE. */
   DataType findCommonType(String construct, List<Expression> branches) {
     DataType type = TypeCoercion.findCommonType(construct, Expressions.getTypes(branches));

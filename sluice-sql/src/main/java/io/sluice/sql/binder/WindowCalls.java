@@ -74,7 +74,7 @@ final class WindowCalls {
     windows.forEach((name, window) -> namedWindows.put(name, mergeBaseWindow(window)));
   }
 
-  ColumnReference addCall(ExpressionBinder binder, FunctionCall call, WindowNode over) {
+  Expression addCall(ExpressionBinder binder, FunctionCall call, WindowNode over) {
     CallModifiers modifiers = call.modifiers();
     if (modifiers.distinct() || !modifiers.orderBy().isEmpty()) {
       throw QueryException.createUnsupported(
@@ -94,15 +94,19 @@ final class WindowCalls {
     boolean positional =
         POSITIONAL_FUNCTIONS.contains(call.name())
             || (bound.frame().unit() == WindowCall.FrameUnit.ROWS
+                && !bound.frame().excludesPeers()
                 && AggregateCatalog.isAggregate(call.name()));
     Partitioning partitioning =
         new Partitioning(
             window.partitionBy().stream().map(binder::bindTyped).toList(),
             order,
             order.isEmpty() && positional);
-    return calls
-        .computeIfAbsent(partitioning, _ -> new LinkedHashMap<>())
-        .computeIfAbsent(bound, _ -> context.allocateColumn(bound.type()));
+    return NumericResults.convertResult(
+        call.name(),
+        Expressions.getTypes(arguments),
+        calls
+            .computeIfAbsent(partitioning, _ -> new LinkedHashMap<>())
+            .computeIfAbsent(bound, _ -> context.allocateColumn(bound.type())));
   }
 
   /** Adds the windows. One without ORDER BY numbers its rows in {@code inputOrder}. */
@@ -127,7 +131,10 @@ final class WindowCalls {
     if (frame.unit() == WindowCall.FrameUnit.RANGE) {
       frame =
           new WindowCall.Frame(
-              frame.unit(), projectBound(frame.start()), projectBound(frame.end()));
+              frame.unit(),
+              projectBound(frame.start()),
+              projectBound(frame.end()),
+              frame.exclusion());
     }
     return new WindowCall(
         call.name(),
@@ -200,9 +207,7 @@ final class WindowCalls {
   /** Binds {@code frame}; a RANGE offset may widen the key in {@code order}. */
   private WindowCall.Frame bindFrame(
       ExpressionBinder binder, WindowNode.Frame frame, List<BoundSortItem> order) {
-    if (frame.exclusion() != WindowNode.Exclusion.NO_OTHERS) {
-      throw QueryException.createUnsupported("EXCLUDE in a window frame");
-    }
+
     BoundKind startKind = frame.start().kind();
     BoundKind endKind = frame.end().kind();
     if (startKind == BoundKind.UNBOUNDED_FOLLOWING
@@ -236,7 +241,8 @@ final class WindowCalls {
     return new WindowCall.Frame(
         WindowCall.FrameUnit.valueOf(frame.mode().name()),
         new FrameBound(WindowCall.BoundKind.valueOf(startKind.name()), start),
-        new FrameBound(WindowCall.BoundKind.valueOf(endKind.name()), end));
+        new FrameBound(WindowCall.BoundKind.valueOf(endKind.name()), end),
+        WindowCall.Exclusion.valueOf(frame.exclusion().name()));
   }
 
   /** Returns a row count or, under RANGE, the value of the order key at the bound. */

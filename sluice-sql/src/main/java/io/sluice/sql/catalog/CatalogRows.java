@@ -5,9 +5,14 @@ import io.sluice.columnar.PostgresType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.sql.SessionContext;
 import io.sluice.sql.parser.SqlParsing;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -20,8 +25,10 @@ import java.util.stream.IntStream;
 public final class CatalogRows {
   private final VisibleCatalog catalog;
   private final SessionContext session;
+  private final Instant now;
 
-  public CatalogRows(VisibleCatalog catalog, SessionContext session) {
+  public CatalogRows(VisibleCatalog catalog, SessionContext session, Instant now) {
+    this.now = now;
     this.catalog = catalog;
     this.session = session;
   }
@@ -75,6 +82,8 @@ public final class CatalogRows {
           session
               .settings()
               .forEach((name, value) -> rows.add(Map.of("name", name, "setting", value)));
+      case "pg_timezone_names" ->
+          ZoneId.getAvailableZoneIds().forEach(name -> rows.add(describeZone(name)));
       default -> {}
     }
     return rows;
@@ -129,6 +138,19 @@ public final class CatalogRows {
           default -> Map.of();
         });
     return row;
+  }
+
+  private Map<String, Object> describeZone(String name) {
+    ZonedDateTime time = now.atZone(ZoneId.of(name));
+    return Map.of(
+        "name",
+        name,
+        "abbrev",
+        DateTimeFormatter.ofPattern("zzz", Locale.US).format(time),
+        "utc_offset",
+        time.getOffset().getTotalSeconds() + " seconds",
+        "is_dst",
+        time.getZone().getRules().isDaylightSavings(now));
   }
 
   private static Map<String, Object> describeType(PostgresType type) {

@@ -197,7 +197,8 @@ public sealed interface LogicalPlan {
    * Evaluates the subquery {@code right}, which need not be correlated, for each row of {@code
    * left}.
    *
-   * @param condition over both inputs: the ON clause, or the comparison of ANY; otherwise TRUE
+   * @param condition over both inputs: the ON clause, or the comparison of ANY. For SCALAR and
+   *     EXISTS it reads only {@code left}, and the result is undefined for the rows that fail it
    * @param mark the result of EXISTS and ANY, which do not return the columns of {@code right}
    */
   record DependentJoin(

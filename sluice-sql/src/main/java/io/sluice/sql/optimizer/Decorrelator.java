@@ -67,12 +67,10 @@ final class Decorrelator {
     LogicalPlan right = join.right();
     return switch (join.kind()) {
       case SCALAR ->
-          Plans.hasExactlyOneRow(right)
+          Plans.hasExactlyOneRow(right) && findGuard(join).equals(Expressions.TRUE)
               ? joinLateral(left, right)
-              : joinSubquery(JoinType.SINGLE, left, right, Expressions.TRUE, null);
-      case EXISTS ->
-          joinSubquery(
-              JoinType.MARK, left, removeUnobservable(right), Expressions.TRUE, join.mark());
+              : joinGuarded(JoinType.SINGLE, join, right);
+      case EXISTS -> joinGuarded(JoinType.MARK, join, removeUnobservable(right));
       case ANY -> joinAny(left, right, join.condition(), Objects.requireNonNull(join.mark()));
       case INNER_LATERAL ->
           Plans.addFilter(joinLateral(left, right), splitConjuncts(join.condition()));
@@ -108,6 +106,39 @@ final class Decorrelator {
           removeUnobservable(input);
       default -> subquery;
     };
+  }
+
+  /** Returns the condition of a SCALAR or EXISTS join, or TRUE if no outer row can make it fail. */
+  private static Expression findGuard(DependentJoin join) {
+    boolean mayReturnExcessRows =
+        join.kind() == LogicalPlan.SubqueryKind.SCALAR && !Plans.hasExactlyOneRow(join.right());
+    return mayReturnExcessRows || failsOnOuterValues(join) ? join.condition() : Expressions.TRUE;
+  }
+
+  private static boolean failsOnOuterValues(DependentJoin join) {
+    if (join.condition().equals(Expressions.TRUE) || Plans.isNondeterministic(join.left())) {
+      return false;
+    }
+    Set<ColumnReference> outerColumns = Plans.getOutputSet(join.left());
+    return Plans.listExpressions(join.right()).stream()
+        .flatMap(expression -> splitConjuncts(expression).stream())
+        .anyMatch(
+            conjunct -> Plans.readsAny(conjunct, outerColumns) && !Predicates.cannotFail(conjunct));
+  }
+
+  /** Joins {@code right} with only those outer rows that reach its branch of CASE. */
+  private LogicalPlan joinGuarded(JoinType type, DependentJoin join, LogicalPlan right) {
+    LogicalPlan left = join.left();
+    if (!failsOnOuterValues(join)) {
+      return joinSubquery(type, left, right, findGuard(join), join.mark());
+    }
+    DomainPushdown.Result result =
+        DomainPushdown.createExact(
+                new Filter(left, join.condition()), getOuterColumns(left, join.right()), allocator)
+            .pushDomain(right);
+    List<Expression> conjuncts = result.matchOuterColumns();
+    conjuncts.add(join.condition());
+    return new Join(type, left, result.plan(), combineConjuncts(conjuncts), join.mark());
   }
 
   /** Joins each row of {@code left} with the rows of {@code right}, lifting operators above. */

@@ -55,6 +55,7 @@ final class DomainPushdown {
   private final LogicalPlan outer;
   private final List<ColumnReference> outerColumns;
   private final ColumnAllocator allocator;
+  private final boolean allowsSuperset;
 
   /** A subquery without correlation, and its column for each outer column. */
   record Result(LogicalPlan plan, Map<ColumnReference, ColumnReference> domain, boolean hasNulls) {
@@ -80,9 +81,24 @@ final class DomainPushdown {
   }
 
   DomainPushdown(LogicalPlan outer, List<ColumnReference> outerColumns, ColumnAllocator allocator) {
+    this(outer, outerColumns, allocator, true);
+  }
+
+  private DomainPushdown(
+      LogicalPlan outer,
+      List<ColumnReference> outerColumns,
+      ColumnAllocator allocator,
+      boolean allowsSuperset) {
     this.outer = outer;
     this.outerColumns = outerColumns;
     this.allocator = allocator;
+    this.allowsSuperset = allowsSuperset;
+  }
+
+  /** Creates a rewrite that evaluates the subquery only for values that pass {@code outer}. */
+  static DomainPushdown createExact(
+      Filter outer, List<ColumnReference> outerColumns, ColumnAllocator allocator) {
+    return new DomainPushdown(outer, outerColumns, allocator, false);
   }
 
   /**
@@ -143,7 +159,8 @@ final class DomainPushdown {
   }
 
   private Result pushThroughFilter(Filter filter) {
-    Result bound = isCorrelated(filter.input()) ? null : bindByEqualities(filter);
+    Result bound =
+        !allowsSuperset || isCorrelated(filter.input()) ? null : bindByEqualities(filter);
     return bound != null ? bound : rebuildOver(filter, pushDomain(filter.input()));
   }
 

@@ -72,13 +72,13 @@ public final class Plans {
   }
 
   /** Returns the expressions by column that {@code project} defines. */
-  static Map<ColumnReference, Expression> getDefinitions(Project project) {
+  public static Map<ColumnReference, Expression> getDefinitions(Project project) {
     Map<ColumnReference, Expression> definitions = new HashMap<>();
     project.assignments().forEach(each -> definitions.put(each.column(), each.value()));
     return definitions;
   }
 
-  static Expression substituteColumns(
+  public static Expression substituteColumns(
       Expression expression, Map<ColumnReference, ? extends Expression> replacements) {
     return replaceColumns(
         expression,
@@ -106,9 +106,14 @@ public final class Plans {
 
   /** Returns whether {@code plan} calls a volatile function anywhere. */
   static boolean isVolatile(LogicalPlan plan) {
+    return listExpressions(plan).stream().anyMatch(Expressions::isVolatile);
+  }
+
+  /** Returns the expressions of {@code plan} and of its descendants. */
+  static List<Expression> listExpressions(LogicalPlan plan) {
     List<Expression> expressions = new ArrayList<>();
     visitNodes(plan, node -> PlanRewriter.visitExpressions(node, expressions::add));
-    return expressions.stream().anyMatch(Expressions::isVolatile);
+    return expressions;
   }
 
   private static boolean hasUnorderedLimit(LogicalPlan plan) {

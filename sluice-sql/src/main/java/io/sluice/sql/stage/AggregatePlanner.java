@@ -2,7 +2,6 @@ package io.sluice.sql.stage;
 
 import static io.sluice.plan.Expressions.collectColumns;
 
-import io.sluice.columnar.TypeKind;
 import io.sluice.execution.aggregate.AggregateCatalog;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
@@ -46,8 +45,8 @@ final class AggregatePlanner {
     for (ColumnReference key : new LinkedHashSet<>(aggregate.keys())) {
       inputColumns.add(key);
       keys.add(keyColumns.addKey(key));
-      if (key.type().kind() == TypeKind.INTERVAL) {
-        // A normalized interval prints differently, so one of the group's values represents it.
+      if (!key.type().hasBitwiseEquality() && !key.type().isFloatingPoint()) {
+        // The normalized key prints differently, so one of the group's values represents it.
         outputs.add(keys.getLast());
         results.add(new Assignment<>(key, AggregateCall.createPlain("min", key.type(), key)));
       } else {
@@ -149,6 +148,10 @@ final class AggregatePlanner {
 
   private AggregateCall normalizeDistinct(AggregateCall call) {
     if (!call.distinct() || !(call.arguments().getFirst() instanceof ColumnReference argument)) {
+      return call;
+    }
+    if (AggregateCatalog.isOrderSensitive(call.name()) && !argument.type().isFloatingPoint()) {
+      // A collection keeps its values as written, and drops equal ones after it has sorted them.
       return call;
     }
     List<Expression> arguments = new ArrayList<>(call.arguments());

@@ -4,6 +4,7 @@ import static io.sluice.plan.Expressions.collectColumns;
 import static io.sluice.plan.Expressions.combineConjuncts;
 import static io.sluice.plan.Expressions.splitConjuncts;
 
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
@@ -56,9 +57,9 @@ final class ScanPlanner {
     return new Fragment(node, outputs, partitioning);
   }
 
-  /** Storage orders values by their representation, which excludes intervals and arrays. */
+  /** Storage orders values by their representation, which excludes intervals, arrays and jsonb. */
   private static boolean isEnforceable(ColumnTest test) {
-    TypeKind kind = test.column().type().kind();
-    return kind != TypeKind.INTERVAL && kind != TypeKind.ARRAY;
+    DataType type = test.column().type();
+    return type.kind() != TypeKind.INTERVAL && !type.hasStructuralOrder();
   }
 }
