@@ -7,7 +7,6 @@ import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.LittleEndian;
-import io.sluice.columnar.TypeKind;
 import io.sluice.execution.hash.VectorRows;
 import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.PagedObjects;
