@@ -348,7 +348,8 @@ public final class Row {
             true,
             resultType,
             resultType.createVector(),
-            call.getZone(), CallBudget.NESTED);
+            call.getZone(),
+            CallBudget.NESTED);
     elementCall.startBatch(elements.getRowCount());
     elementCall.setArgument(0, elements);
     returnArray(elements.getRowCount() == 0 ? elements : kernel.computeRows(elementCall));
