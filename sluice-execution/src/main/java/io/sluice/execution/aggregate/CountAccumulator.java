@@ -3,13 +3,13 @@ package io.sluice.execution.aggregate;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
-import io.sluice.execution.hash.RowKernels;
 import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.StateArena;
 
 /** Counts rows or, given a boolean input, the rows in which it is true. */
 final class CountAccumulator extends Accumulator {
   private final GroupWords counts;
+  private long[] partSums = {};
 
   CountAccumulator(StateArena arena) {
     super(arena);
@@ -40,9 +40,10 @@ final class CountAccumulator extends Accumulator {
   }
 
   void countRows(GroupAssignment groups) {
-    if (groups.hasRuns()) {
-      for (int run = 0; run < groups.getRunCount(); run++) {
-        counts.addLong(groups.getRunGroup(run), groups.getRunEnd(run) - groups.getRunStart(run));
+    GroupTotals totals = groups.findTotals();
+    if (totals != null) {
+      for (int part = 0; part < totals.getPartCount(); part++) {
+        counts.addLong(totals.getGroup(part), totals.getRowCount(part));
       }
       return;
     }
@@ -63,11 +64,11 @@ final class CountAccumulator extends Accumulator {
   @Override
   void mergeStates(ColumnVector[] states, GroupAssignment groups) {
     long[] weights = decodeWords(states[0]);
-    if (groups.hasRuns()) {
-      for (int run = 0; run < groups.getRunCount(); run++) {
-        long total =
-            RowKernels.sumValues(weights, groups.getRunStart(run), groups.getRunEnd(run), 0);
-        counts.addLong(groups.getRunGroup(run), total);
+    GroupTotals totals = groups.findTotals();
+    if (totals != null) {
+      partSums = totals.sumValues(weights, 0, partSums);
+      for (int part = 0; part < totals.getPartCount(); part++) {
+        counts.addLong(totals.getGroup(part), partSums[part]);
       }
       return;
     }

@@ -5,7 +5,6 @@ import static java.lang.Double.longBitsToDouble;
 
 import io.sluice.columnar.LittleEndian;
 import io.sluice.columnar.decimal.MutableInt128;
-import io.sluice.execution.hash.RowKernels;
 import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.PagedObjects;
 import io.sluice.execution.state.StateArena;
@@ -51,6 +50,8 @@ final class FloatSums {
   private final PagedObjects<Superaccumulator> remainders;
   private long[] highParts = {};
   private long[] lowParts = {};
+  private long[] highSums = {};
+  private long[] lowSums = {};
   private boolean hasRemainders;
   private boolean windowPlaced;
 
@@ -97,17 +98,15 @@ final class FloatSums {
         getRemainder(groups.getGroupIds()[row]).addDouble(longBitsToDouble(values[row]));
       }
     }
-    if (!groups.hasRuns()) {
+    GroupTotals totals = groups.findTotals();
+    if (totals == null) {
       addScattered(groups.getGroupIds(), rowCount);
       return;
     }
-    for (int run = 0; run < groups.getRunCount(); run++) {
-      int start = groups.getRunStart(run);
-      int end = groups.getRunEnd(run);
-      addLimbs(
-          groups.getRunGroup(run),
-          RowKernels.sumValues(highParts, start, end, 0),
-          RowKernels.sumValues(lowParts, start, end, 0));
+    highSums = totals.sumValues(highParts, 0, highSums);
+    lowSums = totals.sumValues(lowParts, 0, lowSums);
+    for (int part = 0; part < totals.getPartCount(); part++) {
+      addLimbs(totals.getGroup(part), highSums[part], lowSums[part]);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.sluice.execution.aggregate;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The group of each row of a batch, either as one id per row or as runs of consecutive rows. Runs
@@ -10,6 +11,7 @@ public final class GroupAssignment {
   private static final int[] EMPTY = {};
 
   private int rowCount;
+  private int groupCount;
   private int runCount;
   private int[] runEnds = new int[1];
   private int[] runGroups = new int[1];
@@ -18,8 +20,18 @@ public final class GroupAssignment {
   /** The id of each row, or empty while the runs are not expanded. */
   private int[] groupIds = EMPTY;
 
+  private @Nullable GroupTotals totals;
+  private boolean totalsLoaded;
+
   /** Assigns each row the group in {@code groupIds}, which is kept by reference. */
   public void setGroupIds(int[] groupIds, int rowCount) {
+    setGroupIds(groupIds, rowCount, Integer.MAX_VALUE);
+  }
+
+  /** The same, given that all ids are below {@code groupCount}. */
+  void setGroupIds(int[] groupIds, int rowCount, int groupCount) {
+    this.groupCount = groupCount;
+    this.totalsLoaded = false;
     this.groupIds = groupIds;
     this.rowCount = rowCount;
     this.runCount = 0;
@@ -66,7 +78,7 @@ public final class GroupAssignment {
       for (int index = 0; index < count; index++) {
         ids[index] = sourceIds[rows[index]];
       }
-      setGroupIds(ids, count);
+      setGroupIds(ids, count, source.groupCount);
       return;
     }
     clearRuns();
@@ -114,6 +126,21 @@ public final class GroupAssignment {
     return groupIds;
   }
 
+  /** Returns the means to reduce the rows before they reach any state, or null if that loses. */
+  @Nullable GroupTotals findTotals() {
+    if (!hasRuns() && !GroupTotals.hasFewGroups(groupCount, rowCount)) {
+      return null;
+    }
+    if (totals == null) {
+      totals = new GroupTotals(this);
+    }
+    if (!totalsLoaded) {
+      totals.loadBatch(groupCount);
+      totalsLoaded = true;
+    }
+    return totals;
+  }
+
   private void resetRuns(int count, int newRowCount) {
     if (runEnds.length < count) {
       runEnds = new int[2 * count];
@@ -121,6 +148,7 @@ public final class GroupAssignment {
     }
     runCount = count;
     rowCount = newRowCount;
+    totalsLoaded = false;
     groupIds = EMPTY;
   }
 

@@ -25,6 +25,7 @@ final class Int64ExtremumAccumulator extends ResultStateAccumulator {
   private final GroupWords keys;
   private final PagedLongs leastKeyFlags;
   private long[] encodedDoubles = {};
+  private boolean hasLeastKeys;
   private int groupCount;
   private long addedRowCount;
 
@@ -59,7 +60,12 @@ final class Int64ExtremumAccumulator extends ResultStateAccumulator {
       }
       values = encodedDoubles;
     }
-    if (groups.hasRuns() ? addRuns(values, groups) : addScattered(values, groups)) {
+    if (groups.hasRuns()) {
+      addRuns(values, groups);
+    } else {
+      addScattered(values, groups);
+    }
+    if (mayContainLeastKey(inputs[0], values, rowCount)) {
       recordLeastKeys(values, groups);
     }
   }
@@ -69,34 +75,35 @@ final class Int64ExtremumAccumulator extends ResultStateAccumulator {
     int firstRow = target.extendRows(count);
     long[] values = ((Int64Vector) target).getValues();
     keys.copyRange(startGroup, count, values, firstRow);
-    boolean[] nulls = target.mayHaveNulls() ? target.getNulls() : null;
-    for (int index = 0; index < count; index++) {
-      long key = values[firstRow + index];
-      if (key == LEAST_KEY && !leastKeyFlags.isModified(startGroup + index)) {
-        nulls = nulls == null ? target.getWritableNulls() : nulls;
-        nulls[firstRow + index] = true;
+    int endRow = firstRow + count;
+    if (~RowKernels.findGreatest(values, firstRow, endRow, -1) == LEAST_KEY) {
+      boolean[] nulls = target.getWritableNulls();
+      for (int row = firstRow; row < endRow; row++) {
+        // Only the least key keeps its sign bit here, and a comparison would become a branch.
+        nulls[row] = (values[row] & ~(values[row] - 1)) >>> 63 != 0;
       }
-      long value = key ^ complement;
-      values[firstRow + index] = floatingPoint ? TotalOrder.decodeDouble(value) : value;
+      for (int index = 0; hasLeastKeys && index < count; index++) {
+        nulls[firstRow + index] &= !leastKeyFlags.isModified(startGroup + index);
+      }
+    }
+    long mask = complement;
+    for (int row = firstRow; row < endRow; row++) {
+      values[row] =
+          floatingPoint ? TotalOrder.decodeDouble(values[row] ^ mask) : values[row] ^ mask;
     }
   }
 
-  /** Returns whether the least key may have occurred. */
-  private boolean addRuns(long[] values, GroupAssignment groups) {
-    boolean hasLeastKey = false;
+  private void addRuns(long[] values, GroupAssignment groups) {
     for (int run = 0; run < groups.getRunCount(); run++) {
       long greatest =
           RowKernels.findGreatest(
               values, groups.getRunStart(run), groups.getRunEnd(run), complement);
       int group = groups.getRunGroup(run);
       keys.setLong(group, Math.max(keys.getLong(group), greatest));
-      hasLeastKey |= greatest == LEAST_KEY;
     }
-    return hasLeastKey;
   }
 
-  /** Returns whether the least key occurred. */
-  private boolean addScattered(long[] values, GroupAssignment groups) {
+  private void addScattered(long[] values, GroupAssignment groups) {
     long[] flat = keys.findFlatArray();
     int[] ids = groups.getGroupIds();
     int rowCount = groups.getRowCount();
@@ -117,7 +124,17 @@ final class Int64ExtremumAccumulator extends ResultStateAccumulator {
         flat[ids[row]] = Math.max(flat[ids[row]], values[row] ^ mask);
       }
     }
-    return ~RowKernels.findGreatest(values, 0, rowCount, ~mask) == LEAST_KEY;
+  }
+
+  /** No double is encoded as the least or the greatest long. */
+  private boolean mayContainLeastKey(ColumnVector input, long[] values, int rowCount) {
+    if (floatingPoint
+        || (input instanceof Int64Vector longs
+            && longs.getLowerBound() > Long.MIN_VALUE
+            && longs.getUpperBound() < Long.MAX_VALUE)) {
+      return false;
+    }
+    return ~RowKernels.findGreatest(values, 0, rowCount, ~complement) == LEAST_KEY;
   }
 
   private void recordLeastKeys(long[] values, GroupAssignment groups) {
@@ -126,6 +143,7 @@ final class Int64ExtremumAccumulator extends ResultStateAccumulator {
       if ((values[row] ^ complement) == LEAST_KEY) {
         leastKeyFlags.ensureLength(ids[row] + 1);
         leastKeyFlags.setLong(ids[row], 1);
+        hasLeastKeys = true;
       }
     }
   }

@@ -44,7 +44,7 @@ final class IntegerSumAccumulator extends Accumulator {
   @Override
   void addRows(ColumnVector[] inputs, GroupAssignment groups) {
     if (inputType.getLayout() == Layout.INT64) {
-      sums.addValues(decodeWords(inputs[0]), groups);
+      sums.addValues((Int64Vector) flattenVector(inputs[0]), groups);
     } else {
       Int128Vector wide = (Int128Vector) flattenVector(inputs[0]);
       sums.addValues(wide.getLowWords(), groups);
@@ -67,6 +67,10 @@ final class IntegerSumAccumulator extends Accumulator {
   @Override
   void appendResults(int startGroup, int count, FlatVector target) {
     int firstRow = target.extendRows(count);
+    long[] words = sums.findPlainWords();
+    if (words != null && tryWritePlainResults(words, startGroup, count, target, firstRow)) {
+      return;
+    }
     for (int index = 0; index < count; index++) {
       int group = startGroup + index;
       if (sums.getCount(group) == 0) {
@@ -78,6 +82,36 @@ final class IntegerSumAccumulator extends Accumulator {
         result.storeRow(target, firstRow + index);
       }
     }
+  }
+
+  /** Handles results that need no decimal division, and returns false if one is NULL. */
+  private boolean tryWritePlainResults(
+      long[] words, int startGroup, int count, FlatVector target, int firstRow) {
+    long emptySigns = average && target instanceof Int128Vector ? -1 : 0;
+    for (int index = 0; index < count; index++) {
+      emptySigns |= words[2 * (startGroup + index) + 1] - 1;
+    }
+    if (emptySigns < 0) {
+      return false;
+    }
+    long[] results =
+        target instanceof Int128Vector wide
+            ? wide.getLowWords()
+            : ((Int64Vector) target).getValues();
+    for (int index = 0; index < count; index++) {
+      long sum = words[2 * (startGroup + index)];
+      results[firstRow + index] =
+          average
+              ? Double.doubleToRawLongBits((double) sum / words[2 * (startGroup + index) + 1])
+              : sum;
+    }
+    if (target instanceof Int128Vector wide) {
+      long[] highWords = wide.getHighWords();
+      for (int row = firstRow; row < firstRow + count; row++) {
+        highWords[row] = results[row] >> 63;
+      }
+    }
+    return true;
   }
 
   private long computeMeanBits(int group) {

@@ -6,6 +6,7 @@ import io.sluice.execution.hash.RowKernels;
 import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.StateArena;
 import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An exact integer sum and a row count per group.
@@ -20,6 +21,8 @@ final class IntegerSums {
   /** The carry of 64-bit inputs fits in its low half. */
   static final int NARROW_STATE_COLUMN_COUNT = 3;
 
+  private static final double MAX_SAFE_MAGNITUDE = 0x1p62;
+
   /** Pairs of word and count. */
   private final GroupWords words;
 
@@ -28,6 +31,12 @@ final class IntegerSums {
 
   private int groupCount;
   private boolean hasCarries;
+
+  /** A bound on the sum of the magnitudes of all values, and so on that of any word. */
+  private double totalMagnitude;
+
+  private long[] partSums = {};
+  private long[] upperSums = {};
 
   IntegerSums(StateArena arena) {
     this.words = new GroupWords(arena, 0);
@@ -45,19 +54,39 @@ final class IntegerSums {
     carries.resetPrefix(2 * count);
   }
 
+  void addValues(Int64Vector vector, GroupAssignment groups) {
+    if (vector.hasBounds()) {
+      addValues(vector.getValues(), vector.getLowerBound(), vector.getUpperBound(), groups);
+    } else {
+      addValues(vector.getValues(), groups);
+    }
+  }
+
   void addValues(long[] values, GroupAssignment groups) {
-    if (groups.hasRuns()) {
-      for (int run = 0; run < groups.getRunCount(); run++) {
-        addRange(values, groups.getRunStart(run), groups.getRunEnd(run), groups.getRunGroup(run));
-      }
+    long min = ~RowKernels.findGreatest(values, 0, groups.getRowCount(), -1);
+    addValues(values, min, RowKernels.findGreatest(values, 0, groups.getRowCount(), 0), groups);
+  }
+
+  private void addValues(long[] values, long min, long max, GroupAssignment groups) {
+    int rowCount = groups.getRowCount();
+    double batchMagnitude = Math.max(-(double) min, (double) max) * rowCount;
+    totalMagnitude += batchMagnitude;
+    GroupTotals totals = groups.findTotals();
+    if (totals != null) {
+      addTotals(values, totals, batchMagnitude > MAX_SAFE_MAGNITUDE);
       return;
     }
     int[] ids = groups.getGroupIds();
-    int rowCount = groups.getRowCount();
     long[] flat = words.findFlatArray();
-    int row = flat == null ? 0 : addUntilOverflow(flat, values, ids, rowCount);
-    for (; row < rowCount; row++) {
-      addWord(ids[row], values[row], 1);
+    if (flat != null && totalMagnitude <= MAX_SAFE_MAGNITUDE) {
+      for (int row = 0; row < rowCount; row++) {
+        flat[2 * ids[row]] += values[row];
+        flat[2 * ids[row] + 1]++;
+      }
+    } else {
+      for (int row = 0; row < rowCount; row++) {
+        addWord(ids[row], values[row], 1);
+      }
     }
   }
 
@@ -74,6 +103,7 @@ final class IntegerSums {
   /** Merges the {@code columnCount} state columns that start at {@code firstColumn}. */
   void mergeStates(long[][] states, int firstColumn, int columnCount, GroupAssignment groups) {
     int[] ids = groups.getGroupIds();
+    totalMagnitude = Double.POSITIVE_INFINITY;
     long[] counts = states[firstColumn];
     long[] sums = states[firstColumn + 1];
     long[] lowCarries = states[firstColumn + 2];
@@ -99,6 +129,11 @@ final class IntegerSums {
     }
   }
 
+  /** Returns the pairs of word and count, if they are the whole state and are in one array. */
+  long @Nullable [] findPlainWords() {
+    return hasCarries ? null : words.findFlatArray();
+  }
+
   long getCount(int group) {
     return words.getLong(2 * group + 1);
   }
@@ -122,29 +157,16 @@ final class IntegerSums {
     return carry.toBigDecimal(0).unscaledValue().shiftLeft(Long.SIZE).add(word);
   }
 
-  /** Returns the first row that was not added. The loop has no call, which keeps it tight. */
-  private static int addUntilOverflow(long[] flat, long[] values, int[] ids, int rowCount) {
-    for (int row = 0; row < rowCount; row++) {
-      int index = 2 * ids[row];
-      long word = flat[index];
-      long sum = word + values[row];
-      if (((word ^ sum) & (values[row] ^ sum)) < 0) {
-        return row;
+  /** If a total may wrap, the sum of its values' upper halves tells by how much. */
+  private void addTotals(long[] values, GroupTotals totals, boolean mayWrap) {
+    partSums = totals.sumValues(values, 0, partSums);
+    upperSums = mayWrap ? totals.sumValues(values, 32, upperSums) : upperSums;
+    for (int part = 0; part < totals.getPartCount(); part++) {
+      addWord(totals.getGroup(part), partSums[part], totals.getRowCount(part));
+      long carry = mayWrap ? (upperSums[part] - (partSums[part] >> 32) + (1L << 31)) >> 32 : 0;
+      if (carry != 0) {
+        addCarry(totals.getGroup(part), carry >> 63, carry);
       }
-      flat[index] = sum;
-      flat[index + 1]++;
-    }
-    return rowCount;
-  }
-
-  /** Sums the upper halves beside the wrapping total, from which the exact total follows. */
-  private void addRange(long[] values, int startRow, int endRow, int group) {
-    long wrappedSum = RowKernels.sumValues(values, startRow, endRow, 0);
-    long upperSum = RowKernels.sumValues(values, startRow, endRow, 32);
-    addWord(group, wrappedSum, endRow - startRow);
-    long carry = (upperSum - (wrappedSum >> 32) + (1L << 31)) >> 32;
-    if (carry != 0) {
-      addCarry(group, carry >> 63, carry);
     }
   }
 

@@ -58,8 +58,9 @@ final class KeyGrouper {
     int runCount = findRuns(keys, rowCount);
     if (runCount == 0) {
       ids = arena.ensureBuffer(ids, rowCount);
-      groups.setGroupIds(ids, rowCount);
-      return table.insertKeys(keys, rowCount, ids);
+      boolean inserted = table.insertKeys(keys, rowCount, ids);
+      groups.setGroupIds(ids, rowCount, table.getKeyCount());
+      return inserted;
     }
     for (int column = 0; column < keys.length; column++) {
       runKeys[column] = selectors[column].selectRows(keys[column], runStarts, 0, runCount);

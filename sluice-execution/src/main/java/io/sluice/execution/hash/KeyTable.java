@@ -42,7 +42,7 @@ public final class KeyTable {
 
   private int[] missingRows = {};
   private int[] listedSlots = {};
-  private int[] hashedIds = {};
+  private int[] scratch = {};
 
   public KeyTable(Layout[] layouts, StateArena arena) {
     this.layouts = layouts;
@@ -142,11 +142,11 @@ public final class KeyTable {
   private boolean hashDeferredKeys() {
     int firstId = getHashedKeys().getKeyCount();
     int count = Math.min(keyCount - firstId, Batch.MAX_ROW_COUNT);
-    hashedIds = arena.ensureBuffer(hashedIds, count);
+    scratch = arena.ensureBuffer(scratch, count);
     for (int index = 0; index < count; index++) {
-      hashedIds[index] = firstId + index;
+      scratch[index] = firstId + index;
     }
-    readKeys(hashedIds, count, decodedKeys);
+    readKeys(scratch, count, decodedKeys);
     getHashedKeys().appendKeys(decodedKeys, count);
     return firstId + count == keyCount;
   }
@@ -162,57 +162,62 @@ public final class KeyTable {
     if (missingCount == 0) {
       return;
     }
-    listedSlots = arena.ensureBuffer(listedSlots, missingCount);
-    int newCount = claimEmptySlots(entries, slots, bias, missingCount, ids);
+    int newCount = listEmptySlots(entries, slots, bias, missingCount);
     if (deferring) {
-      deferredSlots.ensureLength(keyCount + newCount);
-      long origin = cache.getSlotOrigin();
-      for (int index = 0; index < newCount; index++) {
-        deferredSlots.setLong(keyCount + index, listedSlots[index] + origin);
-      }
-      keyCount += newCount;
-    } else if (!hashClaimedSlots(entries, newCount)) {
-      for (int index = 0; index < missingCount; index++) {
-        ids[missingRows[index]] = entries[slots[missingRows[index]] - bias] - 1;
-      }
+      deferSlots(entries, newCount);
+    } else {
+      hashSlots(entries, newCount);
+    }
+    int[] rows = missingRows;
+    for (int index = 0; index < missingCount; index++) {
+      ids[rows[index]] = entries[slots[rows[index]] - bias] - 1;
     }
   }
 
   /**
-   * Writes the id of each missing row, giving each empty slot the next one. Lists those slots and
-   * returns their number.
+   * Lists the slots of the missing rows, once each, and returns their number. All those rows write
+   * their position to their slot, and the one whose write survives lists it. That needs no branch,
+   * which new keys would mispredict.
    */
-  private int claimEmptySlots(int[] entries, int[] slots, int bias, int missingCount, int[] ids) {
+  private int listEmptySlots(int[] entries, int[] slots, int bias, int missingCount) {
+    listedSlots = arena.ensureBuffer(listedSlots, missingCount);
+    scratch = arena.ensureBuffer(scratch, missingCount);
     int[] rows = missingRows;
-    int[] newSlots = listedSlots;
-    int firstEntry = keyCount + 1;
-    int newCount = 0;
+    int[] rowSlots = listedSlots;
+    int[] positions = scratch;
     for (int index = 0; index < missingCount; index++) {
-      int row = rows[index];
-      int slot = slots[row] - bias;
-      int entry = entries[slot];
-      if (entry == 0) {
-        entry = firstEntry + newCount;
-        entries[slot] = entry;
-        newSlots[newCount++] = slot;
-      }
-      ids[row] = entry - 1;
+      int slot = slots[rows[index]] - bias;
+      rowSlots[index] = slot;
+      entries[slot] = index;
     }
-    return newCount;
+    for (int index = 0; index < missingCount; index++) {
+      positions[index] = entries[rowSlots[index]] - index - 1;
+    }
+    int count = RowKernels.listNegativeRows(positions, missingCount, positions);
+    for (int index = 0; index < count; index++) {
+      rowSlots[index] = rowSlots[positions[index]];
+    }
+    return count;
   }
 
-  /** Gives the claimed slots their true ids, and returns whether those are the claimed ones. */
-  private boolean hashClaimedSlots(int[] entries, int count) {
-    hashedIds = arena.ensureBuffer(hashedIds, count);
-    cache.decodeSlots(listedSlots, count, decodedKeys);
-    getHashedKeys().insertKeys(decodedKeys, count, hashedIds);
-    int difference = 0;
+  private void deferSlots(int[] entries, int count) {
+    deferredSlots.ensureLength(keyCount + count);
+    long origin = cache.getSlotOrigin();
+    int firstId = keyCount;
     for (int index = 0; index < count; index++) {
-      entries[listedSlots[index]] = hashedIds[index] + 1;
-      difference |= hashedIds[index] ^ (keyCount + index);
+      entries[listedSlots[index]] = firstId + index + 1;
+      deferredSlots.setLong(firstId + index, listedSlots[index] + origin);
+    }
+    keyCount += count;
+  }
+
+  private void hashSlots(int[] entries, int count) {
+    cache.decodeSlots(listedSlots, count, decodedKeys);
+    getHashedKeys().insertKeys(decodedKeys, count, scratch);
+    for (int index = 0; index < count; index++) {
+      entries[listedSlots[index]] = scratch[index] + 1;
     }
     keyCount = getHashedKeys().getKeyCount();
-    return difference == 0;
   }
 
   private HashedKeys getHashedKeys() {

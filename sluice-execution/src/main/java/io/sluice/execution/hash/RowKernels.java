@@ -26,7 +26,7 @@ public final class RowKernels {
 
   private RowKernels() {}
 
-  /** Lists the rows whose value is negative, and returns their number. */
+  /** Lists the rows whose value is negative, possibly in place, and returns their number. */
   public static int listNegativeRows(int[] values, int rowCount, int[] rows) {
     return listRowsBySign(values, rowCount, 0, rows);
   }
