@@ -1,5 +1,7 @@
 package io.sluice.columnar;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import java.util.Arrays;
 
 /**
@@ -7,6 +9,7 @@ import java.util.Arrays;
  *
  * <p>A producer that knows bounds of the values without reading them, such as a scan, may declare
  * them. Consumers use bounds to index directly and to omit overflow checks. Adding rows drops them.
+ * Such a producer may also defer writing the values, which is spared if the bounds suffice.
  */
 public final class Int64Vector extends FlatVector {
   private static final long[] EMPTY = {};
@@ -18,6 +21,8 @@ public final class Int64Vector extends FlatVector {
   /** The row count for which the bounds were declared, or -1. */
   private int boundedRowCount = -1;
 
+  private @Nullable Consumer<long[]> deferredWriter;
+
   public Int64Vector() {}
 
   /** Creates a vector that owns {@code values} and has one row for each of them. */
@@ -27,15 +32,20 @@ public final class Int64Vector extends FlatVector {
   }
 
   public long[] getValues() {
+    if (deferredWriter != null) {
+      Consumer<long[]> writer = deferredWriter;
+      deferredWriter = null;
+      writer.accept(values);
+    }
     return values;
   }
 
   public long getLong(int row) {
-    return values[row];
+    return getValues()[row];
   }
 
   public double getDouble(int row) {
-    return Double.longBitsToDouble(values[row]);
+    return Double.longBitsToDouble(getLong(row));
   }
 
   /** Replaces the content with {@code rowCount} non-NULL rows and returns the array to fill. */
@@ -43,6 +53,15 @@ public final class Int64Vector extends FlatVector {
     clear();
     extendRows(rowCount);
     return values;
+  }
+
+  /**
+   * Replaces the content with {@code rowCount} non-NULL rows, which {@code writer} fills in when one
+   * is first read. No row may be appended to them.
+   */
+  public void deferRows(int rowCount, Consumer<long[]> writer) {
+    resetRows(rowCount);
+    deferredWriter = writer;
   }
 
   public void appendLong(long value) {
@@ -76,8 +95,7 @@ public final class Int64Vector extends FlatVector {
   @Override
   public void clear() {
     super.clear();
-    boundedRowCount = -1;
-  }
+    boundedRowCount = -1; deferredWriter = null; }
 
   @Override
   public Layout getLayout() {
@@ -86,7 +104,7 @@ public final class Int64Vector extends FlatVector {
 
   @Override
   public Value getValue(int row) {
-    return isNull(row) ? Values.NULL : new Value.Int64(values[row]);
+    return isNull(row) ? Values.NULL : new Value.Int64(getLong(row));
   }
 
   @Override
@@ -121,13 +139,13 @@ public final class Int64Vector extends FlatVector {
 
   @Override
   void copyValues(FlatVector source, int startRow, int count, int targetRow) {
-    System.arraycopy(((Int64Vector) source).values, startRow, values, targetRow, count);
+    System.arraycopy(((Int64Vector) source).getValues(), startRow, values, targetRow, count);
   }
 
   @Override
   void gatherValues(FlatVector source, int[] rows, int offset, int count, int targetRow) {
     Int64Vector vector = (Int64Vector) source;
-    gatherWords(vector.values, rows, offset, count, values, targetRow);
+    gatherWords(vector.getValues(), rows, offset, count, values, targetRow);
     if (targetRow == 0 && vector.hasBounds()) {
       setBounds(vector.lowerBound, vector.upperBound);
     }

@@ -1,5 +1,6 @@
 package io.sluice.execution.aggregate;
 
+import io.sluice.execution.hash.RowKernels;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
@@ -161,6 +162,10 @@ final class BitmapDistinctSet implements DistinctSet {
       long word = bitmaps.getLong(cursor) & ~readBits;
       readBits = 0;
       int firstCode = (cursor - firstWord) * Long.SIZE;
+      if (count <= maxCount - Long.SIZE) {
+        count = RowKernels.listSetBits(word, firstCode, target, count);
+        continue;
+      }
       for (; word != 0 && count < maxCount; word &= word - 1) {
         target[count++] = firstCode + Long.numberOfTrailingZeros(word);
       }

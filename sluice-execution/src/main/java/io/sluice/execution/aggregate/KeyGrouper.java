@@ -111,6 +111,9 @@ final class KeyGrouper {
       int[] codes = encoded.getCodes();
       mismatch = Arrays.mismatch(codes, start, rowCount - 1, codes, start + 1, rowCount);
     } else if (column instanceof Int64Vector longs && !longs.mayHaveNulls()) {
+      if (longs.getLowerBound() == longs.getUpperBound()) {
+        return rowCount;
+      }
       long[] values = longs.getValues();
       mismatch = Arrays.mismatch(values, start, rowCount - 1, values, start + 1, rowCount);
     }

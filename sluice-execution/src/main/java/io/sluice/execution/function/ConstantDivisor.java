@@ -49,7 +49,7 @@ final class ConstantDivisor {
    */
   void divideRows(
       Int64Vector dividends, long origin, long factor, long addend, Int64Vector result) {
-    long[] source = dividends.getValues();
+    
     long[] target = result.getValues();
     int count = result.getRowCount();
     Bounds shifted = new Bounds(dividends.getLowerBound(), dividends.getUpperBound()).add(-origin);
@@ -64,12 +64,12 @@ final class ConstantDivisor {
         return;
       }
       if ((shifted.upper() - base) >>> evenBitCount < 1L << NARROW_BITS) {
-        divideNarrowRows(source, base + origin, factor, first, target, count);
+        divideNarrowRows(dividends.getValues(), base + origin, factor, first, target, count);
         return;
       }
     }
-    for (int row = 0; row < count; row++) {
-      target[row] = divideFloored(source[row] - origin) * factor + addend;
+    long[] source = dividends.getValues();
+for (int row = 0; row < count; row++) { target[row] = divideFloored(source[row] - origin) * factor + addend;
     }
   }
 

@@ -71,6 +71,23 @@ public final class RowKernels {
     return count;
   }
 
+  /**
+   * Lists {@code firstValue} plus the position of each set bit from index {@code count} on, and
+   * returns the new count. {@code target} has room for 64 more elements.
+   */
+  public static int listSetBits(long word, int firstValue, int[] target, int count) {
+    int end = count + Long.bitCount(word);
+    long bits = word;
+    // A fixed number of steps covers most words of a sparse bitmap without a misprediction.
+    for (int index = count; index < end; index += 8) {
+      for (int step = 0; step < 8; step++) {
+        target[index + step] = firstValue + Long.numberOfTrailingZeros(bits);
+        bits &= bits - 1;
+      }
+    }
+    return end;
+  }
+
   /** Returns the greatest {@code value ^ mask} in a range; a mask of -1 finds the least value. */
   public static long findGreatest(long[] values, int startRow, int endRow, long mask) {
     long greatest = Long.MIN_VALUE;

@@ -50,11 +50,11 @@ final class CodeArray {
     int[] codes = new int[rowCount];
     if (width == Byte.BYTES) {
       VectorKernels.widenBytes(
-          input.array(), input.arrayOffset() + input.position(), rowCount, codes);
+          input.array(), input.arrayOffset() + input.position(), rowCount, 0, codes);
     } else if (width == Short.BYTES) {
       short[] narrow = new short[rowCount];
       input.asShortBuffer().get(narrow);
-      VectorKernels.widenShorts(narrow, 0, rowCount, codes);
+      VectorKernels.widenShorts(narrow, 0, rowCount, 0, codes);
     } else if (width == Integer.BYTES) {
       input.asIntBuffer().get(codes);
     }
@@ -106,19 +106,29 @@ final class CodeArray {
     return max;
   }
 
-  /** Writes the codes of the selected rows to the start of {@code target}. */
-  void readCodes(RowSelection selection, int[] target) {
+  /** Writes {@code offset + code} for the selected rows to the start of {@code target}. */
+  void readCodes(RowSelection selection, int offset, int[] target) {
     int count = selection.getRowCount();
     if (width == 0) {
-      Arrays.fill(target, 0, count, 0);
+      Arrays.fill(target, 0, count, offset);
     } else if (!selection.isRange()) {
-      gatherCodes(selection.getRows(), count, target);
+      gatherCodes(selection.getRows(), count, offset, target);
     } else if (width == Byte.BYTES) {
-      VectorKernels.widenBytes(bytes, selection.getFirstRow(), count, target);
+      VectorKernels.widenBytes(bytes, selection.getFirstRow(), count, offset, target);
     } else if (width == Short.BYTES) {
-      VectorKernels.widenShorts(shorts, selection.getFirstRow(), count, target);
+      VectorKernels.widenShorts(shorts, selection.getFirstRow(), count, offset, target);
     } else {
-      System.arraycopy(ints, selection.getFirstRow(), target, 0, count);
+      VectorKernels.copyInts(ints, selection.getFirstRow(), count, offset, target);
+    }
+  }
+
+  /** Writes {@code base + code * step} for {@code count} rows from {@code firstRow}. */
+  void decodeIntegers(int firstRow, int count, long base, long step, long[] target) {
+    switch (width) {
+      case 0 -> Arrays.fill(target, 0, count, base);
+      case Byte.BYTES -> VectorKernels.decodeIntegers(bytes, firstRow, count, base, step, target);
+      case Short.BYTES -> VectorKernels.decodeIntegers(shorts, firstRow, count, base, step, target);
+      default -> VectorKernels.decodeIntegers(ints, firstRow, count, base, step, target);
     }
   }
 
@@ -161,21 +171,21 @@ final class CodeArray {
     }
   }
 
-  private void gatherCodes(int[] rows, int count, int[] target) {
+  private void gatherCodes(int[] rows, int count, int offset, int[] target) {
     if (width == Byte.BYTES) {
       byte[] source = bytes;
       for (int index = 0; index < count; index++) {
-        target[index] = source[rows[index]] & 0xFF;
+        target[index] = (source[rows[index]] & 0xFF) + offset;
       }
     } else if (width == Short.BYTES) {
       short[] source = shorts;
       for (int index = 0; index < count; index++) {
-        target[index] = source[rows[index]] & 0xFFFF;
+        target[index] = (source[rows[index]] & 0xFFFF) + offset;
       }
     } else {
       int[] source = ints;
       for (int index = 0; index < count; index++) {
-        target[index] = source[rows[index]];
+        target[index] = source[rows[index]] + offset;
       }
     }
   }

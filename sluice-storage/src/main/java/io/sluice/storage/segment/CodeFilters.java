@@ -26,7 +26,7 @@ final class CodeFilters {
         selection.clear();
       } else if (min < low || max > high) {
         int[] scratch = selection.getScratch();
-        codes.readCodes(selection, scratch);
+        codes.readCodes(selection, 0, scratch);
         selection.retainCodeRange(scratch, low, high);
       }
     };
@@ -52,7 +52,7 @@ final class CodeFilters {
     int bits = acceptedBits;
     return selection -> {
       int[] scratch = selection.getScratch();
-      codes.readCodes(selection, scratch);
+      codes.readCodes(selection, 0, scratch);
       VectorKernels.lookUpBits(scratch, selection.getRowCount(), bits);
       selection.retainCodeRange(scratch, 1, 1);
     };
@@ -62,7 +62,7 @@ final class CodeFilters {
     byte[] outcomes = new byte[codes.getMaxCode() + 1];
     return selection -> {
       int[] scratch = selection.getScratch();
-      codes.readCodes(selection, scratch);
+      codes.readCodes(selection, 0, scratch);
       for (int index = 0, count = selection.getRowCount(); index < count; index++) {
         int code = scratch[index];
         if (outcomes[code] == UNKNOWN) {

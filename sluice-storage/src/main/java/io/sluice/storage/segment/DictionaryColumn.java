@@ -45,13 +45,8 @@ final class DictionaryColumn extends EncodedColumn {
     DictionaryVector vector = buffer.getDictionaryVector();
     int count = selection.getRowCount();
     int[] target = vector.resetRows(domain.getDictionary(), count);
-    codes.readCodes(selection, target);
     int offset = firstCode;
-    if (offset != 0) {
-      for (int row = 0; row < count; row++) {
-        target[row] += offset;
-      }
-    }
+    codes.readCodes(selection, offset, target);
     int firstRow = selection.getFirstRow();
     int lastRow = selection.getLastRow();
     vector.setCodeBounds(

@@ -58,25 +58,34 @@ final class PackedColumn extends EncodedColumn {
   @Override
   public ColumnVector readRows(RowSelection selection, ColumnBuffer buffer) {
     int count = selection.getRowCount();
-    int[] scratch = selection.getScratch();
-    codes.readCodes(selection, scratch);
+    int firstRow = selection.getFirstRow();
+    int maxCode = codes.getMaxCode(firstRow, selection.getLastRow());
     Int64Vector vector = (Int64Vector) buffer.getFlatVector();
+    if (selection.isRange() && !isFloatingPoint && maxCode <= maxValueCode) {
+      vector.deferRows(count, values -> codes.decodeIntegers(firstRow, count, base, step, values));
+    } else {
+      gatherRows(selection, maxCode, vector);
+    }
+    if (!isFloatingPoint) {
+      vector.setBounds(getLowerBound(firstRow, selection.getLastRow()), decodeBound(maxCode));
+    }
+    return vector;
+  }
+
+  private void gatherRows(RowSelection selection, int maxCode, Int64Vector vector) {
+    int count = selection.getRowCount();
+    int[] scratch = selection.getScratch();
+    codes.readCodes(selection, 0, scratch);
     long[] values = vector.resetRows(count);
-    int maxCode = codes.getMaxCode(selection.getFirstRow(), selection.getLastRow());
     if (isFloatingPoint) {
       VectorKernels.decodeDoubles(scratch, count, (double) base, (double) step, values);
     } else {
-      VectorKernels.decodeIntegers(scratch, count, base, step, values);
-      vector.setBounds(
-          getLowerBound(selection.getFirstRow(), selection.getLastRow()), decodeBound(maxCode));
+      VectorKernels.decodeIntegers(scratch, 0, count, base, step, values);
     }
     if (maxCode > maxValueCode) {
       boolean[] nulls = vector.getWritableNulls();
       for (int row = 0; row < count; row++) {
-        nulls[row] = scratch[row] == maxCode;
-      }
-    }
-    return vector;
+        nulls[row] = scratch[row] == maxCode; } }
   }
 
   @Override

@@ -30,46 +30,77 @@ final class VectorKernels {
   private static final VectorSpecies<Integer> HALF_INTS = createSpecies(int.class, BITS / 2);
   private static final VectorSpecies<Short> SHORTS = createSpecies(short.class, BITS / 2);
   private static final VectorSpecies<Byte> BYTES = createSpecies(byte.class, BITS / 4);
+  private static final VectorSpecies<Short> QUARTER_SHORTS = createSpecies(short.class, BITS / 4);
   private static final VectorSpecies<Long> LONGS = createSpecies(long.class, BITS);
   private static final VectorSpecies<Double> DOUBLES = createSpecies(double.class, BITS);
   private static final int[] LANE_INDEXES = IntStream.range(0, LANES).toArray();
 
   private VectorKernels() {}
 
-  static void widenBytes(byte[] source, int start, int count, int[] target) {
+  static void widenBytes(byte[] source, int start, int count, int offset, int[] target) {
     int index = 0;
     for (; IS_ENABLED && index <= count - LANES; index += LANES) {
       ByteVector bytes = ByteVector.fromArray(BYTES, source, start + index);
-      ((IntVector) bytes.convertShape(ZERO_EXTEND_B2I, INTS, 0)).intoArray(target, index);
+      ((IntVector) bytes.convertShape(ZERO_EXTEND_B2I, INTS, 0)).add(offset).intoArray(target, index);
     }
     for (; index < count; index++) {
-      target[index] = source[start + index] & 0xFF;
+      target[index] = (source[start + index] & 0xFF) + offset;
     }
   }
 
-  static void widenShorts(short[] source, int start, int count, int[] target) {
+  static void widenShorts(short[] source, int start, int count, int offset, int[] target) {
     int index = 0;
     for (; IS_ENABLED && index <= count - LANES; index += LANES) {
       ShortVector shorts = ShortVector.fromArray(SHORTS, source, start + index);
-      ((IntVector) shorts.convertShape(ZERO_EXTEND_S2I, INTS, 0)).intoArray(target, index);
+      ((IntVector) shorts.convertShape(ZERO_EXTEND_S2I, INTS, 0)).add(offset).intoArray(target, index);
     }
     for (; index < count; index++) {
-      target[index] = source[start + index] & 0xFFFF;
+      target[index] = (source[start + index] & 0xFFFF) + offset;
     }
   }
 
-  /** Writes {@code base + code * step} for each code. */
-  static void decodeIntegers(int[] codes, int count, long base, long step, long[] target) {
+  static void copyInts(int[] source, int start, int count, int offset, int[] target) {
     int index = 0;
-    for (; IS_ENABLED && index <= count - WIDE_LANES; index += WIDE_LANES) {
-      IntVector narrow = IntVector.fromArray(HALF_INTS, codes, index);
-      ((LongVector) narrow.convertShape(I2L, LONGS, 0))
-          .mul(step)
-          .add(base)
-          .intoArray(target, index);
+    for (; IS_ENABLED && index <= count - LANES; index += LANES) {
+      IntVector.fromArray(INTS, source, start + index).add(offset).intoArray(target, index);
     }
     for (; index < count; index++) {
-      target[index] = base + codes[index] * step;
+      target[index] = source[start + index] + offset;
+    }
+  }
+
+  /** Writes {@code base + code * step} for {@code count} codes from {@code start}. */
+  static void decodeIntegers(int[] codes, int start, int count, long base, long step, long[] target) {
+    int index = 0;
+    for (; IS_ENABLED && index <= count - WIDE_LANES; index += WIDE_LANES) {
+      IntVector narrow = IntVector.fromArray(HALF_INTS, codes, start + index);
+      ((LongVector) narrow.convertShape(I2L, LONGS, 0)).mul(step).add(base).intoArray(target, index);
+    }
+    for (; index < count; index++) {
+      target[index] = base + codes[start + index] * step;
+    }
+  }
+
+  static void decodeIntegers(short[] codes, int start, int count, long base, long step, long[] target) {
+    int index = 0;
+    for (; IS_ENABLED && index <= count - WIDE_LANES; index += WIDE_LANES) {
+      ShortVector narrow = ShortVector.fromArray(QUARTER_SHORTS, codes, start + index);
+      ((LongVector) narrow.convertShape(VectorOperators.ZERO_EXTEND_S2L, LONGS, 0)).mul(step).add(base).intoArray(target, index);
+    }
+    for (; index < count; index++) {
+      target[index] = base + (codes[start + index] & 0xFFFF) * step;
+    }
+  }
+
+  /** No shape is smaller than 8 bytes, so 256-bit vectors use only half of each load. */
+  static void decodeIntegers(byte[] codes, int start, int count, long base, long step, long[] target) {
+    int index = 0;
+    for (; IS_ENABLED && index <= count - Long.BYTES; index += WIDE_LANES) {
+      ByteVector narrow = ByteVector.fromArray(ByteVector.SPECIES_64, codes, start + index);
+      ((LongVector) narrow.convertShape(VectorOperators.ZERO_EXTEND_B2L, LONGS, 0)).mul(step).add(base).intoArray(target, index);
+    }
+    for (; index < count; index++) {
+      target[index] = base + (codes[start + index] & 0xFF) * step;
     }
   }
 
