@@ -1,8 +1,8 @@
 package io.sluice.columnar;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
 import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A vector of 64-bit values.
@@ -56,8 +56,8 @@ public final class Int64Vector extends FlatVector {
   }
 
   /**
-   * Replaces the content with {@code rowCount} non-NULL rows, which {@code writer} fills in when one
-   * is first read. No row may be appended to them.
+   * Replaces the content with {@code rowCount} non-NULL rows, which {@code writer} fills in when
+   * one is first read. No row may be appended to them.
    */
   public void deferRows(int rowCount, Consumer<long[]> writer) {
     resetRows(rowCount);
@@ -95,7 +95,9 @@ public final class Int64Vector extends FlatVector {
   @Override
   public void clear() {
     super.clear();
-    boundedRowCount = -1; deferredWriter = null; }
+    boundedRowCount = -1;
+    deferredWriter = null;
+  }
 
   @Override
   public Layout getLayout() {

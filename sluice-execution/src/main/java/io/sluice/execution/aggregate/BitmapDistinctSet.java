@@ -1,10 +1,10 @@
 package io.sluice.execution.aggregate;
 
-import io.sluice.execution.hash.RowKernels;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
+import io.sluice.execution.hash.RowKernels;
 import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.StateArena;
 import java.util.Objects;

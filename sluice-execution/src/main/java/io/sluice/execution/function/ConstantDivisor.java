@@ -49,7 +49,7 @@ final class ConstantDivisor {
    */
   void divideRows(
       Int64Vector dividends, long origin, long factor, long addend, Int64Vector result) {
-    
+
     long[] target = result.getValues();
     int count = result.getRowCount();
     Bounds shifted = new Bounds(dividends.getLowerBound(), dividends.getUpperBound()).add(-origin);
@@ -69,7 +69,8 @@ final class ConstantDivisor {
       }
     }
     long[] source = dividends.getValues();
-for (int row = 0; row < count; row++) { target[row] = divideFloored(source[row] - origin) * factor + addend;
+    for (int row = 0; row < count; row++) {
+      target[row] = divideFloored(source[row] - origin) * factor + addend;
     }
   }
 

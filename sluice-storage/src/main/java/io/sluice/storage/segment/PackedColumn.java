@@ -85,7 +85,9 @@ final class PackedColumn extends EncodedColumn {
     if (maxCode > maxValueCode) {
       boolean[] nulls = vector.getWritableNulls();
       for (int row = 0; row < count; row++) {
-        nulls[row] = scratch[row] == maxCode; } }
+        nulls[row] = scratch[row] == maxCode;
+      }
+    }
   }
 
   @Override

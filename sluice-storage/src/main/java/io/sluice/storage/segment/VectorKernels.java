@@ -41,7 +41,9 @@ final class VectorKernels {
     int index = 0;
     for (; IS_ENABLED && index <= count - LANES; index += LANES) {
       ByteVector bytes = ByteVector.fromArray(BYTES, source, start + index);
-      ((IntVector) bytes.convertShape(ZERO_EXTEND_B2I, INTS, 0)).add(offset).intoArray(target, index);
+      ((IntVector) bytes.convertShape(ZERO_EXTEND_B2I, INTS, 0))
+          .add(offset)
+          .intoArray(target, index);
     }
     for (; index < count; index++) {
       target[index] = (source[start + index] & 0xFF) + offset;
@@ -52,7 +54,9 @@ final class VectorKernels {
     int index = 0;
     for (; IS_ENABLED && index <= count - LANES; index += LANES) {
       ShortVector shorts = ShortVector.fromArray(SHORTS, source, start + index);
-      ((IntVector) shorts.convertShape(ZERO_EXTEND_S2I, INTS, 0)).add(offset).intoArray(target, index);
+      ((IntVector) shorts.convertShape(ZERO_EXTEND_S2I, INTS, 0))
+          .add(offset)
+          .intoArray(target, index);
     }
     for (; index < count; index++) {
       target[index] = (source[start + index] & 0xFFFF) + offset;
@@ -70,22 +74,30 @@ final class VectorKernels {
   }
 
   /** Writes {@code base + code * step} for {@code count} codes from {@code start}. */
-  static void decodeIntegers(int[] codes, int start, int count, long base, long step, long[] target) {
+  static void decodeIntegers(
+      int[] codes, int start, int count, long base, long step, long[] target) {
     int index = 0;
     for (; IS_ENABLED && index <= count - WIDE_LANES; index += WIDE_LANES) {
       IntVector narrow = IntVector.fromArray(HALF_INTS, codes, start + index);
-      ((LongVector) narrow.convertShape(I2L, LONGS, 0)).mul(step).add(base).intoArray(target, index);
+      ((LongVector) narrow.convertShape(I2L, LONGS, 0))
+          .mul(step)
+          .add(base)
+          .intoArray(target, index);
     }
     for (; index < count; index++) {
       target[index] = base + codes[start + index] * step;
     }
   }
 
-  static void decodeIntegers(short[] codes, int start, int count, long base, long step, long[] target) {
+  static void decodeIntegers(
+      short[] codes, int start, int count, long base, long step, long[] target) {
     int index = 0;
     for (; IS_ENABLED && index <= count - WIDE_LANES; index += WIDE_LANES) {
       ShortVector narrow = ShortVector.fromArray(QUARTER_SHORTS, codes, start + index);
-      ((LongVector) narrow.convertShape(VectorOperators.ZERO_EXTEND_S2L, LONGS, 0)).mul(step).add(base).intoArray(target, index);
+      ((LongVector) narrow.convertShape(VectorOperators.ZERO_EXTEND_S2L, LONGS, 0))
+          .mul(step)
+          .add(base)
+          .intoArray(target, index);
     }
     for (; index < count; index++) {
       target[index] = base + (codes[start + index] & 0xFFFF) * step;
@@ -93,11 +105,15 @@ final class VectorKernels {
   }
 
   /** No shape is smaller than 8 bytes, so 256-bit vectors use only half of each load. */
-  static void decodeIntegers(byte[] codes, int start, int count, long base, long step, long[] target) {
+  static void decodeIntegers(
+      byte[] codes, int start, int count, long base, long step, long[] target) {
     int index = 0;
     for (; IS_ENABLED && index <= count - Long.BYTES; index += WIDE_LANES) {
       ByteVector narrow = ByteVector.fromArray(ByteVector.SPECIES_64, codes, start + index);
-      ((LongVector) narrow.convertShape(VectorOperators.ZERO_EXTEND_B2L, LONGS, 0)).mul(step).add(base).intoArray(target, index);
+      ((LongVector) narrow.convertShape(VectorOperators.ZERO_EXTEND_B2L, LONGS, 0))
+          .mul(step)
+          .add(base)
+          .intoArray(target, index);
     }
     for (; index < count; index++) {
       target[index] = base + (codes[start + index] & 0xFF) * step;
