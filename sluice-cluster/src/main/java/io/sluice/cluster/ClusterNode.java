@@ -3,6 +3,9 @@ package io.sluice.cluster;
 import com.sun.management.OperatingSystemMXBean;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.QueryService;
+import io.sluice.cluster.cache.CacheAdvisor;
+import io.sluice.cluster.cache.CacheAgent;
+import io.sluice.cluster.cache.SliceService;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.WorkerRuntime;
@@ -22,6 +25,7 @@ import io.sluice.runtime.transport.EventLoops;
 import io.sluice.runtime.transport.NettyTransport;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.storage.Storage;
+import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.Catalog;
 import io.sluice.storage.catalog.RefreshingCatalog;
 import java.io.IOException;
@@ -70,7 +74,7 @@ public final class ClusterNode implements AutoCloseable {
     closeActions.push(transport::close);
 
     EventLoop eventLoop = eventLoops.chooseEventLoop();
-    Storage storage = new Storage(config.storage(), pool, Clock.SYSTEM, ioExecutor);
+    Storage storage = new Storage(config.storage(), pool, Clock.SYSTEM, ioExecutor, eventLoop);
     closeActions.push(storage::close);
     Executor backgroundExecutor = action -> ioExecutor.execute(null, action);
     NodeRuntime runtime =
@@ -84,13 +88,24 @@ public final class ClusterNode implements AutoCloseable {
                 ::getAddresses,
             this::measureProcess,
             new SecureRandom().nextLong());
+    Catalog catalog = config.role().isCoordinator() ? openCatalog(storage, eventLoop) : null;
+    if (config.role().isWorker()) {
+      startCacheAgent(runtime, storage.getSegmentCache(), backgroundExecutor);
+    }
     node =
         new Node(
             config.settings(),
             runtime,
-            config.role().isCoordinator() ? openCatalog(storage, eventLoop) : null,
+            catalog,
             config.role().isWorker() ? startWorkerRuntime(storage, eventLoop) : null);
     closeActions.push(node::stopNode);
+    if (catalog != null) {
+      CacheAdvisor advisor =
+          new CacheAdvisor(runtime, catalog, node::getClusterView, backgroundExecutor);
+      closeActions.push(advisor::close);
+      advisor.startAdvising();
+    }
+
     transport.acceptConnections();
   }
 
@@ -195,6 +210,19 @@ public final class ClusterNode implements AutoCloseable {
     catalog.startRefreshing(
         config.refreshInterval(), timer, action -> ioExecutor.execute(null, action));
     return catalog;
+  }
+
+  private void startCacheAgent(
+      NodeRuntime runtime, SegmentCache cache, Executor backgroundExecutor) {
+    // The I/O threads may all be waiting for slices, so others have to supply them.
+    ThreadPoolIoExecutor sliceExecutor =
+        new ThreadPoolIoExecutor(Math.ceilDiv(config.threadCount(), 2));
+    closeActions.push(sliceExecutor::close);
+    SliceService slices =
+        new SliceService(runtime, cache, action -> sliceExecutor.execute(null, action));
+    closeActions.push(slices::close);
+    cache.setOwnership(_ -> false, _ -> false);
+    new CacheAgent(transport, cache, slices, backgroundExecutor).registerHandlers();
   }
 
   private WorkerRuntime startWorkerRuntime(Storage storage, Timer timer) {

@@ -2,12 +2,14 @@ package io.sluice.cluster;
 
 import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.api.NodeMonitor;
+import io.sluice.cluster.api.NodeMonitor.Metric;
 import io.sluice.cluster.api.QueryService;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.NodeSettings;
 import io.sluice.cluster.config.WorkerRuntime;
 import io.sluice.cluster.coordinator.Coordinator;
+import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.protocol.NodeDescription;
 import io.sluice.cluster.protocol.NodeUsage;
 import io.sluice.cluster.worker.SessionManager;
@@ -70,6 +72,11 @@ public final class Node implements NodeMonitor {
   /** Returns the service of a node that is a coordinator. */
   public QueryService getQueryService() {
     return Objects.requireNonNull(coordinator, "the node is not a coordinator");
+  }
+
+  /** Returns the members that a node which is a coordinator knows. */
+  ClusterView getClusterView() {
+    return Objects.requireNonNull(coordinator, "the node is not a coordinator").getClusterView();
   }
 
   /** Stops taking new queries and attempts. Those that have begun continue. */

@@ -201,7 +201,7 @@ public final class SimulatedCluster {
         new ExchangeService(
             new StreamService(host.getTransport(), host), pool, threadCount, exchangeBufferBytes),
         new SpillSpace(host.getDisk(), ioExecutor, 1L << 30),
-        new Storage(StorageConfig.forDirectory("simulated"), pool, simulation, ioExecutor)
+        new Storage(StorageConfig.forDirectory("simulated"), pool, simulation, ioExecutor, host)
             .getSegmentCache());
   }
 

@@ -2,6 +2,7 @@ package io.sluice.storage;
 
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
+import io.sluice.runtime.io.Timer;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.storage.cache.DiskTier;
 import io.sluice.storage.cache.SegmentCache;
@@ -20,7 +21,8 @@ public final class Storage implements AutoCloseable {
   private final SegmentCache segmentCache;
 
   /** Creates the storage. This lists the disk tier, and reads nothing from the data location. */
-  public Storage(StorageConfig config, MemoryPool pool, Clock clock, IoExecutor ioExecutor) {
+  public Storage(
+      StorageConfig config, MemoryPool pool, Clock clock, IoExecutor ioExecutor, Timer timer) {
     String configured = config.dataLocation();
     this.location =
         configured.contains("://")
@@ -35,7 +37,7 @@ public final class Storage implements AutoCloseable {
         directory == null || config.diskCacheBytes() == 0
             ? null
             : new DiskTier(directory, config.diskCacheBytes(), pool.getCapacityBytes());
-    this.segmentCache = new SegmentCache(footers, diskTier, pool, clock, ioExecutor);
+    this.segmentCache = new SegmentCache(footers, diskTier, pool, clock, ioExecutor, timer);
   }
 
   /** Lists all tables and reads their footers. Blocks. */

@@ -41,7 +41,16 @@ public final class TestWorker implements Clock {
 
   public TestWorker(StorageConfig config, long capacityBytes) {
     this.pool = new MemoryPool(capacityBytes);
-    this.storage = new Storage(config, pool, this, executor);
+    this.storage =
+        new Storage(
+            config,
+            pool,
+            this,
+            executor,
+            (_, action) -> {
+              operations.add(action);
+              return () -> operations.remove(action);
+            });
   }
 
   public Storage getStorage() {

@@ -117,6 +117,10 @@ public final class Coordinator implements QueryService {
     context.membership().stopProbing();
   }
 
+  public ClusterView getClusterView() {
+    return context.membership().getView();
+  }
+
   public NodeMonitor.Health getHealth() {
     ClusterView view = context.membership().getView();
     int workerCount = view.hasActiveWorker() ? view.workers().getWorkerCount() : 0;

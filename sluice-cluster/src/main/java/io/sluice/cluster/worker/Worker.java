@@ -58,6 +58,10 @@ public final class Worker {
             "Reservations that wait here.",
             admission.getWaitingCount()),
         new NodeMonitor.Metric(
+            "sluice_storage_read_bytes_total",
+            "Bytes read from the tables' files.",
+            (double) services.segmentCache().getReadBytes()),
+        new NodeMonitor.Metric(
             "sluice_spill_bytes",
             "Bytes in spill files.",
             (double) services.spillSpace().getUsedBytes()));

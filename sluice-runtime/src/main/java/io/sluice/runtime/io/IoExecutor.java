@@ -19,6 +19,11 @@ public interface IoExecutor {
    */
   void execute(@Nullable TaskGroup group, Runnable operation);
 
+  /** Returns how many operations can run at once. */
+  default int getThreadCount() {
+    return 1;
+  }
+
   /** Runs {@code operation}, completes the returned future, and then calls {@code onCompletion}. */
   default <T> IoFuture<T> submit(
       @Nullable TaskGroup group, Callable<T> operation, Waker onCompletion) {

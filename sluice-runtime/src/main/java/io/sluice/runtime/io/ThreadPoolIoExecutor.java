@@ -25,6 +25,7 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
 
   private record Request(Runnable operation, int level, long sequence) {}
 
+  private final int threadCount;
   private final int maxLongCount;
 
   @GuardedBy("this")
@@ -44,6 +45,7 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
 
   /** Starts {@code threadCount} I/O threads. */
   public ThreadPoolIoExecutor(int threadCount) {
+    this.threadCount = threadCount;
     maxLongCount = Math.max(1, threadCount * 3 / 4);
     for (int level = 0; level < PriorityLevels.COUNT; level++) {
       levels.add(new ArrayDeque<>());
@@ -58,6 +60,11 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
     int level = group == null ? PriorityLevels.LOWEST : group.getPriority();
     levels.get(level).add(new Request(operation, level, sequence++));
     notify();
+  }
+
+  @Override
+  public int getThreadCount() {
+    return threadCount;
   }
 
   /** Stops each thread after its current operation. Queued operations never run. */

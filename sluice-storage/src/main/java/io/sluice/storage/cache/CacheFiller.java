@@ -3,105 +3,281 @@ package io.sluice.storage.cache;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.IoExecutor;
+import io.sluice.runtime.io.Timer;
 import io.sluice.storage.segment.TenantDirectory;
+import io.sluice.storage.source.SourceSet;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Loads the requested columns of one source set for all owned tenants, in the background and into
- * free memory. It loads one group for each I/O operation, so that reads for queries run between
- * them. Columns that are requested during a pass join it, and a further pass adds them to the
- * groups that came before. Thread-safe.
+ * Loads segments in the background. Thread-safe.
+ *
+ * <p>Each step loads one group, so that reads for queries run between steps. A <em>target</em> is a
+ * source set with the columns that are loaded for all owned tenants, into free memory. A
+ * <em>pass</em> over a target plans its groups, and repeats when its columns or the ownership
+ * change.
+ *
+ * <p>One step runs at a time while queries find their data cached, and more as they keep missing.
  */
-final class CacheFiller {
+public final class CacheFiller {
+  /** The most source sets that a worker loads ahead. */
+  public static final int MAX_TARGET_COUNT = 4096;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(CacheFiller.class);
+  private static final int MAX_REQUESTED_STEP_COUNT = 256;
+  private static final int COLD_SCANS_PER_THREAD = 16;
+
+  /** Tenants of which the worker is the second owner only fill this share of the pool. */
+  private static final double SECOND_OWNER_MEMORY_LIMIT = 0.6;
+
+  /** A step for such tenants is followed by a pause of this many times its duration. */
+  private static final int SECOND_OWNER_PAUSE_FACTOR = 7;
+
+  /** The kinds of steps, from the most urgent. */
+  private enum Urgency {
+    /** Loads what a query has streamed, and may evict. */
+    REQUESTED,
+    FIRST_OWNER,
+    SECOND_OWNER
+  }
+
+  private record Step(Urgency urgency, Runnable action) {}
+
+  private static final class Target {
+    final SourceSet sourceSet;
+    final BitSet columns = new BitSet();
+
+    /** Identifies the latest pass. The remaining steps of earlier ones do nothing. */
+    int passNumber;
+
+    Target(SourceSet sourceSet) {
+      this.sourceSet = sourceSet;
+    }
+  }
+
+  private record Pass(Target target, int number, int[] columnIndexes) {}
 
   private final SegmentCache cache;
-  private final CachedSet set;
+  private final EvictionQueue queue;
   private final IoExecutor ioExecutor;
+  private final Timer timer;
 
   @GuardedBy("this")
-  private final BitSet columns = new BitSet();
+  private final SequencedMap<Long, Target> targets = new LinkedHashMap<>();
 
   @GuardedBy("this")
-  private boolean isRunning;
+  private final List<Deque<Step>> stepsByUrgency =
+      Arrays.stream(Urgency.values()).<Deque<Step>>map(_ -> new ArrayDeque<>()).toList();
 
   @GuardedBy("this")
-  private boolean isPassRequested;
+  private int runningCount;
 
-  CacheFiller(SegmentCache cache, CachedSet set, IoExecutor ioExecutor) {
+  /** The scans that have missed the cache since the filler was last idle. */
+  @GuardedBy("this")
+  private int coldScanCount;
+
+  @GuardedBy("this")
+  private boolean isPausing;
+
+  CacheFiller(SegmentCache cache, EvictionQueue queue, IoExecutor ioExecutor, Timer timer) {
     this.cache = cache;
-    this.set = set;
+    this.queue = queue;
     this.ioExecutor = ioExecutor;
+    this.timer = timer;
   }
 
-  void requestColumns(int[] columnIndexes) {
+  /** Loads the groups that {@code planner} returns, unless too many such loads are waiting. */
+  public void requestGroups(Supplier<List<SegmentGroup>> planner) {
+    Runnable planning =
+        () ->
+            addSteps(
+                Urgency.REQUESTED, planner.get(), group -> loadGroup(Urgency.REQUESTED, group));
     synchronized (this) {
-      for (int columnIndex : columnIndexes) {
-        columns.set(columnIndex);
+      if (getSteps(Urgency.REQUESTED).size() < MAX_REQUESTED_STEP_COUNT) {
+        getSteps(Urgency.REQUESTED).add(new Step(Urgency.REQUESTED, planning));
       }
-      isPassRequested = true;
-      if (isRunning) {
-        return;
-      }
-      isRunning = true;
     }
-    scheduleStep(new ArrayDeque<>());
+    startSteps();
   }
 
-  private void scheduleStep(Deque<SegmentGroup> groups) {
-    ioExecutor.execute(
-        null,
-        () -> {
-          try {
-            runStep(groups);
-          } catch (QueryException failure) {
-            // A query that needs the same data reports the failure to its client.
-            LOGGER.warn("cache fill failed: {}", failure.getMessage());
-            scheduleStep(new ArrayDeque<>());
-          }
-        });
+  /**
+   * Loads {@code columns} of {@code sets}, in that order, for all owned tenants.
+   *
+   * @param isForced whether to start a pass even if those columns have been requested before
+   */
+  public void requestColumns(List<SourceSet> sets, BitSet columns, boolean isForced) {
+    synchronized (this) {
+      for (SourceSet set : sets) {
+        Target target = targets.computeIfAbsent(set.id(), _ -> new Target(set));
+        int previousCount = target.columns.cardinality();
+        target.columns.or(columns);
+        if (isForced || target.columns.cardinality() > previousCount) {
+          queuePass(target);
+        }
+      }
+      while (targets.size() > MAX_TARGET_COUNT) {
+        targets.pollFirstEntry().getValue().passNumber++;
+      }
+    }
+    startSteps();
   }
 
-  private void runStep(Deque<SegmentGroup> groups) {
-    if (groups.isEmpty()) {
-      if (!startPass()) {
-        return;
-      }
-      TenantDirectory directory = cache.loadDirectory(set);
-      if (directory != null) {
-        groups.addAll(cache.planGroups(set, directory, cache::isOwned, getColumnIndexes()));
-      }
-      scheduleStep(groups);
+  synchronized void dropTargets(LongPredicate setIds) {
+    targets.values().stream()
+        .filter(target -> setIds.test(target.sourceSet.id()))
+        .forEach(target -> target.passNumber++);
+    targets.keySet().removeIf(setIds::test);
+  }
+
+  /** Starts a pass over all targets. */
+  void repeatPasses() {
+    synchronized (this) {
+      getSteps(Urgency.FIRST_OWNER).clear();
+      getSteps(Urgency.SECOND_OWNER).clear();
+      targets.values().forEach(this::queuePass);
+    }
+    startSteps();
+  }
+
+  void recordColdScan() {
+    synchronized (this) {
+      coldScanCount++;
+    }
+    startSteps();
+  }
+
+  @GuardedBy("this")
+  private void queuePass(Target target) {
+    Pass pass = new Pass(target, ++target.passNumber, target.columns.stream().toArray());
+    for (Urgency urgency : List.of(Urgency.FIRST_OWNER, Urgency.SECOND_OWNER)) {
+      getSteps(urgency).add(new Step(urgency, () -> planPass(pass, urgency)));
+    }
+  }
+
+  private void planPass(Pass pass, Urgency urgency) {
+    BitSet buckets = cache.listOwnedBuckets(urgency == Urgency.FIRST_OWNER);
+    if (!isCurrent(pass) || buckets.isEmpty() || !hasRoom(urgency, 0)) {
       return;
     }
-    SegmentGroup planned = groups.element();
-    SegmentGroup group =
-        new SegmentGroup(set, planned.keys(), getColumnIndexes(), planned.rowCount());
-    LoadOutcome outcome =
-        cache.hasFreeBytes(group.estimatePeakBytes())
-            ? cache.loadGroup(group, false, () -> scheduleStep(groups))
-            : new LoadOutcome.Refused();
-    if (outcome instanceof LoadOutcome.Loaded(var segments)) {
-      segments.values().forEach(Segment::releasePin);
-    }
-    if (!(outcome instanceof LoadOutcome.Deferred)) {
-      groups.remove();
-      scheduleStep(groups);
+    CachedSet set = cache.openSet(pass.target().sourceSet);
+    TenantDirectory directory = cache.loadDirectory(set);
+    if (directory != null) {
+
+      addSteps(
+          urgency,
+          cache.planGroups(
+              set, directory, entry -> buckets.get(entry.bucket()), pass.columnIndexes()),
+          group -> {
+            if (isCurrent(pass)) {
+              loadGroup(urgency, group);
+            }
+          });
     }
   }
 
-  /** Returns whether another pass is due; if not, the filler stops until the next request. */
-  private synchronized boolean startPass() {
-    isRunning = isPassRequested;
-    isPassRequested = false;
-    return isRunning;
+  private void loadGroup(Urgency urgency, SegmentGroup planned) {
+    SegmentGroup group = planned.omitCachedColumns();
+    if (group.columnIndexes().length == 0
+        || !hasRoom(urgency, group.estimateScratchBytes() + group.estimateResultBytes())) {
+      return;
+    }
+    boolean isRequested = urgency == Urgency.REQUESTED;
+    Runnable retry = () -> addSteps(urgency, List.of(group), next -> loadGroup(urgency, next));
+    if (cache.loadGroup(group, isRequested, retry) instanceof LoadOutcome.Loaded(var segments)) {
+      for (Segment segment : segments.values()) {
+        if (isRequested && segments.size() == 1) {
+          segment.recordUse(cache.getClock().getNanos(), true);
+        }
+        segment.releasePin();
+      }
+    }
   }
 
-  private synchronized int[] getColumnIndexes() {
-    return columns.stream().toArray();
+  private boolean hasRoom(Urgency urgency, long bytes) {
+    return switch (urgency) {
+      case REQUESTED -> true;
+      case FIRST_OWNER -> queue.hasFreeBytes(bytes);
+      case SECOND_OWNER -> queue.getUsedShare(bytes) <= SECOND_OWNER_MEMORY_LIMIT;
+    };
+  }
+
+  private synchronized boolean isCurrent(Pass pass) {
+    return pass.number() == pass.target().passNumber;
+  }
+
+  /** Queues a step for each of {@code groups}, ahead of the other steps of that urgency. */
+  private void addSteps(Urgency urgency, List<SegmentGroup> groups, Consumer<SegmentGroup> action) {
+    synchronized (this) {
+      for (SegmentGroup group : groups.reversed()) {
+        getSteps(urgency).addFirst(new Step(urgency, () -> action.accept(group)));
+      }
+    }
+    startSteps();
+  }
+
+  private void startSteps() {
+    for (Step next = pollStep(); next != null; next = pollStep()) {
+      Step step = next;
+      ioExecutor.execute(null, () -> runStep(step));
+    }
+  }
+
+  private synchronized @Nullable Step pollStep() {
+    if (runningCount > coldScanCount / COLD_SCANS_PER_THREAD
+        || runningCount == ioExecutor.getThreadCount()) {
+      return null;
+    }
+    Step step = getSteps(Urgency.REQUESTED).poll();
+    step = step != null ? step : getSteps(Urgency.FIRST_OWNER).poll();
+    if (step == null && runningCount == 0) {
+      coldScanCount = 0;
+      step = isPausing ? null : getSteps(Urgency.SECOND_OWNER).poll();
+    }
+    runningCount += step == null ? 0 : 1;
+    return step;
+  }
+
+  private void runStep(Step step) {
+    long startNanos = cache.getClock().getNanos();
+    try {
+      step.action().run();
+    } catch (QueryException failure) {
+      // A query that needs the same data reports the failure to its client.
+      LOGGER.warn("cache fill failed: {}", failure.getMessage());
+    } finally {
+      long elapsedNanos = cache.getClock().getNanos() - startNanos;
+      boolean isPauseDue = step.urgency() == Urgency.SECOND_OWNER && elapsedNanos > 0;
+      synchronized (this) {
+        runningCount--;
+        isPausing |= isPauseDue;
+      }
+      if (isPauseDue) {
+        timer.scheduleAction(SECOND_OWNER_PAUSE_FACTOR * elapsedNanos, this::endPause);
+      }
+      startSteps();
+    }
+  }
+
+  private void endPause() {
+    synchronized (this) {
+      isPausing = false;
+    }
+    startSteps();
+  }
+
+  @GuardedBy("this")
+  private Deque<Step> getSteps(Urgency urgency) {
+    return stepsByUrgency.get(urgency.ordinal());
   }
 }

@@ -2,12 +2,13 @@ package io.sluice.storage.cache;
 
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 
 /**
  * Something that holds cache memory. An item is evicted only while nobody has it pinned, and cannot
  * be pinned afterwards, so memory that a scan references is always accounted for.
  */
-abstract sealed class CacheItem permits Segment, CachedSet, SharedDictionary {
+abstract sealed class CacheItem permits Segment, CachedSet, SharedDictionary, CachedPart {
   private static final int EVICTED = -1;
 
   /** The creator holds the first pin. */
@@ -55,6 +56,9 @@ abstract sealed class CacheItem permits Segment, CachedSet, SharedDictionary {
     removeFromOwner();
     return reservedBytes.get();
   }
+
+  /** Returns whether the item is of no use once the source sets in {@code setIds} are gone. */
+  abstract boolean isObsolete(LongPredicate setIds);
 
   abstract void removeFromOwner();
 }

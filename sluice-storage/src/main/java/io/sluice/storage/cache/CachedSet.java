@@ -1,18 +1,17 @@
 package io.sluice.storage.cache;
 
-import static java.util.Objects.requireNonNull;
-
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.TenantDirectory;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.SourceData;
+import io.sluice.storage.source.SourceSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** An opened source set and its cached segments, each of which pins it. Thread-safe. */
@@ -20,15 +19,18 @@ public final class CachedSet extends CacheItem {
   final Map<SegmentKey, Segment> segments = new ConcurrentHashMap<>();
   volatile @Nullable TenantDirectory directory;
 
-  private final long id;
+  private final SourceSet sourceSet;
   private final SourceData data;
   private final List<ColumnFamily> families;
   private final Consumer<CachedSet> onEviction;
   private final AtomicIntegerArray missCounts;
-  private final AtomicReference<@Nullable CacheFiller> filler = new AtomicReference<>();
 
-  CachedSet(long id, SourceData data, List<ColumnFamily> families, Consumer<CachedSet> onEviction) {
-    this.id = id;
+  CachedSet(
+      SourceSet sourceSet,
+      SourceData data,
+      List<ColumnFamily> families,
+      Consumer<CachedSet> onEviction) {
+    this.sourceSet = sourceSet;
     this.families = families;
     this.data = data;
     this.onEviction = onEviction;
@@ -61,12 +63,22 @@ public final class CachedSet extends CacheItem {
     return missCounts.incrementAndGet(columnIndex);
   }
 
-  long getId() {
-    return id;
+  public SourceSet getSourceSet() {
+    return sourceSet;
   }
 
-  CacheFiller getFiller(Supplier<CacheFiller> creator) {
-    return requireNonNull(filler.updateAndGet(known -> known != null ? known : creator.get()));
+  long getId() {
+    return sourceSet.id();
+  }
+
+  /** Returns those of {@code columnIndexes} that the segment of any of {@code keys} lacks. */
+  int[] findMissingColumns(List<SegmentKey> keys, int[] columnIndexes) {
+    return Arrays.stream(columnIndexes)
+        .filter(column ->
+            keys.stream()
+                .map(segments::get)
+                .anyMatch(segment -> segment == null || !segment.hasColumn(column)))
+        .toArray();
   }
 
   ColumnFamily getFamily(int columnIndex) {
@@ -80,5 +92,10 @@ public final class CachedSet extends CacheItem {
   @Override
   void removeFromOwner() {
     onEviction.accept(this);
+  }
+
+  @Override
+  boolean isObsolete(LongPredicate setIds) {
+    return setIds.test(getId());
   }
 }

@@ -22,6 +22,9 @@ import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.function.LongPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,12 +40,14 @@ import org.slf4j.LoggerFactory;
 public final class DiskTier {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskTier.class);
   private static final String EXTENSION = ".segment";
+  private static final Pattern SET_ID =
+      Pattern.compile("v" + SegmentCodec.FORMAT_VERSION + "-(\\p{XDigit}{16})-");
   private static final int FILE_SYSTEM_BLOCK_BYTES = 4096;
 
   /** The index is limited to one entry, of about 200 bytes, per this many bytes of the pool. */
   private static final int POOL_BYTES_PER_FILE = 8192;
 
-  /** Segments of deleted or regrouped files are never read again, so they expire. */
+  /** Segments that no query reads any longer expire. */
   private static final Duration MAX_IDLE_TIME = Duration.ofHours(24);
 
   private final Path directory;
@@ -111,6 +116,17 @@ public final class DiskTier {
       files.put(name, SegmentFile.appendPart(directory.resolve(name), part, content));
     } catch (IOException failure) {
       discardFile(name, failure);
+    }
+  }
+
+  /** Deletes the files of the source sets in {@code setIds}. Blocks. */
+  void deleteSets(LongPredicate setIds) {
+    for (String name : files.asMap().keySet()) {
+      Matcher matcher = SET_ID.matcher(name);
+      if (!matcher.lookingAt() || setIds.test(HexFormat.fromHexDigitsToLong(matcher.group(1)))) {
+        files.invalidate(name);
+        deleteFile(name);
+      }
     }
   }
 

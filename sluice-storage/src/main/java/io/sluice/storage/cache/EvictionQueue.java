@@ -6,8 +6,10 @@ import io.sluice.runtime.memory.CacheMemory;
 import io.sluice.runtime.memory.MemoryPool;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 
 /**
  * The cache's memory and the order in which items give it back. Thread-safe.
@@ -15,6 +17,9 @@ import java.util.concurrent.TimeUnit;
  * <p>Items start in the probationary queue, which is evicted first. Those that a selective scan has
  * used move to the protected queue when they reach its head. Both queues give an item that was used
  * since its last turn a second chance. A hit only writes to the item, so it takes no lock.
+ *
+ * <p>Transient items are kept only for other workers. Their memory counts as free, and any
+ * reservation evicts them first.
  */
 final class EvictionQueue {
   /** The share of the pool up to which loads that may not evict fill it. */
@@ -37,6 +42,11 @@ final class EvictionQueue {
   private final Deque<CacheItem> protectedItems = new ArrayDeque<>();
 
   @GuardedBy("this")
+  private final Deque<CacheItem> transientItems = new ArrayDeque<>();
+
+  private final AtomicLong transientBytes = new AtomicLong();
+
+  @GuardedBy("this")
   private long lastSweepNanos;
 
   private volatile boolean hasBeenFull;
@@ -53,9 +63,15 @@ final class EvictionQueue {
     probationaryItems.add(item);
   }
 
+  synchronized void addTransientItem(CacheItem item, long bytes) {
+    transientItems.add(item);
+    transientBytes.addAndGet(bytes);
+  }
+
   boolean tryReserve(long bytes, boolean mayEvict) {
     while (!memory.tryReserve(bytes)) {
-      if (!mayEvict || (evictBytes(bytes, false) == 0 && evictBytes(bytes, true) == 0)) {
+      if (evictTransientBytes(bytes) == 0
+          && (!mayEvict || (evictBytes(bytes, false) == 0 && evictBytes(bytes, true) == 0))) {
         return false;
       }
     }
@@ -84,21 +100,56 @@ final class EvictionQueue {
     return hasBeenFull;
   }
 
-  private boolean fitsInFreeMemory(long bytes) {
-    return pool.getUsedBytes() + bytes <= FREE_MEMORY_LIMIT * pool.getCapacityBytes();
+  /** Returns the share of the pool that would be in use with another {@code bytes}. */
+  double getUsedShare(long bytes) {
+    return (double) (pool.getUsedBytes() - transientBytes.get() + bytes) / pool.getCapacityBytes();
   }
 
-  private long evictBytes(long bytes, boolean includeProtected) {
-    hasBeenFull = true;
+  /** Evicts what belongs only to the source sets in {@code setIds}, unless it is pinned. */
+  void evictSets(LongPredicate setIds) {
     long evictedBytes;
     synchronized (this) {
-      evictedBytes = evictFromQueue(probationaryItems, bytes);
-      if (includeProtected) {
-        evictedBytes += evictFromQueue(protectedItems, bytes - evictedBytes);
+      evictedBytes = evictMatching(transientItems, item -> item.isObsolete(setIds));
+      transientBytes.addAndGet(-evictedBytes);
+      // The first pass evicts the segments, which pin their sets and dictionaries.
+      for (int pass = 0; pass < 2; pass++) {
+        evictedBytes += evictMatching(probationaryItems, item -> item.isObsolete(setIds));
+        evictedBytes += evictMatching(protectedItems, item -> item.isObsolete(setIds));
       }
     }
     release(evictedBytes);
+  }
+
+  private boolean fitsInFreeMemory(long bytes) {
+    return getUsedShare(bytes) <= FREE_MEMORY_LIMIT;
+  }
+
+  private long evictTransientBytes(long bytes) {
+    long evictedBytes;
+    synchronized (this) {
+      evictedBytes = evictFromQueue(transientItems, bytes);
+      transientBytes.addAndGet(-evictedBytes);
+    }
+    release(evictedBytes);
     return evictedBytes;
+  }
+
+  private long evictBytes(long bytes, boolean includeProtected) {
+    long evictedTransientBytes = evictTransientBytes(bytes);
+    if (evictedTransientBytes >= bytes) {
+      return evictedTransientBytes;
+    }
+    hasBeenFull = true;
+    long missingBytes = bytes - evictedTransientBytes;
+    long evictedBytes;
+    synchronized (this) {
+      evictedBytes = evictFromQueue(probationaryItems, missingBytes);
+      if (includeProtected) {
+        evictedBytes += evictFromQueue(protectedItems, missingBytes - evictedBytes);
+      }
+    }
+    release(evictedBytes);
+    return evictedTransientBytes + evictedBytes;
   }
 
   @GuardedBy("this")
@@ -129,17 +180,22 @@ final class EvictionQueue {
       return 0;
     }
     lastSweepNanos = nanos;
+    Predicate<CacheItem> isIdle =
+        item ->
+            nanos - item.lastUseNanos
+                > (item.isProtected ? PROTECTED_IDLE_NANOS : PROBATIONARY_IDLE_NANOS);
+    return evictMatching(probationaryItems, isIdle) + evictMatching(protectedItems, isIdle);
+  }
+
+  private static long evictMatching(Deque<CacheItem> items, Predicate<CacheItem> filter) {
     long evictedBytes = 0;
-    for (Deque<CacheItem> items : List.of(probationaryItems, protectedItems)) {
-      for (int turns = items.size(); turns > 0; turns--) {
-        CacheItem item = items.remove();
-        long idleLimit = item.isProtected ? PROTECTED_IDLE_NANOS : PROBATIONARY_IDLE_NANOS;
-        long itemBytes = nanos - item.lastUseNanos > idleLimit ? item.tryEvict() : -1;
-        if (itemBytes < 0) {
-          items.add(item);
-        } else {
-          evictedBytes += itemBytes;
-        }
+    for (int turns = items.size(); turns > 0; turns--) {
+      CacheItem item = items.remove();
+      long itemBytes = filter.test(item) ? item.tryEvict() : -1;
+      if (itemBytes < 0) {
+        items.add(item);
+      } else {
+        evictedBytes += itemBytes;
       }
     }
     return evictedBytes;

@@ -7,6 +7,7 @@ import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.SegmentBuilder;
 import io.sluice.storage.segment.SegmentCodec;
 import io.sluice.storage.segment.SegmentKey;
+import io.sluice.storage.segment.SliceSource;
 import io.sluice.storage.segment.SourceRows;
 import io.sluice.storage.store.ScopedBudget;
 import java.nio.ByteBuffer;
@@ -33,12 +34,17 @@ final class GroupLoad {
   private final Map<SegmentKey, Segment> segments = new LinkedHashMap<>();
 
   /** Prepares a load into {@code set}, which the caller has pinned. */
-  GroupLoad(CachedSet set, EvictionQueue queue, @Nullable DiskTier diskTier, LoadBudget budget) {
+  GroupLoad(
+      CachedSet set,
+      @Nullable SliceSource peers,
+      EvictionQueue queue,
+      @Nullable DiskTier diskTier,
+      LoadBudget budget) {
     this.set = set;
     this.queue = queue;
     this.diskTier = diskTier;
     this.budget = budget;
-    this.builder = new SegmentBuilder(set.getData(), budget);
+    this.builder = new SegmentBuilder(set.getData(), peers, budget);
   }
 
   /** Returns the segments, each pinned once. If this throws, none stays pinned. */

@@ -45,9 +45,14 @@ final class LoadBudget implements MemoryBudget, AutoCloseable {
 
   /** Makes the pinned {@code item} the owner of {@code bytes} of this budget's reservation. */
   void transferBytes(long bytes, CacheItem item) {
+    detachBytes(bytes);
+    item.addReservedBytes(bytes);
+  }
+
+  /** Leaves it to the caller to release {@code bytes} of this budget's reservation. */
+  void detachBytes(long bytes) {
     usedBytes -= bytes;
     grantedBytes -= bytes;
-    item.addReservedBytes(bytes);
   }
 
   @Override

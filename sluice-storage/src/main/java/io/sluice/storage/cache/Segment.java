@@ -8,6 +8,7 @@ import io.sluice.storage.segment.SourceRows;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The cached rows of one segment key. Columns are added as scans need them. Thread-safe. */
@@ -94,5 +95,10 @@ public final class Segment extends CacheItem {
     set.segments.remove(key, this);
     set.releasePin();
     pinnedDictionaries.forEach(SharedDictionary::releasePin);
+  }
+
+  @Override
+  boolean isObsolete(LongPredicate setIds) {
+    return set.isObsolete(setIds);
   }
 }

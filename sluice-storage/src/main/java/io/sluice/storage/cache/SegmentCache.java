@@ -4,17 +4,23 @@ import io.sluice.columnar.Column;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
+import io.sluice.runtime.io.Timer;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.storage.segment.SegmentKey;
+import io.sluice.storage.segment.SliceSource;
 import io.sluice.storage.segment.TenantDirectory;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.SourceData;
 import io.sluice.storage.source.SourceSet;
 import io.sluice.storage.source.TenantBuckets;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -27,14 +33,20 @@ public final class SegmentCache {
   private final FooterCache footers;
   private final @Nullable DiskTier diskTier;
   private final Clock clock;
-  private final IoExecutor ioExecutor;
+
   private final long capacityBytes;
   private final EvictionQueue queue;
   private final SegmentLoader loader;
+  private final CacheFiller filler;
+  private final SliceServer sliceServer;
+  private final AtomicInteger coldScanCount = new AtomicInteger();
   private final Map<Long, CachedSet> sets = new ConcurrentHashMap<>();
   private final Map<Column, ColumnFamily> families = new ConcurrentHashMap<>();
   private volatile LongPredicate ownership = _ -> true;
   private volatile LongPredicate secondOwnership = _ -> false;
+
+  private volatile PeerWorkers peers = _ -> null;
+  private volatile BiConsumer<SourceSet, BitSet> fillListener = (_, _) -> {};
 
   /** Creates a cache whose background fills run on {@code ioExecutor}. */
   public SegmentCache(
@@ -42,14 +54,34 @@ public final class SegmentCache {
       @Nullable DiskTier diskTier,
       MemoryPool pool,
       Clock clock,
-      IoExecutor ioExecutor) {
+      IoExecutor ioExecutor,
+      Timer timer) {
     this.diskTier = diskTier;
     this.footers = footers;
     this.clock = clock;
-    this.ioExecutor = ioExecutor;
+
     this.capacityBytes = pool.getCapacityBytes();
     this.queue = new EvictionQueue(pool, clock);
     this.loader = new SegmentLoader(queue, diskTier, capacityBytes / LOAD_CAPACITY_DIVISOR);
+    this.filler = new CacheFiller(this, queue, ioExecutor, timer);
+    this.sliceServer = new SliceServer(this, queue);
+  }
+
+  public void setPeers(PeerWorkers peers) {
+    this.peers = peers;
+  }
+
+  /** Sets the observer of the columns that tenant queries keep missing in a source set. */
+  public void setFillListener(BiConsumer<SourceSet, BitSet> fillListener) {
+    this.fillListener = fillListener;
+  }
+
+  public CacheFiller getFiller() {
+    return filler;
+  }
+
+  public SliceServer getSliceServer() {
+    return sliceServer;
   }
 
   /**
@@ -60,10 +92,44 @@ public final class SegmentCache {
   public void setOwnership(LongPredicate ownership, LongPredicate secondOwnership) {
     this.ownership = ownership;
     this.secondOwnership = secondOwnership;
+    filler.repeatPasses();
+  }
+
+  /** Removes the source sets in {@code setIds} from memory and disk. Blocks. */
+  public void deleteSets(LongPredicate setIds) {
+    long reservedBytes = queue.getReservedBytes();
+    queue.evictSets(setIds);
+    filler.dropTargets(setIds);
+    if (queue.getReservedBytes() < reservedBytes && queue.hasBeenFull()) {
+      filler.repeatPasses();
+    }
+    if (diskTier != null) {
+      diskTier.deleteSets(setIds);
+    }
+  }
+
+  /** Counts a scan that has missed the cache, and returns how many such scans are open. */
+  public int openColdScan() {
+    filler.recordColdScan();
+    return coldScanCount.incrementAndGet();
+  }
+
+  public void closeColdScan() {
+    coldScanCount.decrementAndGet();
+  }
+
+  /** Returns whether loads of {@code set} take their rows from other workers. */
+  public boolean isDecodedByPeers(CachedSet set) {
+    return findSliceSource(set) != null;
   }
 
   public long getReservedBytes() {
     return queue.getReservedBytes();
+  }
+
+  /** Returns the bytes that this node has read from the tables' files. */
+  public long getReadBytes() {
+    return footers.getStore().getReadBytes();
   }
 
   /** Returns the size of the memory pool, which the cache shares with queries. */
@@ -90,13 +156,13 @@ public final class SegmentCache {
     return tier != null && keys.stream().allMatch(key -> tier.hasColumns(set, key, columnIndexes));
   }
 
-  public @Nullable CachedSet findSet(SourceSet sourceSet) {
-    return sets.get(sourceSet.id());
+  public @Nullable CachedSet findSet(long setId) {
+    return sets.get(setId);
   }
 
   /** Opens a source set. If it does not fit, the result can be streamed but not loaded. Blocks. */
   public CachedSet openSet(SourceSet sourceSet) {
-    CachedSet known = findSet(sourceSet);
+    CachedSet known = findSet(sourceSet.id());
     if (known != null) {
       return known;
     }
@@ -104,7 +170,8 @@ public final class SegmentCache {
     SourceData data = sourceSet.openData(footers);
     List<ColumnFamily> setFamilies =
         data.getIndex().getLayout().columns().stream().map(this::getFamily).toList();
-    CachedSet set = new CachedSet(id, data, setFamilies, evicted -> sets.remove(id, evicted));
+    CachedSet set =
+        new CachedSet(sourceSet, data, setFamilies, evicted -> sets.remove(id, evicted));
     long byteCount = set.getData().estimateRetainedBytes();
     if (!queue.tryReserve(byteCount, true)) {
       set.releasePin();
@@ -128,7 +195,8 @@ public final class SegmentCache {
     synchronized (set) {
       if (set.directory == null && set.tryPin()) {
         try (LoadBudget budget = new LoadBudget(queue, true)) {
-          TenantDirectory directory = TenantDirectory.readDirectory(set.getData(), budget);
+          TenantDirectory directory =
+              TenantDirectory.readDirectory(set.getData(), findSliceSource(set), budget);
           budget.reserve(directory.estimateRetainedBytes());
           budget.transferBytes(directory.estimateRetainedBytes(), set);
           set.directory = directory;
@@ -162,9 +230,14 @@ public final class SegmentCache {
     return ownership.test(TenantBuckets.getPlacementKey(entry.bucket()));
   }
 
-  /** Returns whether those queries come to this worker if their first owner fails. */
-  public boolean isSecondOwner(TenantDirectory.Entry entry) {
-    return secondOwnership.test(TenantBuckets.getPlacementKey(entry.bucket()));
+  /** Returns the buckets of which this worker is the first owner, or else the second. */
+  BitSet listOwnedBuckets(boolean isFirstOwner) {
+    LongPredicate owns = isFirstOwner ? ownership : secondOwnership;
+    BitSet buckets = new BitSet();
+    for (int bucket = 0; bucket < TenantBuckets.COUNT; bucket++) {
+      buckets.set(bucket, owns.test(TenantBuckets.getPlacementKey(bucket)));
+    }
+    return buckets;
   }
 
   /**
@@ -173,12 +246,20 @@ public final class SegmentCache {
    * @param retryAction runs later, on another load's thread, if the outcome is deferred
    */
   public LoadOutcome loadGroup(SegmentGroup group, boolean mayEvict, Runnable retryAction) {
-    return loader.loadGroup(group, mayEvict, retryAction);
+    return loader.loadGroup(group, findSliceSource(group.set()), mayEvict, retryAction);
   }
 
   /** Starts loading columns of all owned tenants of {@code set} into free memory. */
   public void startFill(CachedSet set, int[] columnIndexes) {
-    set.getFiller(() -> new CacheFiller(this, set, ioExecutor)).requestColumns(columnIndexes);
+    BitSet columns = new BitSet();
+    Arrays.stream(columnIndexes).forEach(columns::set);
+    filler.requestColumns(List.of(set.getSourceSet()), columns, true);
+    fillListener.accept(set.getSourceSet(), columns);
+  }
+
+  /** In files that are sorted by tenant, few workers need the same row group. */
+  private @Nullable SliceSource findSliceSource(CachedSet set) {
+    return set.getIndex().isClustered() ? null : peers.findSliceSource(set.getSourceSet());
   }
 
   private ColumnFamily getFamily(Column column) {

@@ -24,16 +24,19 @@ public record SegmentGroup(
 
   /**
    * Divides {@code entries}, in directory order, into groups of neighboring tenants that each need
-   * at most {@code maxPeakBytes}, unless one tenant needs more.
+   * at most {@code maxScratchBytes}, unless one tenant needs more.
    */
   static List<SegmentGroup> divideEntries(
-      CachedSet set, List<TenantDirectory.Entry> entries, int[] columnIndexes, long maxPeakBytes) {
+      CachedSet set,
+      List<TenantDirectory.Entry> entries,
+      int[] columnIndexes,
+      long maxScratchBytes) {
     RowGroupIndex index = set.getIndex();
     long targetRowCount =
         Math.min(
             Math.max(
                 MIN_TARGET_ROW_COUNT, ROWS_PER_NEIGHBOR_ROW * index.estimateNeighborRowCount()),
-            maxPeakBytes / getPeakRowBytes(index, columnIndexes));
+            maxScratchBytes / getScratchRowBytes(index, columnIndexes));
     List<SegmentGroup> groups = new ArrayList<>();
     List<SegmentKey> keys = new ArrayList<>();
     long rowCount = 0;
@@ -57,12 +60,22 @@ public record SegmentGroup(
     return rowCount * set.getIndex().estimateRowBytes(columnIndexes);
   }
 
-  /** Estimates the memory that the load needs while it runs. */
-  long estimatePeakBytes() {
-    return rowCount * getPeakRowBytes(set.getIndex(), columnIndexes);
+  /** Estimates the memory that the load needs while it runs, apart from its result. */
+  long estimateScratchBytes() {
+    return rowCount * getScratchRowBytes(set.getIndex(), columnIndexes);
   }
 
-  private static long getPeakRowBytes(RowGroupIndex index, int[] columnIndexes) {
-    return SCRATCH_BYTES_PER_ROW + 2 * index.estimateRowBytes(columnIndexes);
+  /** Returns the group without the columns that all its segments have. */
+  SegmentGroup omitCachedColumns() {
+    return new SegmentGroup(set, keys, set.findMissingColumns(keys, columnIndexes), rowCount);
+  }
+
+  /** Columns are staged one at a time, so only the widest counts. */
+  static long getScratchRowBytes(RowGroupIndex index, int[] columnIndexes) {
+    long widestBytes = 0;
+    for (int columnIndex : columnIndexes) {
+      widestBytes = Math.max(widestBytes, index.estimateRowBytes(new int[] {columnIndex}));
+    }
+    return SCRATCH_BYTES_PER_ROW + 3 * widestBytes;
   }
 }

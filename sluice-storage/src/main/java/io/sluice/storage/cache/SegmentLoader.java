@@ -3,6 +3,7 @@ package io.sluice.storage.cache;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.segment.SegmentKey;
+import io.sluice.storage.segment.SliceSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class SegmentLoader {
   private final EvictionQueue queue;
   private final @Nullable DiskTier diskTier;
-  private final long maxPeakBytes;
+  private final long maxScratchBytes;
 
   @GuardedBy("this")
   private final Set<Claim> claims = new HashSet<>();
@@ -29,37 +30,41 @@ final class SegmentLoader {
   private final List<Runnable> retryActions = new ArrayList<>();
 
   @GuardedBy("this")
-  private long claimedPeakBytes;
+  private long claimedScratchBytes;
 
   private record Claim(CachedSet set, SegmentKey key) {}
 
-  /** Creates a loader whose running loads together need at most {@code maxPeakBytes}. */
-  SegmentLoader(EvictionQueue queue, @Nullable DiskTier diskTier, long maxPeakBytes) {
+  /** Creates a loader whose running loads together need at most {@code maxScratchBytes}. */
+  SegmentLoader(EvictionQueue queue, @Nullable DiskTier diskTier, long maxScratchBytes) {
     this.diskTier = diskTier;
     this.queue = queue;
-    this.maxPeakBytes = maxPeakBytes;
+    this.maxScratchBytes = maxScratchBytes;
   }
 
-  LoadOutcome loadGroup(SegmentGroup group, boolean mayEvict, Runnable retryAction) {
-    long peakBytes = group.estimatePeakBytes();
-    if (peakBytes > maxPeakBytes) {
+  LoadOutcome loadGroup(
+      SegmentGroup group, @Nullable SliceSource peers, boolean mayEvict, Runnable retryAction) {
+    long scratchBytes = group.estimateScratchBytes();
+    if (scratchBytes > maxScratchBytes) {
       return new LoadOutcome.Refused();
     }
     List<Claim> groupClaims =
         group.keys().stream().map(key -> new Claim(group.set(), key)).toList();
-    if (!tryClaim(groupClaims, peakBytes, retryAction)) {
+    if (!tryClaim(groupClaims, scratchBytes, retryAction)) {
       return new LoadOutcome.Deferred();
     }
     try {
-      return group.set().tryPin() ? loadPinnedSet(group, mayEvict) : new LoadOutcome.Refused();
+      return group.set().tryPin()
+          ? loadPinnedSet(group, peers, mayEvict)
+          : new LoadOutcome.Refused();
     } finally {
-      releaseClaims(groupClaims, peakBytes).forEach(Runnable::run);
+      releaseClaims(groupClaims, scratchBytes).forEach(Runnable::run);
     }
   }
 
-  private LoadOutcome loadPinnedSet(SegmentGroup group, boolean mayEvict) {
+  private LoadOutcome loadPinnedSet(
+      SegmentGroup group, @Nullable SliceSource peers, boolean mayEvict) {
     try (LoadBudget budget = new LoadBudget(queue, mayEvict)) {
-      GroupLoad load = new GroupLoad(group.set(), queue, diskTier, budget);
+      GroupLoad load = new GroupLoad(group.set(), peers, queue, diskTier, budget);
       return new LoadOutcome.Loaded(load.loadSegments(group.keys(), group.columnIndexes()));
     } catch (QueryException failure) {
       if (LoadBudget.isRefusal(failure)) {
@@ -72,19 +77,20 @@ final class SegmentLoader {
   }
 
   private synchronized boolean tryClaim(
-      List<Claim> expected, long peakBytes, Runnable retryAction) {
-    if (claimedPeakBytes + peakBytes > maxPeakBytes || !Collections.disjoint(claims, expected)) {
+      List<Claim> expected, long scratchBytes, Runnable retryAction) {
+    if (claimedScratchBytes + scratchBytes > maxScratchBytes
+        || !Collections.disjoint(claims, expected)) {
       retryActions.add(retryAction);
       return false;
     }
     claims.addAll(expected);
-    claimedPeakBytes += peakBytes;
+    claimedScratchBytes += scratchBytes;
     return true;
   }
 
-  private synchronized List<Runnable> releaseClaims(List<Claim> held, long peakBytes) {
+  private synchronized List<Runnable> releaseClaims(List<Claim> held, long scratchBytes) {
     held.forEach(claims::remove);
-    claimedPeakBytes -= peakBytes;
+    claimedScratchBytes -= scratchBytes;
     List<Runnable> actions = List.copyOf(retryActions);
     retryActions.clear();
     return actions;

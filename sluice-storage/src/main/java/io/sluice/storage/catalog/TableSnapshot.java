@@ -119,6 +119,10 @@ public final class TableSnapshot {
     return sets;
   }
 
+  boolean isReadable() {
+    return failure == null;
+  }
+
   void checkReadable() {
     if (failure != null) {
       throw new QueryException(failure.getSqlState(), failure.getMessage(), failure);

@@ -59,6 +59,23 @@ final class HybridDecoder {
     }
   }
 
+  void skipValues(int count) {
+    for (int remaining = count; remaining > 0; ) {
+      startRun();
+      int length = (int) Math.min(runLength, remaining);
+      if (isPackedRun) {
+        advanceBits(length * bitWidth);
+      }
+      runLength -= length;
+      remaining -= length;
+    }
+  }
+
+  private void advanceBits(int bitCount) {
+    input.consumeBytes((bitOffset + bitCount) / 8);
+    bitOffset = (bitOffset + bitCount) & 7;
+  }
+
   private void startRun() {
     while (runLength == 0) {
       int header = input.readVarint();
@@ -82,8 +99,7 @@ final class HybridDecoder {
       long word = LittleEndian.readLong(bytes, offset + (bit >>> 3));
       target[targetOffset + index] = (int) ((word >>> (bit & 7)) & mask);
     }
-    input.consumeBytes(endBit / 8);
-    bitOffset = endBit & 7;
+    advanceBits(count * width);
   }
 
   private long getMask() {

@@ -30,8 +30,7 @@ final class LeafReader implements ColumnReader {
   private final HybridDecoder definitionDecoder;
   private final ScopedBudget dictionaryBudget;
   private final int[] repetitionLevels;
-  private final int[] definitionLevels = new int[MAX_ROW_COUNT];
-  private final int[] valueIndexes = new int[MAX_ROW_COUNT];
+
   private final FlatVector physicalValues;
   private final FlatVector expandedValues;
   private final DictionaryVector encodedValues = new DictionaryVector();
@@ -39,6 +38,10 @@ final class LeafReader implements ColumnReader {
   /** The chunk's dictionary. For an optional column its last entry is NULL. */
   private @Nullable Dictionary dictionary;
 
+  /** Both arrays are allocated at the first NULL. A table of small files opens many readers. */
+  private int[] definitionLevels = {};
+
+  private int[] valueIndexes = {};
   private boolean isDictionaryEncoded;
   private boolean isFullyDefined;
   private int pageValueCount;
@@ -78,9 +81,7 @@ final class LeafReader implements ColumnReader {
   @Override
   public ColumnVector readRows(int maxRowCount) {
     skipPages(0);
-    int count = Math.min(Math.min(maxRowCount, rowLimit), pageValueCount);
-    pageValueCount -= count;
-    chunkValueCount -= count;
+    int count = takeValues(maxRowCount);
     int definedCount = readLevels(count);
     return isDictionaryEncoded ? readCodes(count, definedCount) : readValues(count, definedCount);
   }
@@ -90,7 +91,13 @@ final class LeafReader implements ColumnReader {
     for (int remaining = rowCount; remaining > 0; ) {
       remaining -= skipPages(remaining);
       if (remaining > 0) {
-        remaining -= readRows(remaining).getRowCount();
+        int count = takeValues(remaining);
+        if (isDictionaryEncoded) {
+          codeDecoder.skipValues(readLevels(count));
+        } else {
+          values.skipValues(readLevels(count), physicalValues);
+        }
+        remaining -= count;
       }
     }
   }
@@ -103,6 +110,14 @@ final class LeafReader implements ColumnReader {
   /** Returns the definition level of a row that the last call of {@link #readRows} returned. */
   int getDefinitionLevel(int row) {
     return isFullyDefined ? leaf.definitionLevel() : definitionLevels[row];
+  }
+
+  /** Returns how many values of the open page one call handles, and counts them as read. */
+  private int takeValues(int maxCount) {
+    int count = Math.min(Math.min(maxCount, rowLimit), pageValueCount);
+    pageValueCount -= count;
+    chunkValueCount -= count;
+    return count;
   }
 
   /**
@@ -203,6 +218,10 @@ final class LeafReader implements ColumnReader {
     isFullyDefined = maxLevel == 0 || definitionDecoder.skipRepeated(maxLevel, count);
     if (isFullyDefined) {
       return count;
+    }
+    if (definitionLevels.length == 0) {
+      definitionLevels = new int[MAX_ROW_COUNT];
+      valueIndexes = new int[MAX_ROW_COUNT];
     }
     definitionDecoder.readValues(definitionLevels, count);
     int definedCount = 0;

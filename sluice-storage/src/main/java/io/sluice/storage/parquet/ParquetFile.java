@@ -19,8 +19,11 @@ public final class ParquetFile implements AutoCloseable {
   private static final int TRAILER_BYTES = Integer.BYTES + MAGIC.length;
   private static final int MAX_FOOTER_BYTES = 256 << 20;
 
-  /** The first read covers this many bytes at the end of the file, which hold most footers. */
-  private static final int TAIL_BYTES = 16 * 1024;
+  /**
+   * The first read of a footer has this fraction of the store's preferred size: 16 KB of a remote
+   * file, which hold most footers, and little more than the smallest footers of a local one.
+   */
+  private static final int TAIL_DIVISOR = 128;
 
   private final StoredObject object;
   private final ReadableObject input;
@@ -79,7 +82,7 @@ public final class ParquetFile implements AutoCloseable {
     if (size < MAGIC.length + TRAILER_BYTES) {
       throw new MalformedParquetException("size=" + size + " is too small for a footer");
     }
-    byte[] tail = new byte[(int) Math.min(size, TAIL_BYTES)];
+    byte[] tail = new byte[(int) Math.min(size, input.getPreferredReadBytes() / TAIL_DIVISOR)];
     input.readFully(size - tail.length, tail, 0, tail.length);
     byte[] magic = Arrays.copyOfRange(tail, tail.length - MAGIC.length, tail.length);
     if (Arrays.equals(magic, ENCRYPTED_MAGIC)) {

@@ -77,6 +77,21 @@ final class ValueDecoder {
     outputBudget.reserveAtLeast(target.getRetainedBytes());
   }
 
+  /** Skips the next {@code count} values, and may overwrite {@code scratch}. */
+  void skipValues(int count, FlatVector scratch) {
+    if (libraryReader != null) {
+      readValues(count, scratch);
+    } else if (type.physicalType() == Type.BOOLEAN) {
+      booleans.skipValues(count);
+    } else if (type.physicalType() == Type.BYTE_ARRAY) {
+      for (int index = 0; index < count; index++) {
+        input.consumeBytes(input.readInt());
+      }
+    } else {
+      input.skipBytes((long) count * type.byteLength());
+    }
+  }
+
   private void readPlainNumbers(long[] values, int count) {
     Type physicalType = type.physicalType();
     if (physicalType == Type.BOOLEAN) {

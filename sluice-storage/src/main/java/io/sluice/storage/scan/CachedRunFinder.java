@@ -106,7 +106,7 @@ final class CachedRunFinder {
   }
 
   private void openSelection(SetSelection selection) {
-    CachedSet set = cache.findSet(selection.getSourceSet());
+    CachedSet set = cache.findSet(selection.getSourceSet().id());
     if (set == null || (selection.getBuckets() != null && set.findDirectory() == null)) {
       missListener.handleMiss(selection, set, null);
       return;

@@ -26,8 +26,10 @@ import java.util.PrimitiveIterator;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * with their neighbors, or by streaming them past the cache. Runs on the I/O executor.
  */
 final class MissResolver {
-  /** After this many tenants have missed a column of a clustered set, all others are loaded. */
+  /** After this many misses of a column, it is loaded for all owned tenants. */
   private static final int MISSES_BEFORE_FILL = 3;
 
   /**
@@ -44,8 +46,8 @@ final class MissResolver {
    */
   private static final int MISSES_BETWEEN_FILLS = 256;
 
-  /** An unclustered set up to this size is loaded on the first miss. */
-  private static final int MAX_EAGER_ROW_COUNT = 256 * 1024;
+  /** A query waits for a load that decodes at most this many rows, even if it could stream. */
+  private static final int MAX_EAGER_ROW_COUNT = 64 * 1024;
 
   /** Each group of an unclustered set decodes all of it, so more groups are not worth loading. */
   private static final int MAX_UNCLUSTERED_GROUP_COUNT = 8;
@@ -64,6 +66,8 @@ final class MissResolver {
    *
    * @param estimatedRowCount of the whole scan on this worker
    * @param streamCount the number of streams that may read a set at once
+   * @param isContended whether so many scans are cold that they had better share loads than stream
+   * @param afterScan runs an action when the scan has ended, so that it does not delay the scan
    */
   record Context(
       SegmentCache cache,
@@ -71,7 +75,12 @@ final class MissResolver {
       MemoryBudget streamBudget,
       boolean isSelective,
       long estimatedRowCount,
-      int streamCount) {}
+      int streamCount,
+      boolean isContended,
+      Executor afterScan) {}
+
+  /** Groups to load, and the requests that they satisfy. */
+  private record LoadPlan(List<SegmentGroup> groups, List<SegmentRequest> requests) {}
 
   MissResolver(Context context, CachedSet set) {
     this.context = context;
@@ -96,7 +105,7 @@ final class MissResolver {
           ? List.of(createLoad(group, requests))
           : planStreams(requests);
     }
-    return index.isClustered() ? planClusteredTenants(requests) : planUnclusteredTenants(requests);
+    return planTenants(requests);
   }
 
   private List<ColdTask> planBuckets(BitSet buckets, @Nullable List<SegmentRequest> missing) {
@@ -122,56 +131,88 @@ final class MissResolver {
   }
 
   /**
-   * Reads only the tenants' row groups. Once misses recur, other tenants will be needed too: a fill
-   * starts, and a miss loads its whole group, so that no row group is decoded for one tenant alone.
+   * A stream is pruned by time, runs on all I/O threads and builds no dictionaries, so it answers
+   * sooner than a load. The load then follows in the background. Streams share no work, though, so
+   * a query waits for the load if many others are cold too, or other workers take part in it.
    */
-  private List<ColdTask> planClusteredTenants(List<SegmentRequest> requests) {
+  private List<ColdTask> planTenants(List<SegmentRequest> requests) {
     int[] missCounts = Arrays.stream(columnIndexes).map(set::recordMiss).toArray();
-    if (Arrays.stream(missCounts)
-        .anyMatch(count -> count % MISSES_BETWEEN_FILLS == MISSES_BEFORE_FILL)) {
-      cache.startFill(set, columnIndexes);
-    }
+    int missCount = Arrays.stream(missCounts).min().orElse(0);
+    boolean isFillDue =
+        Arrays.stream(missCounts)
+            .anyMatch(count -> count % MISSES_BETWEEN_FILLS == MISSES_BEFORE_FILL);
     List<SegmentKey> keys = listKeys(requests);
-    boolean isFilled = Arrays.stream(missCounts).allMatch(count -> count >= MISSES_BEFORE_FILL);
-    TenantDirectory directory = isFilled && cache.hasFreeBytes(0) ? cache.loadDirectory(set) : null;
+    long rowCount = index.countRows(SegmentBuilder.findRowGroups(index, keys));
+    boolean isLoadDue = index.isClustered() || missCount > 1;
+    boolean isStreamed =
+        !(context.isContended() && isLoadDue)
+            && rowCount > MAX_EAGER_ROW_COUNT
+            && !cache.isDecodedByPeers(set)
+            && !cache.isOnDisk(set, keys, columnIndexes);
+    Supplier<@Nullable LoadPlan> planner =
+        () ->
+            index.isClustered()
+                ? planClusteredLoad(
+                    requests, rowCount, context.isContended() && missCount >= MISSES_BEFORE_FILL)
+                : planUnclusteredLoad(requests);
+    if (isFillDue) {
+      (isStreamed ? context.afterScan() : (Executor) Runnable::run)
+          .execute(() -> cache.startFill(set, columnIndexes));
+    }
+    if (isStreamed && isLoadDue) {
+      context
+          .afterScan()
+          .execute(() -> cache.getFiller().requestGroups(() -> listGroups(planner.get())));
+    }
+    LoadPlan plan = isStreamed ? null : planner.get();
+    return plan == null ? planStreams(requests) : createLoads(plan.groups(), plan.requests());
+  }
+
+  /**
+   * Reads only the tenants' row groups, which have {@code rowCount} rows.
+   *
+   * @param includesNeighbors whether to load their whole groups, so that no row group is decoded
+   *     for one tenant and then again for its neighbors
+   */
+  private LoadPlan planClusteredLoad(
+      List<SegmentRequest> requests, long rowCount, boolean includesNeighbors) {
+    TenantDirectory directory =
+        includesNeighbors && cache.hasFreeBytes(0) ? cache.loadDirectory(set) : null;
     if (directory != null) {
       List<SegmentRequest> located = relocateRequests(requests, directory);
       List<SegmentGroup> groups = planNeighborGroups(located, directory);
       if (cache.hasFreeBytes(estimateResultBytes(groups))) {
-        return createLoads(groups, located);
+        return new LoadPlan(groups, located);
       }
     }
-    long rowCount =
-        SegmentBuilder.findRowGroups(index, keys).stream().map(index::getRowCount).sum();
-    return List.of(createLoad(new SegmentGroup(set, keys, columnIndexes, rowCount), requests));
+    return new LoadPlan(
+        List.of(new SegmentGroup(set, listKeys(requests), columnIndexes, rowCount)), requests);
   }
 
   /**
-   * Loading any tenant decodes the whole set. So the first miss of a column streams, which can
-   * prune by time, and a later one loads as many owned tenants from that one pass as fit in memory
-   * or on disk.
+   * Loading any tenant decodes the whole set, so that one pass loads as many owned tenants as fit
+   * in memory or on disk. Returns null if the tenant directory does not fit.
    */
-  private List<ColdTask> planUnclusteredTenants(List<SegmentRequest> requests) {
-    int missCount = Arrays.stream(columnIndexes).map(set::recordMiss).min().orElse(0);
-    boolean isLoaded =
-        missCount > 1
-            || index.getRowCount() <= MAX_EAGER_ROW_COUNT
-            || cache.isOnDisk(set, listKeys(requests), columnIndexes);
-    TenantDirectory directory = isLoaded ? cache.loadDirectory(set) : null;
+  private @Nullable LoadPlan planUnclusteredLoad(List<SegmentRequest> requests) {
+    TenantDirectory directory = cache.loadDirectory(set);
     if (directory == null) {
-      return planStreams(requests);
+      return null;
     }
     List<SegmentRequest> located = relocateRequests(requests, directory);
     Set<SegmentKey> keys = Set.copyOf(listKeys(located));
     if (!cache.isOnDisk(set, keys, columnIndexes)) {
       List<SegmentGroup> groups = planNeighborGroups(located, directory);
       if (cache.hasFreeBytes(estimateResultBytes(groups)) || cache.hasDiskTier()) {
-        return createLoads(groups, located);
+        return new LoadPlan(groups, located);
       }
     }
-    return createLoads(
+    return new LoadPlan(
         cache.planGroups(set, directory, entry -> keys.contains(entry.key()), columnIndexes),
         located);
+  }
+
+  private static List<SegmentGroup> listGroups(@Nullable LoadPlan plan) {
+    return plan == null ? List.of() : plan.groups();
   }
 
   /** Returns the groups of owned tenants that hold the segments of {@code located}. */

@@ -1,5 +1,7 @@
 package io.sluice.storage.scan;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.IoExecutor;
@@ -41,6 +43,9 @@ public final class TableScan {
   private static final int MIN_COLD_TASK_LIMIT = 4;
   private static final long POOL_BYTES_PER_COLD_TASK = 96 << 20;
 
+  /** With more cold scans than this on a worker, they wait for loads, which they can share. */
+  private static final int MAX_STREAMING_SCAN_COUNT = 4;
+
   private final SegmentCache cache;
   private final ScanConditions conditions;
   private final IoExecutor ioExecutor;
@@ -61,6 +66,13 @@ public final class TableScan {
 
   @GuardedBy("this")
   private final Deque<ColdTask> queuedTasks = new ArrayDeque<>(0);
+
+  /** What to do when the scan ends; null until it misses the cache. */
+  @GuardedBy("this")
+  private @Nullable List<Runnable> endActions;
+
+  @GuardedBy("this")
+  private boolean isContended;
 
   @GuardedBy("this")
   private int runningTaskCount;
@@ -153,6 +165,7 @@ public final class TableScan {
 
   public void closeCursor(MorselCursor cursor) {
     List<ColdTask> discardedTasks;
+    List<Runnable> actions;
     synchronized (this) {
       releaseRun(cursor);
       cursor.nextRuns.forEach(RowRun::release);
@@ -165,8 +178,12 @@ public final class TableScan {
       readyRuns.clear();
       discardedTasks = queuedTasks.isEmpty() ? List.of() : List.copyOf(queuedTasks);
       queuedTasks.clear();
+      actions = endActions;
     }
     streamBudget.close();
+    if (actions != null) {
+      actions.forEach(Runnable::run);
+    }
     if (!discardedTasks.isEmpty()) {
       ioExecutor.execute(taskGroup, () -> discardedTasks.forEach(ColdTask::discard));
     }
@@ -231,19 +248,42 @@ public final class TableScan {
   private synchronized void queueMiss(
       SetSelection selection, @Nullable CachedSet set, @Nullable List<SegmentRequest> requests) {
     queuedTasks.add(output -> {
-      var context =
-          new MissResolver.Context(
-              cache, conditions, streamBudget, isSelective, estimatedRowCount, getTaskLimit());
       CachedSet openSet = set != null ? set : cache.openSet(selection.getSourceSet());
-      output.addTasks(new MissResolver(context, openSet).planTasks(selection, requests));
+      output.addTasks(new MissResolver(createContext(), openSet).planTasks(selection, requests));
     });
+  }
+
+  private synchronized MissResolver.Context createContext() {
+    if (endActions == null && !isClosed) {
+      isContended = cache.openColdScan() > MAX_STREAMING_SCAN_COUNT;
+      endActions = new ArrayList<>(List.of(cache::closeColdScan));
+    }
+    return new MissResolver.Context(
+        cache,
+        conditions,
+        streamBudget,
+        isSelective,
+        estimatedRowCount,
+        getTaskLimit(),
+        isContended,
+        this::runAfterScan);
+  }
+
+  private void runAfterScan(Runnable action) {
+    synchronized (this) {
+      if (!isClosed) {
+        requireNonNull(endActions).add(action);
+        return;
+      }
+    }
+    action.run();
   }
 
   private synchronized int getTaskLimit() {
     return Math.clamp(
         cache.getCapacityBytes() / POOL_BYTES_PER_COLD_TASK,
         1,
-        Math.max(MIN_COLD_TASK_LIMIT, cursors.size()));
+        Math.max(MIN_COLD_TASK_LIMIT, Math.max(ioExecutor.getThreadCount(), cursors.size())));
   }
 
   private void startTasks() {

@@ -47,7 +47,8 @@ final class ColumnEncoder {
       DataType type, StagedColumn staged, int maxRowCount, boolean isKey, MemoryBudget budget) {
     int entryCount = staged.getEntryIndexes() == null ? 0 : staged.getEntries().getRowCount();
     int maxUsedCount = Math.min(maxRowCount, entryCount) + 1;
-    budget.reserve((long) Integer.BYTES * (maxRowCount + entryCount + 2L * maxUsedCount));
+    int sharedCount = staged.hasDictionaryEntries() ? entryCount : 0;
+    budget.reserve((long) Integer.BYTES * (maxRowCount + sharedCount + 2L * maxUsedCount));
     this.type = type;
     this.staged = staged;
     this.isKey = isKey;
@@ -55,7 +56,7 @@ final class ColumnEncoder {
     this.interner = new ValueInterner(type.getLayout(), budget);
     this.codes = new int[maxRowCount];
     this.usedEntries = new int[maxUsedCount];
-    this.positionsByEntry = new int[entryCount];
+    this.positionsByEntry = new int[sharedCount];
   }
 
   /**
@@ -145,6 +146,11 @@ final class ColumnEncoder {
    * returns its length. The loop has no branch, because new entries occur unpredictably.
    */
   private int listUsedEntries(int[] entryIndexes, int start, int rowCount) {
+    if (!staged.hasDictionaryEntries()) {
+      System.arraycopy(entryIndexes, start, usedEntries, 0, rowCount);
+      RowPlacement.fillAscending(codes, 0, 0, rowCount);
+      return rowCount;
+    }
     int[] positions = positionsByEntry;
     int usedCount = 0;
     for (int row = 0; row < rowCount; row++) {

@@ -1,18 +1,18 @@
 package io.sluice.storage.segment;
 
+import io.sluice.columnar.Batch;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Value;
-import io.sluice.storage.source.RowGroupIndex;
-import io.sluice.storage.source.SourceReader;
+import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.function.ToIntFunction;
 
 /** Collects the source rows of selected tenants, each with the slot assigned to its tenant. */
-final class RowCollector {
-  private final TenantCursor cursor;
+final class RowCollector implements TenantConsumer {
+  private final TenantCoder coder;
   private final ToIntFunction<Value> slotFinder;
   private final ScopedBudget budget;
   private int[] slotsByCode = new int[16];
@@ -22,37 +22,33 @@ final class RowCollector {
   private int rowCount;
 
   /** Creates a collector that skips the tenants for which {@code slotFinder} returns -1. */
-  RowCollector(
-      SourceReader reader,
-      RowGroupIndex index,
-      ToIntFunction<Value> slotFinder,
-      MemoryBudget budget) {
-    this.cursor = new TenantCursor(reader, index, budget);
+  RowCollector(TableLayout layout, ToIntFunction<Value> slotFinder, MemoryBudget budget) {
+    this.coder = new TenantCoder(layout, budget);
     this.slotFinder = slotFinder;
     this.budget = new ScopedBudget(budget);
   }
 
-  /** Adds the selected rows among {@code [firstRow, endRow)}, which lie in one row group. */
-  void collectRows(int firstRow, int endRow) {
-    for (int row = firstRow; row < endRow; ) {
-      int count = cursor.readCodes(row, endRow - row);
-      assignSlots();
-      ensureCapacity(rowCount + count);
-      int[] codes = cursor.getCodes();
-      int end = rowCount;
-      for (int index = 0; index < count; index++) {
-        int slot = slotsByCode[codes[index]];
-        rows[end] = row + index;
-        slots[end] = slot;
-        end += ~slot >>> 31;
-      }
-      rowCount = end;
-      row += count;
-    }
+  @Override
+  public TenantCoder getCoder() {
+    return coder;
   }
 
-  void announceRowGroups(BitSet rowGroups) {
-    cursor.announceRowGroups(rowGroups);
+  @Override
+  public void addCodes(int firstRow, int count) {
+    assignSlots();
+    ensureCapacity(rowCount + count);
+    selectRows(coder.getCodes(), firstRow, count);
+  }
+
+  @Override
+  public void addSlice(Batch slice) {
+    int start = rowCount;
+    coder.encodeTenants(slice.getColumn(0));
+    addCodes(0, slice.getRowCount());
+    long[] sourceRows = ((Int64Vector) slice.getColumn(1)).getValues();
+    for (int position = start; position < rowCount; position++) {
+      rows[position] = (int) sourceRows[rows[position]];
+    }
   }
 
   void clear() {
@@ -81,8 +77,19 @@ final class RowCollector {
     }
   }
 
+  private void selectRows(int[] codes, int firstRow, int count) {
+    int end = rowCount;
+    for (int index = 0; index < count; index++) {
+      int slot = slotsByCode[codes[index]];
+      rows[end] = firstRow + index;
+      slots[end] = slot;
+      end += ~slot >>> 31;
+    }
+    rowCount = end;
+  }
+
   private void assignSlots() {
-    FlatVector tenants = cursor.getTenants();
+    FlatVector tenants = coder.getTenants();
     if (tenants.getRowCount() > slotsByCode.length) {
       slotsByCode = Arrays.copyOf(slotsByCode, 2 * tenants.getRowCount());
     }

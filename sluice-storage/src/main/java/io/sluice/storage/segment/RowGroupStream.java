@@ -11,7 +11,6 @@ import io.sluice.storage.store.ScopedBudget;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,9 +35,11 @@ public final class RowGroupStream implements AutoCloseable {
   /** The tenant column has a reader of its own, since it may also be one of the columns. */
   private final SourceReader tenantReader;
 
-  private final @Nullable RowCollector collector;
+  private final @Nullable Selector selector;
   private int nextRow;
   private int endRow;
+
+  private record Selector(TenantCursor cursor, RowCollector collector) {}
 
   /** Decoded rows, with one column for each of the stream's columns. */
   public record Chunk(int rowCount, EncodedColumn[] columns) {
@@ -59,11 +60,14 @@ public final class RowGroupStream implements AutoCloseable {
     this.budget = new ScopedBudget(budget);
     this.reader = data.createReader(this.budget);
     this.tenantReader = data.createReader(this.budget);
-    this.collector =
+    this.selector =
         tenantFilter == null
             ? null
-            : new RowCollector(
-                tenantReader, index, tenant -> tenantFilter.test(tenant) ? 0 : -1, this.budget);
+            : new Selector(
+                new TenantCursor(tenantReader, index),
+                new RowCollector(
+                    index.getLayout(), tenant -> tenantFilter.test(tenant) ? 0 : -1, this.budget));
+
     this.cursors = new SetCursor[columnIndexes.length];
     Arrays.setAll(cursors, position -> new SetCursor(reader, index, columnIndexes[position]));
     this.stepRowCount =
@@ -75,8 +79,8 @@ public final class RowGroupStream implements AutoCloseable {
   public void addRowGroups(BitSet rowGroups) {
     queuedRowGroups.or(rowGroups);
     reader.announceReads(rowGroups, columnIndexes);
-    if (collector != null) {
-      collector.announceRowGroups(rowGroups);
+    if (selector != null) {
+      selector.cursor().announceRowGroups(rowGroups);
     }
   }
 
@@ -94,7 +98,7 @@ public final class RowGroupStream implements AutoCloseable {
     }
     try (ScopedBudget scratch = new ScopedBudget(budget)) {
       RowPlacement placement =
-          collector == null ? placeAll(scratch) : placeSelected(collector, scratch);
+          selector == null ? placeAll(scratch) : placeSelected(selector, scratch);
       int rowCount = placement.rowCount();
       if (rowCount == 0) {
         return null;
@@ -104,7 +108,12 @@ public final class RowGroupStream implements AutoCloseable {
         DataType type = index.getLayout().getType(columnIndexes[position]);
         StagedColumn staged =
             new StagedColumn(
-                type, type.getLayout() != Layout.INT64, cursors[position], placement, scratch);
+                index,
+                columnIndexes[position],
+                type.getLayout() != Layout.INT64,
+                new FileGatherer(cursors[position], placement),
+                placement,
+                scratch);
         columns[position] = ColumnEncoder.encodeForStream(type, staged, rowCount);
       }
       return new Chunk(rowCount, columns);
@@ -123,11 +132,11 @@ public final class RowGroupStream implements AutoCloseable {
   private RowPlacement placeAll(MemoryBudget scratch) {
     int firstRow = nextRow;
     nextRow += Math.min(stepRowCount, endRow - nextRow);
-    return RowPlacement.placeInOrder(
-        IntStream.range(firstRow, nextRow).toArray(), nextRow - firstRow, scratch);
+    return RowPlacement.placeRange(firstRow, nextRow - firstRow, scratch);
   }
 
-  private RowPlacement placeSelected(RowCollector collector, MemoryBudget scratch) {
+  private RowPlacement placeSelected(Selector selector, MemoryBudget scratch) {
+    RowCollector collector = selector.collector();
     collector.clear();
     for (int step = 0;
         step < MAX_STEPS_PER_CHUNK
@@ -136,7 +145,7 @@ public final class RowGroupStream implements AutoCloseable {
         step++) {
       int firstRow = nextRow;
       nextRow += Math.min(stepRowCount, endRow - nextRow);
-      collector.collectRows(firstRow, nextRow);
+      selector.cursor().readRows(firstRow, nextRow, collector);
     }
     return RowPlacement.placeInOrder(collector.getRows(), collector.getRowCount(), scratch);
   }

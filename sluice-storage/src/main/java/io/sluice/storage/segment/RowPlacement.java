@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 
 /**
@@ -17,11 +16,11 @@ import java.util.List;
  */
 record RowPlacement(int[] sourceRows, int[] destinations, int rowCount, boolean isInOrder) {
 
-  /** Source rows are ordered through a table if they fill at least one in this many entries. */
-  private static final int MAX_TABLE_SPARSITY = 4;
-
   /** Runs of consecutive source rows are sorted instead of rows if they average this length. */
   private static final int MIN_SORTED_RUN_LENGTH = 32;
+
+  /** They are also sorted if the set has this many rows for each of them. */
+  private static final int MIN_SORTED_RUN_DISTANCE = 4096;
 
   private record Run(int sourceRow, int destination, int length) {}
 
@@ -33,30 +32,33 @@ record RowPlacement(int[] sourceRows, int[] destinations, int rowCount, boolean 
     return new RowPlacement(sourceRows, destinations, rowCount, true);
   }
 
+  /** Places {@code rowCount} consecutive source rows in their own order. */
+  static RowPlacement placeRange(int firstRow, int rowCount, MemoryBudget budget) {
+    budget.reserve((long) Integer.BYTES * rowCount);
+    int[] sourceRows = new int[rowCount];
+    fillAscending(sourceRows, 0, firstRow, rowCount);
+    return placeInOrder(sourceRows, rowCount, budget);
+  }
+
   /** Places the rows of {@code segments} one segment after another. */
-  static RowPlacement placeSegments(List<SourceRows> segments, MemoryBudget budget) {
+  static RowPlacement placeSegments(
+      List<SourceRows> segments, RowGroupIndex index, MemoryBudget budget) {
     int rowCount = segments.stream().mapToInt(SourceRows::getRowCount).sum();
     if (segments.stream().mapToLong(SourceRows::countRuns).sum()
-        <= rowCount / MIN_SORTED_RUN_LENGTH) {
+        <= Math.max(
+            rowCount / MIN_SORTED_RUN_LENGTH, index.getRowCount() / MIN_SORTED_RUN_DISTANCE)) {
       return placeRuns(segments, rowCount, budget);
     }
-    budget.reserve((long) Integer.BYTES * rowCount);
+    budget.reserve(2L * Integer.BYTES * rowCount);
     int[] sourceRows = new int[rowCount];
     int offset = 0;
     for (SourceRows segment : segments) {
       segment.expandInto(sourceRows, offset);
       offset += segment.getRowCount();
     }
-    int[] destinations = placeInOrder(sourceRows, rowCount, budget).destinations;
-    RowPlacement placement = new RowPlacement(sourceRows, destinations, rowCount, false);
-    IntSummaryStatistics range = Arrays.stream(sourceRows).summaryStatistics();
-    try (ScopedBudget sortBudget = new ScopedBudget(budget)) {
-      if (range.getMax() - range.getMin() < (long) MAX_TABLE_SPARSITY * rowCount) {
-        placement.orderThroughTable(
-            range.getMin(), range.getMax() - range.getMin() + 1, sortBudget);
-      } else {
-        placement.orderBySorting(sortBudget);
-      }
+    RowPlacement placement = new RowPlacement(sourceRows, new int[rowCount], rowCount, false);
+    try (ScopedBudget scratch = new ScopedBudget(budget)) {
+      placement.orderByRank(index.getRowCount() - 1, scratch);
     }
     return placement;
   }
@@ -99,37 +101,59 @@ record RowPlacement(int[] sourceRows, int[] destinations, int rowCount, boolean 
     for (int position = 0; position < rowCount; ) {
       int rowGroup = index.findRowGroup(sourceRows[position]);
       rowGroups.set(rowGroup);
-      int found =
-          Arrays.binarySearch(sourceRows, position, rowCount, index.getFirstRow(rowGroup + 1));
-      position = found >= 0 ? found : -found - 1;
+      position = findPosition(index.getFirstRow(rowGroup + 1));
     }
     return rowGroups;
   }
 
-  private void orderThroughTable(int firstRow, int tableSize, MemoryBudget budget) {
-    budget.reserve((long) Integer.BYTES * tableSize);
-    int[] table = new int[tableSize];
-    for (int index = 0; index < rowCount; index++) {
-      table[sourceRows[index] - firstRow] = index + 1;
+  /** Returns the source rows that lie in {@code [firstRow, endRow)}. */
+  int[] copyRows(int firstRow, int endRow) {
+    return Arrays.copyOfRange(sourceRows, findPosition(firstRow), findPosition(endRow));
+  }
+
+  /** Returns the number of source rows below {@code row}. */
+  private int findPosition(int row) {
+    int found = Arrays.binarySearch(sourceRows, 0, rowCount, row);
+    return found >= 0 ? found : -found - 1;
+  }
+
+  /**
+   * Orders distinct source rows without comparing them: a row's position is its rank in a bitmap of
+   * all of them, which fits in the CPU's cache.
+   */
+  private void orderByRank(int maxRow, MemoryBudget budget) {
+    int wordCount = maxRow / Long.SIZE + 1;
+    budget.reserve((long) (Long.BYTES + Integer.BYTES) * wordCount);
+    long[] bitmap = new long[wordCount];
+    setBits(sourceRows, bitmap);
+    int[] firstRanks = new int[wordCount];
+    for (int word = 1; word < wordCount; word++) {
+      firstRanks[word] = firstRanks[word - 1] + Long.bitCount(bitmap[word - 1]);
     }
-    for (int offset = 0, index = 0; offset < tableSize; offset++) {
-      if (table[offset] != 0) {
-        sourceRows[index] = firstRow + offset;
-        destinations[index++] = table[offset] - 1;
-      }
+    scatterDestinations(sourceRows, bitmap, firstRanks);
+    listBits(bitmap);
+  }
+
+  private static void setBits(int[] rows, long[] bitmap) {
+    for (int row : rows) {
+      bitmap[row >>> 6] |= 1L << row;
     }
   }
 
-  private void orderBySorting(MemoryBudget budget) {
-    budget.reserve((long) Long.BYTES * rowCount);
-    long[] pairs = new long[rowCount];
-    for (int index = 0; index < rowCount; index++) {
-      pairs[index] = ((long) sourceRows[index] << Integer.SIZE) | index;
+  private void scatterDestinations(int[] rowsByDestination, long[] bitmap, int[] firstRanks) {
+    for (int destination = 0; destination < rowsByDestination.length; destination++) {
+      int row = rowsByDestination[destination];
+      int rank = firstRanks[row >>> 6] + Long.bitCount(bitmap[row >>> 6] & ((1L << row) - 1));
+      destinations[rank] = destination;
     }
-    Arrays.sort(pairs);
-    for (int index = 0; index < rowCount; index++) {
-      sourceRows[index] = (int) (pairs[index] >>> Integer.SIZE);
-      destinations[index] = (int) pairs[index];
+  }
+
+  private void listBits(long[] bitmap) {
+    int position = 0;
+    for (int word = 0; word < bitmap.length; word++) {
+      for (long bits = bitmap[word]; bits != 0; bits &= bits - 1) {
+        sourceRows[position++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
+      }
     }
   }
 }

@@ -1,14 +1,13 @@
 package io.sluice.storage.segment;
 
-import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Value;
 import io.sluice.storage.parquet.ColumnCursor;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.SourceData;
-import io.sluice.storage.source.SourceReader;
 import io.sluice.storage.source.TableLayout;
+import io.sluice.storage.source.TenantBuckets;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
 import java.util.ArrayList;
@@ -17,7 +16,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * however many of them it contributes to. Calls block. Results stay reserved in the budget.
  */
 public final class SegmentBuilder {
-  private final SourceData data;
+  private final SetScanner scanner;
   private final RowGroupIndex index;
   private final TableLayout layout;
   private final MemoryBudget budget;
@@ -41,8 +39,9 @@ public final class SegmentBuilder {
   private List<SourceRows> timedSegments = List.of();
   private final ScopedBudget timeBudget;
 
-  public SegmentBuilder(SourceData data, MemoryBudget budget) {
-    this.data = data;
+  /** Creates a builder that reads {@code data} through {@code peers}, if they are given. */
+  public SegmentBuilder(SourceData data, @Nullable SliceSource peers, MemoryBudget budget) {
+    this.scanner = new SetScanner(data, peers);
     this.index = data.getIndex();
     this.layout = index.getLayout();
     this.budget = budget;
@@ -64,7 +63,8 @@ public final class SegmentBuilder {
       if (keys.getFirst() instanceof SegmentKey.Whole) {
         offsets[1] = index.getRowCount();
         scratch.reserve((long) Integer.BYTES * offsets[1]);
-        rows = IntStream.range(0, offsets[1]).toArray();
+        rows = new int[offsets[1]];
+        RowPlacement.fillAscending(rows, 0, 0, rows.length);
       } else {
         rows = groupAndSortRows(collectRows(keys, directory, scratch), offsets, scratch);
       }
@@ -91,7 +91,7 @@ public final class SegmentBuilder {
       StagedColumn staged =
           isTime && sortedTimes != null && segments.equals(timedSegments)
               ? sortedTimes
-              : stageColumn(columnIndex, placeSegments(segments), scratch);
+              : scanner.stageColumn(columnIndex, placeSegments(segments), scratch);
       int maxRowCount = segments.stream().mapToInt(SourceRows::getRowCount).max().orElse(0);
       ColumnEncoder encoder =
           new ColumnEncoder(layout.getType(columnIndex), staged, maxRowCount, isKey, scratch);
@@ -120,7 +120,7 @@ public final class SegmentBuilder {
   private RowPlacement placeSegments(List<SourceRows> segments) {
     if (placement == null || !segments.equals(placedSegments)) {
       placementBudget.close();
-      placement = RowPlacement.placeSegments(segments, placementBudget);
+      placement = RowPlacement.placeSegments(segments, index, placementBudget);
       placedSegments = segments;
     }
     return placement;
@@ -130,20 +130,25 @@ public final class SegmentBuilder {
       List<SegmentKey> keys, @Nullable TenantDirectory directory, MemoryBudget scratch) {
     Map<SegmentKey, Integer> slots = new HashMap<>();
     keys.forEach(key -> slots.put(key, slots.size()));
-    try (SourceReader reader = data.createReader(scratch)) {
-      RowCollector collector =
-          new RowCollector(reader, index, tenant -> findSlot(tenant, slots, directory), scratch);
-      if (directory != null) {
-        int rowCount = keys.stream().mapToInt(directory::getRowCount).sum();
-        collector.ensureCapacity(rowCount + ColumnCursor.MAX_ROW_COUNT);
-      }
-      BitSet rowGroups = findRowGroups(index, keys);
-      collector.announceRowGroups(rowGroups);
-      rowGroups.stream()
-          .forEach(rowGroup ->
-              collector.collectRows(index.getFirstRow(rowGroup), index.getFirstRow(rowGroup + 1)));
-      return collector;
+    RowCollector collector =
+        new RowCollector(layout, tenant -> findSlot(tenant, slots, directory), scratch);
+    if (directory != null) {
+      int rowCount = keys.stream().mapToInt(directory::getRowCount).sum();
+      collector.ensureCapacity(rowCount + ColumnCursor.MAX_ROW_COUNT);
     }
+    BitSet buckets = new BitSet();
+    for (SegmentKey key : keys) {
+      buckets.set(
+          key instanceof SegmentKey.Tenant(Value tenant)
+              ? TenantBuckets.getBucket(tenant)
+              : ((SegmentKey.Remainder) key).bucket());
+    }
+    scanner.readTenants(
+        findRowGroups(index, keys),
+        part -> new SliceRequest.TenantRows(part, buckets),
+        collector,
+        scratch);
+    return collector;
   }
 
   private static int findSlot(
@@ -175,22 +180,14 @@ public final class SegmentBuilder {
     int rowCount = collector.getRowCount();
     int[] sourceRows = collector.getRows();
     int[] destinations = collector.getSlots();
-    for (int position = 0; position < rowCount; position++) {
-      offsets[destinations[position] + 1]++;
-    }
-    for (int slot = 1; slot < offsets.length; slot++) {
-      offsets[slot] += offsets[slot - 1];
-    }
-    int[] nextOffsets = offsets.clone();
+    countSlots(destinations, rowCount, offsets);
     scratch.reserve((long) Integer.BYTES * rowCount);
     int[] rows = new int[rowCount];
-    for (int position = 0; position < rowCount; position++) {
-      destinations[position] = nextOffsets[destinations[position]]++;
-      rows[destinations[position]] = sourceRows[position];
-    }
+    distributeRows(sourceRows, destinations, offsets.clone(), rows);
+
     if (layout.timeColumnIndex() >= 0) {
       RowPlacement grouped = new RowPlacement(sourceRows, destinations, rowCount, false);
-      StagedColumn staged = stageColumn(layout.timeColumnIndex(), grouped, timeBudget);
+      StagedColumn staged = scanner.stageColumn(layout.timeColumnIndex(), grouped, timeBudget);
       // The sort moves no NULL flags.
       sortedTimes = staged.getEntries().mayHaveNulls() ? null : staged;
       long[] times = ((Int64Vector) staged.getEntries()).getValues();
@@ -201,14 +198,25 @@ public final class SegmentBuilder {
     return rows;
   }
 
-  private StagedColumn stageColumn(int columnIndex, RowPlacement rows, MemoryBudget scratch) {
-    try (SourceReader reader = data.createReader(scratch)) {
-      reader.announceReads(rows.findRowGroups(index), columnIndex);
-      SetCursor cursor = new SetCursor(reader, index, columnIndex);
-      DataType type = layout.getType(columnIndex);
-      boolean isIndexed =
-          ColumnEncoder.mayUseDictionary(type, index.getSummary(columnIndex).bounds());
-      return new StagedColumn(type, isIndexed, cursor, rows, scratch);
+  /** Sets the offset of each slot. Counts runs, since increments of one counter are serialized. */
+  private static void countSlots(int[] slots, int rowCount, int[] offsets) {
+    for (int start = 0, end = 1; start < rowCount; start = end++) {
+      while (end < rowCount && slots[end] == slots[start]) {
+        end++;
+      }
+      offsets[slots[start] + 1] += end - start;
+    }
+    for (int slot = 1; slot < offsets.length; slot++) {
+      offsets[slot] += offsets[slot - 1];
+    }
+  }
+
+  /** Moves each source row to the next offset of its slot, and replaces the slot by that offset. */
+  private static void distributeRows(int[] sourceRows, int[] slots, int[] nextOffsets, int[] rows) {
+    for (int position = 0; position < rows.length; position++) {
+      int destination = nextOffsets[slots[position]]++;
+      slots[position] = destination;
+      rows[destination] = sourceRows[position];
     }
   }
 }

@@ -21,12 +21,6 @@ final class SetCursor {
     this.columnIndex = columnIndex;
   }
 
-  /** Estimates the uncompressed size in the files of {@code rowCount} rows. */
-  long estimateFileBytes(int rowCount) {
-    return (long)
-        ((double) index.getSummary(columnIndex).byteCount() * rowCount / index.getRowCount());
-  }
-
   /** Returns between 1 and {@code maxRowCount} rows from {@code firstRow}, in one row group. */
   ColumnVector readRows(int firstRow, int maxRowCount) {
     if (cursor == null || firstRow >= endRow) {

@@ -2,16 +2,13 @@ package io.sluice.storage.segment;
 
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
-import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
-import io.sluice.storage.parquet.ColumnCursor;
+import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
-import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,24 +17,15 @@ import org.jspecify.annotations.Nullable;
  * form keeps Parquet's dictionary encoding, so that only entries need to be hashed, not rows.
  */
 final class StagedColumn {
-  /** A gap of at least this many source rows is skipped rather than decoded and discarded. */
-  private static final int MIN_SKIPPED_ROW_COUNT = 256;
-
   /** Dictionaries are copied whole while that gives at most this many entries per row. */
   private static final int MAX_ENTRIES_PER_ROW = 2;
 
   private static final int MAX_PREALLOCATED_BYTES = 512 << 20;
-  private static final int[] ALL_OFFSETS = IntStream.range(0, ColumnCursor.MAX_ROW_COUNT).toArray();
 
   private final RowPlacement placement;
   private final ScopedBudget entryBudget;
   private final FlatVector entries;
   private final int @Nullable [] entryIndexes;
-  private final int[] selectedOffsets;
-  private final int[] selectedCodes;
-
-  /** The positions of the expected rows within the current chunk. */
-  private int[] offsets = ALL_OFFSETS;
 
   /** The dictionary that was copied last, and the index of its first entry. */
   private @Nullable Dictionary dictionary;
@@ -45,33 +33,39 @@ final class StagedColumn {
   private int dictionaryStart;
 
   /**
-   * Reads the rows of {@code placement} through {@code cursor}.
+   * Reads the rows of {@code placement} of one column through {@code gatherer}.
    *
    * @param isIndexed whether to store entries; required unless the values have 64 bits
    */
   StagedColumn(
-      DataType type,
+      RowGroupIndex index,
+      int columnIndex,
       boolean isIndexed,
-      SetCursor cursor,
+      RowGatherer gatherer,
       RowPlacement placement,
       MemoryBudget budget) {
     int rowCount = placement.rowCount();
     budget.reserve((isIndexed ? Integer.BYTES : Long.BYTES + 1L) * rowCount);
     this.placement = placement;
     this.entryBudget = new ScopedBudget(budget);
-    this.entries = type.createVector();
+    this.entries = index.getLayout().getType(columnIndex).createVector();
     this.entryIndexes = isIndexed ? new int[rowCount] : null;
-    this.selectedOffsets = new int[Math.min(rowCount, ColumnCursor.MAX_ROW_COUNT)];
-    this.selectedCodes = new int[selectedOffsets.length];
     if (!isIndexed) {
       ((Int64Vector) entries).resetRows(rowCount);
     } else if (entries instanceof BytesVector strings) {
-      long byteCount = Math.min(cursor.estimateFileBytes(rowCount), MAX_PREALLOCATED_BYTES);
+      long byteCount =
+          Math.min(index.estimateFileBytes(columnIndex, rowCount), MAX_PREALLOCATED_BYTES);
       entryBudget.reserveAtLeast(byteCount);
       strings.reserveData(byteCount);
     }
     for (int start = 0; start < rowCount; ) {
-      start += stageChunk(cursor.readRows(placement.sourceRows()[start], measureRun(start)), start);
+      ColumnVector chunk = gatherer.gatherRows(start);
+      if (entryIndexes == null) {
+        stageWords(chunk, start);
+      } else {
+        stageEntries(chunk, start, entryIndexes);
+      }
+      start += chunk.getRowCount();
     }
   }
 
@@ -89,122 +83,54 @@ final class StagedColumn {
     return dictionary != null;
   }
 
-  /** Returns how many source rows to read from position {@code start} before the next gap. */
-  private int measureRun(int start) {
-    int[] sourceRows = placement.sourceRows();
-    int last = Math.min(placement.rowCount(), start + ColumnCursor.MAX_ROW_COUNT) - 1;
-    if (sourceRows[last] - sourceRows[start] == last - start) {
-      return last - start + 1;
-    }
-    int index = start;
-    while (index < last
-        && sourceRows[index + 1] - sourceRows[index] < MIN_SKIPPED_ROW_COUNT
-        && sourceRows[index + 1] - sourceRows[start] < ColumnCursor.MAX_ROW_COUNT) {
-      index++;
-    }
-    return sourceRows[index] - sourceRows[start] + 1;
-  }
-
-  /**
-   * Stages the expected rows of {@code chunk}, which begins at {@code start}; returns their count.
-   */
-  private int stageChunk(ColumnVector chunk, int start) {
-    int count = collectOffsets(start, chunk.getRowCount());
-    if (entryIndexes != null) {
-      stageEntries(chunk, count, start, entryIndexes);
-    } else if (chunk instanceof DictionaryVector encoded) {
+  private void stageWords(ColumnVector chunk, int start) {
+    int count = chunk.getRowCount();
+    long[] target = ((Int64Vector) entries).getValues();
+    if (chunk instanceof DictionaryVector encoded) {
+      long[] words = ((Int64Vector) encoded.getDictionary().getValues()).getValues();
+      scatterWords(words, encoded.getCodes(), count, placement.destinations(), start, target);
+    } else if (placement.isInOrder()) {
+      System.arraycopy(((Int64Vector) chunk).getValues(), 0, target, start, count);
+    } else {
       scatterWords(
-          (Int64Vector) encoded.getDictionary().getValues(),
-          selectCodes(encoded, count),
-          count,
-          start);
-    } else if (placement.isInOrder() && offsets == ALL_OFFSETS && !chunk.mayHaveNulls()) {
-      System.arraycopy(
-          ((Int64Vector) chunk).getValues(), 0, ((Int64Vector) entries).getValues(), start, count);
-    } else {
-      scatterWords((Int64Vector) chunk, offsets, count, start);
+          ((Int64Vector) chunk).getValues(), count, placement.destinations(), start, target);
     }
-    return count;
+    if (chunk.mayHaveNulls()) {
+      stageNulls(chunk, start);
+    }
   }
 
-  private int collectOffsets(int start, int chunkRowCount) {
-    int[] sourceRows = placement.sourceRows();
-    int end = Math.min(placement.rowCount(), start + chunkRowCount);
-    int firstRow = sourceRows[start];
-    if (end - start == chunkRowCount && sourceRows[end - 1] - firstRow == chunkRowCount - 1) {
-      offsets = ALL_OFFSETS;
-      return chunkRowCount;
-    }
-    offsets = selectedOffsets;
-    int found = Arrays.binarySearch(sourceRows, start, end, firstRow + chunkRowCount);
-    int count = (found >= 0 ? found : -found - 1) - start;
-    for (int index = 0; index < count; index++) {
-      selectedOffsets[index] = sourceRows[start + index] - firstRow;
-    }
-    return count;
-  }
-
-  private int[] selectCodes(DictionaryVector chunk, int count) {
-    int[] codes = chunk.getCodes();
-    if (offsets == ALL_OFFSETS) {
-      return codes;
-    }
-    for (int index = 0; index < count; index++) {
-      selectedCodes[index] = codes[selectedOffsets[index]];
-    }
-    return selectedCodes;
-  }
-
-  private void scatterWords(Int64Vector source, int[] indexes, int count, int start) {
+  /** The dictionary of an optional column has a NULL entry whether or not any row uses it. */
+  private void stageNulls(ColumnVector chunk, int start) {
+    int count = chunk.getRowCount();
     int[] destinations = placement.destinations();
-    long[] sourceValues = source.getValues();
-    long[] targetValues = ((Int64Vector) entries).getValues();
-    for (int index = 0; index < count; index++) {
-      targetValues[destinations[start + index]] = sourceValues[indexes[index]];
-    }
-    if (source.mayHaveNulls()
-        && (entries.mayHaveNulls() || hasAnyFlag(source.getNulls(), indexes, count))) {
-      scatterFlags(
-          source.getNulls(), indexes, count, destinations, start, entries.getWritableNulls());
-    }
-  }
-
-  private static boolean hasAnyFlag(boolean[] flags, int[] indexes, int count) {
-    boolean hasFlag = false;
-    for (int index = 0; index < count; index++) {
-      hasFlag |= flags[indexes[index]];
-    }
-    return hasFlag;
-  }
-
-  private static void scatterFlags(
-      boolean[] flags, int[] indexes, int count, int[] destinations, int start, boolean[] target) {
-    for (int index = 0; index < count; index++) {
-      target[destinations[start + index]] = flags[indexes[index]];
-    }
-  }
-
-  private void stageEntries(ColumnVector chunk, int count, int start, int[] target) {
-    int firstEntry = entries.getRowCount();
-    int[] codes = ALL_OFFSETS;
-    if (chunk instanceof DictionaryVector encoded && tryCopyDictionary(encoded.getDictionary())) {
-      firstEntry = dictionaryStart;
-      codes = selectCodes(encoded, count);
-    } else if (offsets == ALL_OFFSETS) {
-      entries.appendRange(chunk, 0, count);
+    if (chunk instanceof DictionaryVector encoded) {
+      boolean[] flags = encoded.getDictionary().getValues().getNulls();
+      if (entries.mayHaveNulls() || hasAnyFlag(flags, encoded.getCodes(), count)) {
+        scatterFlags(
+            flags, encoded.getCodes(), count, destinations, start, entries.getWritableNulls());
+      }
     } else {
-      entries.appendRows(chunk, offsets, 0, count);
+      boolean[] flags = ((FlatVector) chunk).getNulls();
+      for (int index = 0; index < count; index++) {
+        if (flags[index]) {
+          entries.setNull(destinations[start + index]);
+        }
+      }
     }
-    scatterIndexes(codes, firstEntry, count, placement.destinations(), start, target);
+  }
+
+  private void stageEntries(ColumnVector chunk, int start, int[] target) {
+    int count = chunk.getRowCount();
+    int[] destinations = placement.destinations();
+    if (chunk instanceof DictionaryVector encoded && tryCopyDictionary(encoded.getDictionary())) {
+      scatterIndexes(encoded.getCodes(), dictionaryStart, count, destinations, start, target);
+    } else {
+      scatterAscending(entries.getRowCount(), count, destinations, start, target);
+      entries.appendRange(chunk, 0, count);
+    }
     // Half as much again covers the old array while the entries grow.
     entryBudget.reserveAtLeast(entries.getRetainedBytes() * 3 / 2);
-  }
-
-  private static void scatterIndexes(
-      int[] codes, int firstEntry, int count, int[] destinations, int start, int[] target) {
-    for (int index = 0; index < count; index++) {
-      target[destinations[start + index]] = firstEntry + codes[index];
-    }
   }
 
   private boolean tryCopyDictionary(Dictionary next) {
@@ -216,5 +142,48 @@ final class StagedColumn {
       entries.appendRange(next.getValues(), 0, next.getEntryCount());
     }
     return dictionary == next;
+  }
+
+  private static void scatterWords(
+      long[] words, int count, int[] destinations, int start, long[] target) {
+    for (int index = 0; index < count; index++) {
+      target[destinations[start + index]] = words[index];
+    }
+  }
+
+  private static void scatterWords(
+      long[] words, int[] codes, int count, int[] destinations, int start, long[] target) {
+    for (int index = 0; index < count; index++) {
+      target[destinations[start + index]] = words[codes[index]];
+    }
+  }
+
+  private static boolean hasAnyFlag(boolean[] flags, int[] codes, int count) {
+    boolean hasFlag = false;
+    for (int index = 0; index < count; index++) {
+      hasFlag |= flags[codes[index]];
+    }
+    return hasFlag;
+  }
+
+  private static void scatterFlags(
+      boolean[] flags, int[] codes, int count, int[] destinations, int start, boolean[] target) {
+    for (int index = 0; index < count; index++) {
+      target[destinations[start + index]] = flags[codes[index]];
+    }
+  }
+
+  private static void scatterIndexes(
+      int[] codes, int firstEntry, int count, int[] destinations, int start, int[] target) {
+    for (int index = 0; index < count; index++) {
+      target[destinations[start + index]] = firstEntry + codes[index];
+    }
+  }
+
+  private static void scatterAscending(
+      int firstEntry, int count, int[] destinations, int start, int[] target) {
+    for (int index = 0; index < count; index++) {
+      target[destinations[start + index]] = firstEntry + index;
+    }
   }
 }

@@ -4,19 +4,17 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.ValueOrder;
-import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.SourceData;
-import io.sluice.storage.source.SourceReader;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.source.TenantBuckets;
 import io.sluice.storage.store.MemoryBudget;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The division of a source set's rows into segments, found by reading its tenant column. Its size
@@ -38,25 +36,18 @@ public final class TenantDirectory {
 
   private TenantDirectory() {}
 
-  /** Reads the tenant column of every row group whose statistics do not determine it. Blocks. */
-  public static TenantDirectory readDirectory(SourceData data, MemoryBudget budget) {
-    RowGroupIndex index = data.getIndex();
-    try (SourceReader reader = data.createReader(budget)) {
-      TenantCursor cursor = new TenantCursor(reader, index, budget);
-      cursor.announceRowGroups(index.selectAllRowGroups());
-      int[] rowCounts = {};
-      for (int row = 0; row < index.getRowCount(); ) {
-        int count = cursor.readCodes(row, index.getFirstRow(index.findRowGroup(row) + 1) - row);
-        if (cursor.getTenants().getRowCount() > rowCounts.length) {
-          rowCounts = Arrays.copyOf(rowCounts, 2 * cursor.getTenants().getRowCount());
-        }
-        countCodes(cursor.getCodes(), count, rowCounts);
-        row += count;
-      }
-      TableLayout layout = index.getLayout();
-      return createDirectory(
-          layout.getType(layout.tenantColumnIndex()), cursor.getTenants(), rowCounts);
-    }
+  /** Counts the rows of each tenant of {@code data}, through {@code peers} if given. Blocks. */
+  public static TenantDirectory readDirectory(
+      SourceData data, @Nullable SliceSource peers, MemoryBudget budget) {
+    TableLayout layout = data.getIndex().getLayout();
+    TenantCounter counter = new TenantCounter(layout, budget);
+    new SetScanner(data, peers)
+        .readTenants(
+            data.getIndex().selectAllRowGroups(), SliceRequest.TenantCounts::new, counter, budget);
+    return createDirectory(
+        layout.getType(layout.tenantColumnIndex()),
+        counter.getCoder().getTenants(),
+        counter.getRowCounts());
   }
 
   /** Returns the non-empty segments, with neighboring tenants next to each other. */
@@ -83,16 +74,6 @@ public final class TenantDirectory {
 
   public long estimateRetainedBytes() {
     return (long) BYTES_PER_SEGMENT * entries.size();
-  }
-
-  /** Counts runs rather than rows, because repeated increments of one counter are serialized. */
-  private static void countCodes(int[] codes, int count, int[] rowCounts) {
-    for (int start = 0, end = 1; start < count; start = end++) {
-      while (end < count && codes[end] == codes[start]) {
-        end++;
-      }
-      rowCounts[codes[start]] += end - start;
-    }
   }
 
   private static TenantDirectory createDirectory(

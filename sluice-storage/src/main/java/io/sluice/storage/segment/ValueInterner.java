@@ -101,11 +101,32 @@ final class ValueInterner {
 
   /** Hashes first and probes afterwards, so that the probes' cache misses overlap. */
   private void internBatch(FlatVector source, int[] rows, int first, int count, int[] codes) {
+    if (source instanceof BytesVector strings && strings.getDataLength() > 0) {
+      prefetchStrings(strings, rows, first, count);
+    }
     for (int index = 0; index < count; index++) {
       batchHashes[index] = hashRow(source, rows[first + index]);
     }
     for (int index = 0; index < count; index++) {
       codes[first + index] = internRow(source, rows[first + index], batchHashes[index]);
+    }
+  }
+
+  /**
+   * Loads the first and the last byte of each string in a loop without branches, whose cache misses
+   * overlap. A tenant's strings are scattered if the files are in arrival order.
+   */
+  private void prefetchStrings(BytesVector strings, int[] rows, int first, int count) {
+    int[] offsets = strings.getOffsets();
+    byte[] data = strings.getData();
+    int lastOffset = strings.getDataLength() - 1;
+    for (int index = 0; index < count; index++) {
+      batchHashes[index] = offsets[rows[first + index]];
+    }
+    for (int index = 0; index < count; index++) {
+      int end = offsets[rows[first + index] + 1];
+      batchHashes[index] =
+          data[Math.min(batchHashes[index], lastOffset)] + data[Math.max(end - 1, 0)];
     }
   }
 

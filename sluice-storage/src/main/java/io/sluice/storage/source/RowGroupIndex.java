@@ -129,6 +129,20 @@ public final class RowGroupIndex {
     return (long) (tenantReadShare * getRowCount());
   }
 
+  /** Estimates the uncompressed size in the files of {@code rowCount} rows of a column. */
+  public long estimateFileBytes(int columnIndex, int rowCount) {
+    return (long) ((double) summaries[columnIndex].byteCount() * rowCount / getRowCount());
+  }
+
+  /** Returns the number of rows in {@code rowGroups}. */
+  public long countRows(BitSet rowGroups) {
+    long rowCount = 0;
+    for (int next = rowGroups.nextSetBit(0); next >= 0; next = rowGroups.nextSetBit(next + 1)) {
+      rowCount += getRowCount(next);
+    }
+    return rowCount;
+  }
+
   /** Estimates the encoded size of one row of {@code columnIndexes}; at least 1. */
   public long estimateRowBytes(int[] columnIndexes) {
     long byteCount = 1;

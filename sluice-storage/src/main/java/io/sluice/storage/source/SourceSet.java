@@ -32,6 +32,14 @@ public record SourceSet(long id, byte[] descriptor) {
     return finishDescriptor(output);
   }
 
+  public static SourceSet decode(ByteBuf input) {
+    return new SourceSet(input.readLong(), WireFormat.readBytes(input));
+  }
+
+  public void encode(ByteBuf output) {
+    WireFormat.writeBytes(output.writeLong(id), descriptor);
+  }
+
   /** Opens the set for reading. This blocks while it reads footers. */
   public SourceData openData(FooterCache footers) {
     ByteBuf input = Unpooled.wrappedBuffer(descriptor);

@@ -10,12 +10,20 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The local file system. Symbolic links are followed. */
 final class LocalObjectStore implements ObjectStore {
   private static final int PREFERRED_READ_BYTES = 256 * 1024;
+
+  private final LongAdder totalReadBytes = new LongAdder();
+
+  @Override
+  public long getReadBytes() {
+    return totalReadBytes.sum();
+  }
 
   @Override
   public List<String> listDirectories(String location) {
@@ -63,7 +71,8 @@ final class LocalObjectStore implements ObjectStore {
       if (attributes.size() != object.size()) {
         throw ObjectStore.createVanishedError(object.location());
       }
-      return new LocalObject(object, getVersion(attributes), FileChannel.open(path));
+      return new LocalObject(
+          object, getVersion(attributes), FileChannel.open(path), totalReadBytes);
     } catch (NoSuchFileException exception) {
       throw ObjectStore.createVanishedError(object.location());
     } catch (IOException exception) {
@@ -103,10 +112,12 @@ final class LocalObjectStore implements ObjectStore {
     return Path.of(location.startsWith("file:") ? location.substring("file:".length()) : location);
   }
 
-  private record LocalObject(StoredObject object, String openedVersion, FileChannel channel)
+  private record LocalObject(
+      StoredObject object, String openedVersion, FileChannel channel, LongAdder totalReadBytes)
       implements ReadableObject {
     @Override
     public void readFully(long position, byte[] target, int offset, int length) {
+      totalReadBytes.add(length);
       try {
         for (int readBytes = 0; readBytes < length; ) {
           // The JDK keeps a direct buffer of the largest read size for each thread.

@@ -30,6 +30,9 @@ public interface ObjectStore {
 
   ReadableObject openObject(StoredObject object);
 
+  /** Returns the bytes that have been read from objects so far. */
+  long getReadBytes();
+
   static QueryException createIoError(String location, Exception cause) {
     return new QueryException(
         SqlState.IO_ERROR, "could not read \"%s\": %s".formatted(location, cause), cause);

@@ -46,6 +46,11 @@ public final class RoutingObjectStore implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public synchronized long getReadBytes() {
+    return local.getReadBytes() + (s3 == null ? 0 : s3.getReadBytes());
+  }
+
+  @Override
   public synchronized void close() {
     if (s3 != null) {
       s3.close();

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -43,6 +44,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final int RANGE_NOT_SATISFIABLE = 416;
 
   private final S3Client client;
+  private final LongAdder totalReadBytes = new LongAdder();
 
   /** A location's parts. {@code root} is the scheme and the bucket, with a final slash. */
   private record Address(String root, String bucket, String key) {
@@ -131,6 +133,11 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public long getReadBytes() {
+    return totalReadBytes.sum();
+  }
+
+  @Override
   public boolean isRemote(String location) {
     return true;
   }
@@ -141,6 +148,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
       @Override
       public void readFully(long position, byte[] target, int offset, int length) {
         if (length > 0) {
+          totalReadBytes.add(length);
           readRange(object, position, target, offset, length);
         }
       }

@@ -204,7 +204,7 @@ class TableScanTest {
     worker.readRows(table.selectSplits(constraints), table.getColumns(), constraints);
     SegmentCache cache = worker.getStorage().getSegmentCache();
     cache.startFill(
-        cache.findSet(table.selectSplits(constraints).getFirst().sourceSets().getFirst()),
+        cache.findSet(table.selectSplits(constraints).getFirst().sourceSets().getFirst().id()),
         new int[] {0, 1, 2, 3, 4, 5, 6, 7});
     worker.runOperations();
     long filledBytes = cache.getReservedBytes();
