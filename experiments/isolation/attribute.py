@@ -30,18 +30,23 @@ for path in glob.glob(directory + "/gc-*.log"):
         pauses.append((int(match[1]) - int(match[3]), int(match[1]), ("client " if "client" in path else "") + match[2]))
 
 # Intervals in which a thread was runnable but not running: (start, end, name, name of the thread that ran last).
-kernel_waits = collections.defaultdict(list)
+kernel_waits, sleeps = collections.defaultdict(list), collections.defaultdict(list)
 if len(sys.argv) > 3:
-    runnable = {}
+    runnable, sleeping = {}, {}
     for line in open(sys.argv[3]):
         if match := re.search(r"([\d.]+): +sched:sched_waking: comm=.* pid=(\d+)", line):
-            runnable[int(match[2])] = (int(float(match[1]) * 1e9), "woken")
+            now, thread = int(float(match[1]) * 1e9), int(match[2])
+            runnable[thread] = (now, "woken")
+            if now - (start := sleeping.pop(thread, now)) > 100_000:
+                sleeps[thread].append((start, now, "blocked"))
         elif match := re.search(r"([\d.]+):.*prev_comm=(.*) prev_pid=(\d+).*prev_state=(\S+) ==> next_comm=(.*) next_pid=(\d+)", line):
             now = int(float(match[1]) * 1e9)
             shorten = lambda name: re.sub(r"[-#/]?\d.*|-$", "", name)
             runnable.pop(int(match[3]), None)
             if match[4].startswith("R") and match[3] != "0":
                 runnable[int(match[3])] = (now, "preempted by " + shorten(match[5]))
+            else:
+                sleeping[int(match[3])] = now
             start, reason = runnable.pop(int(match[6]), (now, ""))
             if now - start > 100_000:
                 reason = "woken behind " + shorten(match[2]) if reason == "woken" else reason
@@ -103,6 +108,8 @@ def attribute_miss(start, end, idle):
         name, nanos = find_overlap([wait for tid in candidates for wait in kernel_waits.get(tid, ())], first, last)
         if nanos > (last - first) / 2:
             state += ", " + name
+        elif state.startswith("running") and find_overlap([sleep for tid in threads for sleep in sleeps[tid]], first, last)[1] > (last - first) / 2:
+            state += ", blocked"
         elif state == "run queue":
             steps = [(e[0] - (e[3] >> 16), e[0], get_step_name(e)) for e in select_events(first, last) if e[1] == STEP and e[2] in threads]
             name, nanos = find_overlap(steps, first, last)
@@ -120,7 +127,7 @@ for heavy_count in sorted({sample[1] for sample in samples}):
         if latency > 3 * idle:
             causes[attribute_miss(start, start + latency, idle)].append((latency - idle, idle))
     print("%d heavy clients: %d requests, %.2f%% missed" % (heavy_count, len(phase), 100 * sum(map(len, causes.values())) / len(phase)))
-    for cause, misses in sorted(causes.items(), key=lambda item: -len(item[1]))[:14]:
+    for cause, misses in sorted(causes.items(), key=lambda item: -len(item[1]))[:8]:
         print("  %5.2f%%  late by %6.2f ms, idle %5.2f ms  %s" % (100 * len(misses) / len(phase), *(np.median(misses, axis=0) / 1e6), cause))
 
 print("Steps above 0.3 ms, less pauses and kernel waits: total ms, count, median ms, maximum ms")
@@ -132,5 +139,5 @@ for event in events[(events[:, 1] == STEP) & (events[:, 3] >> 16 > 300_000)].tol
     nanos = event[0] - start - find_overlap(waits, start, event[0])[1]
     if nanos > 300_000 and find_overlap(pauses, start, event[0])[1] == 0:
         durations[get_step_name(event)].append(nanos / 1e6)
-for name, values in sorted(durations.items(), key=lambda item: -sum(item[1]))[:10]:
+for name, values in sorted(durations.items(), key=lambda item: -sum(item[1]))[:4]:
     print("  %8.0f %6d %6.2f %7.2f  %s" % (sum(values), len(values), np.median(values), max(values), name))

@@ -43,9 +43,6 @@ abstract sealed class AbstractScheduler implements Scheduler
    */
   abstract long getCurrentRunNanos(ScheduledGroup group);
 
-  final void requeueGroup(ScheduledGroup group) {
-    synchronized (runQueue) {
-      runQueue.requeueGroup(group);
-    }
-  }
+  /** Moves the queued tasks of {@code group} to the level that it has now. */
+  abstract void requeueGroup(ScheduledGroup group);
 }

@@ -15,6 +15,13 @@ import org.slf4j.LoggerFactory;
  * Linux on x86-64 or AArch64.
  */
 public final class KernelScheduling {
+  /**
+   * Allows {@code SCHED_IDLE}, which keeps long queries from delaying short ones
+   * (journal/isolation.md). The launcher sets it for every node. It is off for a node inside
+   * another program, whose busy threads would starve the long queries.
+   */
+  public static final String IDLE_PRIORITY_PROPERTY = "sluice.scheduler.idle";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(KernelScheduling.class);
 
   /** The least slice that Linux accepts. */
@@ -24,7 +31,9 @@ public final class KernelScheduling {
   private static final int NICE_INCREMENT = 10;
 
   private static final int MAX_NICE = 19;
+  private static final int SCHED_IDLE = 5;
   private static final int ATTRIBUTES_BYTES = 48;
+  private static final int POLICY_OFFSET = 4;
   private static final int NICE_OFFSET = 16;
   private static final int RUNTIME_OFFSET = 24;
 
@@ -48,6 +57,20 @@ public final class KernelScheduling {
       int nice = attributes.get(ValueLayout.JAVA_INT, NICE_OFFSET) + NICE_INCREMENT;
       attributes.set(ValueLayout.JAVA_INT, NICE_OFFSET, Math.min(nice, MAX_NICE));
     });
+  }
+
+  /**
+   * Makes the calling thread run only on cores that no other thread of its scheduling group needs.
+   * This cannot be undone without privileges. Unless {@link #IDLE_PRIORITY_PROPERTY} is true, it is
+   * the same as {@link #lowerPriority}.
+   */
+  static void requestIdlePriority() {
+    if (Boolean.getBoolean(IDLE_PRIORITY_PROPERTY)) {
+      updateAttributes(
+          attributes -> attributes.set(ValueLayout.JAVA_INT, POLICY_OFFSET, SCHED_IDLE));
+    } else {
+      lowerPriority();
+    }
   }
 
   /** Applies {@code update} to the calling thread's {@code struct sched_attr}. */

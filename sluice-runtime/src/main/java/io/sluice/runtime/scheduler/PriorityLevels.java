@@ -5,6 +5,9 @@ public final class PriorityLevels {
   public static final int COUNT = 8;
   public static final int LOWEST = COUNT - 1;
 
+  /** Bit {@code i} of a level mask stands for level {@code i}. */
+  static final int ALL_LEVELS_MASK = (1 << COUNT) - 1;
+
   /** Level 0 ends at 2^19 ns (0.5 ms); the lowest level starts at 2^31 ns (2.1 s). */
   private static final int FIRST_LEVEL_BITS = 19;
 

@@ -9,7 +9,7 @@ import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The scheduling policy. Not thread-safe, except for {@link #getUrgentLevel}.
+ * The scheduling policy. Not thread-safe, except for {@link #isPreempted}.
  *
  * <p>The most urgent level runs, subject to the {@link StarvationFloor}. Within a level, tenants
  * get CPU time in proportion to their weights (start-time fair queueing); a tenant's groups take
@@ -29,6 +29,9 @@ final class RunQueue {
 
     /** The most urgent waiting level when the turn began. Only a more urgent one preempts it. */
     int urgentLevel;
+
+    /** The levels that end the turn when they have a queued task. */
+    int preemptingMask;
   }
 
   private final List<PriorityQueue<TenantQueue>> levels = new ArrayList<>();
@@ -39,7 +42,7 @@ final class RunQueue {
   private final int maxBacklogCount;
   private int waitingMask;
   private long sequence;
-  private volatile int urgentLevel = Integer.SIZE;
+  private volatile int publishedMask;
 
   RunQueue(int threadCount, long quantumNanos) {
     for (int level = 0; level < PriorityLevels.COUNT; level++) {
@@ -49,16 +52,22 @@ final class RunQueue {
     maxBacklogCount = 12 + 4 * threadCount;
   }
 
-  /** Returns the most urgent level with a queued task, or a value above every level. */
-  int getUrgentLevel() {
-    return urgentLevel;
+  /** Returns whether a task waits that is more urgent than {@code turn}. */
+  boolean isPreempted(Turn turn) {
+    return (publishedMask & turn.preemptingMask) != 0;
+  }
+
+  /** Returns whether one of the levels in {@code levelMask} has a queued task. */
+  boolean hasTasks(int levelMask) {
+    return (waitingMask & levelMask) != 0;
   }
 
   void setTenantWeight(String tenant, double weight) {
     tenantWeights.put(tenant, weight);
   }
 
-  void addTask(ScheduledTask task) {
+  /** Queues {@code task} and returns the level at which it waits. */
+  int addTask(ScheduledTask task) {
     ScheduledGroup group = task.group;
     TenantState tenant = activeTenants.get(group.getTenant());
     if (tenant == null) {
@@ -68,7 +77,8 @@ final class RunQueue {
     }
     tenant.taskCount++;
     queueTask(task, tenant);
-    publishUrgentLevel();
+    publishMask();
+    return Objects.requireNonNull(group.queue).level;
   }
 
   /** Moves a queued group to the level that it has now. */
@@ -84,17 +94,14 @@ final class RunQueue {
       updateMask(queue.level);
     }
     attachGroup(group, queue.tenant);
-    publishUrgentLevel();
+    publishMask();
   }
 
-  /** Fills {@code turn} with the next task; returns false if none is queued. */
-  boolean startTurn(Turn turn) {
-    if (waitingMask == 0) {
-      publishUrgentLevel();
-      return false;
-    }
-    turn.urgentLevel = Integer.numberOfTrailingZeros(waitingMask);
-    int level = floor.chooseLevel(waitingMask);
+  /** Fills {@code turn} with the next task of the levels in {@code levelMask}, which have one. */
+  void startTurn(Turn turn, int levelMask) {
+    turn.urgentLevel = Integer.numberOfTrailingZeros(waitingMask & levelMask);
+    turn.preemptingMask = levelMask & ((1 << turn.urgentLevel) - 1);
+    int level = floor.chooseLevel(waitingMask & levelMask);
     TenantQueue queue = levels.get(level).remove();
     levelVirtualNanos[level] = Math.max(levelVirtualNanos[level], queue.startNanos);
     ScheduledGroup group = queue.groups.remove();
@@ -109,11 +116,9 @@ final class RunQueue {
     if (group.hasTasks()) {
       attachGroup(group, queue.tenant);
     }
-    publishUrgentLevel();
-    return true;
   }
 
-  /** Charges a completed turn. The caller calls {@link #startTurn} next. */
+  /** Charges a completed turn. */
   void finishTurn(Turn turn, long elapsedNanos, boolean requeue) {
     ScheduledTask task = Objects.requireNonNull(turn.task);
     TenantQueue queue = Objects.requireNonNull(turn.queue);
@@ -174,11 +179,13 @@ final class RunQueue {
     }
   }
 
-  /** Every running task reads the level, so its cache line is written only on a change. */
-  private void publishUrgentLevel() {
-    int level = Integer.numberOfTrailingZeros(waitingMask);
-    if (level != urgentLevel) {
-      urgentLevel = level;
+  /**
+   * Updates {@link #isPreempted} after turns have finished or started. Every running task reads the
+   * mask, so its cache line is written only on a change.
+   */
+  void publishMask() {
+    if (waitingMask != publishedMask) {
+      publishedMask = waitingMask;
     }
   }
 }

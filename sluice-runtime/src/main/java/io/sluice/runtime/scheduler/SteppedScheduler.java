@@ -20,9 +20,10 @@ public final class SteppedScheduler extends AbstractScheduler {
 
   /** Runs the next task and charges it {@code elapsedNanos}; returns false if none is queued. */
   public boolean runNextTask(TimeSlice slice, long elapsedNanos) {
-    if (!runQueue.startTurn(turn)) {
+    if (!runQueue.hasTasks(PriorityLevels.ALL_LEVELS_MASK)) {
       return false;
     }
+    runQueue.startTurn(turn, PriorityLevels.ALL_LEVELS_MASK);
     boolean requeue = Objects.requireNonNull(turn.task).runOnce(slice);
     runQueue.finishTurn(turn, elapsedNanos, requeue);
     return true;
@@ -31,6 +32,11 @@ public final class SteppedScheduler extends AbstractScheduler {
   @Override
   long getCurrentRunNanos(ScheduledGroup group) {
     return 0;
+  }
+
+  @Override
+  void requeueGroup(ScheduledGroup group) {
+    runQueue.requeueGroup(group);
   }
 
   @Override

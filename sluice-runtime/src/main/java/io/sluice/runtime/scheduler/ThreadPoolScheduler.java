@@ -1,14 +1,22 @@
 package io.sluice.runtime.scheduler;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs tasks on a fixed number of threads that share one {@link RunQueue}.
+ * Runs tasks on two fixed sets of threads that share one {@link RunQueue}.
+ *
+ * <p>Foreground threads run the urgent levels, and the floor of the others. Background threads run
+ * the other levels on the cores that the foreground threads leave free. The kernel treats those
+ * cores as idle, so a short query preempts a long one in the middle of a step, and never waits for
+ * a timer tick behind it (journal/isolation.md).
  *
  * <p>A thread takes the queue's monitor once per run, to charge the last task and take the next. A
  * thread without work joins a stack of idle threads and parks; each enqueued task unparks the most
@@ -18,24 +26,53 @@ import org.jspecify.annotations.Nullable;
 public final class ThreadPoolScheduler extends AbstractScheduler implements AutoCloseable {
   public static final long DEFAULT_QUANTUM_NANOS = 1_000_000;
 
+  /** Queries with up to 34 ms of CPU time. A timer tick of delay adds little to a longer one. */
+  private static final int URGENT_MASK = 0b1111;
+
+  /** A background run that waits this long for a core shows that other threads take them all. */
+  private static final long STARVATION_NANOS = 500_000_000;
+
+  /**
+   * After starvation, foreground threads run all levels until the wall clock reaches a multiple of
+   * this period. The nodes of one machine thus resume together, and do not keep each other starved.
+   */
+  private static final long SUSPENSION_PERIOD_MILLIS = 10_000;
+
   private final long quantumNanos;
+  private final LongSupplier wallClockMillis;
   private final List<ComputeThread> threads = new ArrayList<>();
 
   @GuardedBy("runQueue")
-  private final ArrayDeque<ComputeThread> idleThreads = new ArrayDeque<>();
+  private final ArrayDeque<ComputeThread> idleForegroundThreads = new ArrayDeque<>();
+
+  @GuardedBy("runQueue")
+  private final ArrayDeque<ComputeThread> idleBackgroundThreads = new ArrayDeque<>();
+
+  /** The levels of the foreground threads. All others belong to the background threads. */
+  @GuardedBy("runQueue")
+  private int foregroundMask = URGENT_MASK;
+
+  @GuardedBy("runQueue")
+  private long suspendedPeriodIndex;
 
   private volatile boolean closed;
 
-  /** Starts {@code threadCount} compute threads. */
+  /** Starts the compute threads, of which {@code threadCount} run at a time. */
   public ThreadPoolScheduler(int threadCount) {
     this(threadCount, DEFAULT_QUANTUM_NANOS);
   }
 
   public ThreadPoolScheduler(int threadCount, long quantumNanos) {
+    this(threadCount, quantumNanos, System::currentTimeMillis);
+  }
+
+  ThreadPoolScheduler(int threadCount, long quantumNanos, LongSupplier wallClockMillis) {
     super(threadCount, quantumNanos);
+    this.wallClockMillis = wallClockMillis;
     this.quantumNanos = quantumNanos;
     for (int index = 0; index < threadCount; index++) {
-      threads.add(new ComputeThread(index));
+      threads.add(new ForegroundThread(index));
+      threads.add(new BackgroundThread(index));
     }
     threads.forEach(Thread::start);
   }
@@ -60,37 +97,92 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
   void enqueueTask(ScheduledTask task) {
     ComputeThread idleThread;
     synchronized (runQueue) {
-      runQueue.addTask(task);
-      idleThread = idleThreads.pollLast();
+      int level = runQueue.addTask(task);
+      idleThread =
+          (foregroundMask & (1 << level)) != 0 ? claimForegroundThread() : claimBackgroundThread();
     }
-    if (idleThread != null) {
-      idleThread.idle = false;
-      LockSupport.unpark(idleThread);
+    wakeThread(idleThread);
+  }
+
+  @Override
+  void requeueGroup(ScheduledGroup group) {
+    ComputeThread idleThread;
+    synchronized (runQueue) {
+      runQueue.requeueGroup(group);
+      idleThread = claimForegroundThread();
+    }
+    wakeThread(idleThread);
+  }
+
+  /** Gives all levels to the foreground threads for the rest of the current period. */
+  private void suspendBackgroundThreads() {
+    synchronized (runQueue) {
+      foregroundMask = PriorityLevels.ALL_LEVELS_MASK;
+      suspendedPeriodIndex = getPeriodIndex();
     }
   }
 
-  private final class ComputeThread extends Thread implements TimeSlice {
-    private final RunQueue.Turn turn = new RunQueue.Turn();
-    private long deadlineNanos;
-    private volatile boolean idle;
+  private long getPeriodIndex() {
+    return wallClockMillis.getAsLong() / SUSPENSION_PERIOD_MILLIS;
+  }
 
-    ComputeThread(int index) {
-      super("sluice-compute-" + index);
+  /** Removes an idle foreground thread if there is a task for it. */
+  @GuardedBy("runQueue")
+  private @Nullable ComputeThread claimForegroundThread() {
+    return runQueue.hasTasks(foregroundMask) ? idleForegroundThreads.pollLast() : null;
+  }
+
+  /** Removes an idle background thread if there are a task and a core for it. */
+  @GuardedBy("runQueue")
+  private @Nullable ComputeThread claimBackgroundThread() {
+    return runQueue.hasTasks(~foregroundMask) && countActiveThreads() < getThreadCount()
+        ? idleBackgroundThreads.pollLast()
+        : null;
+  }
+
+  @GuardedBy("runQueue")
+  private int countActiveThreads() {
+    return 2 * getThreadCount() - idleForegroundThreads.size() - idleBackgroundThreads.size();
+  }
+
+  private static void wakeThread(@Nullable ComputeThread thread) {
+    if (thread != null) {
+      thread.idle = false;
+      LockSupport.unpark(thread);
+    }
+  }
+
+  private abstract class ComputeThread extends Thread implements TimeSlice {
+    final RunQueue.Turn turn = new RunQueue.Turn();
+    volatile boolean idle;
+    private long deadlineNanos;
+
+    ComputeThread(String name) {
+      super(name);
       setDaemon(true);
     }
 
+    /**
+     * Starts a turn or marks this thread idle. Returns a thread of the other set that must wake,
+     * because a task has changed its level or a core has become free.
+     */
+    @GuardedBy("runQueue")
+    abstract @Nullable ComputeThread startTurn();
+
+    /** Returns the time to charge for a run that took {@code elapsedNanos}. */
+    abstract long measureCpuNanos(long elapsedNanos);
+
     @Override
     public boolean shouldYield() {
-      return runQueue.getUrgentLevel() < turn.urgentLevel || System.nanoTime() - deadlineNanos > 0;
+      return runQueue.isPreempted(turn) || System.nanoTime() - deadlineNanos > 0;
     }
 
     @Override
     public void run() {
-      KernelScheduling.lowerPriority();
-      long elapsedNanos = 0;
+      long cpuNanos = 0;
       boolean requeue = false;
       while (!closed) {
-        ScheduledTask task = exchangeTask(elapsedNanos, requeue);
+        ScheduledTask task = exchangeTask(cpuNanos, requeue);
         if (task == null) {
           while (idle && !closed) {
             LockSupport.park(this);
@@ -100,22 +192,87 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
         long startNanos = System.nanoTime();
         deadlineNanos = startNanos + quantumNanos;
         requeue = task.runOnce(this);
-        elapsedNanos = System.nanoTime() - startNanos;
+        cpuNanos = measureCpuNanos(System.nanoTime() - startNanos);
       }
     }
 
     /** Ends the current turn, if any, and returns the next task or marks this thread idle. */
-    private @Nullable ScheduledTask exchangeTask(long elapsedNanos, boolean requeue) {
+    private @Nullable ScheduledTask exchangeTask(long cpuNanos, boolean requeue) {
+      ComputeThread idleThread;
       synchronized (runQueue) {
         if (turn.task != null) {
-          runQueue.finishTurn(turn, elapsedNanos, requeue);
+          runQueue.finishTurn(turn, cpuNanos, requeue);
         }
-        if (!runQueue.startTurn(turn)) {
-          idle = true;
-          idleThreads.addLast(this);
-        }
-        return turn.task;
+        idleThread = startTurn();
+        runQueue.publishMask();
       }
+      wakeThread(idleThread);
+      return turn.task;
+    }
+  }
+
+  private final class ForegroundThread extends ComputeThread {
+    ForegroundThread(int index) {
+      super("sluice-compute-" + index);
+    }
+
+    @Override
+    @GuardedBy("runQueue")
+    @Nullable ComputeThread startTurn() {
+      if (foregroundMask != URGENT_MASK && suspendedPeriodIndex != getPeriodIndex()) {
+        foregroundMask = URGENT_MASK;
+      }
+      if (runQueue.hasTasks(foregroundMask)) {
+        runQueue.startTurn(turn, PriorityLevels.ALL_LEVELS_MASK);
+      } else {
+        idle = true;
+        idleForegroundThreads.addLast(this);
+      }
+      return claimBackgroundThread();
+    }
+
+    @Override
+    long measureCpuNanos(long elapsedNanos) {
+      return elapsedNanos;
+    }
+  }
+
+  private final class BackgroundThread extends ComputeThread {
+    private final ThreadMXBean threadClocks = ManagementFactory.getThreadMXBean();
+    private long totalCpuNanos;
+
+    BackgroundThread(int index) {
+      super("sluice-background-" + index);
+    }
+
+    @Override
+    public void run() {
+      KernelScheduling.requestIdlePriority();
+      super.run();
+    }
+
+    @Override
+    @GuardedBy("runQueue")
+    @Nullable ComputeThread startTurn() {
+      if (runQueue.hasTasks(~foregroundMask) && countActiveThreads() <= getThreadCount()) {
+        runQueue.startTurn(turn, ~foregroundMask);
+      } else {
+        idle = true;
+        idleBackgroundThreads.addLast(this);
+      }
+      return claimForegroundThread();
+    }
+
+    /** Leaves out the time for which the kernel has preempted this thread. */
+    @Override
+    long measureCpuNanos(long elapsedNanos) {
+      long previousCpuNanos = totalCpuNanos;
+      totalCpuNanos = threadClocks.getCurrentThreadCpuTime();
+      long cpuNanos = Math.min(elapsedNanos, totalCpuNanos - previousCpuNanos);
+      if (elapsedNanos - cpuNanos > STARVATION_NANOS) {
+        suspendBackgroundThreads();
+      }
+      return cpuNanos;
     }
   }
 }

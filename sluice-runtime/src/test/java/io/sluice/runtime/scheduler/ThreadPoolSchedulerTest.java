@@ -2,13 +2,18 @@ package io.sluice.runtime.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class ThreadPoolSchedulerTest {
+  private static final Duration LONG_QUERY_CPU_TIME = Duration.ofSeconds(10);
+
   @Test
   void tokensCirculateWithoutALostWakeUp() throws InterruptedException {
     int taskCount = 64;
@@ -44,30 +49,80 @@ class ThreadPoolSchedulerTest {
   }
 
   @Test
-  void urgentTaskEndsTheSliceOfALongQuery() throws InterruptedException {
-    CountDownLatch heavyStarted = new CountDownLatch(1);
-    CountDownLatch lightFinished = new CountDownLatch(1);
+  void urgentTaskEndsTheSliceOfALessUrgentOne() throws Exception {
     try (ThreadPoolScheduler scheduler = new ThreadPoolScheduler(1, TimeUnit.HOURS.toNanos(1))) {
-      TaskGroup heavy = scheduler.createGroup("heavy");
-      heavy.setRemoteCpuNanos(TimeUnit.SECONDS.toNanos(10));
-      heavy
+      CountDownLatch started = new CountDownLatch(1);
+      createGroup(scheduler, Duration.ofMillis(10))
           .createTask(slice -> {
-            heavyStarted.countDown();
+            started.countDown();
             while (!slice.shouldYield()) {
               Thread.onSpinWait();
             }
             return TaskStatus.FINISHED;
           })
           .wake();
-      heavyStarted.await();
-      scheduler
-          .createGroup("light")
+      started.await();
+      assertThat(runTask(createGroup(scheduler, Duration.ZERO))).isEqualTo("sluice-compute-0");
+    }
+  }
+
+  @Test
+  void urgentTaskRunsDuringAStepOfALongQuery() throws Exception {
+    try (ThreadPoolScheduler scheduler = new ThreadPoolScheduler(1)) {
+      var stepEnd = new CompletableFuture<Void>();
+      var stepThread = new CompletableFuture<String>();
+      createGroup(scheduler, LONG_QUERY_CPU_TIME)
           .createTask(_ -> {
-            lightFinished.countDown();
+            stepThread.complete(Thread.currentThread().getName());
+            stepEnd.join();
             return TaskStatus.FINISHED;
           })
           .wake();
-      assertThat(lightFinished.await(2, TimeUnit.MINUTES)).isTrue();
+      assertThat(stepThread.get(2, TimeUnit.MINUTES)).isEqualTo("sluice-background-0");
+      assertThat(runTask(createGroup(scheduler, Duration.ZERO))).isEqualTo("sluice-compute-0");
+      stepEnd.complete(null);
     }
+  }
+
+  @Test
+  void longQueriesMoveToTheForegroundWhileBackgroundThreadsStarve() throws Exception {
+    AtomicLong clockMillis = new AtomicLong();
+    try (var scheduler = new ThreadPoolScheduler(1, 1_000_000, clockMillis::get)) {
+      TaskGroup group = createGroup(scheduler, LONG_QUERY_CPU_TIME);
+      var stepStart = new CountDownLatch(1);
+      var stepEnd = new CompletableFuture<Void>();
+      group
+          .createTask(_ -> {
+            stepStart.countDown();
+            stepEnd.join();
+            return TaskStatus.FINISHED;
+          })
+          .wake();
+      stepStart.await();
+      // A run that takes no CPU time for this long looks like one that the kernel has preempted.
+      Thread.sleep(600);
+      stepEnd.complete(null);
+      assertThat(runTask(group)).isEqualTo("sluice-compute-0");
+      clockMillis.set(10_000);
+      assertThat(runTask(group)).isEqualTo("sluice-background-0");
+    }
+  }
+
+  private static TaskGroup createGroup(Scheduler scheduler, Duration cpuTime) {
+    TaskGroup group = scheduler.createGroup("tenant");
+    group.setRemoteCpuNanos(cpuTime.toNanos());
+    return group;
+  }
+
+  /** Runs one task of {@code group} and returns the name of its thread. */
+  private static String runTask(TaskGroup group) throws Exception {
+    var threadName = new CompletableFuture<String>();
+    group
+        .createTask(_ -> {
+          threadName.complete(Thread.currentThread().getName());
+          return TaskStatus.FINISHED;
+        })
+        .wake();
+    return threadName.get(2, TimeUnit.MINUTES);
   }
 }

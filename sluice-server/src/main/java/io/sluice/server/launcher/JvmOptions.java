@@ -1,5 +1,6 @@
 package io.sluice.server.launcher;
 
+import io.sluice.runtime.scheduler.KernelScheduling;
 import io.sluice.server.config.ByteSize;
 import io.sluice.server.config.CommonOptions;
 import io.sluice.server.config.MemoryLayout;
@@ -40,6 +41,7 @@ public final class JvmOptions {
         "-XX:+UseCompactObjectHeaders",
         "-XX:+ExitOnOutOfMemoryError",
         "-XX:-UsePerfData",
+        "-D" + KernelScheduling.IDLE_PRIORITY_PROPERTY + "=true",
         // Netty passes TLS keys through a key store that exists only in memory.
         "-Dkeystore.pkcs12.keyPbeIterationCount=1",
         // The default allocator keeps megabytes per thread. This one sizes its arenas from the

@@ -16,6 +16,9 @@ import java.util.Optional;
 public final class NodeProcess {
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
+  /** Set by {@code bin/sluice} when it has given this process a session for all of its nodes. */
+  private static final String OWN_SESSION_PROPERTY = "sluice.session.own";
+
   private final NodeDefinition definition;
   private final Path directory;
 
@@ -73,11 +76,11 @@ public final class NodeProcess {
     }
   }
 
-  /** Starts the node in a session of its own, so that it outlives the terminal. */
+  /** Starts the node outside the terminal's session, so that it outlives the terminal. */
   Process startProcess() throws IOException {
     Files.createDirectories(directory);
     List<String> command = new ArrayList<>();
-    if (Files.isExecutable(SETSID)) {
+    if (!Boolean.getBoolean(OWN_SESSION_PROPERTY) && Files.isExecutable(SETSID)) {
       command.add(SETSID.toString());
     }
     command.addAll(definition.commandPrefix());
