@@ -173,6 +173,8 @@ final class RandomScenario {
   private boolean isExpected(SqlState state) {
     return switch (state) {
       case QUERY_CANCELED -> fault == Fault.CANCELLATION;
+      // The batches of several instances with wide values, which cannot spill, exceed a small pool.
+      case OUT_OF_MEMORY -> poolBytes == SMALL_POOL_BYTES && submissions.stream().anyMatch(entry -> ScenarioQueries.hasWideValues(entry.sql()));
       case DISK_FULL -> fault == Fault.FULL_DISK;
       default -> state.isRetryable() && isNodeFault();
     };

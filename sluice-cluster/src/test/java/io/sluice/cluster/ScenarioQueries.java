@@ -26,6 +26,11 @@ final class ScenarioQueries {
           "SELECT event_id FROM e WHERE amount > (SELECT avg(amount) FROM e) ORDER BY 1 LIMIT 900",
           "SELECT event_id, sum(amount) OVER (PARTITION BY user_id ORDER BY event_id) FROM e",
           "SELECT user_id FROM e UNION SELECT event_id FROM e WHERE amount = 2 ORDER BY 1",
+          "SELECT amount > 0, mode() WITHIN GROUP (ORDER BY repeat(label, 60)) FROM e GROUP BY 1",
+          "SELECT md5(s) FROM (SELECT max(repeat(label, 60)) AS s FROM e GROUP BY event_id) AS g",
+          "SELECT md5(s), rank() OVER (ORDER BY s) FROM (SELECT repeat(label, 60) || event_id AS s FROM e) AS w",
+          "SELECT count(*) FROM (SELECT repeat(event_id::text, 400) AS s FROM e) AS a"
+              + " JOIN (SELECT repeat(user_id::text, 400) AS s FROM e) AS b USING (s)",
           "SELECT a.user_id, count(*) FROM e a JOIN e b ON a.event_id = b.user_id"
               + " JOIN e c ON b.event_id = c.user_id GROUP BY a.user_id");
 
@@ -44,6 +49,10 @@ final class ScenarioQueries {
     return "WITH e AS (SELECT * FROM events WHERE %s) %s"
         .formatted(filter, TEMPLATES.get(random.nextInt(TEMPLATES.size())));
   }
+
+  static boolean hasWideValues(String sql) {
+ return sql.contains("repeat(");
+ }
 
   static void assertCorrectResult(String sql, RecordedQuery query) {
     Reference reference = REFERENCES.computeIfAbsent(sql, ScenarioQueries::computeReference);

@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
     description = "Generates a workload's data and runs the workload against Sluice or a peer.",
     subcommands = {
       GenerateCommand.class,
+      RegroupCommand.class,
       VerifyCommand.class,
       FuzzCommand.class,
       RunCommand.class,

@@ -138,7 +138,7 @@ public final class DuckDb implements AutoCloseable {
     }
   }
 
-  private static List<Path> listTableDirectories(Path dataDirectory) throws IOException {
+  public static List<Path> listTableDirectories(Path dataDirectory) throws IOException {
     try (Stream<Path> entries = Files.list(dataDirectory)) {
       return entries
           .filter(

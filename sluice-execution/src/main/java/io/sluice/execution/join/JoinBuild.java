@@ -27,6 +27,10 @@ import org.jspecify.annotations.Nullable;
  * reader that closes may take rows with it. That happens only when the query fails or the stage's
  * consumer needs no more rows, so the build never completes, and the other instances wait for the
  * same event. The last instance to close releases everything.
+ *
+ * <p>The pool may evict a table that is being probed. Each of its <em>users</em> then leaves it after
+ * its current left batch, and joins its remaining rows with partitions on disk. No instance waits for
+ * another to leave: the table is freed once its rows are written and its last user has left.
  */
 final class JoinBuild {
   private final JoinFactory join;
@@ -64,6 +68,13 @@ final class JoinBuild {
   @GuardedBy("this")
   private final List<RowPartitioner> leftPartitioners = new ArrayList<>();
 
+  @GuardedBy("this")
+  private int tableUserCount;
+
+  @GuardedBy("this")
+  private boolean hasBeenProbed;
+
+  private volatile boolean isEvicted;
   private volatile @Nullable QueryException failure;
 
   JoinBuild(JoinFactory join, QueryContext query, int instanceCount) {
@@ -118,8 +129,7 @@ final class JoinBuild {
   }
 
   /**
-   * Does a share of the work that remains after the caller's input has ended. FINISHED means that
-   * {@link #getSpilledRows} or else {@link #getTable} is ready.
+   * Does a share of the work that remains after the caller's input has ended. After FINISHED, the caller tries {@link #enterTable}.
    */
   OperatorStatus advanceBuild(OperatorContext context) {
     checkNotFailed();
@@ -142,8 +152,55 @@ final class JoinBuild {
     return Objects.requireNonNull(table);
   }
 
-  synchronized @Nullable PartitionedSpiller getSpilledRows() {
-    return partitioner == null ? null : partitioner.getSpiller();
+  /** Makes the caller a user of the table, or returns false if it must join with partitions. */
+  synchronized boolean enterTable() {
+    if (partitioner != null) {
+      return false;
+    }
+    if (!hasBeenProbed) {
+      hasBeenProbed = true;
+      getTable().permitEviction(this::wakeInstances);
+    }
+    tableUserCount++;
+    return true;
+  }
+
+  /** Returns whether the users of {@code usedTable} should leave it. */
+  boolean isEvicting(JoinTable usedTable) {
+    return isEvicted || usedTable.isEvictionRequested();
+  }
+
+  synchronized void leaveTable() {
+    tableUserCount--;
+    releaseTableIfSpilled();
+  }
+
+  /**
+   * Writes some of the table's rows, unless they are all on disk. FINISHED means that {@link
+   * #getSpilledRows} is ready.
+   */
+  synchronized OperatorStatus advanceEviction(OperatorContext context) {
+    checkNotFailed();
+    if (table == null || (partitioner != null && spilledRowCount == table.getRowCount())) {
+      return OperatorStatus.FINISHED;
+    }
+    try {
+      isEvicted = true;
+      RowPartitioner target = getPartitioner();
+      if (!target.isWritable()) {
+        return context.blockOn(WaitReason.SPILL);
+      }
+      if (spillTableRows(table, target)) {
+        target.flushBuffers();
+      }
+      return OperatorStatus.IN_PROGRESS;
+    } catch (RuntimeException | Error exception) {
+      throw recordFailure(exception);
+    }
+  }
+
+  synchronized PartitionedSpiller getSpilledRows() {
+    return getPartitioner().getSpiller();
   }
 
   /** Returns where the caller spills its left rows, if the right rows are on disk. */
@@ -215,21 +272,42 @@ final class JoinBuild {
         return OperatorStatus.NEEDS_INPUT;
       }
       table.getRows().finishAppends();
-      partitioner =
-          new RowPartitioner(join.rightTypes, join.rightKeyIndexes, 0, query, this::wakeInstances);
     }
-    if (!partitioner.isWritable()) {
+    RowPartitioner target = getPartitioner();
+    if (!target.isWritable()) {
       return context.blockOn(WaitReason.SPILL);
     }
     if (table == null) {
       return OperatorStatus.NEEDS_INPUT;
     }
-    spilledRowCount += partitioner.appendStoredRows(table.getRows(), spilledRowCount);
-    if (spilledRowCount == table.getRowCount()) {
+    spillTableRows(table, target);
+    return OperatorStatus.IN_PROGRESS;
+  }
+
+  @GuardedBy("this")
+  private RowPartitioner getPartitioner() {
+    if (partitioner == null) {
+      partitioner =
+          new RowPartitioner(join.rightTypes, join.rightKeyIndexes, 0, query, this::wakeInstances);
+    }
+    return partitioner;
+  }
+
+  /** Spills one batch, and returns whether it was the last. */
+  @GuardedBy("this")
+  private boolean spillTableRows(JoinTable source, RowPartitioner target) {
+    spilledRowCount += target.appendStoredRows(source, spilledRowCount);
+    releaseTableIfSpilled();
+    return spilledRowCount == source.getRowCount();
+  }
+
+  @GuardedBy("this")
+  private void releaseTableIfSpilled() {
+    if (table != null && partitioner != null && tableUserCount == 0 && spilledRowCount == table.getRowCount()) {
       table.close();
       table = null;
+      schedule = null;
     }
-    return OperatorStatus.IN_PROGRESS;
   }
 
   void wakeInstances() {

@@ -1,5 +1,7 @@
 package io.sluice.execution.join;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.sluice.columnar.Batch;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
@@ -25,6 +27,12 @@ final class JoinOperator implements Operator {
   private @Nullable AppendBuffers appendBuffers;
   private @Nullable Operator probe;
 
+  /** The table that this instance uses, and the filters that read it. */
+  private @Nullable JoinTable table;
+
+  private List<JoinScanFilter> scanFilters = List.of();
+  private boolean awaitsPartitions;
+
   JoinOperator(JoinFactory join, JoinBuild build, OperatorContext context) {
     this.join = join;
     this.build = build;
@@ -34,7 +42,15 @@ final class JoinOperator implements Operator {
   @Override
   public OperatorStatus advance() {
     if (probe != null) {
-      return probe.advance();
+      OperatorStatus status = probe.advance();
+      if (status != OperatorStatus.NEEDS_INPUT || table == null || !build.isEvicting(table)) {
+        return status;
+      }
+      closeProbe();
+      awaitsPartitions = true;
+    }
+    if (awaitsPartitions) {
+      return startSpilledJoin();
     }
     if (!rightFinished) {
       if (!readingRight) {
@@ -92,11 +108,21 @@ final class JoinOperator implements Operator {
 
   @Override
   public void close() {
-    if (probe != null) {
-      probe.close();
-    }
+    closeProbe();
     releaseAppendBuffers();
     build.releaseInstance();
+  }
+
+  private void closeProbe() {
+    if (probe != null) {
+      probe.close();
+      probe = null;
+    }
+    if (table != null) {
+      scanFilters.forEach(JoinScanFilter::detachTable);
+      table = null;
+      build.leaveTable();
+    }
   }
 
   private void releaseAppendBuffers() {
@@ -108,22 +134,29 @@ final class JoinOperator implements Operator {
   }
 
   private OperatorStatus startProbe() {
-    PartitionedSpiller spilledRows = build.getSpilledRows();
-    if (spilledRows != null) {
-      probe =
-          new SpilledJoin(
-              join, build.getLeftPartitioner(), spilledRows, 0, build::finishLeftRows, context);
+    if (!build.enterTable()) {
+      awaitsPartitions = true;
       return OperatorStatus.IN_PROGRESS;
     }
-    JoinTable table = build.getTable();
+    table = build.getTable();
     if (table.getRowCount() == 0 && !join.type.keepsUnmatchedLeftRows()) {
       return OperatorStatus.FINISHED;
     }
+    scanFilters = new ArrayList<>(join.runtimeFilters.size());
     for (int index = 0; index < join.runtimeFilters.size(); index++) {
-      context.publishScanFilter(
-          join.runtimeFilters.get(index).filterId(), new JoinScanFilter(table, index));
+      scanFilters.add(new JoinScanFilter(table, index));
+      context.publishScanFilter(join.runtimeFilters.get(index).filterId(), scanFilters.getLast());
     }
     probe = new TableProbe(join, build, context);
     return OperatorStatus.NEEDS_INPUT;
+  }
+
+  private OperatorStatus startSpilledJoin() {
+    OperatorStatus status = build.advanceEviction(context);
+    if (status != OperatorStatus.FINISHED) {
+      return status;
+    }
+    probe = new SpilledJoin(join, build.getLeftPartitioner(), build.getSpilledRows(), 0, build::finishLeftRows, context);
+    return OperatorStatus.IN_PROGRESS;
   }
 }

@@ -31,6 +31,9 @@ final class JoinTable {
   /** A smaller table stays in memory whatever the pressure, because spilling needs as much. */
   private static final long MIN_SPILL_BYTES = 1 << 20;
 
+  /** Each instance needs about this much to join the partitions of an evicted table. */
+  private static final long MIN_EVICTION_BYTES = 4 << 20;
+
   private final JoinFactory join;
   private final boolean concurrent;
   private final QueryContext query;
@@ -110,6 +113,20 @@ final class JoinTable {
     } else {
       scheduleValueIndex(schedule);
     }
+  }
+
+  /**
+   * Lets the pool request the eviction of the indexed table, unless it is small or records which of
+   * its rows have matched. That also spills all remaining left rows, so it is a last resort.
+   */
+  void permitEviction(Waker waker) {
+    if (arena.getReservedBytes() >= MIN_EVICTION_BYTES && !join.type.tracksRightMatches()) {
+      memory.markSpillableAsLastResort(waker);
+    }
+  }
+
+  boolean isEvictionRequested() {
+    return memory.isSpillRequested();
   }
 
   /** Returns the work that adds the index of values to a table with an index of codes. */

@@ -44,9 +44,10 @@ final class RowPartitioner {
     spiller.appendBatch(batch, hashes);
   }
 
-  /** Appends one batch of the rows of {@code store} from {@code startRow}, and returns its size. */
-  int appendStoredRows(RowStore store, int startRow) {
-    int[] rows = new int[Math.min(store.getRowCount() - startRow, Batch.MAX_ROW_COUNT)];
+  /** Appends one batch of the rows of {@code table} from {@code startRow}, and returns its size. */
+  int appendStoredRows(JoinTable table, int startRow) {
+ RowStore store = table.getRows();
+    int[] rows = new int[Math.min(table.getRowCount() - startRow, Batch.MAX_ROW_COUNT)];
     Arrays.setAll(rows, index -> startRow + index);
     Batch batch = store.createOutputBatch();
     store.gatherRows(rows, store.countBatchRows(rows, rows.length), batch);

@@ -1,5 +1,6 @@
 package io.sluice.execution.join;
 
+import io.sluice.runtime.memory.MemoryPool;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -39,7 +40,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 final class JoinOperatorTest {
   private static final List<DataType> KEY_TYPES =
       List.of(DataType.BIGINT, DataType.BIGINT, DataType.BIGINT, DataType.TEXT, DataType.UUID);
-  private static final long AMPLE_MEMORY_BYTES = 1L << 30;
+  private static final long AMPLE_MEMORY_BYTES = 1L << 28;
   private static final long SCARCE_MEMORY_BYTES = 5 << 20;
 
   private enum Condition {
@@ -116,6 +117,19 @@ final class JoinOperatorTest {
     scenario.left = createRows(60, row -> List.of(Value.fromLong(row / 2)), 8, random);
     scenario.right = createRows(50_000, _ -> List.of(Value.fromLong(7)), 60, random);
     assertThat(scenario.checkResult(SCARCE_MEMORY_BYTES).getSpilledBytes()).isPositive();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"INNER", "LEFT", "SEMI", "ANTI", "MARK", "SINGLE"})
+  void evictsATableThatIsBeingProbed(JoinType type) {
+    SplittableRandom random = new SplittableRandom(type.ordinal());
+    Scenario scenario = new Scenario(type, List.of(DataType.BIGINT), Condition.LESS, random);
+    scenario.instanceCount = type.ordinal() % 3 + 1;
+    scenario.left =
+        createRows(30_000, _ -> List.of(Value.fromLong(7919L * random.nextInt(200_000))), 8, random);
+    scenario.right = createRows(150_000, row -> List.of(Value.fromLong(7919L * row)), 60, random);
+    scenario.batchCountUntilPressure = 5;
+    assertThat(scenario.checkResult(AMPLE_MEMORY_BYTES).getSpilledBytes()).isPositive();
   }
 
   @Test
@@ -255,6 +269,7 @@ final class JoinOperatorTest {
     final boolean nullsMatch;
     final TableScope sharedScope;
     int instanceCount;
+    int batchCountUntilPressure;
     List<Integer> outputIndexes;
     List<List<Value>> left;
     List<List<Value>> right;
@@ -301,7 +316,18 @@ final class JoinOperatorTest {
       return new SimulatedStage(random.nextLong(), memoryBytes)
           .setInput(0, inputs.getFirst())
           .setInput(1, inputs.getLast())
-          .setInputTransform(this::applyRuntimeFilter);
+          .setInputTransform((context, batch) -> {
+            applyPressure(context);
+            return applyRuntimeFilter(context, batch);
+          });
+    }
+
+    /** A competing reservation that cannot be granted makes the pool request spills. */
+    private void applyPressure(OperatorContext context) {
+      if (--batchCountUntilPressure == 0) {
+        MemoryPool pool = context.getQuery().getMemory().getPool();
+        pool.createQueryMemory().createAccount().tryReserve(pool.getCapacityBytes());
+      }
     }
 
     PlanNode.Join createPlan() {

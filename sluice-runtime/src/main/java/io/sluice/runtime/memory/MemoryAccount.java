@@ -21,6 +21,7 @@ public final class MemoryAccount {
 
   private @Nullable Waker spillWaker;
   private volatile boolean spillRequested;
+  private boolean isLastResort;
 
   MemoryAccount(QueryMemory query) {
     this.query = query;
@@ -93,10 +94,17 @@ public final class MemoryAccount {
 
   /** Lets the pool request a spill of this account, which it announces through {@code waker}. */
   public void markSpillable(Waker waker) {
-    if (spillWaker == null) {
+    boolean isNew = spillWaker == null;
+    spillWaker = waker;
+    if (isNew) {
       query.addSpillable(this);
     }
-    spillWaker = waker;
+  }
+
+  /** Like {@link #markSpillable}, for state whose spill costs more than that of any other state. */
+  public void markSpillableAsLastResort(Waker waker) {
+    isLastResort = true;
+    markSpillable(waker);
   }
 
   /** Ends revocation, for an operator whose state can no longer be spilled. */
@@ -111,6 +119,10 @@ public final class MemoryAccount {
   /** Returns whether the pool has asked the owner to spill and release its state. */
   public boolean isSpillRequested() {
     return spillRequested;
+  }
+
+  boolean isLastResort() {
+    return isLastResort;
   }
 
   long getGrantedBytes() {

@@ -22,6 +22,9 @@ public final class QueryMemory {
   /** The least amount that a query takes from the pool or returns to it at a time. */
   private static final long GRANULE_BYTES = 64 << 10;
 
+  private static final Comparator<MemoryAccount> SPILL_ORDER =
+      Comparator.comparing(MemoryAccount::isLastResort).thenComparingLong(account -> -account.getGrantedBytes());
+
   private final MemoryPool pool;
   private final long limitBytes;
   private final @Nullable MemoryQuota quota;
@@ -135,9 +138,10 @@ public final class QueryMemory {
         return 0;
       }
       List<MemoryAccount> accounts = new ArrayList<>(spillableAccounts);
-      accounts.sort(Comparator.comparingLong(MemoryAccount::getGrantedBytes).reversed());
+      accounts.removeIf(account -> account.getGrantedBytes() < GRANULE_BYTES);
+ accounts.sort(SPILL_ORDER);
       for (MemoryAccount account : accounts) {
-        if (requestedBytes >= bytes || account.getGrantedBytes() < GRANULE_BYTES) {
+        if (requestedBytes >= bytes) {
           break;
         }
         requestedBytes += account.getGrantedBytes();
