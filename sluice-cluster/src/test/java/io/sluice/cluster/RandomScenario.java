@@ -174,7 +174,9 @@ final class RandomScenario {
     return switch (state) {
       case QUERY_CANCELED -> fault == Fault.CANCELLATION;
       // The batches of several instances with wide values, which cannot spill, exceed a small pool.
-      case OUT_OF_MEMORY -> poolBytes == SMALL_POOL_BYTES && submissions.stream().anyMatch(entry -> ScenarioQueries.hasWideValues(entry.sql()));
+      case OUT_OF_MEMORY ->
+          poolBytes == SMALL_POOL_BYTES
+              && submissions.stream().anyMatch(entry -> ScenarioQueries.hasWideValues(entry.sql()));
       case DISK_FULL -> fault == Fault.FULL_DISK;
       default -> state.isRetryable() && isNodeFault();
     };

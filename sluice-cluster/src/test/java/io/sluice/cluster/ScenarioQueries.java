@@ -51,8 +51,8 @@ final class ScenarioQueries {
   }
 
   static boolean hasWideValues(String sql) {
- return sql.contains("repeat(");
- }
+    return sql.contains("repeat(");
+  }
 
   static void assertCorrectResult(String sql, RecordedQuery query) {
     Reference reference = REFERENCES.computeIfAbsent(sql, ScenarioQueries::computeReference);

@@ -35,12 +35,18 @@ final class RegroupCommand implements Callable<Integer> {
         String files = DuckDb.quoteLiteral(table.toAbsolutePath() + "/**/*.parquet");
         Path directory = Files.createDirectories(outputDirectory.resolve(table.getFileName()));
         String file = DuckDb.quoteLiteral(directory.resolve("part_0.parquet").toString());
-        long rowCount = selectNumber(database, "SELECT count(*) FROM read_parquet(%s)".formatted(files));
+        long rowCount =
+            selectNumber(database, "SELECT count(*) FROM read_parquet(%s)".formatted(files));
         long byteCount =
-            selectNumber(database, "SELECT sum(total_compressed_size) FROM parquet_metadata(%s)".formatted(files));
+            selectNumber(
+                database,
+                "SELECT sum(total_compressed_size) FROM parquet_metadata(%s)".formatted(files));
         database.executeScript(
             "COPY (FROM read_parquet(%s)) TO %s (FORMAT parquet, COMPRESSION zstd, ROW_GROUP_SIZE %d)"
-                .formatted(files, file, Math.min(rowCount, (rowGroupMebibytes << 20) * rowCount / byteCount)));
+                .formatted(
+                    files,
+                    file,
+                    Math.min(rowCount, (rowGroupMebibytes << 20) * rowCount / byteCount)));
         System.out.printf(
             "%s: the largest row group has %d MB%n",
             table.getFileName(),

@@ -28,9 +28,10 @@ import org.jspecify.annotations.Nullable;
  * consumer needs no more rows, so the build never completes, and the other instances wait for the
  * same event. The last instance to close releases everything.
  *
- * <p>The pool may evict a table that is being probed. Each of its <em>users</em> then leaves it after
- * its current left batch, and joins its remaining rows with partitions on disk. No instance waits for
- * another to leave: the table is freed once its rows are written and its last user has left.
+ * <p>The pool may evict a table that is being probed. Each of its <em>users</em> then leaves it
+ * after its current left batch, and joins its remaining rows with partitions on disk. No instance
+ * waits for another to leave: the table is freed once its rows are written and its last user has
+ * left.
  */
 final class JoinBuild {
   private final JoinFactory join;
@@ -129,7 +130,8 @@ final class JoinBuild {
   }
 
   /**
-   * Does a share of the work that remains after the caller's input has ended. After FINISHED, the caller tries {@link #enterTable}.
+   * Does a share of the work that remains after the caller's input has ended. After FINISHED, the
+   * caller tries {@link #enterTable}.
    */
   OperatorStatus advanceBuild(OperatorContext context) {
     checkNotFailed();
@@ -303,7 +305,10 @@ final class JoinBuild {
 
   @GuardedBy("this")
   private void releaseTableIfSpilled() {
-    if (table != null && partitioner != null && tableUserCount == 0 && spilledRowCount == table.getRowCount()) {
+    if (table != null
+        && partitioner != null
+        && tableUserCount == 0
+        && spilledRowCount == table.getRowCount()) {
       table.close();
       table = null;
       schedule = null;

@@ -1,14 +1,13 @@
 package io.sluice.execution.join;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.sluice.columnar.Batch;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.execution.rows.AppendBuffers;
-import io.sluice.execution.spill.PartitionedSpiller;
 import io.sluice.execution.state.StateArena;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -156,7 +155,14 @@ final class JoinOperator implements Operator {
     if (status != OperatorStatus.FINISHED) {
       return status;
     }
-    probe = new SpilledJoin(join, build.getLeftPartitioner(), build.getSpilledRows(), 0, build::finishLeftRows, context);
+    probe =
+        new SpilledJoin(
+            join,
+            build.getLeftPartitioner(),
+            build.getSpilledRows(),
+            0,
+            build::finishLeftRows,
+            context);
     return OperatorStatus.IN_PROGRESS;
   }
 }

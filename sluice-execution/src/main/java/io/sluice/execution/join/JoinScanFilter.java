@@ -1,6 +1,5 @@
 package io.sluice.execution.join;
 
-import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int64Vector;
@@ -8,6 +7,7 @@ import io.sluice.columnar.Layout;
 import io.sluice.execution.hash.VectorRows;
 import io.sluice.execution.operator.ScanFilter;
 import io.sluice.execution.rows.CodedColumn;
+import org.jspecify.annotations.Nullable;
 
 /** One runtime filter of one instance, which tests codes or values, whichever the table can. */
 final class JoinScanFilter implements ScanFilter {
@@ -22,8 +22,8 @@ final class JoinScanFilter implements ScanFilter {
 
   /** Makes the filter accept every row, because the table's pages are about to be reused. */
   void detachTable() {
- table = null;
- }
+    table = null;
+  }
 
   @Override
   public long getLowerBound() {
@@ -65,6 +65,6 @@ final class JoinScanFilter implements ScanFilter {
   }
 
   private @Nullable KeyFilter findValueFilter() {
- return table == null ? null : table.getValueFilter(filterIndex);
- }
+    return table == null ? null : table.getValueFilter(filterIndex);
+  }
 }

@@ -46,7 +46,7 @@ final class RowPartitioner {
 
   /** Appends one batch of the rows of {@code table} from {@code startRow}, and returns its size. */
   int appendStoredRows(JoinTable table, int startRow) {
- RowStore store = table.getRows();
+    RowStore store = table.getRows();
     int[] rows = new int[Math.min(table.getRowCount() - startRow, Batch.MAX_ROW_COUNT)];
     Arrays.setAll(rows, index -> startRow + index);
     Batch batch = store.createOutputBatch();

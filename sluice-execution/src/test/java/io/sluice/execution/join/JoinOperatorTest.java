@@ -1,6 +1,5 @@
 package io.sluice.execution.join;
 
-import io.sluice.runtime.memory.MemoryPool;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,6 +22,7 @@ import io.sluice.plan.JoinType;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.RuntimeFilter;
 import io.sluice.plan.TableScope;
+import io.sluice.runtime.memory.MemoryPool;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -126,7 +126,8 @@ final class JoinOperatorTest {
     Scenario scenario = new Scenario(type, List.of(DataType.BIGINT), Condition.LESS, random);
     scenario.instanceCount = type.ordinal() % 3 + 1;
     scenario.left =
-        createRows(30_000, _ -> List.of(Value.fromLong(7919L * random.nextInt(200_000))), 8, random);
+        createRows(
+            30_000, _ -> List.of(Value.fromLong(7919L * random.nextInt(200_000))), 8, random);
     scenario.right = createRows(150_000, row -> List.of(Value.fromLong(7919L * row)), 60, random);
     scenario.batchCountUntilPressure = 5;
     assertThat(scenario.checkResult(AMPLE_MEMORY_BYTES).getSpilledBytes()).isPositive();

@@ -23,7 +23,8 @@ public final class QueryMemory {
   private static final long GRANULE_BYTES = 64 << 10;
 
   private static final Comparator<MemoryAccount> SPILL_ORDER =
-      Comparator.comparing(MemoryAccount::isLastResort).thenComparingLong(account -> -account.getGrantedBytes());
+      Comparator.comparing(MemoryAccount::isLastResort)
+          .thenComparingLong(account -> -account.getGrantedBytes());
 
   private final MemoryPool pool;
   private final long limitBytes;
@@ -139,7 +140,7 @@ public final class QueryMemory {
       }
       List<MemoryAccount> accounts = new ArrayList<>(spillableAccounts);
       accounts.removeIf(account -> account.getGrantedBytes() < GRANULE_BYTES);
- accounts.sort(SPILL_ORDER);
+      accounts.sort(SPILL_ORDER);
       for (MemoryAccount account : accounts) {
         if (requestedBytes >= bytes) {
           break;
