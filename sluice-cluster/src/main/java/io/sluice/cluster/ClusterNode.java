@@ -178,6 +178,7 @@ public final class ClusterNode implements AutoCloseable {
 
   private ProcessUsage measureProcess() {
     return new ProcessUsage(
+        ManagementFactory.getRuntimeMXBean().getUptime(),
         OPERATING_SYSTEM.getProcessCpuTime(),
         ManagementFactory.getThreadMXBean().getThreadCount(),
         transport.getPeerCount(),

@@ -21,6 +21,7 @@ final class RandomScenario {
   private static final Duration END_TIMEOUT = Duration.ofSeconds(30);
 
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(2);
+  private static final long MAX_DELAY_NANOS = 1_000_000_000;
   private static final long SMALL_POOL_BYTES = 8 << 20;
 
   private enum Fault {
@@ -28,13 +29,17 @@ final class RandomScenario {
     CANCELLATION,
     SLOW_CLIENT,
     FULL_DISK,
+    CORRUPT_DISK,
     CONNECTION_RESET,
     PARTITION,
+    ONE_WAY_CUT,
+    DELAY,
     PAUSE,
     CRASH
   }
 
-  private record Submission(String sql, int partitionCount, RecordedQuery query) {}
+  private record Submission(
+      String coordinatorId, String sql, int partitionCount, RecordedQuery query) {}
 
   private final SimulatedCluster cluster;
   private final Simulation simulation;
@@ -89,11 +94,12 @@ final class RandomScenario {
     String sql = ScenarioQueries.drawStatement(random);
     int partitionCount = random.nextInt(3) == 0 ? 0 : 1 + random.nextInt(8);
     SessionState session = SimulatedCluster.createSession(null, partitionCount, 0);
-    submissions.add(
-        new Submission(
-            sql,
-            partitionCount,
-            cluster.startQuery("c" + random.nextInt(coordinatorCount), session, sql)));
+    String coordinatorId = "c" + random.nextInt(coordinatorCount);
+    if (!cluster.getProcess(coordinatorId).host().isCrashed()) {
+      submissions.add(
+          new Submission(
+              coordinatorId, sql, partitionCount, cluster.startQuery(coordinatorId, session, sql)));
+    }
   }
 
   private void injectFault() {
@@ -118,6 +124,7 @@ final class RandomScenario {
         }
       }
       case FULL_DISK -> target.host().getDisk().setFull(true);
+      case CORRUPT_DISK -> target.host().getDisk().setCorrupting(true);
       case CONNECTION_RESET -> {
         if (!address.equals(otherAddress)) {
           simulation.getNetwork().resetConnection(address, otherAddress);
@@ -131,6 +138,16 @@ final class RandomScenario {
               () -> simulation.getNetwork().setPartitioned(address, otherAddress, false));
         }
       }
+      case ONE_WAY_CUT -> {
+        simulation.getNetwork().setCut(address, otherAddress, true);
+        scheduleRepair(
+            Duration.ofSeconds(60),
+            () -> simulation.getNetwork().setCut(address, otherAddress, false));
+      }
+      case DELAY -> {
+        simulation.getNetwork().setDelay(address, random.nextLong(MAX_DELAY_NANOS));
+        scheduleRepair(Duration.ofSeconds(10), () -> simulation.getNetwork().setDelay(address, 0));
+      }
       case PAUSE -> {
         target.host().pause();
         // A client waits for a paused coordinator, so that pause stays well below the timeout.
@@ -138,11 +155,12 @@ final class RandomScenario {
             Duration.ofSeconds(target.role().isCoordinator() ? 12 : 60), target.host()::resume);
       }
       case CRASH -> {
-        if (!target.role().isCoordinator()) {
-          target.host().crash();
-          scheduleRepair(
-              Duration.ofSeconds(60), () -> cluster.startNode(target.nodeId(), target.role()));
-        }
+        target.host().crash();
+        // The clients of a coordinator lose their connections.
+        submissions.removeIf(
+            entry -> entry.coordinatorId().equals(target.nodeId()) && !entry.query().hasEnded());
+        scheduleRepair(
+            Duration.ofSeconds(60), () -> cluster.startNode(target.nodeId(), target.role()));
       }
     }
   }
@@ -178,6 +196,7 @@ final class RandomScenario {
           poolBytes == SMALL_POOL_BYTES
               && submissions.stream().anyMatch(entry -> ScenarioQueries.hasWideValues(entry.sql()));
       case DISK_FULL -> fault == Fault.FULL_DISK;
+      case DATA_CORRUPTED -> fault == Fault.CORRUPT_DISK;
       default -> state.isRetryable() && isNodeFault();
     };
   }

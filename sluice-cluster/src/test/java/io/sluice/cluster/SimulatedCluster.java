@@ -113,6 +113,7 @@ public final class SimulatedCluster {
   public void startNode(String nodeId, NodeRole role) {
     SimulatedNode host = simulation.startNode(getAddress(nodeId), threadCount);
     MemoryPool pool = new MemoryPool(poolBytes);
+    long startNanos = simulation.getNanos();
     NodeRuntime runtime =
         new NodeRuntime(
             simulation,
@@ -121,7 +122,7 @@ public final class SimulatedCluster {
             pool,
             action -> host.getIoExecutor().execute(null, action),
             () -> coordinatorAddresses,
-            () -> ProcessUsage.NONE,
+            () -> new ProcessUsage((simulation.getNanos() - startNanos) / 1_000_000, 0, 0, 0, 0),
             simulation.getRandom().nextLong());
     NodeSettings settings = new NodeSettings(nodeId, Set.of(), limits, tenants, ROW_GROUP_SIZE);
     Node node =

@@ -118,6 +118,7 @@ final class HttpQueryClient implements QueryClient {
       connection = new DefaultBHttpClientConnection(Http1Config.DEFAULT);
       connection.bind(socket);
       socket.setTcpNoDelay(true);
+      socket.setKeepAlive(true);
       socket.setSoTimeout(Math.toIntExact(settings.timeout().toMillis()));
     }
     return connection;

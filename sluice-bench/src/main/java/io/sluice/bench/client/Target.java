@@ -41,6 +41,7 @@ public final class Target implements AutoCloseable {
     properties.setProperty("user", clientSettings.user());
     if (isPostgres) {
       properties.setProperty("socketTimeout", Long.toString(settings.timeout().toSeconds()));
+      properties.setProperty("tcpKeepAlive", "true");
       // The checksum covers the text format.
       properties.setProperty("binaryTransfer", "false");
     }

@@ -22,7 +22,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -65,19 +67,20 @@ final class MixedLoadOptions {
 
   /** Computes the references, starts all clients, and returns after the warm-up. */
   HistoryRecorder startClients(ClusterMonitor monitor, List<String> urls, Credentials credentials)
-      throws IOException, SQLException, InterruptedException {
+      throws IOException, SQLException, InterruptedException, ExecutionException {
     Workload workload = target.loadWorkload();
     try (DuckDb database =
-            Files.exists(target.getDuckDbFile())
-                ? target.openSortedTables(target.duckDb.createLimits())
-                : DuckDb.openParquetViews(target.dataDirectory, target.duckDb.createLimits());
-        QueryClient client = createClient(urls.getFirst(), RequestClass.HEAVY, credentials)) {
+        Files.exists(target.getDuckDbFile())
+            ? target.openSortedTables(target.duckDb.createLimits())
+            : DuckDb.openParquetViews(target.dataDirectory, target.duckDb.createLimits())) {
+      Supplier<QueryClient> connector =
+          () -> createClient(urls.getFirst(), RequestClass.HEAVY, credentials);
       References references = new References(database);
-      List<Reference> light = references.confirmQueries(client, workload, false, bindingCount);
+      List<Reference> light = references.confirmQueries(connector, workload, false, bindingCount);
       List<Reference> heavy =
           heavyClientCount + exportClientCount + cancelClientCount == 0
               ? List.of()
-              : references.confirmQueries(client, workload, true, 1);
+              : references.confirmQueries(connector, workload, true, 1);
       List<Reference> largest =
           heavy.stream()
               .filter(Reference::ordered)

@@ -109,13 +109,15 @@ final class NamespaceNetwork implements AutoCloseable {
         List.of(),
         "link add %s mtu %d type veth peer name eth0 mtu %d netns %d"
             .formatted(device, MTU_BYTES, MTU_BYTES, holder.pid()),
-        "address add %s peer %s dev %s".formatted(ROUTER_ADDRESS, getAddress(index), device),
-        "link set %s up".formatted(device));
+        "address add %s dev %s".formatted(ROUTER_ADDRESS, device),
+        "link set %s up".formatted(device),
+        "route add %s dev %s".formatted(getAddress(index), device));
     runIp(
         getCommandPrefix(index),
         "link set lo up",
-        "address add %s peer %s dev eth0".formatted(getAddress(index), ROUTER_ADDRESS),
+        "address add %s dev eth0".formatted(getAddress(index)),
         "link set eth0 up",
+        "route add %s dev eth0".formatted(ROUTER_ADDRESS),
         "route add %s via %s".formatted(ALL_HOSTS, ROUTER_ADDRESS));
   }
 

@@ -22,6 +22,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
 
 /** Computes references before any fault, so that the oracle takes no cores from the cluster. */
 public record References(DuckDb database) {
@@ -33,23 +39,19 @@ public record References(DuckDb database) {
    * reference is repeated by its query's weight.
    */
   public List<Reference> confirmQueries(
-      QueryClient client, Workload workload, boolean heavy, int bindingCount) throws SQLException {
-    List<Reference> references = new ArrayList<>();
+      Supplier<QueryClient> clients, Workload workload, boolean heavy, int bindingCount)
+      throws InterruptedException, ExecutionException {
+    List<Callable<List<Reference>>> tasks = new ArrayList<>();
     for (QueryTemplate query : workload.queries()) {
-      int count = query.heavy() == heavy ? Math.min(bindingCount, workload.bindings().size()) : 0;
-      for (int index = 0; index < count; index++) {
-        String sql = workload.createRequest(query, index).renderSql();
-        QueryResult result = client.executeQuery(sql, Integer.MAX_VALUE);
-        ExpectedResult expected = new Oracle(database).computeExpected(sql, Integer.MAX_VALUE);
-        if (expected.findDifference(result) instanceof String difference) {
-          throw new SQLException(
-              "%s differs from DuckDB before any fault: %s".formatted(query.name(), difference));
-        }
-        String name = query.name() + "#" + index;
-        references.addAll(
-            Collections.nCopies(
-                query.weight(),
-                new Reference(name, sql, expected.isOrdered(), result.replaceRows(null))));
+      if (query.heavy() == heavy) {
+        tasks.add(() -> confirmQuery(clients, workload, query, bindingCount));
+      }
+    }
+    List<Reference> references = new ArrayList<>();
+    int threadCount = heavy ? 1 : Runtime.getRuntime().availableProcessors();
+    try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
+      for (Future<List<Reference>> task : executor.invokeAll(tasks)) {
+        references.addAll(task.get());
       }
     }
     return references;
@@ -82,6 +84,28 @@ public record References(DuckDb database) {
       QueryResult result = builder.buildResult(rows.getMetaData().getColumnCount(), null, false);
       return new Reference("long_query#" + stepCount, renderFile(file, stepCount), true, result);
     }
+  }
+
+  private List<Reference> confirmQuery(
+      Supplier<QueryClient> clients, Workload workload, QueryTemplate query, int bindingCount)
+      throws SQLException {
+    List<Reference> references = new ArrayList<>();
+    try (QueryClient client = clients.get()) {
+      for (int index = 0; index < Math.min(bindingCount, workload.bindings().size()); index++) {
+        String sql = workload.createRequest(query, index).renderSql();
+        QueryResult result = client.executeQuery(sql, Integer.MAX_VALUE);
+        ExpectedResult expected = new Oracle(database).computeExpected(sql, Integer.MAX_VALUE);
+        if (expected.findDifference(result) instanceof String difference) {
+          throw new SQLException(
+              "%s differs from DuckDB before any fault: %s".formatted(query.name(), difference));
+        }
+        Reference reference =
+            new Reference(
+                query.name() + "#" + index, sql, expected.isOrdered(), result.replaceRows(null));
+        references.addAll(Collections.nCopies(query.weight(), reference));
+      }
+    }
+    return references;
   }
 
   private static long measureNanos(QueryClient client, String sql) throws SQLException {

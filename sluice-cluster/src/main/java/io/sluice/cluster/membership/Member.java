@@ -30,6 +30,12 @@ public final class Member {
   /** A dictionary smaller than the working set would be sent again with every query. */
   private static final long MIN_DICTIONARY_BYTES = 4 << 20;
 
+  /** A process fills its cache and compiles its code within about this time. */
+  private static final long WARM_UP_MILLIS = 180_000;
+
+  /** The uptimes of processes that started together differ by less. */
+  private static final long START_SKEW_MILLIS = 5_000;
+
   /** The state of a session. */
   public enum State {
     /** The node has not answered a probe yet. */
@@ -158,6 +164,14 @@ public final class Member {
   /** Returns whether this coordinator's interactive attempts leave a thread free. */
   public boolean hasFreeThread() {
     return interactiveCount.get() < description.threadCount();
+  }
+
+  /** Returns whether the node has just started, and {@code other} has run for much longer. */
+  public boolean isColderThan(Member other) {
+    long uptimeMillis = usage.process().uptimeMillis();
+    return uptimeMillis < WARM_UP_MILLIS
+        && other.usage.process().uptimeMillis()
+            > uptimeMillis + uptimeMillis / 4 + START_SKEW_MILLIS;
   }
 
   /** Returns this coordinator's attempts that wait for this node and are not interactive. */

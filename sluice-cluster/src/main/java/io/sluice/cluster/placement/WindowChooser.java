@@ -12,6 +12,10 @@ import java.util.function.IntSupplier;
  * key whose window is busy also uses the second owner, and as many of the first owner's successors
  * as its current load would fill. Interactive and other attempts have separate choosers, because
  * the scheduler keeps the two from delaying each other.
+ *
+ * <p>A first owner that has just started gets an interactive attempt only while it has a free
+ * thread. The second owner, which served the key meanwhile, takes the rest, so the new worker's
+ * share grows with its speed (journal/failover.md).
  */
 final class WindowChooser {
   /** A key gets this many times the workers that its load would fill. */
@@ -52,6 +56,12 @@ final class WindowChooser {
             key, workerCount * Placement.ATTEMPT_COST_ROWS + query.estimatedRowCount());
     WorkerRing.Owners owners = ring.findOwners(key);
     int chosenIndex = owners.firstIndex();
+    Member firstOwner = ring.getWorker(chosenIndex);
+    if (isInteractive
+        && !firstOwner.hasFreeThread()
+        && firstOwner.isColderThan(ring.getWorker(owners.secondIndex()))) {
+      return owners.secondIndex();
+    }
     if (share * ringSize < MIN_REPLICATED_LOAD * workerCount
         || hasCapacity(ring, chosenIndex, workerCount)) {
       return chosenIndex;

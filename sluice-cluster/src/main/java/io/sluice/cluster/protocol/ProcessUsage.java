@@ -9,15 +9,18 @@ import io.netty.buffer.ByteBuf;
  * @param peerCount the nodes to which a link is open
  * @param sentMessageCount the messages to other nodes, without the heartbeats of links
  */
-public record ProcessUsage(long cpuNanos, int threadCount, int peerCount, long sentMessageCount) {
-  public static final ProcessUsage NONE = new ProcessUsage(0, 0, 0, 0);
+public record ProcessUsage(
+    long uptimeMillis, long cpuNanos, int threadCount, int peerCount, long sentMessageCount) {
+  public static final ProcessUsage NONE = new ProcessUsage(0, 0, 0, 0, 0);
 
   static ProcessUsage decode(ByteBuf input) {
-    return new ProcessUsage(input.readLong(), input.readInt(), input.readInt(), input.readLong());
+    return new ProcessUsage(
+        input.readLong(), input.readLong(), input.readInt(), input.readInt(), input.readLong());
   }
 
   void encode(ByteBuf output) {
     output
+        .writeLong(uptimeMillis)
         .writeLong(cpuNanos)
         .writeInt(threadCount)
         .writeInt(peerCount)

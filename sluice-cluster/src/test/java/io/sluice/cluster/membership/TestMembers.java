@@ -3,6 +3,9 @@ package io.sluice.cluster.membership;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.protocol.JoinMessage;
 import io.sluice.cluster.protocol.NodeDescription;
+import io.sluice.cluster.protocol.NodeUsage;
+import io.sluice.cluster.protocol.ProcessUsage;
+import io.sluice.cluster.protocol.StatusMessage;
 import io.sluice.runtime.simulation.Simulation;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
@@ -31,6 +34,11 @@ public final class TestMembers {
       workers.add(worker);
     }
     return workers;
+  }
+
+  public static void setUptime(Member worker, long uptimeMillis) {
+    NodeUsage usage = new NodeUsage(0, 0, 0, 0, new ProcessUsage(uptimeMillis, 0, 0, 0, 0));
+    worker.recordStatus(new StatusMessage(worker.getSessionId(), false, usage, List.of()));
   }
 
   public static ClusterView createView(List<Member> workers) {

@@ -133,6 +133,22 @@ class QueryPlacerTest {
   }
 
   @Test
+  void queuesNoLightQueryOnAWorkerThatHasJustStarted() {
+    List<Member> workers = TestMembers.createWorkers(8, 1);
+    workers.forEach(worker -> TestMembers.setUptime(worker, 600_000));
+    ClusterView view = TestMembers.createView(workers);
+    // Another tenant's work keeps the first one from being hot.
+    placeQuery(createTenantQuery(2, 1L << 40), 0, view);
+    PrunedQuery query = createTenantQuery(1, 0);
+    Member owner = listWorkers(placeQuery(query, 0, view)).getFirst();
+    TestMembers.setUptime(owner, 1_000);
+    assertThat(listWorkers(placeQuery(query, 0, view))).containsExactly(owner);
+
+    owner.addInteractiveLoad(1, 1);
+    assertThat(listWorkers(placeQuery(query, 0, view))).doesNotContain(owner);
+  }
+
+  @Test
   void packsForcedPartitionsOfFewRowsOnFewWorkers() {
     ClusterView view = TestMembers.createView(TestMembers.createWorkers(200, 1));
     Placement placement = placeQuery(createTenantQuery(1, 100_000), 64, view);

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A connection between two simulated nodes. Each direction delivers its most urgent message after a
- * random delay. It stalls while a node is paused or partitioned, and breaks when the heartbeat
- * timeout passes. The two nodes learn of a break at different times.
+ * random delay. It stalls while a node is paused or that direction is cut, and breaks when the
+ * heartbeat timeout passes. The two nodes learn of a break at different times.
  */
 final class SimulatedConnection {
   private static final long MESSAGE_NANOS = 40_000;
@@ -21,7 +21,7 @@ final class SimulatedConnection {
   private static final long HEARTBEAT_TIMEOUT_NANOS =
       TransportConfig.DEFAULT_HEARTBEAT_INTERVAL.toNanos() * TransportConfig.MISSED_HEARTBEAT_LIMIT;
 
-  private record QueuedMessage(int priority, long sequence, Message message) {}
+  private record QueuedMessage(int priority, long sequence, long arrivalNanos, Message message) {}
 
   private final Simulation simulation;
   private final End dialerEnd;
@@ -49,10 +49,7 @@ final class SimulatedConnection {
   }
 
   void checkReachability() {
-    boolean stalled =
-        dialerEnd.isPaused()
-            || acceptorEnd.isPaused()
-            || simulation.getNetwork().isPartitioned(dialerEnd.address, acceptorEnd.address);
+    boolean stalled = dialerEnd.isStalled() || acceptorEnd.isStalled();
     if (stalled && heartbeatTimeout == null) {
       heartbeatTimeout =
           simulation.scheduleAction(
@@ -60,9 +57,9 @@ final class SimulatedConnection {
     } else if (!stalled && heartbeatTimeout != null) {
       heartbeatTimeout.cancel();
       heartbeatTimeout = null;
-      dialerEnd.scheduleTransfer();
-      acceptorEnd.scheduleTransfer();
     }
+    dialerEnd.scheduleTransfer();
+    acceptorEnd.scheduleTransfer();
   }
 
   void breakConnection(String reason) {
@@ -91,7 +88,9 @@ final class SimulatedConnection {
     }
 
     void queueMessage(int priority, Message message) {
-      messages.add(new QueuedMessage(priority, sequence++, message));
+      long delayNanos = simulation.getNetwork().drawExtraDelay(address, getOtherEnd().address);
+      messages.add(
+          new QueuedMessage(priority, sequence++, simulation.getNanos() + delayNanos, message));
       scheduleTransfer();
     }
 
@@ -109,17 +108,25 @@ final class SimulatedConnection {
       return transport != null && transport.getNode().isPaused();
     }
 
+    private boolean isStalled() {
+      return isPaused()
+          || getOtherEnd().isPaused()
+          || simulation.getNetwork().isCut(address, getOtherEnd().address);
+    }
+
     private void scheduleTransfer() {
       if (!transferScheduled && !messages.isEmpty()) {
         transferScheduled = true;
-        simulation.scheduleAction(simulation.drawDelay(MESSAGE_NANOS), this::transferMessage);
+        long waitNanos = Math.max(0, messages.element().arrivalNanos - simulation.getNanos());
+        simulation.scheduleAction(
+            waitNanos + simulation.drawDelay(MESSAGE_NANOS), this::transferMessage);
       }
     }
 
     private void transferMessage() {
       transferScheduled = false;
       End target = getOtherEnd();
-      if (broken || heartbeatTimeout != null || target.transport == null) {
+      if (broken || isStalled() || target.transport == null) {
         return;
       }
       Message message = messages.remove().message();

@@ -13,7 +13,8 @@ public final class SimulatedNetwork {
   private final Simulation simulation;
   private final Map<NodeAddress, SimulatedTransport> transports = new HashMap<>();
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
-  private final Set<Set<NodeAddress>> partitionedPairs = new HashSet<>();
+  private final Set<List<NodeAddress>> cutDirections = new HashSet<>();
+  private final Map<NodeAddress, Long> delayNanos = new HashMap<>();
   private long messageCount;
 
   SimulatedNetwork(Simulation simulation) {
@@ -24,12 +25,26 @@ public final class SimulatedNetwork {
    * Sets whether packets between two nodes are lost silently. Heartbeats detect a long partition.
    */
   public void setPartitioned(NodeAddress first, NodeAddress second, boolean partitioned) {
-    if (partitioned) {
-      partitionedPairs.add(Set.of(first, second));
+    setCut(first, second, partitioned);
+    setCut(second, first, partitioned);
+  }
+
+  /** Sets whether the packets from {@code sender} to {@code receiver} are lost silently. */
+  public void setCut(NodeAddress sender, NodeAddress receiver, boolean cut) {
+    if (cut) {
+      cutDirections.add(List.of(sender, receiver));
     } else {
-      partitionedPairs.remove(Set.of(first, second));
+      cutDirections.remove(List.of(sender, receiver));
     }
     checkConnections();
+  }
+
+  /**
+   * Delays each later message to or from {@code node} by a random time of up to {@code maxNanos}.
+   * Above TCP, packet loss has the same effect.
+   */
+  public void setDelay(NodeAddress node, long maxNanos) {
+    delayNanos.put(node, maxNanos);
   }
 
   /** Resets the connection between two nodes, which loses the messages in transit. */
@@ -88,8 +103,13 @@ public final class SimulatedNetwork {
     List.copyOf(connections).forEach(SimulatedConnection::checkReachability);
   }
 
-  boolean isPartitioned(NodeAddress first, NodeAddress second) {
-    return partitionedPairs.contains(Set.of(first, second));
+  boolean isCut(NodeAddress sender, NodeAddress receiver) {
+    return cutDirections.contains(List.of(sender, receiver));
+  }
+
+  long drawExtraDelay(NodeAddress sender, NodeAddress receiver) {
+    long maxNanos = delayNanos.getOrDefault(sender, 0L) + delayNanos.getOrDefault(receiver, 0L);
+    return maxNanos == 0 ? 0 : simulation.getRandom().nextLong(maxNanos);
   }
 
   void countMessage() {

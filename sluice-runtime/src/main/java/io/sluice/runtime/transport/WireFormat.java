@@ -18,7 +18,9 @@ final class WireFormat {
   static final int HEARTBEAT_CODE = 1;
 
   private static final int MAGIC = 0x534C4345;
-  private static final int PROTOCOL_VERSION = 1;
+
+  /** Increase it in each release that changes the encoding of a message or a plan. */
+  private static final int PROTOCOL_VERSION = 2;
 
   private WireFormat() {}
 
