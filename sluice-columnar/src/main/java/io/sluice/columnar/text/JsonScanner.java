@@ -1,5 +1,6 @@
 package io.sluice.columnar.text;
 
+import io.sluice.columnar.LittleEndian;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +13,11 @@ import java.util.HexFormat;
  */
 public final class JsonScanner {
   private static final int MAX_DEPTH = 500;
+
+  /** Words with 1, and with the sign bit, in each byte. */
+  private static final long ONES = 0x0101010101010101L;
+
+  private static final long SIGNS = 0x8080808080808080L;
 
   private byte[] data = {};
   private int end;
@@ -27,10 +33,10 @@ public final class JsonScanner {
    * Throws 22P02 unless {@code data[start, end)} is one JSON value, which becomes the current one.
    */
   public void validateDocument(byte[] data, int start, int end) {
-    moveTo(data, start, end);
-    skipValue(0);
-    valueEnd = position;
-    expectEnd();
+    setText(data, end);
+    valueStart = skipWhitespace(start);
+    valueEnd = skipValue(valueStart, 0);
+    expectEnd(valueEnd);
   }
 
   /**
@@ -40,13 +46,14 @@ public final class JsonScanner {
    *     otherwise the first byte of the scalar, which is then the current value
    */
   public int openDocument(byte[] data, int start, int end) {
-    moveTo(data, start, end);
-    int first = peekByte();
+    setText(data, end);
+    valueStart = skipWhitespace(start);
+    int first = peekByte(valueStart);
     if (first != '{' && first != '[') {
       validateDocument(data, start, end);
       return first;
     }
-    position++;
+    position = valueStart + 1;
     inObject = first == '{';
     beforeFirstItem = true;
     return first;
@@ -54,18 +61,21 @@ public final class JsonScanner {
 
   /** Moves to the next member or element, or returns false at the end of the document. */
   public boolean advanceItem() {
-    if (!startItem(inObject, beforeFirstItem)) {
-      expectEnd();
+    int index = skipWhitespace(position);
+    if (peekByte(index) == (inObject ? '}' : ']')) {
+      expectEnd(index + 1);
       return false;
     }
+    index = beforeFirstItem ? index : skipDelimiter(index, ',');
     beforeFirstItem = false;
     if (inObject) {
-      keyStart = position;
-      keyEnd = skipKey();
+      keyStart = index;
+      keyEnd = skipString(index);
+      index = skipDelimiter(skipWhitespace(keyEnd), ':');
     }
-    valueStart = position;
-    skipValue(1);
-    valueEnd = position;
+    valueStart = index;
+    valueEnd = skipValue(index, 1);
+    position = valueEnd;
     return true;
   }
 
@@ -82,174 +92,193 @@ public final class JsonScanner {
     return (String) JsonTree.parseJson(data, keyStart, keyEnd - keyStart);
   }
 
-  /** Returns whether the key of the current member is the UTF-8 text {@code name[start, end)}. */
-  public boolean hasKey(byte[] name, int start, int end) {
-    int extraLength = keyEnd - keyStart - 2 - (end - start);
+  /** Returns whether the key of the current member is the UTF-8 text {@code name}. */
+  boolean hasKey(byte[] name) {
+    int extraLength = keyEnd - keyStart - 2 - name.length;
     if (extraLength == 0) {
-      return data[keyEnd - 2] == (start < end ? name[end - 1] : '"')
-          && Arrays.equals(data, keyStart + 1, keyEnd - 1, name, start, end)
+      return Arrays.equals(data, keyStart + 1, keyEnd - 1, name, 0, name.length)
           && !hasEscape(data, keyStart, keyEnd);
     }
     return extraLength > 0
         && hasEscape(data, keyStart, keyEnd)
-        && getKey().equals(new String(name, start, end - start, StandardCharsets.UTF_8));
+        && getKey().equals(new String(name, StandardCharsets.UTF_8));
   }
 
   public static boolean hasEscape(byte[] data, int start, int end) {
-    for (int index = start; index < end; index++) {
-      if (data[index] == '\\') {
-        return true;
+    int index = start;
+    for (; index < end && index <= data.length - Long.BYTES; index += Long.BYTES) {
+      long flags = flagBytesBelow(LittleEndian.readLong(data, index) ^ ('\\' * ONES), 1);
+      if (flags != 0) {
+        return index + Long.numberOfTrailingZeros(flags) / Byte.SIZE < end;
       }
     }
-    return false;
+    while (index < end && data[index] != '\\') {
+      index++;
+    }
+    return index < end;
   }
 
-  private void moveTo(byte[] data, int start, int end) {
-    this.data = data;
+  /** Sets the text that ends at {@code end}, for {@link #skipValue}. */
+  void setText(byte[] data, int end) {
+    // An unchanged reference is not stored, which would pass the collector's write barrier.
+    if (this.data != data) {
+      this.data = data;
+    }
     this.end = end;
-    position = start;
-    skipWhitespace();
-    valueStart = position;
   }
 
-  /** Consumes the delimiter before an item and returns true, or consumes the closing bracket. */
-  private boolean startItem(boolean object, boolean first) {
-    skipWhitespace();
-    if (peekByte() == (object ? '}' : ']')) {
-      position++;
-      return false;
-    }
-    if (!first) {
-      expectByte(',');
-      skipWhitespace();
-    }
-    return true;
+  /** Validates the value at {@code start}, inside {@code depth} containers, and returns its end. */
+  int skipValue(int start, int depth) {
+    return switch (peekByte(start)) {
+      case '"' -> skipString(start);
+      case '{', '[' -> skipContainer(start, depth + 1);
+      case 't' -> skipWord(start, "true");
+      case 'f' -> skipWord(start, "false");
+      case 'n' -> skipWord(start, "null");
+      default -> skipNumber(start);
+    };
   }
 
-  /** Moves to the value of a member, and returns the end of its key. */
-  private int skipKey() {
-    skipString();
-    int stringEnd = position;
-    skipWhitespace();
-    expectByte(':');
-    skipWhitespace();
-    return stringEnd;
-  }
-
-  private void skipValue(int depth) {
-    switch (peekByte()) {
-      case '"' -> skipString();
-      case '{', '[' -> skipContainer(depth + 1);
-      case 't' -> skipWord("true");
-      case 'f' -> skipWord("false");
-      case 'n' -> skipWord("null");
-      default -> skipNumber();
-    }
-  }
-
-  private void skipContainer(int depth) {
+  private int skipContainer(int start, int depth) {
     if (depth > MAX_DEPTH) {
       throw new QueryException(
           SqlState.STATEMENT_TOO_COMPLEX, "JSON nesting exceeds max_depth=" + MAX_DEPTH);
     }
-    boolean object = data[position++] == '{';
-    for (boolean first = true; startItem(object, first); first = false) {
+    boolean object = data[start] == '{';
+    int index = skipWhitespace(start + 1);
+    for (boolean first = true; peekByte(index) != (object ? '}' : ']'); first = false) {
+      index = first ? index : skipDelimiter(index, ',');
       if (object) {
-        skipKey();
+        index = skipDelimiter(skipWhitespace(skipString(index)), ':');
       }
-      skipValue(depth);
+      index = skipWhitespace(skipValue(index, depth));
     }
+    return index + 1;
   }
 
-  private void skipString() {
-    expectByte('"');
-    while (true) {
-      byte[] bytes = data;
-      int index = position;
-      while (index < end
-          && bytes[index] != '"'
-          && bytes[index] != '\\'
-          && (bytes[index] & 0xE0) != 0) {
-        index++;
-      }
-      position = index;
-      if (peekByte() != '\\') {
-        expectByte('"');
-        return;
-      }
-      position++;
-      requireSyntax("\"\\/bfnrtu".indexOf(peekByte()) >= 0);
-      for (int digitCount = bytes[position++] == 'u' ? 4 : 0; digitCount > 0; digitCount--) {
-        requireSyntax(HexFormat.isHexDigit(peekByte()));
-        position++;
-      }
+  private int skipString(int start) {
+    int index = skipPlainCharacters(expectByte(start, '"'));
+    while (peekByte(index) == '\\') {
+      index = skipPlainCharacters(skipEscape(index + 1));
     }
+    return expectByte(index, '"');
   }
 
-  private void skipNumber() {
-    skipByte('-');
-    if (!skipByte('0')) {
-      skipDigits();
+  /** Returns the position of the next quote, backslash or control character, or the end. */
+  private int skipPlainCharacters(int start) {
+    byte[] bytes = data;
+    int index = start;
+    for (; index < end && index <= bytes.length - Long.BYTES; index += Long.BYTES) {
+      long word = LittleEndian.readLong(bytes, index);
+      // Flipping one bit turns a quote into a space, and keeps control characters below that.
+      long flags =
+          flagBytesBelow(word ^ (('"' ^ ' ') * ONES), ' ' + 1)
+              | flagBytesBelow(word ^ ('\\' * ONES), 1);
+      if (flags != 0) {
+        return Math.min(end, index + Long.numberOfTrailingZeros(flags) / Byte.SIZE);
+      }
     }
-    if (skipByte('.')) {
-      skipDigits();
+    while (index < end
+        && bytes[index] != '"'
+        && bytes[index] != '\\'
+        && (bytes[index] & 0xE0) != 0) {
+      index++;
     }
-    if (skipByte('e') || skipByte('E')) {
-      position += peekByte() == '+' || peekByte() == '-' ? 1 : 0;
-      skipDigits();
-    }
+    return Math.min(end, index);
   }
 
-  private void skipDigits() {
-    requireSyntax(TextParser.isDigit(peekByte()));
-    while (TextParser.isDigit(peekByte())) {
-      position++;
+  private int skipEscape(int start) {
+    requireSyntax("\"\\/bfnrtu".indexOf(peekByte(start)) >= 0, start);
+    int escapeEnd = start + (data[start] == 'u' ? 5 : 1);
+    for (int index = start + 1; index < escapeEnd; index++) {
+      requireSyntax(HexFormat.isHexDigit(peekByte(index)), index);
     }
+    return escapeEnd;
   }
 
-  private void skipWord(String word) {
+  private int skipNumber(int start) {
+    int index = peekByte(start) == '-' ? start + 1 : start;
+    index = peekByte(index) == '0' ? index + 1 : skipDigits(index);
+    if (peekByte(index) == '.') {
+      index = skipDigits(index + 1);
+    }
+    if (peekByte(index) == 'e' || peekByte(index) == 'E') {
+      index =
+          skipDigits(
+              peekByte(index + 1) == '+' || peekByte(index + 1) == '-' ? index + 2 : index + 1);
+    }
+    return index;
+  }
+
+  private int skipDigits(int start) {
+    requireSyntax(TextParser.isDigit(peekByte(start)), start);
+    int index = start;
+    for (; index < end && index <= data.length - Long.BYTES; index += Long.BYTES) {
+      long offsets = LittleEndian.readLong(data, index) ^ ('0' * ONES);
+      long flags = (offsets | (offsets + (0x80 - 10) * ONES)) & SIGNS;
+      if (flags != 0) {
+        return Math.min(end, index + Long.numberOfTrailingZeros(flags) / Byte.SIZE);
+      }
+    }
+    while (TextParser.isDigit(peekByte(index))) {
+      index++;
+    }
+    return Math.min(end, index);
+  }
+
+  private int skipWord(int start, String word) {
     for (int index = 0; index < word.length(); index++) {
-      expectByte(word.charAt(index));
+      expectByte(start + index, word.charAt(index));
     }
+    return start + word.length();
   }
 
-  private void skipWhitespace() {
-    for (int next = peekByte();
+  private int skipWhitespace(int start) {
+    int index = start;
+    for (int next = peekByte(index);
         next <= ' ' && (next == ' ' || next == '\n' || next == '\t' || next == '\r');
-        next = peekByte()) {
-      position++;
+        next = peekByte(index)) {
+      index++;
     }
+    return index;
   }
 
-  private boolean skipByte(int expected) {
-    boolean found = peekByte() == expected;
-    position += found ? 1 : 0;
-    return found;
+  /** Skips {@code delimiter} and the whitespace after it. */
+  private int skipDelimiter(int start, int delimiter) {
+    return skipWhitespace(expectByte(start, delimiter));
   }
 
-  private void expectByte(int expected) {
-    requireSyntax(peekByte() == expected);
-    position++;
+  private int expectByte(int index, int expected) {
+    requireSyntax(peekByte(index) == expected, index);
+    return index + 1;
   }
 
-  private void expectEnd() {
-    skipWhitespace();
-    requireSyntax(position == end);
+  private void expectEnd(int start) {
+    int index = skipWhitespace(start);
+    requireSyntax(index == end, index);
   }
 
-  private int peekByte() {
-    return position < end ? data[position] : 0;
+  private int peekByte(int index) {
+    return index < end ? data[index] : 0;
   }
 
-  private void requireSyntax(boolean condition) {
+  private void requireSyntax(boolean condition, int index) {
     if (!condition) {
-      throw createSyntaxError();
+      throw createSyntaxError(index);
     }
   }
 
-  private QueryException createSyntaxError() {
-    String rest = new String(data, position, Math.min(end - position, 20), StandardCharsets.UTF_8);
+  private QueryException createSyntaxError(int index) {
+    String rest = new String(data, index, Math.min(end - index, 20), StandardCharsets.UTF_8);
     return JsonTree.createSyntaxError(
         rest.isEmpty() ? "the input ended unexpectedly" : "unexpected \"" + rest + "\"");
+  }
+
+  /**
+   * Returns a word whose lowest set bit, if any, is in the first byte of {@code word} below {@code
+   * limit}.
+   */
+  private static long flagBytesBelow(long word, int limit) {
+    return (word - limit * ONES) & ~word & SIGNS;
   }
 }

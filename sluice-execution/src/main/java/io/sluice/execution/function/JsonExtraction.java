@@ -3,9 +3,11 @@ package io.sluice.execution.function;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.text.JsonMemberFinder;
 import io.sluice.columnar.text.JsonScanner;
 import io.sluice.columnar.text.JsonTree;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The operators that select a part of a JSON document. They scan its text, so they also accept type
@@ -20,8 +22,15 @@ final class JsonExtraction implements RowFunction {
     ARGUMENTS
   }
 
+  private static final int MAX_CACHED_STEP_COUNT = 8;
+
   private final PathKind pathKind;
   private final JsonScanner scanner = new JsonScanner();
+
+  /** For the first steps of a path that is the same in all rows, the finder of the step's key. */
+  private final @Nullable JsonMemberFinder[] finders = new JsonMemberFinder[MAX_CACHED_STEP_COUNT];
+
+  private boolean hasScalarPath;
 
   /** The selected part; {@code start} is -1 if there is none. */
   private int start;
@@ -74,18 +83,16 @@ final class JsonExtraction implements RowFunction {
   @Override
   public void computeRow(Row row) {
     byte[] data = row.getData(0);
+    hasScalarPath = row.areScalarsFrom(1);
     start = row.getStart(0);
     end = row.getEnd(0);
     switch (pathKind) {
-      case KEY -> {
-        int container = scanner.openDocument(data, start, end);
-        selectMember(container, row.getData(1), row.getStart(1), row.getEnd(1));
-      }
+      case KEY -> selectMember(data, 0, (BytesVector) row.getVector(1), row.getPosition(1));
       case INDEX -> selectElement(data, row.getLong(1));
       case ARRAY -> followPath(data, (BytesVector) row.getElements(1));
       case ARGUMENTS -> {
         for (int index = 1; index < row.getArgumentCount() && start >= 0; index++) {
-          followStep(data, (BytesVector) row.getVector(index), row.getPosition(index));
+          followStep(data, index - 1, (BytesVector) row.getVector(index), row.getPosition(index));
         }
       }
     }
@@ -102,30 +109,32 @@ final class JsonExtraction implements RowFunction {
       selectCurrentValue();
     }
     for (int index = 0; index < path.getRowCount() && start >= 0; index++) {
-      followStep(data, path, index);
+      followStep(data, index, path, index);
     }
   }
 
-  private void followStep(byte[] data, BytesVector steps, int position) {
+  private void followStep(byte[] data, int stepIndex, BytesVector steps, int position) {
     int container = scanner.openDocument(data, start, end);
     if (steps.isNull(position)) {
       start = -1;
     } else if (container == '[' && steps.getText(position).matches("[+-]?\\d{1,9}")) {
       selectElement(data, Integer.parseInt(steps.getText(position)));
     } else {
-      selectMember(
-          container, steps.getData(), steps.getOffset(position), steps.getOffset(position + 1));
+      selectMember(data, stepIndex, steps, position);
     }
   }
 
-  /** Of duplicate keys, the last one counts. */
-  private void selectMember(int container, byte[] key, int keyStart, int keyEnd) {
-    start = -1;
-    while ((container == '{' || container == '[') && scanner.advanceItem()) {
-      if (container == '{' && scanner.hasKey(key, keyStart, keyEnd)) {
-        selectCurrentValue();
+  private void selectMember(byte[] data, int stepIndex, BytesVector keys, int position) {
+    JsonMemberFinder finder = stepIndex < finders.length ? finders[stepIndex] : null;
+    if (finder == null) {
+      finder = new JsonMemberFinder(keys.getValue(position).toBytes());
+      if (hasScalarPath && stepIndex < finders.length) {
+        finders[stepIndex] = finder;
       }
     }
+    boolean found = finder.findMember(data, start, end);
+    start = found ? finder.getValueStart() : -1;
+    end = finder.getValueEnd();
   }
 
   /** A negative {@code index} counts from the end. */

@@ -85,6 +85,11 @@ public final class Row {
     return call.getType(index);
   }
 
+  /** Returns whether every argument from {@code index} on is a scalar. */
+  boolean areScalarsFrom(int index) {
+    return allScalarFrom <= index;
+  }
+
   FlatVector getVector(int index) {
     return arguments[index];
   }
@@ -208,7 +213,7 @@ public final class Row {
    * ignored. The result is kept for as long as their values repeat.
    */
   <T> T getPrepared(int firstIndex, int lastIndex, Class<T> type, Function<Row, T> compiler) {
-    if (preparedValues[firstIndex] != null && allScalarFrom <= firstIndex) {
+    if (preparedValues[firstIndex] != null && areScalarsFrom(firstIndex)) {
       return type.cast(preparedValues[firstIndex]);
     }
     boolean changed = false;
