@@ -6,6 +6,7 @@ import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.io.Timer;
 import io.sluice.storage.segment.TenantDirectory;
 import io.sluice.storage.source.SourceSet;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -28,7 +29,8 @@ import org.slf4j.LoggerFactory;
  * <em>pass</em> over a target plans its groups, and repeats when its columns or the ownership
  * change.
  *
- * <p>One step runs at a time while queries find their data cached, and more as they keep missing.
+ * <p>Steps would slow down the queries that stream, so during a short burst of cold scans none
+ * starts. Otherwise one runs at a time, and more as cold scans continue.
  */
 public final class CacheFiller {
   /** The most source sets that a worker loads ahead. */
@@ -36,7 +38,10 @@ public final class CacheFiller {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(CacheFiller.class);
   private static final int MAX_REQUESTED_STEP_COUNT = 256;
-  private static final int COLD_SCANS_PER_THREAD = 16;
+  private static final int COLD_SCANS_PER_THREAD = 32;
+
+  /** A burst of cold scans ends when none has started for this long. */
+  private static final Duration BURST_TIMEOUT = Duration.ofSeconds(2);
 
   /** Tenants of which the worker is the second owner only fill this share of the pool. */
   private static final double SECOND_OWNER_MEMORY_LIMIT = 0.6;
@@ -83,12 +88,16 @@ public final class CacheFiller {
   @GuardedBy("this")
   private int runningCount;
 
-  /** The scans that have missed the cache since the filler was last idle. */
+  /** The scans that have missed the cache since the filler was last idle outside a burst. */
   @GuardedBy("this")
   private int coldScanCount;
 
   @GuardedBy("this")
   private boolean isPausing;
+
+  /** Ends the current burst of cold scans; null if there is none. */
+  @GuardedBy("this")
+  private Timer.@Nullable Timeout burstTimeout;
 
   CacheFiller(SegmentCache cache, EvictionQueue queue, IoExecutor ioExecutor, Timer timer) {
     this.cache = cache;
@@ -150,9 +159,24 @@ public final class CacheFiller {
     startSteps();
   }
 
-  void recordColdScan() {
+  /** Counts a cold scan of tenants. A contended one justifies another thread by itself. */
+  void recordColdScan(boolean isContended) {
     synchronized (this) {
-      coldScanCount++;
+      coldScanCount =
+          Math.min(
+              coldScanCount + (isContended ? COLD_SCANS_PER_THREAD : 1),
+              COLD_SCANS_PER_THREAD * ioExecutor.getThreadCount());
+      if (burstTimeout != null) {
+        burstTimeout.cancel();
+      }
+      burstTimeout = timer.scheduleAction(BURST_TIMEOUT.toNanos(), this::endBurst);
+    }
+    startSteps();
+  }
+
+  private void endBurst() {
+    synchronized (this) {
+      burstTimeout = null;
     }
     startSteps();
   }
@@ -234,14 +258,14 @@ public final class CacheFiller {
   }
 
   private synchronized @Nullable Step pollStep() {
-    if (runningCount > coldScanCount / COLD_SCANS_PER_THREAD
-        || runningCount == ioExecutor.getThreadCount()) {
+    if (runningCount
+        >= Math.max(coldScanCount / COLD_SCANS_PER_THREAD, burstTimeout == null ? 1 : 0)) {
       return null;
     }
     Step step = getSteps(Urgency.REQUESTED).poll();
     step = step != null ? step : getSteps(Urgency.FIRST_OWNER).poll();
     if (step == null && runningCount == 0) {
-      coldScanCount = 0;
+      coldScanCount = burstTimeout == null ? 0 : coldScanCount;
       step = isPausing ? null : getSteps(Urgency.SECOND_OWNER).poll();
     }
     runningCount += step == null ? 0 : 1;

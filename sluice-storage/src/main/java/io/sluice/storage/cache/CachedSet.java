@@ -8,6 +8,7 @@ import io.sluice.storage.source.SourceSet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An opened source set and its cached segments, each of which pins it. Thread-safe. */
 public final class CachedSet extends CacheItem {
+  private static final int RECENT_STREAM_COUNT = 31;
+
   final Map<SegmentKey, Segment> segments = new ConcurrentHashMap<>();
   volatile @Nullable TenantDirectory directory;
 
@@ -24,6 +27,7 @@ public final class CachedSet extends CacheItem {
   private final List<ColumnFamily> families;
   private final Consumer<CachedSet> onEviction;
   private final AtomicIntegerArray missCounts;
+  private final AtomicIntegerArray streamHashes = new AtomicIntegerArray(RECENT_STREAM_COUNT);
 
   CachedSet(
       SourceSet sourceSet,
@@ -61,6 +65,12 @@ public final class CachedSet extends CacheItem {
   /** Counts one tenant's miss that involved a column, and returns the count so far. */
   public int recordMiss(int columnIndex) {
     return missCounts.incrementAndGet(columnIndex);
+  }
+
+  /** Notes a stream of these segments and columns, and returns whether it repeats a recent one. */
+  public boolean recordStream(List<SegmentKey> keys, int[] columnIndexes) {
+    int hash = Objects.hash(keys, Arrays.hashCode(columnIndexes));
+    return streamHashes.getAndSet(Math.floorMod(hash, RECENT_STREAM_COUNT), hash) == hash;
   }
 
   public SourceSet getSourceSet() {

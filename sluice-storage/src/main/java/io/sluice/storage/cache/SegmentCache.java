@@ -30,6 +30,8 @@ public final class SegmentCache {
   /** All running loads together use at most one part in this many of the pool. */
   private static final int LOAD_CAPACITY_DIVISOR = 4;
 
+  private static final int MAX_STREAMING_SCAN_COUNT = 4;
+
   private final FooterCache footers;
   private final @Nullable DiskTier diskTier;
   private final Clock clock;
@@ -108,10 +110,14 @@ public final class SegmentCache {
     }
   }
 
-  /** Counts a scan that has missed the cache, and returns how many such scans are open. */
-  public int openColdScan() {
-    filler.recordColdScan();
-    return coldScanCount.incrementAndGet();
+  /**
+   * Counts a scan of tenants that has missed the cache, until it is closed. Returns whether it is
+   * contended: so many are open that they had better share loads than stream.
+   */
+  public boolean openColdScan() {
+    boolean isContended = coldScanCount.incrementAndGet() > MAX_STREAMING_SCAN_COUNT;
+    filler.recordColdScan(isContended);
+    return isContended;
   }
 
   public void closeColdScan() {

@@ -26,7 +26,6 @@ import java.util.PrimitiveIterator;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -66,8 +65,7 @@ final class MissResolver {
    *
    * @param estimatedRowCount of the whole scan on this worker
    * @param streamCount the number of streams that may read a set at once
-   * @param isContended whether so many scans are cold that they had better share loads than stream
-   * @param afterScan runs an action when the scan has ended, so that it does not delay the scan
+   * @param tenantScan null unless the scan lists tenants
    */
   record Context(
       SegmentCache cache,
@@ -76,8 +74,7 @@ final class MissResolver {
       boolean isSelective,
       long estimatedRowCount,
       int streamCount,
-      boolean isContended,
-      Executor afterScan) {}
+      @Nullable ColdTenantScan tenantScan) {}
 
   /** Groups to load, and the requests that they satisfy. */
   private record LoadPlan(List<SegmentGroup> groups, List<SegmentRequest> requests) {}
@@ -133,38 +130,36 @@ final class MissResolver {
   /**
    * A stream is pruned by time, runs on all I/O threads and builds no dictionaries, so it answers
    * sooner than a load. The load then follows in the background. Streams share no work, though, so
-   * a query waits for the load if many others are cold too, or other workers take part in it.
+   * a query waits for the load if many others are cold too, if other workers take part in it, or if
+   * it is cheap and the same columns of the same tenants have been streamed before.
    */
   private List<ColdTask> planTenants(List<SegmentRequest> requests) {
+    ColdTenantScan scan = requireNonNull(context.tenantScan());
     int[] missCounts = Arrays.stream(columnIndexes).map(set::recordMiss).toArray();
     int missCount = Arrays.stream(missCounts).min().orElse(0);
-    boolean isFillDue =
-        Arrays.stream(missCounts)
-            .anyMatch(count -> count % MISSES_BETWEEN_FILLS == MISSES_BEFORE_FILL);
+    if (Arrays.stream(missCounts)
+        .anyMatch(count -> count % MISSES_BETWEEN_FILLS == MISSES_BEFORE_FILL)) {
+      cache.startFill(set, columnIndexes);
+    }
     List<SegmentKey> keys = listKeys(requests);
     long rowCount = index.countRows(SegmentBuilder.findRowGroups(index, keys));
     boolean isLoadDue = index.isClustered() || missCount > 1;
-    boolean isStreamed =
-        !(context.isContended() && isLoadDue)
-            && rowCount > MAX_EAGER_ROW_COUNT
-            && !cache.isDecodedByPeers(set)
-            && !cache.isOnDisk(set, keys, columnIndexes);
+    boolean waitsForLoad =
+        rowCount <= MAX_EAGER_ROW_COUNT
+            || (scan.isContended() && isLoadDue)
+            || cache.isDecodedByPeers(set)
+            || (index.isClustered() && set.recordStream(keys, columnIndexes))
+            || cache.isOnDisk(set, keys, columnIndexes);
+    boolean includesNeighbors = scan.isContended() && missCount >= MISSES_BEFORE_FILL;
     Supplier<@Nullable LoadPlan> planner =
         () ->
             index.isClustered()
-                ? planClusteredLoad(
-                    requests, rowCount, context.isContended() && missCount >= MISSES_BEFORE_FILL)
+                ? planClusteredLoad(requests, rowCount, includesNeighbors)
                 : planUnclusteredLoad(requests);
-    if (isFillDue) {
-      (isStreamed ? context.afterScan() : (Executor) Runnable::run)
-          .execute(() -> cache.startFill(set, columnIndexes));
+    if (!waitsForLoad && isLoadDue) {
+      scan.deferAction(() -> cache.getFiller().requestGroups(() -> listGroups(planner.get())));
     }
-    if (isStreamed && isLoadDue) {
-      context
-          .afterScan()
-          .execute(() -> cache.getFiller().requestGroups(() -> listGroups(planner.get())));
-    }
-    LoadPlan plan = isStreamed ? null : planner.get();
+    LoadPlan plan = waitsForLoad ? planner.get() : null;
     return plan == null ? planStreams(requests) : createLoads(plan.groups(), plan.requests());
   }
 

@@ -1,7 +1,5 @@
 package io.sluice.storage.scan;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.IoExecutor;
@@ -43,9 +41,6 @@ public final class TableScan {
   private static final int MIN_COLD_TASK_LIMIT = 4;
   private static final long POOL_BYTES_PER_COLD_TASK = 96 << 20;
 
-  /** With more cold scans than this on a worker, they wait for loads, which they can share. */
-  private static final int MAX_STREAMING_SCAN_COUNT = 4;
-
   private final SegmentCache cache;
   private final ScanConditions conditions;
   private final IoExecutor ioExecutor;
@@ -67,12 +62,9 @@ public final class TableScan {
   @GuardedBy("this")
   private final Deque<ColdTask> queuedTasks = new ArrayDeque<>(0);
 
-  /** What to do when the scan ends; null until it misses the cache. */
+  /** Null unless the scan lists tenants and has missed the cache. */
   @GuardedBy("this")
-  private @Nullable List<Runnable> endActions;
-
-  @GuardedBy("this")
-  private boolean isContended;
+  private @Nullable ColdTenantScan tenantScan;
 
   @GuardedBy("this")
   private int runningTaskCount;
@@ -165,7 +157,7 @@ public final class TableScan {
 
   public void closeCursor(MorselCursor cursor) {
     List<ColdTask> discardedTasks;
-    List<Runnable> actions;
+    ColdTenantScan endedScan;
     synchronized (this) {
       releaseRun(cursor);
       cursor.nextRuns.forEach(RowRun::release);
@@ -178,11 +170,11 @@ public final class TableScan {
       readyRuns.clear();
       discardedTasks = queuedTasks.isEmpty() ? List.of() : List.copyOf(queuedTasks);
       queuedTasks.clear();
-      actions = endActions;
+      endedScan = tenantScan;
     }
     streamBudget.close();
-    if (actions != null) {
-      actions.forEach(Runnable::run);
+    if (endedScan != null) {
+      endedScan.close();
     }
     if (!discardedTasks.isEmpty()) {
       ioExecutor.execute(taskGroup, () -> discardedTasks.forEach(ColdTask::discard));
@@ -249,14 +241,17 @@ public final class TableScan {
       SetSelection selection, @Nullable CachedSet set, @Nullable List<SegmentRequest> requests) {
     queuedTasks.add(output -> {
       CachedSet openSet = set != null ? set : cache.openSet(selection.getSourceSet());
-      output.addTasks(new MissResolver(createContext(), openSet).planTasks(selection, requests));
+      output.addTasks(
+          new MissResolver(createContext(selection), openSet).planTasks(selection, requests));
     });
   }
 
-  private synchronized MissResolver.Context createContext() {
-    if (endActions == null && !isClosed) {
-      isContended = cache.openColdScan() > MAX_STREAMING_SCAN_COUNT;
-      endActions = new ArrayList<>(List.of(cache::closeColdScan));
+  private synchronized MissResolver.Context createContext(SetSelection selection) {
+    if (tenantScan == null && selection.listsTenants()) {
+      tenantScan = new ColdTenantScan(cache);
+      if (isClosed) {
+        tenantScan.close();
+      }
     }
     return new MissResolver.Context(
         cache,
@@ -265,18 +260,7 @@ public final class TableScan {
         isSelective,
         estimatedRowCount,
         getTaskLimit(),
-        isContended,
-        this::runAfterScan);
-  }
-
-  private void runAfterScan(Runnable action) {
-    synchronized (this) {
-      if (!isClosed) {
-        requireNonNull(endActions).add(action);
-        return;
-      }
-    }
-    action.run();
+        tenantScan);
   }
 
   private synchronized int getTaskLimit() {

@@ -1,0 +1,52 @@
+package io.sluice.storage.scan;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.storage.cache.SegmentCache;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Registers a scan of listed tenants with the cache from its first miss to its end. Thread-safe.
+ */
+final class ColdTenantScan {
+  private final SegmentCache cache;
+  private final boolean isContended;
+
+  /** Null once the scan has ended. */
+  @GuardedBy("this")
+  private @Nullable List<Runnable> endActions = new ArrayList<>();
+
+  ColdTenantScan(SegmentCache cache) {
+    this.cache = cache;
+    this.isContended = cache.openColdScan();
+  }
+
+  /** Returns whether so many scans are cold that they had better share loads than stream. */
+  boolean isContended() {
+    return isContended;
+  }
+
+  /** Runs {@code action} when the scan has ended, so that it does not delay the scan. */
+  void deferAction(Runnable action) {
+    synchronized (this) {
+      if (endActions != null) {
+        endActions.add(action);
+        return;
+      }
+    }
+    action.run();
+  }
+
+  void close() {
+    List<Runnable> actions;
+    synchronized (this) {
+      actions = requireNonNull(endActions);
+      endActions = null;
+    }
+    cache.closeColdScan();
+    actions.forEach(Runnable::run);
+  }
+}
