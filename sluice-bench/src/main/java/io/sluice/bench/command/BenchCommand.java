@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       GenerateCommand.class,
       RegroupCommand.class,
-RewriteCommand.class,
+      RewriteCommand.class,
       VerifyCommand.class,
       FuzzCommand.class,
       RunCommand.class,
