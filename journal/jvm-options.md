@@ -89,11 +89,25 @@ used 29 MB in the same test. An `Error` in a connection's task now closes that c
 | And without the Vector API's module | 1.0 s | 0.36 s | 67 MB |
 
 Scans need that module. Training takes 12 to 15 s, more than a few starts save, so only
-`--profile small` and `bin/sluice aot-cache` create the cache. It holds no method profiles: the
-training queries are tiny, and I did not measure what theirs would do.
+`--profile small` and `bin/sluice aot-cache` create the cache.
 
 With TLS a small worker took 6.4 s of CPU time to start and join. Netty initializes Bouncy Castle
 whenever it is on the class path, where it was only to generate certificates; with keytool instead,
 the start took 4.8 s. Netty also passes each key through an in-memory PKCS #12 store with 10,000
 PBKDF2 rounds; with one round, 3.6 s. Ten times higher compile thresholds saved another 12%, and I
 left them out because they delay full speed. Forty small workers started and joined over TLS in 11 s.
+
+## Method profiles in the AOT cache
+
+I expected profiles to shorten the ramp, because C2 could start without waiting for counters. `experiments/warm-up/run` trains on the
+`observability` workload, then starts a coordinator and four workers on 4 cores with 20 million dashboard rows. Queries per second
+in consecutive runs of 10 s, two starts each:
+
+| Cache | First | Second | Third | Fourth | Fifth |
+|---|---|---|---|---|---|
+| None | 7, 6 | 84, 105 | 541, 528 | 2,378, 2,663 | 5,579, 5,008 |
+| Classes | 8, 9 | 160, 201 | 1,086, 1,257 | 3,586, 4,052 | 5,474, 6,432 |
+| Classes and profiles | 8, 9 | 114, 184 | 690, 1,159 | 3,292, 4,261 | 5,756, 6,153 |
+
+Classes bring the ramp forward by about half a run, and profiles add nothing. Five JVMs that each need about 30 s of C2 time keep four cores busy
+for 40 s, whenever they start. The cache stays without profiles. Only cached machine code would help, which JDK 25 does not have.

@@ -51,7 +51,7 @@ public final class AotCache {
     Collections.addAll(
         command,
         "-XX:AOTCacheOutput=" + partialFile,
-        // The training queries are too small for their method profiles to guide the compiler.
+        // Method profiles do not shorten the warm-up (journal/jvm-options.md).
         "-XX:+UnlockDiagnosticVMOptions",
         "-XX:-AOTRecordTraining",
         "io.sluice.server.cli.TrainingRun");
