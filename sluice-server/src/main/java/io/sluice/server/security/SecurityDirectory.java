@@ -1,5 +1,7 @@
 package io.sluice.server.security;
 
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -45,6 +47,7 @@ public record SecurityDirectory(Path directory) {
         SslContextBuilder.forServer(getNodeCertificate().toFile(), getNodeKey().toFile())
             .trustManager(getAuthorityCertificate().toFile())
             .clientAuth(ClientAuth.REQUIRE)
+            .sslProvider(chooseInternalProvider())
             .protocols("TLSv1.3"));
   }
 
@@ -55,6 +58,7 @@ public record SecurityDirectory(Path directory) {
             .keyManager(getNodeCertificate().toFile(), getNodeKey().toFile())
             .trustManager(getAuthorityCertificate().toFile())
             .endpointIdentificationAlgorithm(null)
+            .sslProvider(chooseInternalProvider())
             .protocols("TLSv1.3"));
   }
 
@@ -65,6 +69,8 @@ public record SecurityDirectory(Path directory) {
         certificate.equals(getNodeCertificate()) ? getNodeKey() : directory.resolve("server.key");
     return buildContext(() ->
         SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+            // The JDK keeps each client's state in the heap, and so within the memory cap.
+            .sslProvider(SslProvider.JDK)
             .protocols("TLSv1.3", "TLSv1.2"));
   }
 
@@ -98,6 +104,14 @@ public record SecurityDirectory(Path directory) {
     Path temporaryFile = Files.createTempFile(file.toAbsolutePath().getParent(), ".", ".partial");
     Files.writeString(temporaryFile, content);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /**
+   * A wide query makes a worker open hundreds of links at once. With the JDK's handshake, before it
+   * is compiled, that takes longer than the links' timeout (journal/scale.md).
+   */
+  private static SslProvider chooseInternalProvider() {
+    return OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
   }
 
   private SslContext buildContext(Supplier<SslContextBuilder> builder) {
