@@ -2,6 +2,7 @@ package io.sluice.sql;
 
 import io.sluice.columnar.Column;
 import io.sluice.columnar.Value;
+import io.sluice.plan.Distribution;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.PlanValidator;
 import io.sluice.plan.QueryPlan;
@@ -36,7 +37,21 @@ public final class QueryOptimizer {
         singleStagePlan.getFinalStage().listNodes(PlanNode.Join.class).isEmpty()
             ? distributedPlan
             : planStages(query, root, parallelEstimator, PlanScale.SINGLE_WORKER);
-    return new OptimizedQuery(singleStagePlan, singleWorkerPlan, distributedPlan);
+    QueryPlan widePlan =
+        countBroadcasts(distributedPlan) == 0
+            ? distributedPlan
+            : planStages(query, root, parallelEstimator, PlanScale.WIDE);
+    return new OptimizedQuery(
+        singleStagePlan,
+        singleWorkerPlan,
+        distributedPlan,
+        countBroadcasts(widePlan) == countBroadcasts(distributedPlan) ? distributedPlan : widePlan);
+  }
+
+  private static long countBroadcasts(QueryPlan plan) {
+    return plan.stages().stream()
+        .filter(stage -> stage.output() instanceof Distribution.Broadcast)
+        .count();
   }
 
   private static QueryPlan planStages(

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
+import io.sluice.plan.Distribution;
 import io.sluice.plan.ScanPredicate;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -185,6 +187,30 @@ class StatementPlannerTest {
     assertThat(
             planStatement(sql + "a.name = 'x'", UNRESTRICTED).plan().distributedPlan().listScans())
         .hasSize(2);
+  }
+
+  @Test
+  void broadcastsLessInTheWidePlan() {
+    putKeyTable("facts", 200_000);
+    putKeyTable("dimensions", 12_000);
+    OptimizedQuery join =
+        planStatement("SELECT count(*) FROM facts JOIN dimensions USING (key)", UNRESTRICTED)
+            .plan();
+    OptimizedQuery scan = planStatement("SELECT count(*) FROM facts", UNRESTRICTED).plan();
+
+    assertThat(join.distributedPlan().stages())
+        .anyMatch(stage -> stage.output() instanceof Distribution.Broadcast);
+    assertThat(join.widePlan().stages())
+        .noneMatch(stage -> stage.output() instanceof Distribution.Broadcast);
+    assertThat(scan.widePlan()).isSameAs(scan.distributedPlan());
+  }
+
+  private void putKeyTable(String name, int rowCount) {
+    catalog.putTable(
+        name,
+        List.of(new Column("key", DataType.BIGINT)),
+        LongStream.range(0, rowCount).mapToObj(key -> List.<Value>of(Value.fromLong(key))).toList(),
+        rowCount);
   }
 
   @Test

@@ -241,6 +241,7 @@ public final class Coordinator implements QueryService {
       query.getSingleStageForm().plan().getEncodedPlan();
       query.getSingleWorkerForm().plan().getEncodedPlan();
       query.getDistributedForm().plan().getEncodedPlan();
+      query.getWideForm().plan().getEncodedPlan();
     }
     return query;
   }

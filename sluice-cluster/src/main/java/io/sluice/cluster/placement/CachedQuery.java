@@ -24,6 +24,7 @@ public final class CachedQuery {
   private final PlanForm singleStageForm;
   private final PlanForm singleWorkerForm;
   private final PlanForm distributedForm;
+  private final PlanForm wideForm;
   private final List<Column> columns;
   private final List<TableScan> scans;
   private final List<String> virtualTableNames;
@@ -36,6 +37,10 @@ public final class CachedQuery {
         query.singleWorkerPlan() == query.distributedPlan()
             ? distributedForm
             : PlanForm.analyzePlan(query.singleWorkerPlan());
+    wideForm =
+        query.widePlan() == query.distributedPlan()
+            ? distributedForm
+            : PlanForm.analyzePlan(query.widePlan());
     columns = plan.columns();
     scans =
         plan.listScans().stream()
@@ -58,6 +63,10 @@ public final class CachedQuery {
 
   public PlanForm getDistributedForm() {
     return distributedForm;
+  }
+
+  public PlanForm getWideForm() {
+    return wideForm;
   }
 
   public List<Column> getColumns() {

@@ -39,6 +39,9 @@ public final class QueryPlacer {
    */
   private static final int MIN_FORCED_WORKER_COUNT = 8;
 
+  /** The geometric mean of the worker counts that the distributed and the wide plan assume. */
+  private static final int MIN_WIDE_WORKER_COUNT = 16;
+
   private final long rowsPerPartition;
   private final WindowChooser interactiveWindows;
   private final WindowChooser longWindows;
@@ -58,7 +61,6 @@ public final class QueryPlacer {
    */
   public Placement placeQuery(
       PrunedQuery query, int forcedPartitionCount, ClusterView view, long randomBits) {
-    PlanForm distributedForm = query.statement().getDistributedForm();
     long fullPartitionCount =
         Math.ceilDiv(
             query.estimatedRowCount(),
@@ -67,7 +69,7 @@ public final class QueryPlacer {
         fullPartitionCount
             <= (query.tenant() == null ? SINGLE_INSTANCE_PARTITIONS : INTERACTIVE_PARTITIONS);
     WorkerRing ring = view.connectedWorkers();
-    if (distributedForm.parallelStageCount() == 0) {
+    if (query.statement().getDistributedForm().parallelStageCount() == 0) {
       return placeSingleInstance(query, view, randomBits);
     }
     int threadCount = ring.getThreadCount() / ring.getWorkerCount();
@@ -84,7 +86,7 @@ public final class QueryPlacer {
           view,
           workerCount,
           forcedPartitionCount,
-          distributedForm,
+          chooseDistributedForm(query, workerCount),
           isInteractive,
           randomBits);
     }
@@ -95,7 +97,10 @@ public final class QueryPlacer {
     }
     int maxLocalCount = Math.min(threadCount, MAX_PARTITION_COUNT / workerCount);
     int localCount = (int) Math.min(Math.ceilDiv(fullPartitionCount, workerCount), maxLocalCount);
-    PlanForm form = workerCount == 1 ? query.statement().getSingleWorkerForm() : distributedForm;
+    PlanForm form =
+        workerCount == 1
+            ? query.statement().getSingleWorkerForm()
+            : chooseDistributedForm(query, workerCount);
     return spreadQuery(
         query, view, workerCount, workerCount * localCount, form, isInteractive, randomBits);
   }
@@ -129,6 +134,13 @@ public final class QueryPlacer {
       assigner.assignScan(query.splits().get(scanId), form.parallelScanIds().get(scanId));
     }
     return new Placement(form, assigner.listShares(), partitionCount, isInteractive);
+  }
+
+  private static PlanForm chooseDistributedForm(PrunedQuery query, int workerCount) {
+    CachedQuery statement = query.statement();
+    return workerCount < MIN_WIDE_WORKER_COUNT
+        ? statement.getDistributedForm()
+        : statement.getWideForm();
   }
 
   /** The query must read a split. */

@@ -26,6 +26,8 @@ final class JoinPlanner {
   /** A broadcast sends the build input to every node; plans assume this many. */
   private static final double ASSUMED_NODE_COUNT = 4;
 
+  private static final double ASSUMED_WIDE_NODE_COUNT = 64;
+
   private static final double ALWAYS_BROADCAST_ROW_COUNT = 10_000;
   private static final double MAX_BROADCAST_ROW_COUNT = 20_000_000;
 
@@ -147,8 +149,10 @@ final class JoinPlanner {
     double partitionedRowCount =
         (left.findPartitionKeys() == null ? estimateRowCount(join.left()) : 0)
             + (right.findPartitionKeys() == null ? buildRowCount : 0);
+    double nodeCount =
+        planner.getScale() == PlanScale.WIDE ? ASSUMED_WIDE_NODE_COUNT : ASSUMED_NODE_COUNT;
     return buildRowCount <= MAX_BROADCAST_ROW_COUNT
-        && buildRowCount * ASSUMED_NODE_COUNT < partitionedRowCount;
+        && buildRowCount * nodeCount < partitionedRowCount;
   }
 
   private boolean runsInOnePartition(Join join, Side left, Side right) {

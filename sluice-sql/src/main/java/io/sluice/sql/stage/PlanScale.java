@@ -6,6 +6,8 @@ public enum PlanScale {
   SINGLE_INSTANCE,
   /** Parallel stages on one worker, whose instances can share state. */
   SINGLE_WORKER,
-  /** Parallel stages on any number of workers. */
-  DISTRIBUTED
+  /** Parallel stages on any number of workers, at the least cost on a few. */
+  DISTRIBUTED,
+  /** Parallel stages on any number of workers, at the least cost on many. */
+  WIDE
 }
