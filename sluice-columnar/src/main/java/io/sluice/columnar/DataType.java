@@ -65,7 +65,10 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
     return kind == TypeKind.REAL || kind == TypeKind.DOUBLE;
   }
 
-  public boolean isNumeric() {
+  /** Returns whether this is {@code date}, {@code timestamp} or {@code timestamptz}. */
+ public boolean isDateOrTimestamp() { return kind == TypeKind.DATE || kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ; }
+
+public boolean isNumeric() {
     return isInteger() || isFloatingPoint() || kind == TypeKind.DECIMAL;
   }
 

@@ -20,7 +20,7 @@ public final class Expressions {
   public static final Expression FALSE = new Constant(Values.FALSE, DataType.BOOLEAN);
 
   private static final Set<String> VOLATILE_FUNCTIONS =
-      Set.of("random", "gen_random_uuid", "clock_timestamp");
+      Set.of("random", "gen_random_uuid");
 
   private Expressions() {}
 

@@ -26,7 +26,9 @@ final class IntervalParser {
               + ")\\s*(?!ago)(?<unit>[a-z]*)|(?<ago>ago$))[\\s,]*");
   private static final Pattern ISO_FIELD = Pattern.compile("(t?)(" + NUMBER + ")([ymwdhs])");
 
-  private final String text;
+  private static final Pattern DETACHED_SIGN = Pattern.compile("([+-])\\s+");
+
+private final String text;
   private long months;
   private long days;
   private long micros;
@@ -37,7 +39,7 @@ final class IntervalParser {
 
   static Value parseInterval(String text) {
     IntervalParser parser = new IntervalParser(text);
-    String fields = text.strip().toLowerCase(Locale.ROOT);
+    String fields = DETACHED_SIGN.matcher(text.strip().toLowerCase(Locale.ROOT)).replaceAll("$1");
     parser.requireSyntax(!fields.isEmpty() && fields.length() <= MAX_TEXT_LENGTH);
     try {
       if (fields.startsWith("p")) {

@@ -40,7 +40,9 @@ final class TimestampParser {
   }
 
   static long parseTemporal(DataType type, String text, ZoneId sessionZone) {
-    TimestampParser parser = new TimestampParser(type, text);
+    int infinitySign = switch (text.strip().toLowerCase(Locale.ROOT)) { case "infinity", "+infinity" -> 1; case "-infinity" -> -1; default -> 0; };
+ if (infinitySign != 0 && type.isDateOrTimestamp()) { return Dates.createInfinity(type.kind(), infinitySign); }
+TimestampParser parser = new TimestampParser(type, text);
     parser.readFields();
     return parser.computeValue(sessionZone);
   }
@@ -147,9 +149,7 @@ final class TimestampParser {
 
   private void readOffset() {
     int sign = text.charAt(position++) == '-' ? -1 : 1;
-    if (text.regionMatches(true, position, "infinity", 0, 8)) {
-      readWord();
-    }
+    
     int start = position;
     int hours = readNumber();
     int minutes = 0;
@@ -183,7 +183,7 @@ final class TimestampParser {
         setDate(1970, 1, 1);
         explicitZone = ZoneOffset.UTC;
       }
-      case "infinity", "now", "today", "tomorrow", "yesterday" ->
+      case "now", "today", "tomorrow", "yesterday" ->
           throw QueryException.createUnsupported("%s value \"%s\"".formatted(type, text));
       default -> readName(word, start);
     }

@@ -40,7 +40,7 @@ public final class FunctionCatalog {
     ArrayFunctions.registerFunctions(REGISTRY);
     QuantifiedComparisons.registerFunctions(REGISTRY);
     JsonExtraction.registerFunctions(REGISTRY);
-    JsonFunctions.registerFunctions(REGISTRY);
+    JsonFunctions.registerFunctions(REGISTRY); JsonEditing.registerFunctions(REGISTRY); SizeFormatting.registerFunctions(REGISTRY);
     JsonConstruction.registerFunctions(REGISTRY);
   }
 
@@ -88,8 +88,8 @@ public final class FunctionCatalog {
       return new Binding(types, Casts.getCast(types.getFirst(), call.type()));
     }
     Overload.Match match = findBestMatch(call.name(), types);
-    return new Binding(
-        getRequiredTypes(call.name(), types, match), match.overload().implementation());
+    Overload overload = match.overload();
+ return new Binding(getRequiredTypes(call.name(), types, match), overload.computesWithDates() ? InfinityKernel.wrapImplementation(call.name(), overload.implementation()) : overload.implementation());
   }
 
   private static List<DataType> getRequiredTypes(
@@ -141,7 +141,8 @@ public final class FunctionCatalog {
   }
 
   private static QueryException createUndefinedError(String name, List<DataType> arguments) {
-    List<String> typeNames =
+    if (!hasFunction(name) && MissingFeatures.isFunction(name)) { return QueryException.createUnsupported((isOperator(name) ? "operator " : "function ") + name); }
+List<String> typeNames =
         arguments.stream()
             .map(type -> type.kind() == TypeKind.DECIMAL ? "numeric" : type.toString())
             .toList();

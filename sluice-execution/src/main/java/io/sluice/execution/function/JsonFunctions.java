@@ -106,7 +106,7 @@ final class JsonFunctions {
     };
   }
 
-  private static Object getTree(Row row, int index) {
+  static Object getTree(Row row, int index) {
     return row.getPrepared(
         index,
         index,
@@ -247,7 +247,7 @@ final class JsonFunctions {
         : tree;
   }
 
-  private static Map<String, Object> copyMembers(Map<?, ?> members) {
+  static Map<String, Object> copyMembers(Map<?, ?> members) {
     Map<String, Object> copy = JsonTree.createObject();
     members.forEach((key, value) -> copy.put((String) key, value));
     return copy;

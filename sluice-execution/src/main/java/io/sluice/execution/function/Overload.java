@@ -71,7 +71,10 @@ record Overload(
     return new Match(this, List.copyOf(converted), commonType);
   }
 
-  private TypePattern getParameter(int index) {
+  /** Returns whether the function is specific to dates or timestamps, other than a test of them. */
+ boolean computesWithDates() { return !DataType.BOOLEAN.equals(result.type()) && parameters.stream().anyMatch(parameter -> parameter.type() != null && parameter.type().isDateOrTimestamp()); }
+
+private TypePattern getParameter(int index) {
     return parameters.get(Math.min(index, parameters.size() - 1));
   }
 

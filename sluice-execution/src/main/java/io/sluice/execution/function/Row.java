@@ -209,8 +209,8 @@ public final class Row {
 
   /**
    * Returns what {@code compiler} derives from the arguments from {@code firstIndex} to {@code
-   * lastIndex}, such as a pattern. They are byte strings, and those that the call omits are
-   * ignored. The result is kept for as long as their values repeat.
+   * lastIndex}, such as a pattern. Those that the call omits or that are not byte strings are
+ * ignored. The result is kept for as long as their values repeat.
    */
   <T> T getPrepared(int firstIndex, int lastIndex, Class<T> type, Function<Row, T> compiler) {
     if (preparedValues[firstIndex] != null && areScalarsFrom(firstIndex)) {
@@ -218,7 +218,7 @@ public final class Row {
     }
     boolean changed = false;
     for (int index = firstIndex; index <= lastIndex && index < arguments.length; index++) {
-      changed |= updatePreparedKey(index);
+      changed |= arguments[index] instanceof BytesVector && updatePreparedKey(index);
     }
     Object prepared = preparedValues[firstIndex];
     if (changed || prepared == null) {

@@ -1,5 +1,6 @@
 package io.sluice.execution.result;
 
+import io.sluice.columnar.time.Dates;
 import static io.sluice.execution.result.BigEndian.appendInt;
 import static io.sluice.execution.result.BigEndian.appendLong;
 import static io.sluice.execution.result.BigEndian.appendShort;
@@ -59,8 +60,8 @@ public final class BinaryFormatter {
       case SMALLINT -> appendShort(target, (int) value);
       case INTEGER -> appendInt(target, (int) value);
       case REAL -> appendInt(target, Float.floatToIntBits((float) Double.longBitsToDouble(value)));
-      case DATE -> appendInt(target, (int) (value - EPOCH_OFFSET_DAYS));
-      case TIMESTAMP, TIMESTAMPTZ -> appendLong(target, value - EPOCH_OFFSET_MICROS);
+      case DATE -> appendInt(target, switch (Dates.getInfinitySign(TypeKind.DATE, value)) { case 0 -> (int) (value - EPOCH_OFFSET_DAYS); case 1 -> Integer.MAX_VALUE; default -> Integer.MIN_VALUE; });
+ case TIMESTAMP, TIMESTAMPTZ -> appendLong(target, switch (Dates.getInfinitySign(TypeKind.TIMESTAMP, value)) { case 0 -> value - EPOCH_OFFSET_MICROS; case 1 -> Long.MAX_VALUE; default -> Long.MIN_VALUE; });
       default -> appendLong(target, value);
     }
   }

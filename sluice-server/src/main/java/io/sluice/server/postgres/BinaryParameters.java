@@ -1,5 +1,6 @@
 package io.sluice.server.postgres;
 
+import io.sluice.columnar.time.Dates;
 import static io.sluice.execution.result.BinaryFormatter.EPOCH_OFFSET_DAYS;
 import static io.sluice.execution.result.BinaryFormatter.EPOCH_OFFSET_MICROS;
 import static io.sluice.execution.result.BinaryFormatter.JSONB_VERSION;
@@ -25,8 +26,7 @@ final class BinaryParameters {
   private static final int MAX_NUMERIC_GROUP_COUNT = 64;
   private static final int MAX_NUMERIC_SCALE = 1000;
 
-  /** The days from 2000-01-01 within which a date converts to a timestamp without overflow. */
-  private static final int MAX_DAY_COUNT = 100_000_000;
+  
 
   private BinaryParameters() {}
 
@@ -78,14 +78,12 @@ final class BinaryParameters {
                   : bytes.readLong());
       case REAL -> Value.fromDouble(Float.intBitsToFloat(bytes.readInt()));
       case DOUBLE -> Value.fromDouble(Double.longBitsToDouble(bytes.readLong()));
-      case DATE ->
-          Value.fromLong(
-              checkRange(type, bytes.readInt(), -MAX_DAY_COUNT, MAX_DAY_COUNT) + EPOCH_OFFSET_DAYS);
+      case DATE -> { int day = bytes.readInt();
+ yield Value.fromLong(day == Integer.MAX_VALUE || day == Integer.MIN_VALUE ? Dates.createInfinity(type.kind(), Integer.signum(day)) : checkRange(type, day, Dates.MIN_DAY - EPOCH_OFFSET_DAYS, Dates.MAX_DAY - EPOCH_OFFSET_DAYS) + EPOCH_OFFSET_DAYS); }
       case TIME -> Value.fromLong(checkRange(type, bytes.readLong(), 0, Intervals.MICROS_PER_DAY));
       case TIMESTAMP, TIMESTAMPTZ -> {
-        long limit = MAX_DAY_COUNT * Intervals.MICROS_PER_DAY;
-        yield Value.fromLong(
-            checkRange(type, bytes.readLong(), -limit, limit) + EPOCH_OFFSET_MICROS);
+        long micros = bytes.readLong();
+ yield Value.fromLong(micros == Long.MAX_VALUE || micros == Long.MIN_VALUE ? Dates.createInfinity(type.kind(), Long.signum(micros)) : checkRange(type, micros, Dates.MIN_TIMESTAMP - EPOCH_OFFSET_MICROS, Dates.MAX_TIMESTAMP - EPOCH_OFFSET_MICROS) + EPOCH_OFFSET_MICROS);
       }
       case INTERVAL -> {
         long micros = bytes.readLong();

@@ -1,5 +1,6 @@
 package io.sluice.sql.binder;
 
+import io.sluice.plan.Expressions;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.plan.Expression;
@@ -22,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * column exactly may match one whose name folds to it, as Parquet files often use mixed case.
  */
 final class ColumnResolver {
-  private final ExpressionBinder binder;
+  private record WholeRow(Scope.Table table, List<Scope.Field> fields, int position) {}
+
+private final ExpressionBinder binder;
   private final QueryBlock block;
 
   ColumnResolver(ExpressionBinder binder) {
@@ -40,21 +43,11 @@ final class ColumnResolver {
 
   /** Binds {@code node}, as a JSON object if it is {@code table} or {@code table.*}. */
   Expression resolveJsonArgument(ExpressionNode node) {
-    String tableName =
-        switch (node) {
-          case Star star when star.qualifier().size() == 1 -> star.qualifier().getFirst();
-          case ColumnName(List<String> parts, _)
-              when parts.size() == 1 && findColumn(null, parts.getFirst(), false) == null ->
-              parts.getFirst();
-          default -> null;
-        };
-    Scope scope = tableName == null ? null : findScope(tableName);
-    if (scope == null || scope.tables().get(tableName) != Scope.RowKind.ROW) {
-      return binder.bindExpression(node);
-    }
-    TypeResolver types = binder.getContext().getTypes();
+ WholeRow row = findWholeRow(node);
+ if (row == null) { return binder.bindExpression(node); }
+ TypeResolver types = binder.getContext().getTypes();
     List<Expression> pieces = new ArrayList<>(List.of(TypeResolver.createText("{")));
-    for (Scope.Field field : scope.listFields(tableName)) {
+    for (Scope.Field field : row.fields()) {
       Expression value =
           types.convertType(
               types.resolveCall("to_json", resolveColumn(field, node.position())), DataType.TEXT);
@@ -64,8 +57,29 @@ final class ColumnResolver {
       pieces.add(types.resolveCall(FunctionNames.COALESCE, value, TypeResolver.createText("null")));
     }
     pieces.add(TypeResolver.createText("}"));
-    return types.convertType(types.resolveCall("concat", pieces), DataType.JSON);
-  }
+    return restrictToRow(row, types.convertType(types.resolveCall("concat", pieces), DataType.JSON)); }
+
+ /** Binds the argument of {@code count}; a whole row becomes a value that is NULL when the row is. */
+ Expression resolveCountArgument(ExpressionNode node) { WholeRow row = findWholeRow(node); return row == null ? binder.bindExpression(node) : restrictToRow(row, Expressions.TRUE); }
+
+ /** Returns the columns of {@code node} if it is {@code table} or {@code table.*}, otherwise null. */
+ @Nullable List<Expression> resolveRowColumns(ExpressionNode node) { WholeRow row = findWholeRow(node); return row == null ? null : row.fields().stream().map(field -> resolveColumn(field, node.position())).toList(); }
+
+ private @Nullable WholeRow findWholeRow(ExpressionNode node) {
+  String tableName = switch (node) { case Star star when star.qualifier().size() == 1 -> star.qualifier().getFirst();
+   case ColumnName(List<String> parts, _) when parts.size() == 1 && findColumn(null, parts.getFirst(), false) == null -> parts.getFirst(); default -> null; };
+  Scope scope = tableName == null ? null : findScope(tableName);
+  Scope.Table table = scope == null ? null : scope.tables().get(tableName);
+  return scope == null || table == null || table.kind() == Scope.RowKind.SCALAR ? null : new WholeRow(table, scope.listFields(tableName), node.position());
+ }
+
+ /** Returns {@code value}, or NULL where an outer join has no match for {@code row}. */
+ private Expression restrictToRow(WholeRow row, Expression value) {
+  if (row.table().kind() == Scope.RowKind.ROW) { return value; }
+  Scope.Field witness = row.fields().stream().filter(field -> field.column().equals(row.table().witness())).findFirst()
+    .orElseThrow(() -> QueryException.createUnsupported("a whole-row reference to the nullable side of this outer join").withPosition(row.position()));
+  return Expressions.createCall(FunctionNames.CASE, value.type(), Expressions.createPredicate(FunctionNames.IS_NOT_NULL, resolveColumn(witness, row.position())), value, Expressions.createNull(value.type()));
+ }
 
   private Expression resolveField(FieldAccess access, boolean asText) {
     Expression struct =
@@ -108,7 +122,7 @@ final class ColumnResolver {
       throw new QueryException(
           SqlState.UNDEFINED_COLUMN, "column \"" + parts.getFirst() + "\" does not exist");
     }
-    if (scope.tables().get(parts.getFirst()) != Scope.RowKind.SCALAR) {
+    if (Objects.requireNonNull(scope.tables().get(parts.getFirst())).kind() != Scope.RowKind.SCALAR) {
       throw QueryException.createUnsupported("a whole-row reference");
     }
     return resolveColumn(scope.listFields(parts.getFirst()).getFirst(), name.position());

@@ -70,7 +70,8 @@ final class FromBinder {
                     .bindQuery(derived.query()),
                 null,
                 derived.alias());
-        case TableNode.TableFunction function -> bindFunction(function);
+        case TableNode.TableFunction function when !function.columnTypes().isEmpty() -> bindTable(RecordFunctions.expandCall(function));
+case TableNode.TableFunction function -> bindFunction(function);
         case Join join ->
             bindRightSide(join.kind(), bindTable(join.left()), join.right()).bindJoin(join);
         case AliasedJoin aliased -> {
@@ -191,7 +192,7 @@ final class FromBinder {
         applyAlias(
             new Relation(builder.buildPlan(), columns, names), node.name(), function.alias());
     return columns.size() == 1
-        ? new FromItem(item.plan(), item.scope().withRowKind(Scope.RowKind.SCALAR))
+        ? new FromItem(item.plan(), item.scope().withRowKind(Scope.RowKind.SCALAR, null))
         : item;
   }
 

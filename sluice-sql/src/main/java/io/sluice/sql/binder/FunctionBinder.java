@@ -223,7 +223,8 @@ final class FunctionBinder {
       }
       return List.of(types.resolveCall("array", texts));
     }
-    return call.name().startsWith("json")
+    if (call.name().equals("count") && !call.modifiers().distinct()) { return listArguments(call).stream().map(new ColumnResolver(operandBinder)::resolveCountArgument).toList(); }
+return call.name().startsWith("json")
         ? bindJsonArguments(operandBinder, call)
         : operandBinder.bindAll(listArguments(call));
   }

@@ -1,5 +1,6 @@
 package io.sluice.sql.binder;
 
+import io.sluice.sql.optimizer.Predicates;
 import static io.sluice.sql.binder.BindErrors.createUnsupported;
 
 import io.sluice.plan.Expression;
@@ -48,11 +49,10 @@ final class JoinBinder {
   }
 
   private FromItem joinOnCondition(ExpressionNode node) {
-    Scope scope = combineScopes();
-    FromItem product = new FromItem(createJoin(left.plan(), right.plan(), Expressions.TRUE), scope);
+    FromItem product = new FromItem(createJoin(left.plan(), right.plan(), Expressions.TRUE), left.scope().appendScope(right.scope()));
     QueryBlock block = QueryBlock.createBlock(environment, product, Map.of());
     Expression condition = block.createBinder(Clause.JOIN).bindCondition(node, "JOIN/ON");
-    PlanBuilder builder = block.builder();
+    Scope scope = combineScopes(condition); PlanBuilder builder = block.builder();
     List<ColumnReference> subqueries =
         Expressions.collectColumns(condition).stream().filter(builder::isDeferred).toList();
     if (!subqueries.isEmpty() && kind == JoinKind.INNER) {
@@ -116,7 +116,7 @@ final class JoinBinder {
     List<Scope.Field> fields =
         new ArrayList<>(
             Scope.createForTable(null, names, builder.projectExpressions(mergedValues)).fields());
-    Scope scope = combineScopes();
+    Scope scope = combineScopes(Expressions.combineConjuncts(equalities));
     for (Scope.Field field : scope.fields()) {
       fields.add(
           hiddenFields.contains(field)
@@ -126,19 +126,19 @@ final class JoinBinder {
     return new FromItem(builder.buildPlan(), new Scope(fields, scope.tables()));
   }
 
-  private Scope combineScopes() {
-    JoinType type = JoinType.valueOf(kind.name());
-    return left.scope()
-        .withRowKind(
-            type.keepsUnmatchedRightRows() ? Scope.RowKind.NULLABLE_ROW : Scope.RowKind.ROW)
-        .appendScope(
-            right
-                .scope()
-                .withRowKind(
-                    type.keepsUnmatchedLeftRows()
-                        ? Scope.RowKind.NULLABLE_ROW
-                        : Scope.RowKind.ROW));
-  }
+  /** Returns the scope of the result of a join on {@code condition}. */
+ private Scope combineScopes(Expression condition) {
+  JoinType type = JoinType.valueOf(kind.name());
+  return (type.keepsUnmatchedRightRows() ? markNullable(left, condition) : left.scope()).appendScope(type.keepsUnmatchedLeftRows() ? markNullable(right, condition) : right.scope());
+ }
+
+ /** A column that {@code condition} requires to have a value is NULL only without a match. */
+ private Scope markNullable(FromItem side, Expression condition) {
+  List<ColumnReference> columns = side.plan().getOutputs();
+  ColumnReference witness = Expressions.collectColumns(condition).stream()
+   .filter(column -> kind != JoinKind.FULL && columns.contains(column) && Predicates.rejectsNulls(condition, Set.of(column))).findFirst().orElse(null);
+  return side.scope().withRowKind(Scope.RowKind.NULLABLE_ROW, witness);
+ }
 
   private LogicalPlan createJoin(
       LogicalPlan leftPlan, LogicalPlan rightPlan, Expression condition) {

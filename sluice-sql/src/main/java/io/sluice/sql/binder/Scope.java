@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The columns that a FROM clause or a part of it makes visible, in the order of {@code *}. */
-record Scope(List<Field> fields, Map<String, RowKind> tables) {
+record Scope(List<Field> fields, Map<String, Table> tables) {
   static final Scope EMPTY = new Scope(List.of(), Map.of());
 
   /** What a table's name means as a value. */
@@ -26,6 +26,13 @@ record Scope(List<Field> fields, Map<String, RowKind> tables) {
   }
 
   /**
+ * A visible table.
+ *
+ * @param witness for a NULLABLE_ROW, a column that is NULL exactly when the row is, if one is known
+ */
+ record Table(RowKind kind, @Nullable ColumnReference witness) {}
+
+/**
    * A visible column.
    *
    * @param tableName null for the merged column of a USING clause
@@ -40,7 +47,7 @@ record Scope(List<Field> fields, Map<String, RowKind> tables) {
     for (int index = 0; index < names.size(); index++) {
       fields.add(new Field(tableName, names.get(index), columns.get(index), false));
     }
-    return new Scope(fields, tableName == null ? Map.of() : Map.of(tableName, RowKind.ROW));
+    return new Scope(fields, tableName == null ? Map.of() : Map.of(tableName, new Table(RowKind.ROW, null)));
   }
 
   boolean containsTable(String tableName) {
@@ -48,14 +55,10 @@ record Scope(List<Field> fields, Map<String, RowKind> tables) {
   }
 
   /** Returns this scope with its tables of kind ROW changed to {@code kind}. */
-  Scope withRowKind(RowKind kind) {
-    Map<String, RowKind> changed = new HashMap<>(tables);
-    changed.replaceAll((_, current) -> current == RowKind.ROW ? kind : current);
-    return new Scope(fields, changed);
-  }
+  Scope withRowKind(RowKind kind, @Nullable ColumnReference witness) { Map<String, Table> changed = new HashMap<>(tables); changed.replaceAll((_, current) -> current.kind == RowKind.ROW ? new Table(kind, witness) : current); return new Scope(fields, changed); }
 
   Scope appendScope(Scope other) {
-    Map<String, RowKind> names = new HashMap<>(tables);
+    Map<String, Table> names = new HashMap<>(tables);
     for (String name : other.tables.keySet()) {
       if (names.put(name, other.tables.get(name)) != null) {
         throw new QueryException(

@@ -38,14 +38,11 @@ final class CastUnwrapper {
     TypeKind source = column.type().kind();
     TypeKind target = cast.type().kind();
     if (source == TypeKind.DATE && target == TypeKind.TIMESTAMP) {
-      Expression lastDate = castTo(DataType.DATE, right);
-      Expression lastEarlierDate = castTo(DataType.DATE, addMicros(right, -1));
-      return createRange(name, column, GREATER, lastEarlierDate, LESS_OR_EQUAL, lastDate, plain);
+      return createRange(name, column, castTo(DataType.DATE, findEndOfDay(right)), castTo(DataType.DATE, right), plain);
     }
     if (source == TypeKind.TIMESTAMP && target == TypeKind.DATE) {
       Expression start = castTo(DataType.TIMESTAMP, right);
-      Expression end = addMicros(start, Intervals.MICROS_PER_DAY);
-      return createRange(name, column, GREATER_OR_EQUAL, start, LESS, end, plain);
+      return createRange(name, column, start, findEndOfDay(start), plain);
     }
     if (column instanceof ColumnReference
         && source == TypeKind.TIMESTAMP
@@ -55,29 +52,17 @@ final class CastUnwrapper {
     return plain;
   }
 
-  /**
-   * Rewrites a comparison with one value, given the test for "not below the value" ({@code
-   * lowerName}, {@code lower}) and the test for "not above it".
-   */
-  private static Expression createRange(
-      String name,
-      Expression column,
-      String lowerName,
-      Expression lower,
-      String upperName,
-      Expression upper,
-      Expression original) {
-    Expression notBelow = createPredicate(lowerName, column, lower);
-    Expression notAbove = createPredicate(upperName, column, upper);
-    return switch (name) {
-      case GREATER_OR_EQUAL -> notBelow;
-      case LESS_OR_EQUAL -> notAbove;
-      case LESS -> createPredicate(upperName, column, lower);
-      case GREATER -> createPredicate(lowerName, column, upper);
-      case EQUAL -> combineConjuncts(List.of(notBelow, notAbove));
-      default -> original;
-    };
-  }
+  /** Rewrites a comparison with one value, which covers the column's values {@code first} to {@code last}. */
+ private static Expression createRange(String name, Expression column, Expression first, Expression last, Expression original) {
+  return switch (name) {
+   case GREATER_OR_EQUAL, LESS -> createPredicate(name, column, first);
+   case LESS_OR_EQUAL, GREATER -> createPredicate(name, column, last);
+   case EQUAL -> combineConjuncts(List.of(createPredicate(GREATER_OR_EQUAL, column, first), createPredicate(LESS_OR_EQUAL, column, last)));
+   default -> original; };
+ }
+
+ /** Returns the last microsecond of the 24 hours from {@code start}. */
+ private static Expression findEndOfDay(Expression start) { return addMicros(start, Intervals.MICROS_PER_DAY - 1); }
 
   /**
    * Adds a bound in local time that {@code original} implies. Conversion between local time and

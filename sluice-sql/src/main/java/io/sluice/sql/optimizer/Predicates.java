@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.Set;
 
 /** What can be concluded from a predicate without evaluating it. */
-final class Predicates {
+public final class Predicates {
   /** Besides comparisons, the calls that are NULL when any argument is. */
   private static final Set<String> STRICT_FUNCTIONS =
       Set.of("+", "-", "*", "/", "%", FunctionNames.CAST, FunctionNames.NOT, FunctionNames.LIKE);
@@ -43,7 +43,7 @@ final class Predicates {
   private Predicates() {}
 
   /** Returns true only if {@code predicate} is not TRUE when all of {@code columns} are NULL. */
-  static boolean rejectsNulls(Expression predicate, Set<ColumnReference> columns) {
+  public static boolean rejectsNulls(Expression predicate, Set<ColumnReference> columns) {
     if (predicate instanceof Call(String name, List<Expression> arguments, _)) {
       if (name.equals(FunctionNames.AND)) {
         return arguments.stream().anyMatch(operand -> rejectsNulls(operand, columns));

@@ -1,5 +1,6 @@
 package io.sluice.sql.parser;
 
+import io.sluice.execution.operator.QueryContext;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.ExpressionNode;
@@ -229,21 +230,16 @@ final class QueryBuilder {
           throw createUnsupported("TABLESAMPLE", named.TABLESAMPLE().getSymbol());
       case RowsFromContext _ -> throw createUnsupported("ROWS FROM", primary.getStart());
       case TableFunctionContext function when !function.columnDefinition().isEmpty() ->
-          throw createUnsupported(
-              "a column definition list", function.columnDefinition(0).getStart());
+          new TableNode.TableFunction(buildCall(function), function.ORDINALITY() != null,
+ function.columnDefinition().stream().map(column -> TypeBuilder.buildType(column.dataType())).toList(),
+ new TableNode.Alias(function.identifier() == null ? buildCall(function).name() : function.identifier().getText(), function.columnDefinition().stream().map(column -> column.identifier().getText()).toList()), position);
       case NamedTableContext named ->
           new TableNode.NamedTable(Identifiers.listParts(named.qualifiedName()), alias, position);
       case DerivedTableContext derived ->
           new TableNode.DerivedTable(
               buildQuery(derived.query()), derived.LATERAL() != null, alias, position);
       case TableFunctionContext function ->
-          new TableNode.TableFunction(
-              new ExpressionNode.FunctionCall(
-                  ExpressionBuilder.buildSystemName(function.qualifiedName()),
-                  expressions.buildList(function.expressionList()),
-                  position),
-              function.ORDINALITY() != null,
-              alias,
+          new TableNode.TableFunction(buildCall(function), function.ORDINALITY() != null, List.of(), alias,
               position);
       default -> {
         TableNode table = buildTable(((NestedTableContext) primary).table());
@@ -251,4 +247,6 @@ final class QueryBuilder {
       }
     };
   }
+
+private ExpressionNode.FunctionCall buildCall(TableFunctionContext function) { return new ExpressionNode.FunctionCall(ExpressionBuilder.buildSystemName(function.qualifiedName()), expressions.buildList(function.expressionList()), findPosition(function)); }
 }

@@ -18,17 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class TypeBuilder {
   private TypeBuilder() {}
 
-  static ExpressionNode buildCast(ExpressionNode operand, DataTypeContext type, int position) {
-    boolean array = !type.brackets.isEmpty() || type.ARRAY() != null;
-    if (type.baseType() != null) {
-      return new Cast(operand, buildBaseType(type.baseType(), array), position);
-    }
-    if (array || !(operand instanceof Literal literal) || literal.numeric()) {
-      throw createUnsupported(
-          "a cast of an expression to an interval with fields", type.getStart());
-    }
-    return buildInterval(literal, type.intervalFields(), position);
-  }
+  static TypeName buildType(DataTypeContext type) {
+ if (type.baseType() == null) { throw createUnsupported("an interval type with fields", type.getStart()); }
+ return buildBaseType(type.baseType(), isArray(type)); }
+
+ static ExpressionNode buildCast(ExpressionNode operand, DataTypeContext type, int position) {
+ return type.baseType() == null && !isArray(type) && operand instanceof Literal literal && !literal.numeric() ? buildInterval(literal, type.intervalFields(), position) : new Cast(operand, buildType(type), position); }
+ 
 
   /** Folds a field into the text: {@code INTERVAL '3' DAY} is {@code INTERVAL '3 day'}. */
   static ExpressionNode buildInterval(
@@ -71,4 +67,6 @@ final class TypeBuilder {
                 .toList();
     return new TypeName(name, modifiers, array, findPosition(context));
   }
+
+private static boolean isArray(DataTypeContext type) { return !type.brackets.isEmpty() || type.ARRAY() != null; }
 }
