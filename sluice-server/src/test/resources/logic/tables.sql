@@ -1,5 +1,5 @@
 -- The tables of the SQL logic tests. DuckDB runs this script, and each table is written as two
--- Parquet files. The script is also valid in PostgreSQL.
+-- Parquet files. Apart from the last table, the script is also valid in PostgreSQL.
 
 CREATE TABLE people (
   tenant_id INTEGER, person_id BIGINT, name TEXT, city TEXT, age INTEGER, manager_id BIGINT);
@@ -41,3 +41,13 @@ CREATE TABLE numbers AS
 SELECT CAST(n AS INTEGER) AS n, CAST(n % 7 AS INTEGER) AS remainder,
        CASE WHEN n % 5 > 0 THEN 'label ' || CAST(n % 3 AS TEXT) END AS label
 FROM generate_series(1, 10000) AS series (n);
+
+CREATE TABLE shipments (
+  shipment_id INTEGER,
+  address STRUCT("City" TEXT, floor_number INTEGER, since TIMESTAMP, tags INTEGER[], geo STRUCT(lat DOUBLE)),
+  items STRUCT(sku TEXT, price DECIMAL(6, 2))[],
+  weights MAP(TEXT, BIGINT));
+INSERT INTO shipments VALUES
+  (1, ('Oslo', 9, '2026-01-02 03:04:05', [1, NULL], {'lat': 59.9}), [('a', 9.50), ('b', 10.25)], MAP {'net': 9, 'gross': 11}),
+  (2, ('null', 10, NULL, NULL, NULL), [('a', 1.00), NULL], MAP {'net': 10}),
+  (3, NULL, NULL, NULL);

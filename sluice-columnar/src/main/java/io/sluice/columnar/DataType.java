@@ -66,9 +66,11 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
   }
 
   /** Returns whether this is {@code date}, {@code timestamp} or {@code timestamptz}. */
- public boolean isDateOrTimestamp() { return kind == TypeKind.DATE || kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ; }
+  public boolean isDateOrTimestamp() {
+    return kind == TypeKind.DATE || kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMPTZ;
+  }
 
-public boolean isNumeric() {
+  public boolean isNumeric() {
     return isInteger() || isFloatingPoint() || kind == TypeKind.DECIMAL;
   }
 

@@ -28,7 +28,7 @@ final class IntervalParser {
 
   private static final Pattern DETACHED_SIGN = Pattern.compile("([+-])\\s+");
 
-private final String text;
+  private final String text;
   private long months;
   private long days;
   private long micros;

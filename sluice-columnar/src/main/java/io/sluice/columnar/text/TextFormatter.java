@@ -1,13 +1,13 @@
 package io.sluice.columnar.text;
 
-import io.sluice.columnar.TypeKind;
-import io.sluice.columnar.time.Dates;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.time.Dates;
 import io.sluice.columnar.time.ZoneConverter;
 import java.time.ZoneId;
 import java.util.UUID;
@@ -57,15 +57,24 @@ public final class TextFormatter {
       case REAL -> getNumberFormatter().appendReal(Double.longBitsToDouble(value), target);
       case DOUBLE -> getNumberFormatter().appendDouble(Double.longBitsToDouble(value), target);
       case DECIMAL -> getNumberFormatter().appendDecimal(value >> 63, value, type.scale(), target);
-      case DATE, TIMESTAMP, TIMESTAMPTZ -> appendDateOrTimestamp(value, target); case TIME -> TemporalFormatter.appendTime(value, target); default -> target.appendLong(value); } }
+      case DATE, TIMESTAMP, TIMESTAMPTZ -> appendDateOrTimestamp(value, target);
+      case TIME -> TemporalFormatter.appendTime(value, target);
+      default -> target.appendLong(value);
+    }
+  }
 
- private void appendDateOrTimestamp(long value, TextBuffer target) {
-  int infinitySign = Dates.getInfinitySign(type.kind(), value);
-  if (infinitySign != 0) { target.appendText(infinitySign > 0 ? "infinity" : "-infinity"); }
-  else if (type.kind() == TypeKind.DATE) { TemporalFormatter.appendDate(value, target); }
-  else if (type.kind() == TypeKind.TIMESTAMP) { TemporalFormatter.appendTimestamp(value, target); }
-  else { TemporalFormatter.appendZonedTimestamp(value, getZoneConverter().getOffset(value), target); }
- }
+  private void appendDateOrTimestamp(long value, TextBuffer target) {
+    int infinitySign = Dates.getInfinitySign(type.kind(), value);
+    if (infinitySign != 0) {
+      target.appendText(infinitySign > 0 ? "infinity" : "-infinity");
+    } else if (type.kind() == TypeKind.DATE) {
+      TemporalFormatter.appendDate(value, target);
+    } else if (type.kind() == TypeKind.TIMESTAMP) {
+      TemporalFormatter.appendTimestamp(value, target);
+    } else {
+      TemporalFormatter.appendZonedTimestamp(value, getZoneConverter().getOffset(value), target);
+    }
+  }
 
   public void appendInt128(long high, long low, TextBuffer target) {
     switch (type.kind()) {

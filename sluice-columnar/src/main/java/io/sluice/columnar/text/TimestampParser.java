@@ -40,9 +40,16 @@ final class TimestampParser {
   }
 
   static long parseTemporal(DataType type, String text, ZoneId sessionZone) {
-    int infinitySign = switch (text.strip().toLowerCase(Locale.ROOT)) { case "infinity", "+infinity" -> 1; case "-infinity" -> -1; default -> 0; };
- if (infinitySign != 0 && type.isDateOrTimestamp()) { return Dates.createInfinity(type.kind(), infinitySign); }
-TimestampParser parser = new TimestampParser(type, text);
+    int infinitySign =
+        switch (text.strip().toLowerCase(Locale.ROOT)) {
+          case "infinity", "+infinity" -> 1;
+          case "-infinity" -> -1;
+          default -> 0;
+        };
+    if (infinitySign != 0 && type.isDateOrTimestamp()) {
+      return Dates.createInfinity(type.kind(), infinitySign);
+    }
+    TimestampParser parser = new TimestampParser(type, text);
     parser.readFields();
     return parser.computeValue(sessionZone);
   }
@@ -149,7 +156,7 @@ TimestampParser parser = new TimestampParser(type, text);
 
   private void readOffset() {
     int sign = text.charAt(position++) == '-' ? -1 : 1;
-    
+
     int start = position;
     int hours = readNumber();
     int minutes = 0;

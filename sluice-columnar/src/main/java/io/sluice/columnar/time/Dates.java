@@ -1,7 +1,7 @@
 package io.sluice.columnar.time;
 
-import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Intervals;
+import io.sluice.columnar.TypeKind;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.time.Year;
@@ -29,14 +29,14 @@ public final class Dates {
   public static final long MAX_TIMESTAMP = (MAX_DAY + 1) * MICROS_PER_DAY - 1;
 
   /**
- * Infinities lie directly outside the finite range, so they compare like other values. Any value
- * beyond them, such as one from a Parquet file, is infinite too.
- */
- private static final long INFINITE_DAY = MAX_DAY + 1;
+   * Infinities lie directly outside the finite range, so they compare like other values. Any value
+   * beyond them, such as one from a Parquet file, is infinite too.
+   */
+  private static final long INFINITE_DAY = MAX_DAY + 1;
 
- private static final long NEGATIVE_INFINITE_DAY = MIN_DAY - 1;
+  private static final long NEGATIVE_INFINITE_DAY = MIN_DAY - 1;
 
-private static final int DAYS_PER_ERA = 146_097;
+  private static final int DAYS_PER_ERA = 146_097;
 
   /** A count of 400-year eras that makes every representable year positive. */
   private static final int ERA_SHIFT = 1_000;
@@ -133,15 +133,20 @@ private static final int DAYS_PER_ERA = 146_097;
   }
 
   /** Returns 1 for infinity, -1 for -infinity and 0 for a finite date or timestamp. */
- public static int getInfinitySign(TypeKind kind, long value) {
-  boolean isDate = kind == TypeKind.DATE;
-  return value > (isDate ? MAX_DAY : MAX_TIMESTAMP) ? 1 : value < (isDate ? MIN_DAY : MIN_TIMESTAMP) ? -1 : 0;
- }
+  public static int getInfinitySign(TypeKind kind, long value) {
+    boolean isDate = kind == TypeKind.DATE;
+    return value > (isDate ? MAX_DAY : MAX_TIMESTAMP)
+        ? 1
+        : value < (isDate ? MIN_DAY : MIN_TIMESTAMP) ? -1 : 0;
+  }
 
- /** Returns the infinite date or timestamp with the nonzero {@code sign}. */
- public static long createInfinity(TypeKind kind, int sign) { return (sign > 0 ? INFINITE_DAY : NEGATIVE_INFINITE_DAY) * (kind == TypeKind.DATE ? 1 : MICROS_PER_DAY); }
+  /** Returns the infinite date or timestamp with the nonzero {@code sign}. */
+  public static long createInfinity(TypeKind kind, int sign) {
+    return (sign > 0 ? INFINITE_DAY : NEGATIVE_INFINITE_DAY)
+        * (kind == TypeKind.DATE ? 1 : MICROS_PER_DAY);
+  }
 
-public static long checkDate(long epochDay) {
+  public static long checkDate(long epochDay) {
     if (epochDay < MIN_DAY || epochDay > MAX_DAY) {
       throw createRangeError("date");
     }

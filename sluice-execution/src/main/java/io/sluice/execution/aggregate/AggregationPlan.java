@@ -173,7 +173,7 @@ public final class AggregationPlan {
         call.orderKeys().stream()
             .map(key -> key.withColumn(renumberColumn(key.column(), columns)))
             .toList();
-    return new AggregateCall(call.name(), arguments, false, null, orderKeys, call.type());
+    return new AggregateCall(call.name(), arguments, true, null, orderKeys, call.type());
   }
 
   private static ColumnReference renumberColumn(

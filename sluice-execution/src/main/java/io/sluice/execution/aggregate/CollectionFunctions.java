@@ -6,6 +6,9 @@ import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.ValueOrder;
+import io.sluice.columnar.Values;
 import io.sluice.columnar.text.JsonTree;
 import io.sluice.columnar.text.TextBuffer;
 import io.sluice.execution.aggregate.AggregateSpec.AccumulatorFactory;
@@ -58,9 +61,17 @@ final class CollectionFunctions {
           case ARRAY_AGG -> (_, _) -> new ArrayBuilder(types.getFirst().createVector());
           default -> compileJsonBuilder(call);
         };
-    return (query, arena) ->
-        new HolisticAccumulator(
-            new RowElements(order, arena), finisher.apply(query, arena), call.type(), arena);
+    DataType valueType = types.getFirst();
+    boolean hasEqualValues =
+        call.distinct() && call.arguments().size() == 1 && !valueType.hasBitwiseEquality();
+    return (query, arena) -> {
+      Finisher builder = finisher.apply(query, arena);
+      return new HolisticAccumulator(
+          new RowElements(order, arena),
+          hasEqualValues ? new DistinctFilter(builder, valueType) : builder,
+          call.type(),
+          arena);
+    };
   }
 
   private static BiFunction<QueryContext, StateArena, Finisher> compileJsonBuilder(
@@ -80,6 +91,53 @@ final class CollectionFunctions {
 
   private static void appendRowBytes(BytesVector source, int row, TextBuffer target) {
     target.appendBytes(source.getData(), source.getOffset(row), source.getLength(row));
+  }
+
+  /**
+   * Drops a value that equals the one before it but has other bits, such as 1.0 after 1 in jsonb.
+   */
+  private static final class DistinctFilter implements Finisher {
+    private final Finisher builder;
+    private final DataType type;
+    private final FlatVector value;
+    private Value previous = Values.NULL;
+    private long keptCount;
+
+    DistinctFilter(Finisher builder, DataType type) {
+      this.builder = builder;
+      this.type = type;
+      this.value = type.createVector();
+    }
+
+    @Override
+    public long @Nullable [] startGroup(long rowCount) {
+      keptCount = 0;
+      return builder.startGroup(rowCount);
+    }
+
+    @Override
+    public void addElements(
+        ElementStore store, long[] elements, int start, int end, long firstRank) {
+      for (int index = start; index < end; index++) {
+        value.clear();
+        store.appendValue(elements[index], 0, value);
+        Value current = value.getValue(0);
+        if (keptCount == 0 || ValueOrder.compareValues(type, previous, current) != 0) {
+          builder.addElements(store, elements, index, index + 1, keptCount++);
+          previous = current;
+        }
+      }
+    }
+
+    @Override
+    public void appendResult(FlatVector target) {
+      builder.appendResult(target);
+    }
+
+    @Override
+    public long estimateResultBytes() {
+      return builder.estimateResultBytes();
+    }
   }
 
   private static final class StringJoiner implements Finisher {

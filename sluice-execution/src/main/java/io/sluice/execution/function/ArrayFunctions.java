@@ -1,25 +1,25 @@
 package io.sluice.execution.function;
 
-import io.sluice.runtime.error.SqlState;
-import io.sluice.columnar.Values;
-import java.util.ArrayList;
-import io.sluice.columnar.TypeKind;
-import java.util.stream.Collectors;
-import java.util.Comparator;
-import io.sluice.runtime.error.QueryException;
-import io.sluice.columnar.Value;
-import java.util.stream.IntStream;
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.Value;
 import io.sluice.columnar.ValueOrder;
+import io.sluice.columnar.Values;
 import io.sluice.columnar.text.TextBuffer;
 import io.sluice.columnar.text.TextFormatter;
 import io.sluice.columnar.text.Utf8;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,14 +47,28 @@ final class ArrayFunctions {
     registry.addRowFunction("cardinality(T[]) int4", row -> row.returnLong(countElements(row)));
     registry.addRowFunction(
         "array_length; array_upper(T[], int4) int4", row -> returnBound(row, true));
- registry.addRowFunction("array_lower(T[], int4) int4", row -> returnBound(row, false));
- registry.addRowFunction("array_ndims(T[]) int4", row -> { int count = listLengths(row).size(); row.returnValue(count == 0 ? Values.NULL : Value.fromLong(count)); });
- registry.addRowFunction("array_dims(T[]) text", row -> row.returnText(countElements(row) == 0 ? null : listLengths(row).stream().map(length -> "[1:" + length + "]").collect(Collectors.joining())));
- registry.addRowFunction("trim_array(T[], int4) T[]", ArrayFunctions::trimArray);
- registry.addRowFunction("array_reverse(T[]) T[]", row -> reorderElements(row, Comparator.reverseOrder()));
- registry.addRowFunction("array_sort(T[], bool?, bool?) T[]", ArrayFunctions::sortElements);
- registry.addNonStrictFunction("array_fill(T, int4[]) T[]", ArrayFunctions::fillArray);
- registry.addRowFunction("width_bucket(T, T[]) int4", ArrayFunctions::findBucket);
+    registry.addRowFunction("array_lower(T[], int4) int4", row -> returnBound(row, false));
+    registry.addRowFunction(
+        "array_ndims(T[]) int4",
+        row -> {
+          int count = listLengths(row).size();
+          row.returnValue(count == 0 ? Values.NULL : Value.fromLong(count));
+        });
+    registry.addRowFunction(
+        "array_dims(T[]) text",
+        row ->
+            row.returnText(
+                countElements(row) == 0
+                    ? null
+                    : listLengths(row).stream()
+                        .map(length -> "[1:" + length + "]")
+                        .collect(Collectors.joining())));
+    registry.addRowFunction("trim_array(T[], int4) T[]", ArrayFunctions::trimArray);
+    registry.addRowFunction(
+        "array_reverse(T[]) T[]", row -> reorderElements(row, Comparator.reverseOrder()));
+    registry.addRowFunction("array_sort(T[], bool?, bool?) T[]", ArrayFunctions::sortElements);
+    registry.addNonStrictFunction("array_fill(T, int4[]) T[]", ArrayFunctions::fillArray);
+    registry.addRowFunction("width_bucket(T, T[]) int4", ArrayFunctions::findBucket);
     registry.addNonStrictFunction(
         "array_position(T[], T, int4?) int4", ArrayFunctions::findPosition);
     registry.addNonStrictFunction("array_positions(T[], T) int4[]", ArrayFunctions::findPositions);
@@ -126,66 +140,104 @@ final class ArrayFunctions {
   }
 
   private static void returnBound(Row row, boolean upper) {
- int dimension = row.getInt(1);
- int length = dimension == 1 ? countElements(row) : dimension < 1 ? 0 : listLengths(row).stream().skip(dimension - 1L).findFirst().orElse(0);
- if (length == 0) { row.returnNull(); } else { row.returnLong(upper ? length : 1); } }
-
- /** Returns the lengths of an array, of its first element if that is an array, and so on. */
- private static List<Integer> listLengths(Row row) {
-  List<Integer> lengths = new ArrayList<>();
-  FlatVector elements = row.getElements(0);
-  for (DataType type = row.getType(0).getElementType(); elements.getRowCount() > 0; type = type.getElementType()) {
-   lengths.add(elements.getRowCount());
-   if (type.kind() != TypeKind.ARRAY || elements.isNull(0)) { break; }
-   FlatVector inner = type.getElementType().createVector();
-   ArrayCodec.appendElements((BytesVector) elements, 0, inner);
-   elements = inner;
+    int dimension = row.getInt(1);
+    int length =
+        dimension == 1
+            ? countElements(row)
+            : dimension < 1
+                ? 0
+                : listLengths(row).stream().skip(dimension - 1L).findFirst().orElse(0);
+    if (length == 0) {
+      row.returnNull();
+    } else {
+      row.returnLong(upper ? length : 1);
+    }
   }
-  return lengths;
- }
 
- private static void trimArray(Row row) {
-  if (row.getInt(1) < 0 || row.getInt(1) > countElements(row)) { throw new QueryException(SqlState.ARRAY_SUBSCRIPT_ERROR, "cannot trim count=%d of %d elements".formatted(row.getInt(1), countElements(row))); }
-  row.returnArray(row.getElements(0), 0, countElements(row) - row.getInt(1));
- }
-
- /** The optional arguments select descending order and NULLS FIRST. */
- private static void sortElements(Row row) {
-  FlatVector elements = row.getElements(0);
-  DataType type = row.getType(0).getElementType();
-  int descending = row.getInt(1, 0);
-  boolean nullsFirst = row.getInt(2, descending) != 0;
-  row.getCall().chargeWork(64L * elements.getRowCount());
-  reorderElements(row, Comparator.<Integer, Boolean>comparing(index -> elements.isNull(index) != nullsFirst)
-    .thenComparing((left, right) -> (descending != 0 ? -1 : 1) * ValueOrder.compareRows(type, elements, left, elements, right)));
- }
-
- private static void reorderElements(Row row, Comparator<Integer> indexOrder) {
-  FlatVector elements = row.getElements(0);
-  FlatVector reordered = row.startElements();
-  IntStream.range(0, elements.getRowCount()).boxed().sorted(indexOrder).forEach(index -> reordered.appendRow(elements, index));
-  row.returnArray(reordered);
- }
-
- private static void fillArray(Row row) {
-  Int64Vector lengths = (Int64Vector) row.getElements(1);
-  if (lengths.getRowCount() != 1 || lengths.isNull(0) || lengths.getLong(0) < 0) { throw QueryException.createUnsupported("array_fill with anything but one non-negative length"); }
-  FlatVector elements = row.startElements();
-  row.checkResultSize(lengths.getLong(0) * (2L * Long.BYTES + (elements instanceof BytesVector ? row.getLength(0) : 0)));
-  for (long index = 0; index < lengths.getLong(0); index++) { elements.appendRow(row.getVector(0), row.getPosition(0)); }
-  row.returnArray(elements);
- }
-
- /** Counts the sorted thresholds that are at most the operand. */
- private static void findBucket(Row row) {
-  FlatVector thresholds = row.getElements(1);
-  int low = 0;
-  for (int high = thresholds.getRowCount(); low < high; ) {
-   int middle = (low + high) >>> 1;
-   if (ValueOrder.compareRows(row.getType(0), row.getVector(0), row.getPosition(0), thresholds, middle) < 0) { high = middle; } else { low = middle + 1; }
+  /** Returns the lengths of an array, of its first element if that is an array, and so on. */
+  private static List<Integer> listLengths(Row row) {
+    List<Integer> lengths = new ArrayList<>();
+    FlatVector elements = row.getElements(0);
+    for (DataType type = row.getType(0).getElementType();
+        elements.getRowCount() > 0;
+        type = type.getElementType()) {
+      lengths.add(elements.getRowCount());
+      if (type.kind() != TypeKind.ARRAY || elements.isNull(0)) {
+        break;
+      }
+      FlatVector inner = type.getElementType().createVector();
+      ArrayCodec.appendElements((BytesVector) elements, 0, inner);
+      elements = inner;
+    }
+    return lengths;
   }
-  row.returnLong(low);
- }
+
+  private static void trimArray(Row row) {
+    if (row.getInt(1) < 0 || row.getInt(1) > countElements(row)) {
+      throw new QueryException(
+          SqlState.ARRAY_SUBSCRIPT_ERROR,
+          "cannot trim count=%d of %d elements".formatted(row.getInt(1), countElements(row)));
+    }
+    row.returnArray(row.getElements(0), 0, countElements(row) - row.getInt(1));
+  }
+
+  /** The optional arguments select descending order and NULLS FIRST. */
+  private static void sortElements(Row row) {
+    FlatVector elements = row.getElements(0);
+    DataType type = row.getType(0).getElementType();
+    int descending = row.getInt(1, 0);
+    boolean nullsFirst = row.getInt(2, descending) != 0;
+    row.getCall().chargeWork(64L * elements.getRowCount());
+    reorderElements(
+        row,
+        Comparator.<Integer, Boolean>comparing(index -> elements.isNull(index) != nullsFirst)
+            .thenComparing((left, right) ->
+                (descending != 0 ? -1 : 1)
+                    * ValueOrder.compareRows(type, elements, left, elements, right)));
+  }
+
+  private static void reorderElements(Row row, Comparator<Integer> indexOrder) {
+    FlatVector elements = row.getElements(0);
+    FlatVector reordered = row.startElements();
+    IntStream.range(0, elements.getRowCount())
+        .boxed()
+        .sorted(indexOrder)
+        .forEach(index -> reordered.appendRow(elements, index));
+    row.returnArray(reordered);
+  }
+
+  private static void fillArray(Row row) {
+    Int64Vector lengths = (Int64Vector) row.getElements(1);
+    if (lengths.getRowCount() != 1 || lengths.isNull(0) || lengths.getLong(0) < 0) {
+      throw QueryException.createUnsupported(
+          "array_fill with anything but one non-negative length");
+    }
+    FlatVector elements = row.startElements();
+    row.checkResultSize(
+        lengths.getLong(0)
+            * (2L * Long.BYTES + (elements instanceof BytesVector ? row.getLength(0) : 0)));
+    for (long index = 0; index < lengths.getLong(0); index++) {
+      elements.appendRow(row.getVector(0), row.getPosition(0));
+    }
+    row.returnArray(elements);
+  }
+
+  /** Counts the sorted thresholds that are at most the operand. */
+  private static void findBucket(Row row) {
+    FlatVector thresholds = row.getElements(1);
+    int low = 0;
+    for (int high = thresholds.getRowCount(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (ValueOrder.compareRows(
+              row.getType(0), row.getVector(0), row.getPosition(0), thresholds, middle)
+          < 0) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    row.returnLong(low);
+  }
 
   private static void getElement(Row row) {
     if (row.getLong(1) < 1 || row.getLong(1) > countElements(row)) {

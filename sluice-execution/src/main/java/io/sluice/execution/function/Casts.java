@@ -51,7 +51,10 @@ final class Casts {
               ? createRowCast(row -> row.returnBoolean(row.getLong(0) != 0))
               : null;
       case ARRAY -> target.kind() == TypeKind.ARRAY ? findArrayCast(source, target) : null;
-      default -> { Implementation cast = TemporalCasts.findCast(source.kind(), target.kind()); yield cast == null ? null : InfinityKernel.wrapImplementation("a cast", cast); }
+      default -> {
+        Implementation cast = TemporalCasts.findCast(source.kind(), target.kind());
+        yield cast == null ? null : InfinityKernel.wrapImplementation("a cast", cast);
+      }
     };
   }
 

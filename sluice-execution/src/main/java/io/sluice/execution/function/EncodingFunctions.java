@@ -24,7 +24,8 @@ final class EncodingFunctions {
 
   private EncodingFunctions() {}
 
-  static void registerFunctions(Registry registry) { registry.addRowFunction("get_byte(bytea, int4) int4", EncodingFunctions::getByte);
+  static void registerFunctions(Registry registry) {
+    registry.addRowFunction("get_byte(bytea, int4) int4", EncodingFunctions::getByte);
     registry.addRowFunction(
         "ascii(text) int4",
         row -> row.returnLong(row.getLength(0) == 0 ? 0 : row.getText(0).codePointAt(0)));
@@ -203,7 +204,13 @@ final class EncodingFunctions {
         SqlState.INVALID_PARAMETER_VALUE, "unrecognized encoding: \"" + row.getText(1) + "\"");
   }
 
-private static void getByte(Row row) { int index = row.getInt(1);
- if (index < 0 || index >= row.getLength(0)) { throw new QueryException(SqlState.ARRAY_SUBSCRIPT_ERROR, "index %d out of valid range, 0..%d".formatted(index, row.getLength(0) - 1)); }
- row.returnLong(row.getData(0)[row.getStart(0) + index] & 0xFF); }
+  private static void getByte(Row row) {
+    int index = row.getInt(1);
+    if (index < 0 || index >= row.getLength(0)) {
+      throw new QueryException(
+          SqlState.ARRAY_SUBSCRIPT_ERROR,
+          "index %d out of valid range, 0..%d".formatted(index, row.getLength(0) - 1));
+    }
+    row.returnLong(row.getData(0)[row.getStart(0) + index] & 0xFF);
+  }
 }

@@ -40,7 +40,9 @@ public final class FunctionCatalog {
     ArrayFunctions.registerFunctions(REGISTRY);
     QuantifiedComparisons.registerFunctions(REGISTRY);
     JsonExtraction.registerFunctions(REGISTRY);
-    JsonFunctions.registerFunctions(REGISTRY); JsonEditing.registerFunctions(REGISTRY); SizeFormatting.registerFunctions(REGISTRY);
+    JsonFunctions.registerFunctions(REGISTRY);
+    JsonEditing.registerFunctions(REGISTRY);
+    SizeFormatting.registerFunctions(REGISTRY);
     JsonConstruction.registerFunctions(REGISTRY);
   }
 
@@ -89,7 +91,11 @@ public final class FunctionCatalog {
     }
     Overload.Match match = findBestMatch(call.name(), types);
     Overload overload = match.overload();
- return new Binding(getRequiredTypes(call.name(), types, match), overload.computesWithDates() ? InfinityKernel.wrapImplementation(call.name(), overload.implementation()) : overload.implementation());
+    return new Binding(
+        getRequiredTypes(call.name(), types, match),
+        overload.computesWithDates()
+            ? InfinityKernel.wrapImplementation(call.name(), overload.implementation())
+            : overload.implementation());
   }
 
   private static List<DataType> getRequiredTypes(
@@ -141,8 +147,11 @@ public final class FunctionCatalog {
   }
 
   private static QueryException createUndefinedError(String name, List<DataType> arguments) {
-    if (!hasFunction(name) && MissingFeatures.isFunction(name)) { return QueryException.createUnsupported((isOperator(name) ? "operator " : "function ") + name); }
-List<String> typeNames =
+    if (!hasFunction(name) && MissingFeatures.isFunction(name)) {
+      return QueryException.createUnsupported(
+          (isOperator(name) ? "operator " : "function ") + name);
+    }
+    List<String> typeNames =
         arguments.stream()
             .map(type -> type.kind() == TypeKind.DECIMAL ? "numeric" : type.toString())
             .toList();

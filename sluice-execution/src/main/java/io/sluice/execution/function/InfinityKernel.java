@@ -1,12 +1,13 @@
 package io.sluice.execution.function;
 
-import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.time.Dates;
 import io.sluice.runtime.error.QueryException;
 import java.util.Arrays;
-import io.sluice.columnar.time.Dates;
-import io.sluice.columnar.FlatVector;
+
 /**
  * Keeps infinite dates and timestamps from a kernel that computes with finite ones. A date or
  * timestamp result is then the same infinity, and any other result is error 0A000.
@@ -15,11 +16,16 @@ final class InfinityKernel implements Kernel {
   private final String name;
   private final Kernel finiteKernel;
 
-  private InfinityKernel(String name, Kernel finiteKernel) { this.name = name; this.finiteKernel = finiteKernel; }
+  private InfinityKernel(String name, Kernel finiteKernel) {
+    this.name = name;
+    this.finiteKernel = finiteKernel;
+  }
 
   static Implementation wrapImplementation(String name, Implementation implementation) {
     return implementation instanceof Implementation.Scalar scalar
-      ? new Implementation.Scalar(() -> new InfinityKernel(name, scalar.kernelFactory().get()), scalar.strict(), false) : implementation;
+        ? new Implementation.Scalar(
+            () -> new InfinityKernel(name, scalar.kernelFactory().get()), scalar.strict(), false)
+        : implementation;
   }
 
   @Override
@@ -37,9 +43,12 @@ final class InfinityKernel implements Kernel {
 
   private static boolean mayHaveInfinity(Invocation call, int index) {
     DataType type = call.getType(index);
-    if (!type.isDateOrTimestamp()) { return false; }
+    if (!type.isDateOrTimestamp()) {
+      return false;
+    }
     Bounds bounds = call.getBounds(index);
-    return Dates.getInfinitySign(type.kind(), bounds.lower()) != 0 || Dates.getInfinitySign(type.kind(), bounds.upper()) != 0;
+    return Dates.getInfinitySign(type.kind(), bounds.lower()) != 0
+        || Dates.getInfinitySign(type.kind(), bounds.upper()) != 0;
   }
 
   /** Replaces an argument with a finite copy, and marks its infinite rows in {@code signs}. */
@@ -50,7 +59,10 @@ final class InfinityKernel implements Kernel {
     for (int row = 0; row < signs.length; row++) {
       int position = row & call.getRowMask(index);
       int sign = Dates.getInfinitySign(kind, source.getLong(position));
-      if (sign != 0) { finite.getValues()[position] = 0; signs[row] = (byte) sign; }
+      if (sign != 0) {
+        finite.getValues()[position] = 0;
+        signs[row] = (byte) sign;
+      }
     }
     call.setArgument(index, finite);
   }
@@ -59,7 +71,10 @@ final class InfinityKernel implements Kernel {
     FlatVector restored = type.isDateOrTimestamp() ? copyRows((Int64Vector) result) : result;
     for (int row = 0; row < signs.length; row++) {
       if (signs[row] != 0 && !result.isNull(row)) {
-        if (!type.isDateOrTimestamp()) { throw QueryException.createUnsupported("%s of an infinite date or timestamp with result type %s".formatted(name, type)); }
+        if (!type.isDateOrTimestamp()) {
+          throw QueryException.createUnsupported(
+              "%s of an infinite date or timestamp with result type %s".formatted(name, type));
+        }
         ((Int64Vector) restored).getValues()[row] = Dates.createInfinity(type.kind(), signs[row]);
       }
     }

@@ -38,6 +38,7 @@ final class JsonFunctions {
           "%s_object_keys; %s_each.key; %s_each_text.key(%s) text".replace("%s", type),
           JsonFunctions::generateKeys);
     }
+    registry.addRowFunction("json.elements(json) text[]", JsonFunctions::collectElements);
     registry.addRowFunction(
         "@>(jsonb, jsonb) bool",
         row -> row.returnBoolean(containsDocument(getTree(row, 0), getTree(row, 1))));
@@ -159,6 +160,25 @@ final class JsonFunctions {
                 scanner.getValueEnd(),
                 type,
                 (BytesVector) target));
+  }
+
+  /** Converts a list within a struct to an array of text or json; JSON's null is NULL. */
+  private static void collectElements(Row row) {
+    if (row.getData(0)[row.getStart(0)] == 'n') {
+      row.returnNull();
+      return;
+    }
+    BytesVector elements = (BytesVector) row.startElements();
+    for (JsonScanner scanner = openContainer(row, '['); scanner.advanceItem(); ) {
+      boolean isNull = row.getData(0)[scanner.getValueStart()] == 'n';
+      JsonExtraction.appendValue(
+          row.getData(0),
+          scanner.getValueStart(),
+          scanner.getValueEnd(),
+          isNull ? DataType.TEXT : row.getCall().getResultType().getElementType(),
+          elements);
+    }
+    row.returnArray(elements);
   }
 
   private static SetFunction.Generator generateKeys(Row row) {

@@ -72,9 +72,14 @@ record Overload(
   }
 
   /** Returns whether the function is specific to dates or timestamps, other than a test of them. */
- boolean computesWithDates() { return !DataType.BOOLEAN.equals(result.type()) && parameters.stream().anyMatch(parameter -> parameter.type() != null && parameter.type().isDateOrTimestamp()); }
+  boolean computesWithDates() {
+    return !DataType.BOOLEAN.equals(result.type())
+        && parameters.stream()
+            .anyMatch(
+                parameter -> parameter.type() != null && parameter.type().isDateOrTimestamp());
+  }
 
-private TypePattern getParameter(int index) {
+  private TypePattern getParameter(int index) {
     return parameters.get(Math.min(index, parameters.size() - 1));
   }
 

@@ -1,13 +1,13 @@
 package io.sluice.execution.function;
 
-import io.sluice.runtime.error.QueryException;
-import io.sluice.runtime.error.SqlState;
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.text.TextBuffer;
 import io.sluice.columnar.text.Utf8;
 import io.sluice.execution.regex.Regex;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import java.util.function.Function;
 
 /**
@@ -36,10 +36,17 @@ final class RegexFunctions {
         "regexp_like(text, text, text?) bool",
         row -> row.returnBoolean(matchText(row, getRegex(row, 2))));
     registry.addRowFunction("substring(text, text) text", RegexFunctions::findSubstring);
- registry.addRowFunction("regexp_substr(text, text, int4?, int4?, text?, int4?) text", RegexFunctions::findOccurrenceText);
- registry.addRowFunction("regexp_instr(text, text, int4?, int4?, int4?, text?, int4?) int4", RegexFunctions::findPosition);
- registry.addRowFunction("regexp_count(text, text, int4?, text?) int4", RegexFunctions::countMatches);
- registry.addRowFunction("regexp_replace(text, text, text, int4, int4?, text?) text", RegexFunctions::replaceOccurrences);
+    registry.addRowFunction(
+        "regexp_substr(text, text, int4?, int4?, text?, int4?) text",
+        RegexFunctions::findOccurrenceText);
+    registry.addRowFunction(
+        "regexp_instr(text, text, int4?, int4?, int4?, text?, int4?) int4",
+        RegexFunctions::findPosition);
+    registry.addRowFunction(
+        "regexp_count(text, text, int4?, text?) int4", RegexFunctions::countMatches);
+    registry.addRowFunction(
+        "regexp_replace(text, text, text, int4, int4?, text?) text",
+        RegexFunctions::replaceOccurrences);
     registry.addRowFunction("regexp_match(text, text, text?) text[]", RegexFunctions::findGroups);
     registry.addSetFunction(
         "regexp_matches(text, text, text?) text[]", RegexFunctions::generateMatches);
@@ -70,7 +77,11 @@ final class RegexFunctions {
   }
 
   private static Regex getRegex(Row row, int flagsIndex) {
-    return row.getPrepared(1, flagsIndex, Regex.class, current -> compileRegex(current, current.getText(1), current.getText(flagsIndex, "")));
+    return row.getPrepared(
+        1,
+        flagsIndex,
+        Regex.class,
+        current -> compileRegex(current, current.getText(1), current.getText(flagsIndex, "")));
   }
 
   private static boolean findFirstMatch(Row row, Regex regex) {
@@ -78,47 +89,85 @@ final class RegexFunctions {
   }
 
   private static void findSubstring(Row row) {
- Regex regex = getRegex(row, 2);
- if (findFirstMatch(row, regex)) { appendGroup(row, regex, Math.min(regex.getGroupCount(), 1), (BytesVector) row.getResult()); } else { row.returnNull(); } }
+    Regex regex = getRegex(row, 2);
+    if (findFirstMatch(row, regex)) {
+      appendGroup(row, regex, Math.min(regex.getGroupCount(), 1), (BytesVector) row.getResult());
+    } else {
+      row.returnNull();
+    }
+  }
 
- /** Finds match number {@code ordinal} from the one-based character in the optional argument {@code startIndex}. */
- private static boolean findOccurrence(Row row, Regex regex, int startIndex, int ordinal) {
-  int skippedCount = readOption(row, startIndex, "start", 1, 1) - 1;
-  int from = Utf8.skipCharacters(row.getData(0), row.getStart(0), row.getEnd(0), skippedCount);
-  boolean found = Utf8.countCharacters(row.getData(0), row.getStart(0), from) == skippedCount && regex.findFrom(row.getData(0), row.getStart(0), row.getEnd(0), from);
-  for (int count = 1; found && count < ordinal; count++) { found = regex.findNext(); }
-  return found;
- }
+  /**
+   * Finds match number {@code ordinal} from the one-based character in the optional argument {@code
+   * startIndex}.
+   */
+  private static boolean findOccurrence(Row row, Regex regex, int startIndex, int ordinal) {
+    int skippedCount = readOption(row, startIndex, "start", 1, 1) - 1;
+    int from = Utf8.skipCharacters(row.getData(0), row.getStart(0), row.getEnd(0), skippedCount);
+    boolean found =
+        Utf8.countCharacters(row.getData(0), row.getStart(0), from) == skippedCount
+            && regex.findFrom(row.getData(0), row.getStart(0), row.getEnd(0), from);
+    for (int count = 1; found && count < ordinal; count++) {
+      found = regex.findNext();
+    }
+    return found;
+  }
 
- private static int readOption(Row row, int index, String name, int minimum, int defaultValue) {
-  int value = row.getInt(index, defaultValue);
-  if (value < minimum) { throw new QueryException(SqlState.INVALID_PARAMETER_VALUE, "invalid value for parameter \"%s\": %d".formatted(name, value)); }
-  return value;
- }
+  private static int readOption(Row row, int index, String name, int minimum, int defaultValue) {
+    int value = row.getInt(index, defaultValue);
+    if (value < minimum) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "invalid value for parameter \"%s\": %d".formatted(name, value));
+    }
+    return value;
+  }
 
- /** Returns the group that an optional argument selects, or -1 if the match does not have it. */
- private static int findGroup(Row row, Regex regex, int index) {
-  int group = readOption(row, index, "subexpr", 0, 0);
-  group = group == 1 && regex.getGroupCount() == 0 ? 0 : group;
-  return findOccurrence(row, regex, 2, readOption(row, 3, "n", 1, 1)) && group <= regex.getGroupCount() && regex.getStart(group) >= 0 ? group : -1;
- }
+  /** Returns the group that an optional argument selects, or -1 if the match does not have it. */
+  private static int findGroup(Row row, Regex regex, int index) {
+    int group = readOption(row, index, "subexpr", 0, 0);
+    group = group == 1 && regex.getGroupCount() == 0 ? 0 : group;
+    return findOccurrence(row, regex, 2, readOption(row, 3, "n", 1, 1))
+            && group <= regex.getGroupCount()
+            && regex.getStart(group) >= 0
+        ? group
+        : -1;
+  }
 
- private static void findOccurrenceText(Row row) {
-  Regex regex = getRegex(row, 4);
-  int group = findGroup(row, regex, 5);
-  if (group < 0) { row.returnNull(); } else { appendGroup(row, regex, group, (BytesVector) row.getResult()); }
- }
+  private static void findOccurrenceText(Row row) {
+    Regex regex = getRegex(row, 4);
+    int group = findGroup(row, regex, 5);
+    if (group < 0) {
+      row.returnNull();
+    } else {
+      appendGroup(row, regex, group, (BytesVector) row.getResult());
+    }
+  }
 
- private static void findPosition(Row row) {
-  Regex regex = getRegex(row, 5);
-  int group = findGroup(row, regex, 6);
-  boolean findsEnd = readOption(row, 4, "endoption", 0, 0) > 0;
-  row.returnLong(group < 0 ? 0 : 1L + Utf8.countCharacters(row.getData(0), row.getStart(0), findsEnd ? regex.getEnd(group) : regex.getStart(group)));
- }
+  private static void findPosition(Row row) {
+    Regex regex = getRegex(row, 5);
+    int group = findGroup(row, regex, 6);
+    boolean findsEnd = readOption(row, 4, "endoption", 0, 0) > 0;
+    row.returnLong(
+        group < 0
+            ? 0
+            : 1L
+                + Utf8.countCharacters(
+                    row.getData(0),
+                    row.getStart(0),
+                    findsEnd ? regex.getEnd(group) : regex.getStart(group)));
+  }
 
- private static void countMatches(Row row) { Regex regex = getRegex(row, 3); int count = 0; for (boolean found = findOccurrence(row, regex, 2, 1); found; found = regex.findNext()) { count++; } row.returnLong(count); }
+  private static void countMatches(Row row) {
+    Regex regex = getRegex(row, 3);
+    int count = 0;
+    for (boolean found = findOccurrence(row, regex, 2, 1); found; found = regex.findNext()) {
+      count++;
+    }
+    row.returnLong(count);
+  }
 
- private static void findGroups(Row row) {
+  private static void findGroups(Row row) {
     Regex regex = getRegex(row, 2);
     if (findFirstMatch(row, regex)) {
       row.returnArray(listGroups(row, regex));
@@ -162,15 +211,24 @@ final class RegexFunctions {
     };
   }
 
-  private static void replaceMatches(Row row) { Regex regex = getRegex(row, 3); replaceFromMatch(row, regex, findFirstMatch(row, regex), regex.isGlobal()); }
+  private static void replaceMatches(Row row) {
+    Regex regex = getRegex(row, 3);
+    replaceFromMatch(row, regex, findFirstMatch(row, regex), regex.isGlobal());
+  }
 
- /** Replaces the match that argument 4 numbers, or all of them if it is 0. */
- private static void replaceOccurrences(Row row) { Regex regex = getRegex(row, 5); int ordinal = readOption(row, 4, "n", 0, 1); replaceFromMatch(row, regex, findOccurrence(row, regex, 3, ordinal), ordinal == 0); }
+  /** Replaces the match that argument 4 numbers, or all of them if it is 0. */
+  private static void replaceOccurrences(Row row) {
+    Regex regex = getRegex(row, 5);
+    int ordinal = readOption(row, 4, "n", 0, 1);
+    replaceFromMatch(row, regex, findOccurrence(row, regex, 3, ordinal), ordinal == 0);
+  }
 
- private static void replaceFromMatch(Row row, Regex regex, boolean hasMatch, boolean replacesAll) {
+  private static void replaceFromMatch(
+      Row row, Regex regex, boolean hasMatch, boolean replacesAll) {
     TextBuffer buffer = row.startBuffer();
     int copiedEnd = row.getStart(0);
-    for (boolean found = hasMatch; found; found = replacesAll && regex.findNext()) { buffer.appendBytes(row.getData(0), copiedEnd, regex.getStart(0) - copiedEnd);
+    for (boolean found = hasMatch; found; found = replacesAll && regex.findNext()) {
+      buffer.appendBytes(row.getData(0), copiedEnd, regex.getStart(0) - copiedEnd);
       appendReplacement(row, regex, buffer);
       copiedEnd = regex.getEnd(0);
     }

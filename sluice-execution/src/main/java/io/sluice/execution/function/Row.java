@@ -210,7 +210,7 @@ public final class Row {
   /**
    * Returns what {@code compiler} derives from the arguments from {@code firstIndex} to {@code
    * lastIndex}, such as a pattern. Those that the call omits or that are not byte strings are
- * ignored. The result is kept for as long as their values repeat.
+   * ignored. The result is kept for as long as their values repeat.
    */
   <T> T getPrepared(int firstIndex, int lastIndex, Class<T> type, Function<Row, T> compiler) {
     if (preparedValues[firstIndex] != null && areScalarsFrom(firstIndex)) {

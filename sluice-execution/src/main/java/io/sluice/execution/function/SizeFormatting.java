@@ -3,6 +3,7 @@ package io.sluice.execution.function;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
+
 /** {@code pg_size_pretty}, with which dashboards print byte counts. */
 final class SizeFormatting {
   private static final List<String> UNITS = List.of("bytes", "kB", "MB", "GB", "TB", "PB");
@@ -13,7 +14,9 @@ final class SizeFormatting {
 
   private SizeFormatting() {}
 
-  static void registerFunctions(Registry registry) { registry.addRowFunction("pg_size_pretty(numeric) text", SizeFormatting::formatSize); }
+  static void registerFunctions(Registry registry) {
+    registry.addRowFunction("pg_size_pretty(numeric) text", SizeFormatting::formatSize);
+  }
 
   private static void formatSize(Row row) {
     BigDecimal size = row.getDecimal(0);

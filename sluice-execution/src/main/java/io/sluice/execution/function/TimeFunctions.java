@@ -75,10 +75,16 @@ final class TimeFunctions {
           row.returnLong(zone.convertToInstant(createTimestamp(row)));
         });
     registry.addRowFunction("isfinite(interval) bool", row -> row.returnBoolean(true));
- registry.addRowFunction("isfinite(timestamptz) bool", row -> row.returnBoolean(Dates.getInfinitySign(TypeKind.TIMESTAMPTZ, row.getLong(0)) == 0));
- registry.addRowFunction("date_add(timestamptz, interval, text?) timestamptz", row -> shiftInZone(row, 1));
- registry.addRowFunction("date_subtract(timestamptz, interval, text?) timestamptz", row -> shiftInZone(row, -1));
- registry.addSetFunction("generate_series(timestamptz, timestamptz, interval, text) timestamptz", TimeFunctions::generateTimestamps);
+    registry.addRowFunction(
+        "isfinite(timestamptz) bool",
+        row -> row.returnBoolean(Dates.getInfinitySign(TypeKind.TIMESTAMPTZ, row.getLong(0)) == 0));
+    registry.addRowFunction(
+        "date_add(timestamptz, interval, text?) timestamptz", row -> shiftInZone(row, 1));
+    registry.addRowFunction(
+        "date_subtract(timestamptz, interval, text?) timestamptz", row -> shiftInZone(row, -1));
+    registry.addSetFunction(
+        "generate_series(timestamptz, timestamptz, interval, text) timestamptz",
+        TimeFunctions::generateTimestamps);
   }
 
   /** Returns the zone that a text or interval argument identifies. */
@@ -205,11 +211,17 @@ final class TimeFunctions {
   }
 
   private static void shiftInZone(Row row, long sign) {
- long high = row.getHighWord(1);
- row.returnLong(addInterval(row.getLong(0), sign * Intervals.getMonths(high), sign * Intervals.getDays(high), sign * row.getLowWord(1), row.getArgumentCount() > 2 ? getZone(row, 2) : findVariableZone(row.getCall())));
- }
+    long high = row.getHighWord(1);
+    row.returnLong(
+        addInterval(
+            row.getLong(0),
+            sign * Intervals.getMonths(high),
+            sign * Intervals.getDays(high),
+            sign * row.getLowWord(1),
+            row.getArgumentCount() > 2 ? getZone(row, 2) : findVariableZone(row.getCall())));
+  }
 
-private static void shiftTime(Row row, long time, long micros) {
+  private static void shiftTime(Row row, long time, long micros) {
     row.returnLong(Dates.getTimeOfDay(time + micros % Dates.MICROS_PER_DAY));
   }
 
@@ -272,7 +284,8 @@ private static void shiftTime(Row row, long time, long micros) {
     long high = row.getHighWord(2);
     long micros = row.getLowWord(2);
     int direction = Integer.signum(ValueOrder.compareInt128(DataType.INTERVAL, high, micros, 0, 0));
-    ZoneConverter zone = row.getArgumentCount() > 3 ? getZone(row, 3) : findVariableZone(row.getCall());
+    ZoneConverter zone =
+        row.getArgumentCount() > 3 ? getZone(row, 3) : findVariableZone(row.getCall());
     return SeriesFunctions.createSeries(
         row.getLong(0),
         row.getLong(1),

@@ -81,12 +81,19 @@ public final class Regex {
   }
 
   /** Like {@link #matches}, and makes the bounds of the first match available. */
-  public boolean findFirst(byte[] data, int start, int end) { return findFrom(data, start, end, start); }
+  public boolean findFirst(byte[] data, int start, int end) {
+    return findFrom(data, start, end, start);
+  }
 
   /** Like {@link #findFirst}, for matches that start at or after the offset {@code from}. */
- public boolean findFrom(byte[] data, int start, int end, int from) { this.data = data; this.start = start; this.end = end; return dfa.matches(data, start, end) && backtracker.findMatch(data, start, end, from); }
+  public boolean findFrom(byte[] data, int start, int end, int from) {
+    this.data = data;
+    this.start = start;
+    this.end = end;
+    return dfa.matches(data, start, end) && backtracker.findMatch(data, start, end, from);
+  }
 
-/** After a match, finds the next one that does not overlap it. */
+  /** After a match, finds the next one that does not overlap it. */
   public boolean findNext() {
     int from = getEnd(0);
     if (from == getStart(0)) {

@@ -1,6 +1,5 @@
 package io.sluice.execution.result;
 
-import io.sluice.columnar.time.Dates;
 import static io.sluice.execution.result.BigEndian.appendInt;
 import static io.sluice.execution.result.BigEndian.appendLong;
 import static io.sluice.execution.result.BigEndian.appendShort;
@@ -15,6 +14,7 @@ import io.sluice.columnar.Intervals;
 import io.sluice.columnar.PostgresType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.text.TextBuffer;
+import io.sluice.columnar.time.Dates;
 import io.sluice.runtime.error.QueryException;
 
 /** Writes values in PostgreSQL's binary format. */
@@ -60,8 +60,22 @@ public final class BinaryFormatter {
       case SMALLINT -> appendShort(target, (int) value);
       case INTEGER -> appendInt(target, (int) value);
       case REAL -> appendInt(target, Float.floatToIntBits((float) Double.longBitsToDouble(value)));
-      case DATE -> appendInt(target, switch (Dates.getInfinitySign(TypeKind.DATE, value)) { case 0 -> (int) (value - EPOCH_OFFSET_DAYS); case 1 -> Integer.MAX_VALUE; default -> Integer.MIN_VALUE; });
- case TIMESTAMP, TIMESTAMPTZ -> appendLong(target, switch (Dates.getInfinitySign(TypeKind.TIMESTAMP, value)) { case 0 -> value - EPOCH_OFFSET_MICROS; case 1 -> Long.MAX_VALUE; default -> Long.MIN_VALUE; });
+      case DATE ->
+          appendInt(
+              target,
+              switch (Dates.getInfinitySign(TypeKind.DATE, value)) {
+                case 0 -> (int) (value - EPOCH_OFFSET_DAYS);
+                case 1 -> Integer.MAX_VALUE;
+                default -> Integer.MIN_VALUE;
+              });
+      case TIMESTAMP, TIMESTAMPTZ ->
+          appendLong(
+              target,
+              switch (Dates.getInfinitySign(TypeKind.TIMESTAMP, value)) {
+                case 0 -> value - EPOCH_OFFSET_MICROS;
+                case 1 -> Long.MAX_VALUE;
+                default -> Long.MIN_VALUE;
+              });
       default -> appendLong(target, value);
     }
   }

@@ -1,6 +1,5 @@
 package io.sluice.server.postgres;
 
-import io.sluice.columnar.time.Dates;
 import static io.sluice.execution.result.BinaryFormatter.EPOCH_OFFSET_DAYS;
 import static io.sluice.execution.result.BinaryFormatter.EPOCH_OFFSET_MICROS;
 import static io.sluice.execution.result.BinaryFormatter.JSONB_VERSION;
@@ -12,6 +11,7 @@ import io.sluice.columnar.Intervals;
 import io.sluice.columnar.PostgresType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
+import io.sluice.columnar.time.Dates;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.server.session.ParameterValue;
@@ -25,8 +25,6 @@ import java.util.List;
 final class BinaryParameters {
   private static final int MAX_NUMERIC_GROUP_COUNT = 64;
   private static final int MAX_NUMERIC_SCALE = 1000;
-
-  
 
   private BinaryParameters() {}
 
@@ -78,12 +76,30 @@ final class BinaryParameters {
                   : bytes.readLong());
       case REAL -> Value.fromDouble(Float.intBitsToFloat(bytes.readInt()));
       case DOUBLE -> Value.fromDouble(Double.longBitsToDouble(bytes.readLong()));
-      case DATE -> { int day = bytes.readInt();
- yield Value.fromLong(day == Integer.MAX_VALUE || day == Integer.MIN_VALUE ? Dates.createInfinity(type.kind(), Integer.signum(day)) : checkRange(type, day, Dates.MIN_DAY - EPOCH_OFFSET_DAYS, Dates.MAX_DAY - EPOCH_OFFSET_DAYS) + EPOCH_OFFSET_DAYS); }
+      case DATE -> {
+        int day = bytes.readInt();
+        yield Value.fromLong(
+            day == Integer.MAX_VALUE || day == Integer.MIN_VALUE
+                ? Dates.createInfinity(type.kind(), Integer.signum(day))
+                : checkRange(
+                        type,
+                        day,
+                        Dates.MIN_DAY - EPOCH_OFFSET_DAYS,
+                        Dates.MAX_DAY - EPOCH_OFFSET_DAYS)
+                    + EPOCH_OFFSET_DAYS);
+      }
       case TIME -> Value.fromLong(checkRange(type, bytes.readLong(), 0, Intervals.MICROS_PER_DAY));
       case TIMESTAMP, TIMESTAMPTZ -> {
         long micros = bytes.readLong();
- yield Value.fromLong(micros == Long.MAX_VALUE || micros == Long.MIN_VALUE ? Dates.createInfinity(type.kind(), Long.signum(micros)) : checkRange(type, micros, Dates.MIN_TIMESTAMP - EPOCH_OFFSET_MICROS, Dates.MAX_TIMESTAMP - EPOCH_OFFSET_MICROS) + EPOCH_OFFSET_MICROS);
+        yield Value.fromLong(
+            micros == Long.MAX_VALUE || micros == Long.MIN_VALUE
+                ? Dates.createInfinity(type.kind(), Long.signum(micros))
+                : checkRange(
+                        type,
+                        micros,
+                        Dates.MIN_TIMESTAMP - EPOCH_OFFSET_MICROS,
+                        Dates.MAX_TIMESTAMP - EPOCH_OFFSET_MICROS)
+                    + EPOCH_OFFSET_MICROS);
       }
       case INTERVAL -> {
         long micros = bytes.readLong();

@@ -14,8 +14,15 @@ public sealed interface TableNode {
   record DerivedTable(QueryNode query, boolean lateral, @Nullable Alias alias, int position)
       implements TableNode {}
 
-  /** {@code columnTypes} has the types of a column definition list, whose names {@code alias} has. */
- record TableFunction(ExpressionNode.FunctionCall call, boolean withOrdinality, List<TypeName> columnTypes, @Nullable Alias alias, int position)
+  /**
+   * {@code columnTypes} has the types of a column definition list, whose names {@code alias} has.
+   */
+  record TableFunction(
+      ExpressionNode.FunctionCall call,
+      boolean withOrdinality,
+      List<TypeName> columnTypes,
+      @Nullable Alias alias,
+      int position)
       implements TableNode {}
 
   /** A parenthesized join with an alias, which hides the names inside it. */

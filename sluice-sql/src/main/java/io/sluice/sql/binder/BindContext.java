@@ -24,6 +24,7 @@ final class BindContext {
   private final VisibleCatalog catalog;
   private final ParameterTable parameters;
   private final TypeResolver types;
+  private final NestedValues nestedValues;
   private final ColumnAllocator allocator = new ColumnAllocator();
   private final Set<Integer> volatileWithPositions = new HashSet<>();
   private int volatileCallCount;
@@ -34,6 +35,7 @@ final class BindContext {
     this.catalog = catalog;
     this.parameters = parameters;
     this.types = new TypeResolver(parameters);
+    this.nestedValues = new NestedValues(types);
   }
 
   VisibleCatalog getCatalog() {
@@ -48,6 +50,10 @@ final class BindContext {
     return types;
   }
 
+  NestedValues getNestedValues() {
+    return nestedValues;
+  }
+
   ColumnAllocator getAllocator() {
     return allocator;
   }
@@ -55,6 +61,13 @@ final class BindContext {
   ColumnReference allocateColumn(DataType type) {
     countExpression();
     return allocator.allocateColumn(type);
+  }
+
+  /** Allocates a column for the values of {@code source}. */
+  ColumnReference allocateColumn(Expression source) {
+    ColumnReference column = allocateColumn(source.type());
+    nestedValues.copyType(source, column);
+    return column;
   }
 
   int getExpressionCount() {

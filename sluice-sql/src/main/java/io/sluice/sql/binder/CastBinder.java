@@ -1,6 +1,5 @@
 package io.sluice.sql.binder;
 
-import io.sluice.execution.function.MissingFeatures;
 import static io.sluice.sql.binder.BindErrors.createError;
 
 import io.sluice.columnar.ArrayCodec;
@@ -9,6 +8,7 @@ import io.sluice.columnar.PostgresType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.TextParser;
+import io.sluice.execution.function.MissingFeatures;
 import io.sluice.execution.function.TypeCoercion;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Constant;
@@ -42,8 +42,10 @@ final class CastBinder {
           .castObjectIdentifier(binder.bindTyped(cast.operand()), name.name());
     }
     PostgresType baseType = PostgresType.findByName(name.name());
-    if (baseType == null && MissingFeatures.isType(name.name())) { throw BindErrors.createUnsupported("type " + name.name(), name.position()); }
-if (baseType == null) {
+    if (baseType == null && MissingFeatures.isType(name.name())) {
+      throw BindErrors.createUnsupported("type " + name.name(), name.position());
+    }
+    if (baseType == null) {
       throw createError(
           SqlState.UNDEFINED_OBJECT, name.position(), "type \"%s\" does not exist", name.name());
     }
@@ -109,13 +111,14 @@ if (baseType == null) {
       return TypeCoercion.getUnconstrainedDecimal(source);
     }
     // A value that needs more digits than a decimal has is an overflow at run time.
- int precision = Math.min(modifiers.getFirst(), DataType.MAX_DECIMAL_PRECISION);
+    int precision = Math.min(modifiers.getFirst(), DataType.MAX_DECIMAL_PRECISION);
     int scale = modifiers.size() > 1 ? modifiers.getLast() : 0;
-    if (precision < 1  || scale > precision) {
+    if (precision < 1 || scale > precision) {
       throw createError(
           SqlState.INVALID_PARAMETER_VALUE,
           name.position(),
-          "numeric(%d,%d) needs a positive precision and a scale of at most the precision and %d", modifiers.getFirst(),
+          "numeric(%d,%d) needs a positive precision and a scale of at most the precision and %d",
+          modifiers.getFirst(),
           scale,
           DataType.MAX_DECIMAL_PRECISION);
     }
@@ -135,8 +138,15 @@ if (baseType == null) {
       case VARCHAR, BPCHAR, CHAR ->
           types.resolveCall("left", value, TypeResolver.createInteger(modifier));
       case TIMESTAMP, TIMESTAMPTZ -> roundTimestamp(types, value, modifier);
-      case TIME -> types.convertType(roundTimestamp(types, types.resolveCall("+", new Constant(Value.fromLong(0), DataType.DATE), value), modifier), DataType.TIME);
- case INTERVAL -> throw QueryException.createUnsupported("a precision for type " + name.name());
+      case TIME ->
+          types.convertType(
+              roundTimestamp(
+                  types,
+                  types.resolveCall("+", new Constant(Value.fromLong(0), DataType.DATE), value),
+                  modifier),
+              DataType.TIME);
+      case INTERVAL ->
+          throw QueryException.createUnsupported("a precision for type " + name.name());
       default ->
           throw createError(
               SqlState.SYNTAX_ERROR,

@@ -62,7 +62,7 @@ final class CatalogFunctions {
           findOid(types.requireType(first, DataType.TEXT, name), name.substring("to_".length()));
       case "pg_get_userbyid" ->
           context.getParameters().addParameter(SessionValue.USER, DataType.TEXT);
-      
+
       case "pg_partition_ancestors" -> Expressions.createNull(DataType.BIGINT);
       case "pg_encoding_to_char" -> TypeResolver.createText("UTF8");
       case "pg_table_is_visible" ->

@@ -1,10 +1,9 @@
 package io.sluice.sql.binder;
 
-import io.sluice.plan.Expressions;
 import io.sluice.columnar.DataType;
-import io.sluice.columnar.TypeKind;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class ColumnResolver {
   private record WholeRow(Scope.Table table, List<Scope.Field> fields, int position) {}
 
-private final ExpressionBinder binder;
+  private final ExpressionBinder binder;
   private final QueryBlock block;
 
   ColumnResolver(ExpressionBinder binder) {
@@ -43,9 +42,11 @@ private final ExpressionBinder binder;
 
   /** Binds {@code node}, as a JSON object if it is {@code table} or {@code table.*}. */
   Expression resolveJsonArgument(ExpressionNode node) {
- WholeRow row = findWholeRow(node);
- if (row == null) { return binder.bindExpression(node); }
- TypeResolver types = binder.getContext().getTypes();
+    WholeRow row = findWholeRow(node);
+    if (row == null) {
+      return binder.bindExpression(node);
+    }
+    TypeResolver types = binder.getContext().getTypes();
     List<Expression> pieces = new ArrayList<>(List.of(TypeResolver.createText("{")));
     for (Scope.Field field : row.fields()) {
       Expression value =
@@ -57,29 +58,65 @@ private final ExpressionBinder binder;
       pieces.add(types.resolveCall(FunctionNames.COALESCE, value, TypeResolver.createText("null")));
     }
     pieces.add(TypeResolver.createText("}"));
-    return restrictToRow(row, types.convertType(types.resolveCall("concat", pieces), DataType.JSON)); }
+    return restrictToRow(
+        row, types.convertType(types.resolveCall("concat", pieces), DataType.JSON));
+  }
 
- /** Binds the argument of {@code count}; a whole row becomes a value that is NULL when the row is. */
- Expression resolveCountArgument(ExpressionNode node) { WholeRow row = findWholeRow(node); return row == null ? binder.bindExpression(node) : restrictToRow(row, Expressions.TRUE); }
+  /**
+   * Binds the argument of {@code count}; a whole row becomes a value that is NULL when the row is.
+   */
+  Expression resolveCountArgument(ExpressionNode node) {
+    WholeRow row = findWholeRow(node);
+    return row == null ? binder.bindExpression(node) : restrictToRow(row, Expressions.TRUE);
+  }
 
- /** Returns the columns of {@code node} if it is {@code table} or {@code table.*}, otherwise null. */
- @Nullable List<Expression> resolveRowColumns(ExpressionNode node) { WholeRow row = findWholeRow(node); return row == null ? null : row.fields().stream().map(field -> resolveColumn(field, node.position())).toList(); }
+  /**
+   * Returns the columns of {@code node} if it is {@code table} or {@code table.*}, otherwise null.
+   */
+  @Nullable List<Expression> resolveRowColumns(ExpressionNode node) {
+    WholeRow row = findWholeRow(node);
+    return row == null
+        ? null
+        : row.fields().stream().map(field -> resolveColumn(field, node.position())).toList();
+  }
 
- private @Nullable WholeRow findWholeRow(ExpressionNode node) {
-  String tableName = switch (node) { case Star star when star.qualifier().size() == 1 -> star.qualifier().getFirst();
-   case ColumnName(List<String> parts, _) when parts.size() == 1 && findColumn(null, parts.getFirst(), false) == null -> parts.getFirst(); default -> null; };
-  Scope scope = tableName == null ? null : findScope(tableName);
-  Scope.Table table = scope == null ? null : scope.tables().get(tableName);
-  return scope == null || table == null || table.kind() == Scope.RowKind.SCALAR ? null : new WholeRow(table, scope.listFields(tableName), node.position());
- }
+  private @Nullable WholeRow findWholeRow(ExpressionNode node) {
+    String tableName =
+        switch (node) {
+          case Star star when star.qualifier().size() == 1 -> star.qualifier().getFirst();
+          case ColumnName(List<String> parts, _)
+              when parts.size() == 1 && findColumn(null, parts.getFirst(), false) == null ->
+              parts.getFirst();
+          default -> null;
+        };
+    Scope scope = tableName == null ? null : findScope(tableName);
+    Scope.Table table = scope == null ? null : scope.tables().get(tableName);
+    return scope == null || table == null || table.kind() == Scope.RowKind.SCALAR
+        ? null
+        : new WholeRow(table, scope.listFields(tableName), node.position());
+  }
 
- /** Returns {@code value}, or NULL where an outer join has no match for {@code row}. */
- private Expression restrictToRow(WholeRow row, Expression value) {
-  if (row.table().kind() == Scope.RowKind.ROW) { return value; }
-  Scope.Field witness = row.fields().stream().filter(field -> field.column().equals(row.table().witness())).findFirst()
-    .orElseThrow(() -> QueryException.createUnsupported("a whole-row reference to the nullable side of this outer join").withPosition(row.position()));
-  return Expressions.createCall(FunctionNames.CASE, value.type(), Expressions.createPredicate(FunctionNames.IS_NOT_NULL, resolveColumn(witness, row.position())), value, Expressions.createNull(value.type()));
- }
+  /** Returns {@code value}, or NULL where an outer join has no match for {@code row}. */
+  private Expression restrictToRow(WholeRow row, Expression value) {
+    if (row.table().kind() == Scope.RowKind.ROW) {
+      return value;
+    }
+    Scope.Field witness =
+        row.fields().stream()
+            .filter(field -> field.column().equals(row.table().witness()))
+            .findFirst()
+            .orElseThrow(() ->
+                QueryException.createUnsupported(
+                        "a whole-row reference to the nullable side of this outer join")
+                    .withPosition(row.position()));
+    return Expressions.createCall(
+        FunctionNames.CASE,
+        value.type(),
+        Expressions.createPredicate(
+            FunctionNames.IS_NOT_NULL, resolveColumn(witness, row.position())),
+        value,
+        Expressions.createNull(value.type()));
+  }
 
   private Expression resolveField(FieldAccess access, boolean asText) {
     Expression struct =
@@ -109,7 +146,18 @@ private final ExpressionBinder binder;
         }
         return selectFields(column, parts.subList(columnIndex + 1, parts.size()), asText);
       }
-      if (tableName != null && findScope(tableName) != null) {
+      Scope tableScope = tableName == null ? null : findScope(tableName);
+      if (tableScope != null
+          && tableScope.listFields(tableName) instanceof List<Scope.Field> fields
+          && fields.size() == 1
+          && binder.getContext().getNestedValues().isObject(fields.getFirst().column())) {
+        // As in PostgreSQL, the fields of the structs that a function returns are its columns.
+        return selectFields(
+            resolveColumn(fields.getFirst(), name.position()),
+            parts.subList(columnIndex, parts.size()),
+            asText);
+      }
+      if (tableScope != null) {
         throw new QueryException(
             SqlState.UNDEFINED_COLUMN, "column " + String.join(".", parts) + " does not exist");
       }
@@ -122,7 +170,8 @@ private final ExpressionBinder binder;
       throw new QueryException(
           SqlState.UNDEFINED_COLUMN, "column \"" + parts.getFirst() + "\" does not exist");
     }
-    if (Objects.requireNonNull(scope.tables().get(parts.getFirst())).kind() != Scope.RowKind.SCALAR) {
+    if (Objects.requireNonNull(scope.tables().get(parts.getFirst())).kind()
+        != Scope.RowKind.SCALAR) {
       throw QueryException.createUnsupported("a whole-row reference");
     }
     return resolveColumn(scope.listFields(parts.getFirst()).getFirst(), name.position());
@@ -160,18 +209,11 @@ private final ExpressionBinder binder;
   private Expression selectFields(Expression struct, List<String> fieldNames, boolean asText) {
     Expression result = struct;
     for (int index = 0; index < fieldNames.size(); index++) {
-      if (result.type().kind() != TypeKind.JSON && result.type().kind() != TypeKind.JSONB) {
-        throw new QueryException(
-            SqlState.WRONG_OBJECT_TYPE,
-            "column notation .%s applied to type %s, which is not a composite type"
-                .formatted(fieldNames.get(index), result.type()));
-      }
-      String operator = asText && index == fieldNames.size() - 1 ? "->>" : "->";
       result =
           binder
               .getContext()
-              .getTypes()
-              .resolveCall(operator, result, TypeResolver.createText(fieldNames.get(index)));
+              .getNestedValues()
+              .selectField(result, fieldNames.get(index), asText && index == fieldNames.size() - 1);
     }
     return result;
   }

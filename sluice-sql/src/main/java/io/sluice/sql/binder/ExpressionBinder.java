@@ -177,9 +177,7 @@ final class ExpressionBinder {
       case Subquery subquery -> new SubqueryBinder(this).bindSubquery(subquery);
       case Case caseNode -> bindCase(caseNode);
       case ArrayConstructor array -> bindArray(array);
-      case Subscript subscript ->
-          types.resolveCall(
-              "subscript", bindExpression(subscript.operand()), bindExpression(subscript.index()));
+      case Subscript subscript -> bindSubscript(subscript);
       case Slice slice ->
           types.resolveCall(
               "slice",
@@ -193,6 +191,14 @@ final class ExpressionBinder {
       case Row _ -> throw QueryException.createUnsupported("a row value outside a comparison");
       case NamedArgument _ -> throw QueryException.createUnsupported("a named argument");
     };
+  }
+
+  private Expression bindSubscript(Subscript subscript) {
+    Expression operand = bindExpression(subscript.operand());
+    Expression index = bindExpression(subscript.index());
+    return context.getNestedValues().isObject(operand)
+        ? context.getNestedValues().selectEntry(operand, index, context.getParameters())
+        : types.resolveCall("subscript", operand, index);
   }
 
   private Expression bindLogical(Logical logical) {

@@ -70,8 +70,9 @@ final class FromBinder {
                     .bindQuery(derived.query()),
                 null,
                 derived.alias());
-        case TableNode.TableFunction function when !function.columnTypes().isEmpty() -> bindTable(RecordFunctions.expandCall(function));
-case TableNode.TableFunction function -> bindFunction(function);
+        case TableNode.TableFunction function when !function.columnTypes().isEmpty() ->
+            bindTable(RecordFunctions.expandCall(function));
+        case TableNode.TableFunction function -> bindFunction(function);
         case Join join ->
             bindRightSide(join.kind(), bindTable(join.left()), join.right()).bindJoin(join);
         case AliasedJoin aliased -> {
@@ -113,6 +114,11 @@ case TableNode.TableFunction function -> bindFunction(function);
     }
     List<ColumnReference> columns =
         table.columns().stream().map(column -> context.allocateColumn(column.type())).toList();
+    for (int index = 0; index < columns.size(); index++) {
+      context
+          .getNestedValues()
+          .declareType(columns.get(index), table.columns().get(index).nestedType());
+    }
     LogicalPlan plan =
         table.isVirtual()
             ? new LogicalPlan.VirtualScan(table.getQualifiedName(), table.columns(), columns)
@@ -165,7 +171,7 @@ case TableNode.TableFunction function -> bindFunction(function);
     List<String> names = new ArrayList<>();
     for (TableFunctions.OutputColumn output : TableFunctions.resolveColumns(binder, node)) {
       Call call = (Call) builder.prepareExpression(output.call());
-      calls.add(new Assignment<>(context.allocateColumn(call.type()), call));
+      calls.add(new Assignment<>(context.allocateColumn(call), call));
       names.add(
           output.name() != null
               ? output.name()
@@ -203,7 +209,7 @@ case TableNode.TableFunction function -> bindFunction(function);
     Set<ColumnReference> columns = new LinkedHashSet<>();
     for (ColumnReference column : relation.columns()) {
       if (!columns.add(column)) {
-        ColumnReference copy = context.allocateColumn(column.type());
+        ColumnReference copy = context.allocateColumn(column);
         builder.assignColumn(copy, column);
         columns.add(copy);
       }

@@ -223,8 +223,12 @@ final class FunctionBinder {
       }
       return List.of(types.resolveCall("array", texts));
     }
-    if (call.name().equals("count") && !call.modifiers().distinct()) { return listArguments(call).stream().map(new ColumnResolver(operandBinder)::resolveCountArgument).toList(); }
-return call.name().startsWith("json")
+    if (call.name().equals("count") && !call.modifiers().distinct()) {
+      return listArguments(call).stream()
+          .map(new ColumnResolver(operandBinder)::resolveCountArgument)
+          .toList();
+    }
+    return call.name().startsWith("json")
         ? bindJsonArguments(operandBinder, call)
         : operandBinder.bindAll(listArguments(call));
   }

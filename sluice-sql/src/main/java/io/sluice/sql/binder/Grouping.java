@@ -64,10 +64,7 @@ final class Grouping {
       for (Expression key : set) {
         keyColumns.computeIfAbsent(
             key,
-            _ ->
-                setIndex == null
-                    ? builder.projectExpression(key)
-                    : context.allocateColumn(key.type()));
+            _ -> setIndex == null ? builder.projectExpression(key) : context.allocateColumn(key));
       }
     }
   }

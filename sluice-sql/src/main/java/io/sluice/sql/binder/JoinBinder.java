@@ -1,6 +1,5 @@
 package io.sluice.sql.binder;
 
-import io.sluice.sql.optimizer.Predicates;
 import static io.sluice.sql.binder.BindErrors.createUnsupported;
 
 import io.sluice.plan.Expression;
@@ -15,6 +14,7 @@ import io.sluice.sql.ast.ExpressionNode;
 import io.sluice.sql.ast.TableNode.Join;
 import io.sluice.sql.ast.TableNode.JoinKind;
 import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.optimizer.Predicates;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -49,10 +49,14 @@ final class JoinBinder {
   }
 
   private FromItem joinOnCondition(ExpressionNode node) {
-    FromItem product = new FromItem(createJoin(left.plan(), right.plan(), Expressions.TRUE), left.scope().appendScope(right.scope()));
+    FromItem product =
+        new FromItem(
+            createJoin(left.plan(), right.plan(), Expressions.TRUE),
+            left.scope().appendScope(right.scope()));
     QueryBlock block = QueryBlock.createBlock(environment, product, Map.of());
     Expression condition = block.createBinder(Clause.JOIN).bindCondition(node, "JOIN/ON");
-    Scope scope = combineScopes(condition); PlanBuilder builder = block.builder();
+    Scope scope = combineScopes(condition);
+    PlanBuilder builder = block.builder();
     List<ColumnReference> subqueries =
         Expressions.collectColumns(condition).stream().filter(builder::isDeferred).toList();
     if (!subqueries.isEmpty() && kind == JoinKind.INNER) {
@@ -127,18 +131,26 @@ final class JoinBinder {
   }
 
   /** Returns the scope of the result of a join on {@code condition}. */
- private Scope combineScopes(Expression condition) {
-  JoinType type = JoinType.valueOf(kind.name());
-  return (type.keepsUnmatchedRightRows() ? markNullable(left, condition) : left.scope()).appendScope(type.keepsUnmatchedLeftRows() ? markNullable(right, condition) : right.scope());
- }
+  private Scope combineScopes(Expression condition) {
+    JoinType type = JoinType.valueOf(kind.name());
+    return (type.keepsUnmatchedRightRows() ? markNullable(left, condition) : left.scope())
+        .appendScope(
+            type.keepsUnmatchedLeftRows() ? markNullable(right, condition) : right.scope());
+  }
 
- /** A column that {@code condition} requires to have a value is NULL only without a match. */
- private Scope markNullable(FromItem side, Expression condition) {
-  List<ColumnReference> columns = side.plan().getOutputs();
-  ColumnReference witness = Expressions.collectColumns(condition).stream()
-   .filter(column -> kind != JoinKind.FULL && columns.contains(column) && Predicates.rejectsNulls(condition, Set.of(column))).findFirst().orElse(null);
-  return side.scope().withRowKind(Scope.RowKind.NULLABLE_ROW, witness);
- }
+  /** A column that {@code condition} requires to have a value is NULL only without a match. */
+  private Scope markNullable(FromItem side, Expression condition) {
+    List<ColumnReference> columns = side.plan().getOutputs();
+    ColumnReference witness =
+        Expressions.collectColumns(condition).stream()
+            .filter(column ->
+                kind != JoinKind.FULL
+                    && columns.contains(column)
+                    && Predicates.rejectsNulls(condition, Set.of(column)))
+            .findFirst()
+            .orElse(null);
+    return side.scope().withRowKind(Scope.RowKind.NULLABLE_ROW, witness);
+  }
 
   private LogicalPlan createJoin(
       LogicalPlan leftPlan, LogicalPlan rightPlan, Expression condition) {

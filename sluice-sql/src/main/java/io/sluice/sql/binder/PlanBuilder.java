@@ -128,7 +128,7 @@ final class PlanBuilder {
     if (existing != null && hasColumn(existing) && !Expressions.isVolatile(prepared)) {
       return existing;
     }
-    ColumnReference column = context.allocateColumn(prepared.type());
+    ColumnReference column = context.allocateColumn(prepared);
     assignColumn(column, prepared);
     projections.put(prepared, column);
     return column;

@@ -61,13 +61,15 @@ final class PredicateBinder {
           : compareRows(
               call.symbol(), bindFields(operands.getFirst()), bindFields(operands.getLast()));
     }
-    Expression rangeTest = new RangePredicates(binder).bindOperator(call); return rangeTest != null ? rangeTest : applyOperator(call.symbol(), binder.bindAll(operands));
+    Expression rangeTest = new RangePredicates(binder).bindOperator(call);
+    return rangeTest != null ? rangeTest : applyOperator(call.symbol(), binder.bindAll(operands));
   }
 
   Expression bindNullTest(NullTest test) {
     String name = test.negated() ? FunctionNames.IS_NOT_NULL : FunctionNames.IS_NULL;
     List<Expression> tests = new ArrayList<>();
-    List<Expression> columns = new ColumnResolver(binder).resolveRowColumns(test.operand()); for (Expression field : columns != null ? columns : bindFields(test.operand())) {
+    List<Expression> columns = new ColumnResolver(binder).resolveRowColumns(test.operand());
+    for (Expression field : columns != null ? columns : bindFields(test.operand())) {
       tests.add(Expressions.createPredicate(name, types.resolveUntyped(field)));
     }
     return Expressions.combineConjuncts(tests);
@@ -140,7 +142,9 @@ final class PredicateBinder {
   /** Binds the fields of a row, or any other expression as one field, for repeated use. */
   List<Expression> bindFields(ExpressionNode node) {
     List<Expression> fields = new ArrayList<>();
-    for (ExpressionNode field : Row.listFields(node)) { fields.add(binder.bindShared(field)); }
+    for (ExpressionNode field : Row.listFields(node)) {
+      fields.add(binder.bindShared(field));
+    }
     return fields;
   }
 

@@ -26,13 +26,14 @@ record Scope(List<Field> fields, Map<String, Table> tables) {
   }
 
   /**
- * A visible table.
- *
- * @param witness for a NULLABLE_ROW, a column that is NULL exactly when the row is, if one is known
- */
- record Table(RowKind kind, @Nullable ColumnReference witness) {}
+   * A visible table.
+   *
+   * @param witness for a NULLABLE_ROW, a column that is NULL exactly when the row is, if one is
+   *     known
+   */
+  record Table(RowKind kind, @Nullable ColumnReference witness) {}
 
-/**
+  /**
    * A visible column.
    *
    * @param tableName null for the merged column of a USING clause
@@ -47,7 +48,8 @@ record Scope(List<Field> fields, Map<String, Table> tables) {
     for (int index = 0; index < names.size(); index++) {
       fields.add(new Field(tableName, names.get(index), columns.get(index), false));
     }
-    return new Scope(fields, tableName == null ? Map.of() : Map.of(tableName, new Table(RowKind.ROW, null)));
+    return new Scope(
+        fields, tableName == null ? Map.of() : Map.of(tableName, new Table(RowKind.ROW, null)));
   }
 
   boolean containsTable(String tableName) {
@@ -55,7 +57,12 @@ record Scope(List<Field> fields, Map<String, Table> tables) {
   }
 
   /** Returns this scope with its tables of kind ROW changed to {@code kind}. */
-  Scope withRowKind(RowKind kind, @Nullable ColumnReference witness) { Map<String, Table> changed = new HashMap<>(tables); changed.replaceAll((_, current) -> current.kind == RowKind.ROW ? new Table(kind, witness) : current); return new Scope(fields, changed); }
+  Scope withRowKind(RowKind kind, @Nullable ColumnReference witness) {
+    Map<String, Table> changed = new HashMap<>(tables);
+    changed.replaceAll(
+        (_, current) -> current.kind == RowKind.ROW ? new Table(kind, witness) : current);
+    return new Scope(fields, changed);
+  }
 
   Scope appendScope(Scope other) {
     Map<String, Table> names = new HashMap<>(tables);

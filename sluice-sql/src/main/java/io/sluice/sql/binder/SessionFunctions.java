@@ -26,7 +26,11 @@ final class SessionFunctions {
   /** Returns the value of the call, or null if it is not one of these functions. */
   @Nullable Expression bindCall(String name, List<Expression> arguments) {
     return switch (name + "/" + arguments.size()) {
-      case "now/0", "current_timestamp/0", "transaction_timestamp/0", "statement_timestamp/0", "clock_timestamp/0" ->
+      case "now/0",
+          "current_timestamp/0",
+          "transaction_timestamp/0",
+          "statement_timestamp/0",
+          "clock_timestamp/0" ->
           bindNow(DataType.TIMESTAMPTZ);
       case "localtimestamp/0" -> bindNow(DataType.TIMESTAMP);
       case "current_date/0" -> bindNow(DataType.DATE);

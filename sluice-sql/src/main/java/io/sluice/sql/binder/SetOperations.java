@@ -43,9 +43,7 @@ final class SetOperations {
       inputs.add(builder.buildPlan());
     }
     List<ColumnReference> outputs =
-        inputColumns.getFirst().stream()
-            .map(column -> context.allocateColumn(column.type()))
-            .toList();
+        inputColumns.getFirst().stream().map(context::allocateColumn).toList();
     List<ColumnReference> columns = outputs.subList(0, columnTypes.size());
     PlanBuilder builder =
         new PlanBuilder(context, new LogicalPlan.Union(inputs, inputColumns, outputs));

@@ -27,7 +27,7 @@ final class SetReturningCalls {
     return columns.computeIfAbsent(
         call,
         _ -> {
-          ColumnReference column = context.allocateColumn(call.type());
+          ColumnReference column = context.allocateColumn(call);
           pendingCalls.put(column, call);
           return column;
         });

@@ -38,7 +38,12 @@ final class CastUnwrapper {
     TypeKind source = column.type().kind();
     TypeKind target = cast.type().kind();
     if (source == TypeKind.DATE && target == TypeKind.TIMESTAMP) {
-      return createRange(name, column, castTo(DataType.DATE, findEndOfDay(right)), castTo(DataType.DATE, right), plain);
+      return createRange(
+          name,
+          column,
+          castTo(DataType.DATE, findEndOfDay(right)),
+          castTo(DataType.DATE, right),
+          plain);
     }
     if (source == TypeKind.TIMESTAMP && target == TypeKind.DATE) {
       Expression start = castTo(DataType.TIMESTAMP, right);
@@ -52,17 +57,28 @@ final class CastUnwrapper {
     return plain;
   }
 
-  /** Rewrites a comparison with one value, which covers the column's values {@code first} to {@code last}. */
- private static Expression createRange(String name, Expression column, Expression first, Expression last, Expression original) {
-  return switch (name) {
-   case GREATER_OR_EQUAL, LESS -> createPredicate(name, column, first);
-   case LESS_OR_EQUAL, GREATER -> createPredicate(name, column, last);
-   case EQUAL -> combineConjuncts(List.of(createPredicate(GREATER_OR_EQUAL, column, first), createPredicate(LESS_OR_EQUAL, column, last)));
-   default -> original; };
- }
+  /**
+   * Rewrites a comparison with one value, which covers the column's values {@code first} to {@code
+   * last}.
+   */
+  private static Expression createRange(
+      String name, Expression column, Expression first, Expression last, Expression original) {
+    return switch (name) {
+      case GREATER_OR_EQUAL, LESS -> createPredicate(name, column, first);
+      case LESS_OR_EQUAL, GREATER -> createPredicate(name, column, last);
+      case EQUAL ->
+          combineConjuncts(
+              List.of(
+                  createPredicate(GREATER_OR_EQUAL, column, first),
+                  createPredicate(LESS_OR_EQUAL, column, last)));
+      default -> original;
+    };
+  }
 
- /** Returns the last microsecond of the 24 hours from {@code start}. */
- private static Expression findEndOfDay(Expression start) { return addMicros(start, Intervals.MICROS_PER_DAY - 1); }
+  /** Returns the last microsecond of the 24 hours from {@code start}. */
+  private static Expression findEndOfDay(Expression start) {
+    return addMicros(start, Intervals.MICROS_PER_DAY - 1);
+  }
 
   /**
    * Adds a bound in local time that {@code original} implies. Conversion between local time and

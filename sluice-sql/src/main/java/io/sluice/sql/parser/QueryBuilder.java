@@ -1,6 +1,5 @@
 package io.sluice.sql.parser;
 
-import io.sluice.execution.operator.QueryContext;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.ExpressionNode;
@@ -230,17 +229,28 @@ final class QueryBuilder {
           throw createUnsupported("TABLESAMPLE", named.TABLESAMPLE().getSymbol());
       case RowsFromContext _ -> throw createUnsupported("ROWS FROM", primary.getStart());
       case TableFunctionContext function when !function.columnDefinition().isEmpty() ->
-          new TableNode.TableFunction(buildCall(function), function.ORDINALITY() != null,
- function.columnDefinition().stream().map(column -> TypeBuilder.buildType(column.dataType())).toList(),
- new TableNode.Alias(function.identifier() == null ? buildCall(function).name() : function.identifier().getText(), function.columnDefinition().stream().map(column -> column.identifier().getText()).toList()), position);
+          new TableNode.TableFunction(
+              buildCall(function),
+              function.ORDINALITY() != null,
+              function.columnDefinition().stream()
+                  .map(column -> TypeBuilder.buildType(column.dataType()))
+                  .toList(),
+              new TableNode.Alias(
+                  function.identifier() == null
+                      ? buildCall(function).name()
+                      : function.identifier().getText(),
+                  function.columnDefinition().stream()
+                      .map(column -> column.identifier().getText())
+                      .toList()),
+              position);
       case NamedTableContext named ->
           new TableNode.NamedTable(Identifiers.listParts(named.qualifiedName()), alias, position);
       case DerivedTableContext derived ->
           new TableNode.DerivedTable(
               buildQuery(derived.query()), derived.LATERAL() != null, alias, position);
       case TableFunctionContext function ->
-          new TableNode.TableFunction(buildCall(function), function.ORDINALITY() != null, List.of(), alias,
-              position);
+          new TableNode.TableFunction(
+              buildCall(function), function.ORDINALITY() != null, List.of(), alias, position);
       default -> {
         TableNode table = buildTable(((NestedTableContext) primary).table());
         yield alias == null ? table : new TableNode.AliasedJoin(table, alias, position);
@@ -248,5 +258,10 @@ final class QueryBuilder {
     };
   }
 
-private ExpressionNode.FunctionCall buildCall(TableFunctionContext function) { return new ExpressionNode.FunctionCall(ExpressionBuilder.buildSystemName(function.qualifiedName()), expressions.buildList(function.expressionList()), findPosition(function)); }
+  private ExpressionNode.FunctionCall buildCall(TableFunctionContext function) {
+    return new ExpressionNode.FunctionCall(
+        ExpressionBuilder.buildSystemName(function.qualifiedName()),
+        expressions.buildList(function.expressionList()),
+        findPosition(function));
+  }
 }

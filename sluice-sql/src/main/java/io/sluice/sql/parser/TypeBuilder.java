@@ -19,12 +19,20 @@ final class TypeBuilder {
   private TypeBuilder() {}
 
   static TypeName buildType(DataTypeContext type) {
- if (type.baseType() == null) { throw createUnsupported("an interval type with fields", type.getStart()); }
- return buildBaseType(type.baseType(), isArray(type)); }
+    if (type.baseType() == null) {
+      throw createUnsupported("an interval type with fields", type.getStart());
+    }
+    return buildBaseType(type.baseType(), isArray(type));
+  }
 
- static ExpressionNode buildCast(ExpressionNode operand, DataTypeContext type, int position) {
- return type.baseType() == null && !isArray(type) && operand instanceof Literal literal && !literal.numeric() ? buildInterval(literal, type.intervalFields(), position) : new Cast(operand, buildType(type), position); }
- 
+  static ExpressionNode buildCast(ExpressionNode operand, DataTypeContext type, int position) {
+    return type.baseType() == null
+            && !isArray(type)
+            && operand instanceof Literal literal
+            && !literal.numeric()
+        ? buildInterval(literal, type.intervalFields(), position)
+        : new Cast(operand, buildType(type), position);
+  }
 
   /** Folds a field into the text: {@code INTERVAL '3' DAY} is {@code INTERVAL '3 day'}. */
   static ExpressionNode buildInterval(
@@ -68,5 +76,7 @@ final class TypeBuilder {
     return new TypeName(name, modifiers, array, findPosition(context));
   }
 
-private static boolean isArray(DataTypeContext type) { return !type.brackets.isEmpty() || type.ARRAY() != null; }
+  private static boolean isArray(DataTypeContext type) {
+    return !type.brackets.isEmpty() || type.ARRAY() != null;
+  }
 }

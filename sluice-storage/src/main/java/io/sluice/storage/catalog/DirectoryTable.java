@@ -171,7 +171,7 @@ final class DirectoryTable {
       ParquetFooter footer = footers.getFooter(object);
       List<Column> columns =
           footer.schema().members().stream()
-              .map(member -> new Column(member.name(), member.field().getDataType()))
+              .map(member -> Column.createNested(member.name(), member.field().buildNestedType()))
               .toList();
       List<Column> sharedColumns = schemas.computeIfAbsent(columns, _ -> columns);
       return new Complete(object, CatalogFile.summarizeFooter(object, footer, sharedColumns));

@@ -70,7 +70,7 @@ public final class IcebergSnapshot {
       checkNestedEvolution(field, metadata.schemas());
       MappedField mapped = mapping.find(field.fieldId());
       columnsByFieldId.put(field.fieldId(), columns.size());
-      columns.add(new Column(field.name(), IcebergTypes.convertType(field.type())));
+      columns.add(Column.createNested(field.name(), IcebergTypes.convertNestedType(field.type())));
       identities.add(
           new FieldIdentity(
               field.fieldId(),

@@ -1,12 +1,14 @@
 package io.sluice.storage.iceberg;
 
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.NestedType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
 import io.sluice.runtime.error.QueryException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.ByteBuffers;
@@ -36,6 +38,21 @@ final class IcebergTypes {
       case LIST -> DataType.createArray(convertType(type.asListType().elementType()));
       case STRUCT, MAP -> DataType.JSON;
       default -> throw QueryException.createUnsupported("Iceberg type " + type);
+    };
+  }
+
+  static NestedType convertNestedType(Type type) {
+    return switch (type.typeId()) {
+      case LIST -> NestedType.createList(convertNestedType(type.asListType().elementType()));
+      case MAP -> NestedType.createMap(convertNestedType(type.asMapType().valueType()));
+      case STRUCT ->
+          NestedType.createStruct(
+              type.asStructType().fields().stream()
+                  .collect(
+                      Collectors.toMap(
+                          Types.NestedField::name, field -> convertNestedType(field.type()))));
+
+      default -> NestedType.createScalar(convertType(type));
     };
   }
 

@@ -1,7 +1,9 @@
 package io.sluice.storage.parquet;
 
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.NestedType;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** A node of a file's schema, with Parquet's list and map conventions resolved. */
 public sealed interface ParquetField {
@@ -10,6 +12,24 @@ public sealed interface ParquetField {
 
   /** Returns the SQL type: lists are arrays, and structs and maps are JSON objects. */
   DataType getDataType();
+
+  /** Returns the SQL type with those of the field's parts. */
+  default NestedType buildNestedType() {
+    return switch (this) {
+      case Primitive primitive -> NestedType.createScalar(primitive.getDataType());
+      case Struct struct ->
+          NestedType.createStruct(
+              struct.members().stream()
+                  .collect(
+                      Collectors.toMap(
+                          Member::name,
+                          member -> member.field().buildNestedType(),
+                          (_, last) -> last)));
+      case Repeated(_, _, boolean isMap, Struct entry) when isMap ->
+          NestedType.createMap(entry.members().getLast().field().buildNestedType());
+      case Repeated list -> NestedType.createList(list.element().buildNestedType());
+    };
+  }
 
   /** Returns the leaf columns that store this field, in file order. */
   List<Primitive> listLeaves();

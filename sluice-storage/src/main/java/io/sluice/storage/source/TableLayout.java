@@ -3,10 +3,16 @@ package io.sluice.storage.source;
 import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.NestedType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A table's schema and the way in which its segments are clustered.
@@ -67,13 +73,17 @@ public record TableLayout(List<Column> columns, int tenantColumnIndex, int timeC
         column -> {
           WireFormat.writeText(output, column.name());
           encodeType(output, column.type());
+          encodeNestedType(output, column.nestedType());
         });
     output.writeInt(tenantColumnIndex).writeInt(timeColumnIndex);
   }
 
   static TableLayout decode(ByteBuf input) {
     List<Column> columns =
-        WireFormat.readList(input, () -> new Column(WireFormat.readText(input), decodeType(input)));
+        WireFormat.readList(
+            input,
+            () ->
+                new Column(WireFormat.readText(input), decodeType(input), decodeNestedType(input)));
     return new TableLayout(columns, input.readInt(), input.readInt());
   }
 
@@ -91,5 +101,37 @@ public record TableLayout(List<Column> columns, int tenantColumnIndex, int timeC
         input.readByte(),
         input.readByte(),
         kind == TypeKind.ARRAY ? decodeType(input) : null);
+  }
+
+  private static void encodeNestedType(ByteBuf output, @Nullable NestedType type) {
+    output.writeBoolean(type != null);
+    if (type != null) {
+      encodeType(output, type.type());
+      WireFormat.writeList(
+          output,
+          List.copyOf(new TreeMap<>(type.fields()).entrySet()),
+          field -> {
+            WireFormat.writeText(output, field.getKey());
+            encodeNestedType(output, field.getValue());
+          });
+      encodeNestedType(output, type.element());
+    }
+  }
+
+  private static @Nullable NestedType decodeNestedType(ByteBuf input) {
+    if (!input.readBoolean()) {
+      return null;
+    }
+    DataType type = decodeType(input);
+    Map<String, NestedType> fields =
+        WireFormat.readList(
+                input,
+                () ->
+                    Map.entry(
+                        WireFormat.readText(input),
+                        Objects.requireNonNull(decodeNestedType(input))))
+            .stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    return new NestedType(type, fields, decodeNestedType(input));
   }
 }
