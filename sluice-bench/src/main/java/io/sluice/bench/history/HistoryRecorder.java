@@ -28,7 +28,10 @@ public final class HistoryRecorder {
   private final ClusterMonitor monitor;
   private final SplittableRandom seedSource;
   private final long originNanos = System.nanoTime();
-  private final AtomicLong lastRequestId = new AtomicLong();
+
+  /** Starts above the ids of earlier runs, whose queries a coordinator may still list. */
+  private final AtomicLong lastRequestId = new AtomicLong(System.currentTimeMillis() * 1000);
+
   private final Queue<HistoryEntry> entries = new ConcurrentLinkedQueue<>();
   private final Map<Long, Long> cancelNanos = new ConcurrentHashMap<>();
   private final List<Thread> threads = new ArrayList<>();
