@@ -37,7 +37,7 @@ public final class SpillContext {
     return new SpillFile(this, waker);
   }
 
-  /** Returns the bytes that the query has spilled on this node so far. */
+  /** Returns the bytes that the query has spilled on this node so far, before compression. */
   public long getWrittenBytes() {
     return writtenBytes.get();
   }
@@ -58,7 +58,7 @@ public final class SpillContext {
     return space.getIoExecutor().submit(group, operation, onCompletion);
   }
 
-  void reserveSpace(long bytes) {
+  void reserveSpace(long bytes, long encodedBytes) {
     if (usedBytes.get() + bytes > limitBytes) {
       throw new QueryException(
           SqlState.CONFIGURATION_LIMIT_EXCEEDED,
@@ -67,7 +67,7 @@ public final class SpillContext {
     }
     space.reserveBytes(bytes);
     usedBytes.addAndGet(bytes);
-    writtenBytes.addAndGet(bytes);
+    writtenBytes.addAndGet(encodedBytes);
   }
 
   void releaseSpace(long bytes) {

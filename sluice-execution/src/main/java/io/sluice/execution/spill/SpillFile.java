@@ -33,10 +33,11 @@ public final class SpillFile implements AutoCloseable {
   private static final long MAX_PENDING_BYTES = 256 << 10;
 
   /** A {@link SpillBlock} and its entry in the list of a run. */
-  private static final int INDEX_BYTES_PER_BLOCK = 32;
+  private static final int INDEX_BYTES_PER_BLOCK = 40;
 
   private final SpillContext context;
   private final Waker writerWaker;
+  private final BlockCompressor compressor = new BlockCompressor();
 
   @GuardedBy("this")
   private final MemoryAccount pendingMemory;
@@ -106,9 +107,10 @@ public final class SpillFile implements AutoCloseable {
   }
 
   SpillBlock appendBatch(Batch batch) {
-    int byteCount = BatchCodec.getEncodedBytes(batch);
-    byte[] bytes = new byte[byteCount];
-    BatchCodec.encodeBatch(batch, ByteBuffer.wrap(bytes));
+    byte[] encoded = new byte[BatchCodec.getEncodedBytes(batch)];
+    BatchCodec.encodeBatch(batch, ByteBuffer.wrap(encoded));
+    byte[] bytes = compressor.compressBlock(encoded);
+    int byteCount = bytes.length;
     int checksum = SpillBlock.computeChecksum(bytes);
     SpillBlock block;
     synchronized (this) {
@@ -116,12 +118,12 @@ public final class SpillFile implements AutoCloseable {
       indexMemory.reserve(INDEX_BYTES_PER_BLOCK);
       pendingMemory.reserve(byteCount);
       try {
-        context.reserveSpace(byteCount);
+        context.reserveSpace(byteCount, encoded.length);
       } catch (QueryException exception) {
         pendingMemory.release(byteCount);
         throw exception;
       }
-      block = new SpillBlock(appendedBytes, byteCount, checksum);
+      block = new SpillBlock(appendedBytes, byteCount, encoded.length, checksum);
       appendedBytes += byteCount;
       pendingBlocks.add(bytes);
       if (writing) {
@@ -156,7 +158,7 @@ public final class SpillFile implements AutoCloseable {
           "spill block at position=%d has checksum=%08x, expected_checksum=%08x"
               .formatted(block.position(), checksum, block.checksum()));
     }
-    return bytes;
+    return BlockCompressor.decompressBlock(bytes, block.encodedBytes());
   }
 
   @GuardedBy("this")

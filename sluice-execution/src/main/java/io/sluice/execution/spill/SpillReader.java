@@ -101,7 +101,7 @@ public final class SpillReader implements AutoCloseable {
     int endIndex = requestedCount;
     long byteCount = 0;
     while (endIndex < blocks.size() && byteCount < READ_BYTES) {
-      byteCount += blocks.get(endIndex++).byteCount();
+      byteCount += blocks.get(endIndex++).encodedBytes();
     }
     SpillBlock lastBlock = blocks.get(endIndex - 1);
     if (file.awaitPosition(lastBlock.position() + lastBlock.byteCount(), waker)) {

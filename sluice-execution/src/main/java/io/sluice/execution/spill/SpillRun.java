@@ -15,7 +15,6 @@ public final class SpillRun {
   private final List<DataType> types;
   private final List<SpillBlock> blocks = new ArrayList<>();
   private long rowCount;
-  private long byteCount;
 
   SpillRun(SpillFile file, List<DataType> types) {
     this.file = file;
@@ -33,17 +32,11 @@ public final class SpillRun {
       SpillBlock block = file.appendBatch(batch);
       blocks.add(block);
       rowCount += batch.getRowCount();
-      byteCount += block.byteCount();
     }
   }
 
   public long getRowCount() {
     return rowCount;
-  }
-
-  /** Returns the encoded size, which is close to the size of the rows in flat vectors. */
-  public long getByteCount() {
-    return byteCount;
   }
 
   /** Opens a reader at the first batch. {@code waker} is called when a read completes. */

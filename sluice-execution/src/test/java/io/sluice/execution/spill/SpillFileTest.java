@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -105,6 +106,18 @@ class SpillFileTest {
   }
 
   @Test
+  void repeatedValuesAreCompressed() {
+    long[] values = new long[Batch.MAX_ROW_COUNT];
+    Arrays.setAll(values, index -> index / 100);
+    try (SpillFile file = context.createFile(waker)) {
+      SpillRun run = file.createRun(TYPES);
+      run.appendBatch(createBatch(values));
+      assertThat(space.getUsedBytes()).isLessThan(context.getWrittenBytes() / 10);
+      assertThat(readValues(run)).isEqualTo(values);
+    }
+  }
+
+  @Test
   void nodeLimitIsAnError() {
     assertFailure(SqlState.DISK_FULL, context, 600);
   }
@@ -123,7 +136,8 @@ class SpillFileTest {
       assertThatThrownBy(
               () -> {
                 for (int index = 0; index < batchCount; index++) {
-                  run.appendBatch(createBatch(new long[Batch.MAX_ROW_COUNT]));
+                  run.appendBatch(
+                      createBatch(new Random(index).longs(Batch.MAX_ROW_COUNT).toArray()));
                 }
                 readValues(run);
               })
