@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.api.QueryHandle;
 import io.sluice.cluster.api.QuerySnapshot;
+import io.sluice.cluster.api.SessionState;
 import io.sluice.cluster.config.QueryLimits;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -35,6 +39,23 @@ class QueryExecutionTest {
                 + " AND event_id * 1.5 IS NOT NULL GROUP BY amount",
             partitionCount);
     assertThat(query.getRows()).containsExactlyInAnyOrder("0,2858,20", "1,2857,20");
+  }
+
+  @Test
+  void revealsNeitherOtherTenantsNorNodesToBoundUser() {
+    cluster.startNodes(1, 3);
+    assertThat(runAsBoundUser("SELECT node_id FROM system.nodes")).isEmpty();
+    assertThat(runAsBoundUser("EXPLAIN SELECT count(*) FROM events WHERE tenant_id = 8"))
+        .isNotEmpty()
+        .noneMatch(line -> line.contains("estimated_rows"))
+        .isEqualTo(runAsBoundUser("EXPLAIN SELECT count(*) FROM events WHERE tenant_id = 99"));
+  }
+
+  private List<String> runAsBoundUser(String sql) {
+    SessionState session = new SessionState("acme", "7", true, ZoneOffset.UTC, 0, 0, 0, Map.of());
+    RecordedQuery query = cluster.startQuery("c0", session, sql);
+    cluster.runUntil(query::hasEnded);
+    return query.getRows();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.sluice.cluster.coordinator;
 
 import io.sluice.cluster.api.QuerySnapshot;
+import io.sluice.cluster.api.SessionState;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.protocol.ResultTotals;
@@ -32,16 +33,18 @@ final class ExplainReport implements PlanPrinter.Annotations {
     if (view.workers().getWorkerCount() == 0) {
       throw new QueryException(SqlState.CANNOT_CONNECT_NOW, "no worker is available");
     }
-    int partitionCount = query.request().session().partitionCount();
+    SessionState session = query.request().session();
     return new ExplainReport(
-            context.placer().placeQuery(query.pruned(), partitionCount, view, 0), List.of())
-        .listLines();
+            context.placer().placeQuery(query.pruned(), session.partitionCount(), view, 0),
+            List.of())
+        .listLines(session);
   }
 
   /** Describes the attempt that produced a result with {@code totals}. */
   static List<String> describeExecution(
       Placement placement, QueryRecord record, ResultTotals totals) {
-    List<String> lines = new ExplainReport(placement, record.getProfiles()).listLines();
+    List<String> lines =
+        new ExplainReport(placement, record.getProfiles()).listLines(record.getSession());
     QuerySnapshot snapshot = record.takeSnapshot(false);
     lines.add(
         String.format(
@@ -84,9 +87,17 @@ final class ExplainReport implements PlanPrinter.Annotations {
         + formatMillis(profile.operatorNanos()[position] / 1e6);
   }
 
-  private List<String> listLines() {
+  private List<String> listLines(SessionState session) {
     List<String> lines =
         new ArrayList<>(PlanPrinter.printPlan(placement.form().plan().getPlan(), this));
+    // Estimates come from the statistics of files, which cover other tenants' rows too.
+    if (!session.tenantBound()) {
+      lines.add(describePlacement());
+    }
+    return lines;
+  }
+
+  private String describePlacement() {
     List<Placement.Share> shares = placement.shares();
     String nodeIds =
         shares.stream()
@@ -96,9 +107,7 @@ final class ExplainReport implements PlanPrinter.Annotations {
                 Collectors.joining(
                     ", ", "(", shares.size() > MAX_LISTED_WORKER_COUNT ? ", ...)" : ")"));
     long rowCount = shares.stream().mapToLong(Placement.Share::estimatedRowCount).sum();
-    lines.add(
-        "Placement: workers=" + shares.size() + " " + nodeIds + " estimated_rows=" + rowCount);
-    return lines;
+    return "Placement: workers=" + shares.size() + " " + nodeIds + " estimated_rows=" + rowCount;
   }
 
   private static String formatMillis(double millis) {

@@ -38,7 +38,10 @@ final class SystemTables {
           switch (name) {
             case "system.nodes" ->
                 VirtualTables.createBatches(
-                    name, listNodes(context).stream().map(SystemTables::createRow).toList());
+                    name,
+                    session.tenantBound()
+                        ? List.of()
+                        : listNodes(context).stream().map(SystemTables::createRow).toList());
             case "system.queries" ->
                 VirtualTables.createBatches(
                     name,

@@ -74,7 +74,7 @@ public record CacheAdviceMessage(
   }
 
   private static long[] readIds(ByteBuf input) {
-    long[] setIds = new long[input.readInt()];
+    long[] setIds = new long[WireFormat.readCount(input)];
     Arrays.setAll(setIds, _ -> input.readLong());
     return setIds;
   }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.sluice.execution.operator.InstanceProfile;
 import io.sluice.execution.operator.OperatorTree;
 import io.sluice.runtime.scheduler.WaitReason;
+import io.sluice.storage.source.WireFormat;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -75,7 +76,7 @@ public record StageProfile(long[] outputRowCounts, long[] operatorNanos, long[] 
   }
 
   private static long[] readArray(ByteBuf input) {
-    long[] values = new long[input.readInt()];
+    long[] values = new long[WireFormat.readCount(input)];
     Arrays.setAll(values, _ -> input.readLong());
     return values;
   }

@@ -43,7 +43,7 @@ public final class StartDecoder {
   }
 
   private List<Split> readSplits(ByteBuf input) {
-    int splitCount = input.readInt();
+    int splitCount = WireFormat.readCount(input);
     List<Split> splits = new ArrayList<>(splitCount);
     List<SourceSet> sets = List.of();
     for (int index = 0; index < splitCount; index++) {

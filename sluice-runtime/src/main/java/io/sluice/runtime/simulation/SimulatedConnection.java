@@ -133,6 +133,7 @@ final class SimulatedConnection {
       ByteBuf body = Unpooled.buffer();
       message.encode(body);
       message.handleDequeue();
+      simulation.getNetwork().observeMessage(message.getType(), body);
       target.transport.receiveMessage(address, target, message.getType().code(), body);
       scheduleTransfer();
     }

@@ -1,5 +1,7 @@
 package io.sluice.runtime.simulation;
 
+import io.netty.buffer.ByteBuf;
+import io.sluice.runtime.transport.MessageType;
 import io.sluice.runtime.transport.NodeAddress;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -7,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /** The reachability of simulated nodes, and the faults that change it. */
 public final class SimulatedNetwork {
@@ -16,6 +19,7 @@ public final class SimulatedNetwork {
   private final Set<List<NodeAddress>> cutDirections = new HashSet<>();
   private final Map<NodeAddress, Long> delayNanos = new HashMap<>();
   private long messageCount;
+  private BiConsumer<MessageType<?>, ByteBuf> observer = (_, _) -> {};
 
   SimulatedNetwork(Simulation simulation) {
     this.simulation = simulation;
@@ -110,6 +114,15 @@ public final class SimulatedNetwork {
   long drawExtraDelay(NodeAddress sender, NodeAddress receiver) {
     long maxNanos = delayNanos.getOrDefault(sender, 0L) + delayNanos.getOrDefault(receiver, 0L);
     return maxNanos == 0 ? 0 : simulation.getRandom().nextLong(maxNanos);
+  }
+
+  /** Shows each delivered message to {@code observer}, which must not consume its bytes. */
+  public void setObserver(BiConsumer<MessageType<?>, ByteBuf> observer) {
+    this.observer = observer;
+  }
+
+  void observeMessage(MessageType<?> type, ByteBuf body) {
+    observer.accept(type, body);
   }
 
   void countMessage() {

@@ -112,7 +112,7 @@ public final class TableSnapshot {
     }
     return tenants == null
         ? splitByBucket(selected, timeRange)
-        : splitByTenant(selected, tenants, timeRange);
+        : splitByTenant(selected, tenants, timeRange, constraints, columnIndexes);
   }
 
   List<SourceSetSummary> getSourceSets() {
@@ -145,10 +145,32 @@ public final class TableSnapshot {
     return splits;
   }
 
-  private static List<Split> splitByTenant(
-      List<SourceSetSummary> selected, FlatVector tenants, Int64Range timeRange) {
+  /**
+   * A tenant that another constraint excludes gets no split, so that the placement of a restricted
+   * session's query reveals nothing about the tenants that it names.
+   */
+  private boolean isExcludedTenant(
+      FlatVector tenants, int row, List<ColumnConstraint> constraints, int[] columnIndexes) {
+    for (int index = 0; index < columnIndexes.length; index++) {
+      if (columnIndexes[index] == tenantColumnIndex
+          && !constraints.get(index).matchesRow(tenants, row)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<Split> splitByTenant(
+      List<SourceSetSummary> selected,
+      FlatVector tenants,
+      Int64Range timeRange,
+      List<ColumnConstraint> constraints,
+      int[] columnIndexes) {
     List<Split> splits = new ArrayList<>(tenants.getRowCount());
     for (int row = 0; row < tenants.getRowCount(); row++) {
+      if (isExcludedTenant(tenants, row, constraints, columnIndexes)) {
+        continue;
+      }
       List<SourceSet> tenantSets = new ArrayList<>(selected.size());
       double tenantRowCount = 0;
       for (SourceSetSummary set : selected) {

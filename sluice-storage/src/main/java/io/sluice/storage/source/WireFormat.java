@@ -13,12 +13,24 @@ import java.util.function.Supplier;
 public final class WireFormat {
   private WireFormat() {}
 
+  /**
+   * Reads the number of elements that follow, and verifies it before a caller allocates for them.
+   */
+  public static int readCount(ByteBuf input) {
+    int count = input.readInt();
+    if (count < 0 || count > input.readableBytes()) {
+      throw new IndexOutOfBoundsException(
+          "element_count=%d is outside [0, %d]".formatted(count, input.readableBytes()));
+    }
+    return count;
+  }
+
   public static void writeBytes(ByteBuf output, byte[] bytes) {
     output.writeInt(bytes.length).writeBytes(bytes);
   }
 
   public static byte[] readBytes(ByteBuf input) {
-    byte[] bytes = new byte[input.readInt()];
+    byte[] bytes = new byte[readCount(input)];
     input.readBytes(bytes);
     return bytes;
   }
@@ -53,7 +65,7 @@ public final class WireFormat {
   }
 
   public static <T> List<T> readList(ByteBuf input, Supplier<T> reader) {
-    int count = input.readInt();
+    int count = readCount(input);
     List<T> elements = new ArrayList<>(count);
     for (int index = 0; index < count; index++) {
       elements.add(reader.get());
