@@ -40,6 +40,7 @@ final class StallCommand implements Callable<Integer> {
   /**
    * A scan of the dashboard's events and four shuffled joins, all streaming. The union first
    * returns 1.2 MB, so a stalled client blocks each of these five stages in turn, back to the scan.
+   * The last join runs in the final stage, and keeps the limit from ending other stages early.
    */
   private static final String DEFAULT_SQL =
       """
@@ -53,6 +54,7 @@ final class StallCommand implements Callable<Integer> {
         FULL JOIN (VALUES (-1)) AS b (key) ON b.key = event_id % KEY_COUNT + 1000
         FULL JOIN (VALUES (-1)) AS c (key) ON c.key = event_id % KEY_COUNT + 2000
         FULL JOIN (VALUES (-1)) AS d (key) ON d.key = event_id % KEY_COUNT + 3000
+        FULL JOIN (VALUES (-1)) AS e (key) ON e.key < event_id
         LIMIT 20000) AS joined
       """;
 
