@@ -31,15 +31,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Requests slices from the workers that decode them, and answers their requests. Thread-safe.
  *
- * <p>Rendezvous hashing assigns each part of a source set to one of the peers. A request ends
- * without a slice when its link fails, its worker leaves the peers, or its timeout passes. Requests
- * are answered on an executor that never waits for a slice itself.
+ * <p>Rendezvous hashing assigns each part of a source set to one of the peers. When a link fails, a
+ * worker leaves the peers or a timeout passes, a request goes to the next peer once, and then ends
+ * without a slice. Requests are answered on an executor that never waits for a slice.
  */
 public final class SliceService implements PeerWorkers, AutoCloseable {
   /** Fewer workers each decode everything, which costs less than shipping (journal/slices.md). */
   static final int MIN_PEER_COUNT = 5;
 
-  static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
+  static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
   /** A worker that has failed to answer gets no requests for this long. */
   private static final Duration BACKOFF_TIME = Duration.ofSeconds(30);
@@ -48,6 +48,7 @@ public final class SliceService implements PeerWorkers, AutoCloseable {
       NodeAddress peer,
       SourceSet set,
       SliceRequest request,
+      boolean isRetry,
       CompletableFuture<Optional<byte[]>> content) {}
 
   private final Transport transport;
@@ -75,7 +76,7 @@ public final class SliceService implements PeerWorkers, AutoCloseable {
 
   @Override
   public @Nullable SliceSource findSliceSource(SourceSet set) {
-    return peers.size() < MIN_PEER_COUNT ? null : request -> requestSlice(set, request);
+    return peers.size() < MIN_PEER_COUNT ? null : request -> requestSlice(set, request, false);
   }
 
   @Override
@@ -88,16 +89,24 @@ public final class SliceService implements PeerWorkers, AutoCloseable {
     endRequests(peer -> !current.contains(peer));
   }
 
-  private CompletableFuture<Optional<byte[]>> requestSlice(SourceSet set, SliceRequest request) {
+  private CompletableFuture<Optional<byte[]>> requestSlice(
+      SourceSet set, SliceRequest request, boolean isRetry) {
     NodeAddress peer = chooseDecoder(set.id() + request.part().firstRowGroup());
-    if (peer == null || failedPeers.contains(peer)) {
+    if (peer == null) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     long requestId = lastRequestId.incrementAndGet();
-    PendingRequest pending = new PendingRequest(peer, set, request, new CompletableFuture<>());
+    PendingRequest pending =
+        new PendingRequest(peer, set, request, isRetry, new CompletableFuture<>());
     pendingRequests.put(requestId, pending);
     Timer.Timeout timeout =
-        timer.scheduleAction(REQUEST_TIMEOUT.toNanos(), () -> abandonPeer(peer));
+        timer.scheduleAction(
+            REQUEST_TIMEOUT.toNanos(),
+            () -> {
+              if (pendingRequests.containsKey(requestId)) {
+                abandonPeer(peer);
+              }
+            });
     transport.send(
         peer, PriorityLevels.LOWEST, new SliceRequestMessage(requestId, set.id(), null, request));
     return pending.content().whenComplete((_, _) -> timeout.cancel());
@@ -106,6 +115,7 @@ public final class SliceService implements PeerWorkers, AutoCloseable {
   private @Nullable NodeAddress chooseDecoder(long partKey) {
     long partHash = VectorHasher.hashLong(partKey);
     return peers.stream()
+        .filter(peer -> !failedPeers.contains(peer))
         .max(Comparator.comparingLong(peer -> VectorHasher.hashLong(partHash ^ peer.hashCode())))
         .orElse(null);
   }
@@ -159,9 +169,15 @@ public final class SliceService implements PeerWorkers, AutoCloseable {
 
   private void endRequests(Predicate<NodeAddress> peerFilter) {
     pendingRequests.forEach((requestId, pending) -> {
-      if (peerFilter.test(pending.peer())) {
-        pendingRequests.remove(requestId);
+      if (!peerFilter.test(pending.peer()) || pendingRequests.remove(requestId) == null) {
+        return;
+      }
+      if (pending.isRetry()) {
         pending.content().complete(Optional.empty());
+      } else {
+        var _ =
+            requestSlice(pending.set(), pending.request(), true)
+                .thenAccept(pending.content()::complete);
       }
     });
   }

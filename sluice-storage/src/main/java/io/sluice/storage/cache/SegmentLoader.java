@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * for work in progress, and not for work that has a lower priority in the I/O queue.
  */
 final class SegmentLoader {
+  /** A load that runs alone, such as that of a very large tenant, may exceed the limit so far. */
+  private static final int SINGLE_LOAD_FACTOR = 2;
+
   private final EvictionQueue queue;
   private final @Nullable DiskTier diskTier;
   private final long maxScratchBytes;
@@ -44,7 +47,7 @@ final class SegmentLoader {
   LoadOutcome loadGroup(
       SegmentGroup group, @Nullable SliceSource peers, boolean mayEvict, Runnable retryAction) {
     long scratchBytes = group.estimateScratchBytes();
-    if (scratchBytes > maxScratchBytes) {
+    if (scratchBytes > SINGLE_LOAD_FACTOR * maxScratchBytes) {
       return new LoadOutcome.Refused();
     }
     List<Claim> groupClaims =
@@ -78,7 +81,7 @@ final class SegmentLoader {
 
   private synchronized boolean tryClaim(
       List<Claim> expected, long scratchBytes, Runnable retryAction) {
-    if (claimedScratchBytes + scratchBytes > maxScratchBytes
+    if ((!claims.isEmpty() && claimedScratchBytes + scratchBytes > maxScratchBytes)
         || !Collections.disjoint(claims, expected)) {
       retryActions.add(retryAction);
       return false;

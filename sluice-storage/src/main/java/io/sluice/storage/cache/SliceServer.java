@@ -19,7 +19,7 @@ public final class SliceServer {
   private static final Logger LOGGER = LoggerFactory.getLogger(SliceServer.class);
 
   /** Decoding one column of a part may take at most one part in this many of the pool. */
-  private static final int PART_CAPACITY_DIVISOR = 8;
+  private static final int PART_CAPACITY_DIVISOR = 2;
 
   private final SegmentCache cache;
   private final EvictionQueue queue;

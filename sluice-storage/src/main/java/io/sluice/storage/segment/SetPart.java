@@ -10,15 +10,18 @@ import java.util.List;
  * the others.
  */
 public record SetPart(int firstRowGroup, int endRowGroup) {
-  /** Gives each of 200 workers several hundred rows in a slice, and a set over a hundred parts. */
-  private static final int TARGET_ROW_COUNT = 128 * 1024;
+  /**
+   * Gives each of 200 workers several hundred rows in a slice, and a set over a hundred parts. A
+   * larger row group is a part by itself.
+   */
+  private static final int MAX_ROW_COUNT = 128 * 1024;
 
   /** Returns the parts that hold any of {@code rowGroups}. Their bounds depend only on the set. */
   static List<SetPart> listParts(RowGroupIndex index, BitSet rowGroups) {
     List<SetPart> parts = new ArrayList<>();
     int count = index.getRowGroupCount();
     for (int first = 0, end = 1; end <= count; end++) {
-      if (end == count || index.getFirstRow(end) - index.getFirstRow(first) >= TARGET_ROW_COUNT) {
+      if (end == count || index.getFirstRow(end + 1) - index.getFirstRow(first) > MAX_ROW_COUNT) {
         if (!rowGroups.get(first, end).isEmpty()) {
           parts.add(new SetPart(first, end));
         }
