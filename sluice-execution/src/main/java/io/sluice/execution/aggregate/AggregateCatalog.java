@@ -122,6 +122,11 @@ public final class AggregateCatalog {
     return signature;
   }
 
+  /** Resolves {@code count} of a row. Its arguments are two or more fields, which may be NULL. */
+  public static AggregateSignature resolveRowCount(List<DataType> fieldTypes) {
+    return new AggregateSignature(fieldTypes, List.of(), BIGINT);
+  }
+
   private static List<DataType> getSumStateTypes(DataType argument) {
     if (argument.isFloatingPoint()) {
       return List.of(BIGINT, DataType.BYTEA);

@@ -38,6 +38,10 @@ public final class AggregateSpec {
     List<Expression> strictValues = new ArrayList<>(values);
     ColumnReference condition = call.filter();
     if (function == AggregateFunction.COUNT) {
+      if (values.size() > 1) {
+        // A row counts even if its fields are NULL.
+        strictValues.clear();
+      }
       values.clear();
       if (condition != null) {
         // Adding up the condition costs less than selecting its rows.

@@ -16,10 +16,11 @@ import jdk.incubator.vector.VectorSpecies;
 /**
  * An exact sum of doubles per group.
  *
- * <p>All groups share a window of 102 bits, placed around the first values. Adding and subtracting
- * two constants splits a value inside the window into two 51-bit integers, which add into the
- * group's two limbs. Values outside it, and limbs that overflow, go to the group's {@link
- * Superaccumulator}. The window thus affects only the speed: the sum is always exact.
+ * <p>All groups share a window of 102 bits, placed around the first values and raised if later ones
+ * outgrow it. Adding and subtracting two constants splits a value inside the window into two 51-bit
+ * integers, which add into the group's two limbs. Values outside it, and limbs that overflow, go to
+ * the group's {@link Superaccumulator}. The window thus affects only the speed: the sum is always
+ * exact.
  */
 final class FloatSums {
   private static final int LIMB_BITS = 51;
@@ -30,6 +31,9 @@ final class FloatSums {
 
   /** The least number of bits between the first values and the top of the window. */
   private static final int HEADROOM_BITS = 7;
+
+  /** Fewer large values than this may be outliers. */
+  private static final int MIN_RAISING_ROW_COUNT = 256;
 
   /** Between these exponents, limbs convert to doubles without underflow or overflow. */
   private static final int MIN_EXPONENT = -1000;
@@ -52,6 +56,7 @@ final class FloatSums {
   private long[] lowParts = {};
   private long[] highSums = {};
   private long[] lowSums = {};
+  private int maxGroupCount;
   private boolean hasRemainders;
   private boolean windowPlaced;
 
@@ -71,6 +76,7 @@ final class FloatSums {
   }
 
   void ensureGroupCount(int groupCount) {
+    maxGroupCount = Math.max(maxGroupCount, groupCount);
     limbs.ensureLength(2 * groupCount);
   }
 
@@ -93,7 +99,12 @@ final class FloatSums {
     }
     highParts = arena.ensureBuffer(highParts, rowCount);
     lowParts = arena.ensureBuffer(lowParts, rowCount);
-    for (int row = splitValues(values, rowCount); row < rowCount; row++) {
+    int splitCount = splitValues(values, rowCount);
+    if (splitCount == 0 && shouldRaiseWindow(values, rowCount)) {
+      raiseWindow(values, rowCount);
+      splitCount = splitValues(values, rowCount);
+    }
+    for (int row = splitCount; row < rowCount; row++) {
       if (!trySplitValue(row, longBitsToDouble(values[row]))) {
         getRemainder(groups.getGroupIds()[row]).addDouble(longBitsToDouble(values[row]));
       }
@@ -198,6 +209,34 @@ final class FloatSums {
       int bottom = Math.ceilDiv(top - 2 * LIMB_BITS, WINDOW_STEP) * WINDOW_STEP;
       setExponent(Math.clamp(bottom, MIN_EXPONENT, MAX_EXPONENT));
       windowPlaced = true;
+    }
+  }
+
+  /** Returns whether most values are above the window, and moving the sums costs about a batch. */
+  private boolean shouldRaiseWindow(long[] values, int rowCount) {
+    if (rowCount < Math.max(maxGroupCount, MIN_RAISING_ROW_COUNT) || exponent == MAX_EXPONENT) {
+      return false;
+    }
+    double top = Math.scalb(1.0, exponent + 2 * LIMB_BITS);
+    int count = 0;
+    for (int row = 0; row < rowCount; row++) {
+      double magnitude = Math.abs(longBitsToDouble(values[row]));
+      count += magnitude >= top && Double.isFinite(magnitude) ? 1 : 0;
+    }
+    return 2 * count > rowCount;
+  }
+
+  /** Places the window anew. Bits of the sums that fall below it move to the remainders. */
+  private void raiseWindow(long[] values, int rowCount) {
+    int oldExponent = exponent;
+    placeWindow(values, rowCount);
+    for (int group = 0; group < maxGroupCount; group++) {
+      long high = limbs.getLong(2 * group);
+      long low = limbs.getLong(2 * group + 1);
+      limbs.setLong(2 * group, 0);
+      limbs.setLong(2 * group + 1, 0);
+      addForeignLimb(group, high, oldExponent + LIMB_BITS);
+      addForeignLimb(group, low, oldExponent);
     }
   }
 

@@ -102,7 +102,7 @@ final class MathFunctions {
       return 1;
     }
     return checkResult(
-        StrictMath.pow(base, exponent),
+        Power.computePower(base, exponent),
         Double.isFinite(base) && Double.isFinite(exponent),
         base != 0);
   }

@@ -49,6 +49,9 @@ final class DependentKeys {
 
   /** Returns whether the columns have too many combinations, and one has a dictionary to try. */
   static boolean isPromising(ColumnVector[] keys, int columnCount) {
+    if (columnCount < 2) {
+      return false;
+    }
     double combinationCount = 1;
     for (int index = 0; index < columnCount; index++) {
       combinationCount *=

@@ -157,12 +157,14 @@ final class FunctionBinder {
     requireClause(
         binder.getClause().followsGrouping(), SqlState.GROUPING_ERROR, "aggregate functions");
     AggregateSignature signature =
-        AggregateCatalog.resolveSignature(
-            call.name(),
-            Expressions.getTypes(arguments),
-            modifiers.withinGroup()
-                ? order.stream().map(item -> item.expression().type()).toList()
-                : List.of());
+        !listCountedFields(call).isEmpty() && !modifiers.withinGroup()
+            ? AggregateCatalog.resolveRowCount(Expressions.getTypes(arguments))
+            : AggregateCatalog.resolveSignature(
+                call.name(),
+                Expressions.getTypes(arguments),
+                modifiers.withinGroup()
+                    ? order.stream().map(item -> item.expression().type()).toList()
+                    : List.of());
     List<DataType> argumentTypes = Expressions.getTypes(arguments);
     arguments = types.convertAll(arguments, signature.argumentTypes());
     if (modifiers.withinGroup()) {
@@ -203,25 +205,22 @@ final class FunctionBinder {
                     signature.resultType())));
   }
 
-  /**
-   * Counting distinct rows needs only their equality, which an array of their fields' texts has.
-   */
-  private List<Expression> bindAggregateArguments(
+  /** Returns the fields of a row in {@code count}, or nothing if the call has other arguments. */
+  private static List<ExpressionNode> listCountedFields(FunctionCall call) {
+    return call.name().equals("count")
+            && call.arguments().size() == 1
+            && call.arguments().getFirst() instanceof Row row
+        ? row.fields()
+        : List.of();
+  }
+
+  private static List<Expression> bindAggregateArguments(
       ExpressionBinder operandBinder, FunctionCall call) {
-    if (call.name().equals("count")
-        && call.arguments().size() == 1
-        && call.arguments().getFirst() instanceof Row row
-        && !row.fields().isEmpty()) {
-      List<Expression> texts = new ArrayList<>();
-      for (ExpressionNode node : row.fields()) {
-        Expression field = operandBinder.bindTyped(node);
-        Expression key =
-            field.type().hasBitwiseEquality()
-                ? field
-                : Expressions.createCall(FunctionNames.NORMALIZE_KEY, field.type(), field);
-        texts.add(types.convertType(key, DataType.TEXT));
-      }
-      return List.of(types.resolveCall("array", texts));
+    List<Expression> fields =
+        listCountedFields(call).stream().map(operandBinder::bindTyped).toList();
+    if (!fields.isEmpty()) {
+      // A single argument would exclude the rows in which it is NULL.
+      return fields.size() == 1 ? List.of(fields.getFirst(), fields.getFirst()) : fields;
     }
     if (call.name().equals("count") && !call.modifiers().distinct()) {
       return listArguments(call).stream()

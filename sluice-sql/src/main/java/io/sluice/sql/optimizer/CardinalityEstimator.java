@@ -11,6 +11,7 @@ import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expression.Constant;
 import io.sluice.plan.FunctionNames;
+import io.sluice.plan.JoinType;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Aggregate;
 import io.sluice.sql.logical.LogicalPlan.DependentJoin;
@@ -27,12 +28,14 @@ import io.sluice.sql.logical.LogicalPlan.VirtualScan;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.ColumnStatistics;
 import io.sluice.storage.catalog.TableSnapshot;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -184,6 +187,9 @@ public final class CardinalityEstimator {
 
   private Estimate estimateFilter(Filter filter) {
     Estimate input = estimatePlan(filter.input());
+    if (filter.input() instanceof Join join && join.type() == JoinType.LEFT) {
+      return estimateFilteredOuterJoin(join, filter.predicate());
+    }
     double rowCount = input.rowCount() * estimateSelectivity(filter.predicate());
     ColumnTest test = filter.input() instanceof Scan scan ? findTenantTest(scan, filter) : null;
     if (test != null) {
@@ -200,6 +206,22 @@ public final class CardinalityEstimator {
           .withRowCount(Math.sqrt(rowCount * share / meanShare * tenantRowCount));
     }
     return input.withRowCount(rowCount);
+  }
+
+  /** IS NULL of a right column makes a LEFT join an anti join, whatever that column's own NULLs. */
+  private Estimate estimateFilteredOuterJoin(Join join, Expression predicate) {
+    List<Expression> conjuncts = new ArrayList<>(splitConjuncts(predicate));
+    Set<ColumnReference> rightColumns = Plans.getOutputSet(join.right());
+    boolean isAnti =
+        conjuncts.removeIf(conjunct ->
+            isCall(conjunct, FunctionNames.IS_NULL) && Plans.readsOnly(conjunct, rightColumns));
+    Estimate input =
+        estimatePlan(
+            isAnti ? new Join(JoinType.ANTI, join.left(), join.right(), join.condition()) : join);
+    return input.withRowCount(
+        conjuncts.isEmpty()
+            ? input.rowCount()
+            : input.rowCount() * estimateSelectivity(combineConjuncts(conjuncts)));
   }
 
   private @Nullable ColumnTest findTenantTest(Scan scan, Filter filter) {
@@ -274,7 +296,7 @@ public final class CardinalityEstimator {
     return Math.min(divisor, limit);
   }
 
-  private double multiplyDistinctCounts(Collection<? extends Expression> expressions) {
+  double multiplyDistinctCounts(Collection<? extends Expression> expressions) {
     double product = 1;
     for (Expression expression : expressions) {
       product *= getDomain(expression).distinctCount();

@@ -1,21 +1,12 @@
 package io.sluice.sql.optimizer;
 
-import io.sluice.columnar.DataType;
-import io.sluice.columnar.TypeKind;
-import io.sluice.execution.aggregate.AggregateCatalog;
-import io.sluice.plan.AggregateCall;
-import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
-import io.sluice.plan.FunctionNames;
-import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.ColumnAllocator;
 import io.sluice.sql.logical.LogicalPlan;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Aggregates by all keys of a ROLLUP or CUBE before its rows are copied for each grouping set, so
@@ -23,99 +14,23 @@ import org.jspecify.annotations.Nullable;
  * of floating-point sums is rounded twice.
  */
 final class GroupingSetReduction {
-  private static final Set<String> IDEMPOTENT_FUNCTIONS =
-      Set.of("min", "max", "bool_and", "bool_or", "every", "bit_and", "bit_or");
-
-  private final ColumnAllocator allocator;
-  private final List<Assignment<AggregateCall>> lowerCalls = new ArrayList<>();
-  private final List<Assignment<AggregateCall>> upperCalls = new ArrayList<>();
-
-  private GroupingSetReduction(ColumnAllocator allocator) {
-    this.allocator = allocator;
-  }
+  private GroupingSetReduction() {}
 
   static LogicalPlan reduceGroupingSets(LogicalPlan plan, ColumnAllocator allocator) {
     LogicalPlan rewritten =
         PlanRewriter.mapInputs(plan, input -> reduceGroupingSets(input, allocator));
     if (!(rewritten instanceof LogicalPlan.Aggregate aggregate
         && aggregate.input() instanceof LogicalPlan.Expand expand
-        && aggregate.calls().stream()
-            .map(Assignment::value)
-            .allMatch(GroupingSetReduction::canSplitCall))) {
+        && AggregateSplit.canSplit(aggregate))) {
       return rewritten;
     }
     Set<ColumnReference> keys = new LinkedHashSet<>();
     expand.rows().forEach(row -> row.forEach(value -> Expressions.collectColumns(value, keys)));
-    return !keys.isEmpty() && expand.rows().stream().anyMatch(row -> row.containsAll(keys))
-        ? new GroupingSetReduction(allocator).splitAggregate(aggregate, expand, List.copyOf(keys))
-        : rewritten;
-  }
-
-  private LogicalPlan splitAggregate(
-      LogicalPlan.Aggregate aggregate, LogicalPlan.Expand expand, List<ColumnReference> keys) {
-    List<Assignment<Expression>> results = new ArrayList<>();
-    aggregate
-        .calls()
-        .forEach(call -> results.add(new Assignment<>(call.column(), splitCall(call.value()))));
-    LogicalPlan groups = new LogicalPlan.Aggregate(expand.input(), keys, lowerCalls);
-    return Plans.addProject(
-        new LogicalPlan.Aggregate(Plans.replaceInput(expand, groups), aggregate.keys(), upperCalls),
-        results);
-  }
-
-  private static boolean canSplitCall(AggregateCall call) {
-    return !call.distinct()
-        && switch (call.name()) {
-          case "count" -> true;
-          case "sum", "avg" -> {
-            DataType type = call.arguments().getFirst().type();
-            yield type.isNumeric() && type.kind() != TypeKind.REAL;
-          }
-          default -> IDEMPOTENT_FUNCTIONS.contains(call.name());
-        };
-  }
-
-  /** Returns the value of {@code call} in terms of the upper aggregate's results. */
-  private Expression splitCall(AggregateCall call) {
-    if (!call.name().equals("avg")) {
-      return convertType(
-          addCalls(call, call.name(), call.name().equals("count") ? "sum" : call.name()),
-          call.type());
+    if (keys.isEmpty() || expand.rows().stream().noneMatch(row -> row.containsAll(keys))) {
+      return rewritten;
     }
-    Expression sum = addCalls(call, "sum", "sum");
-    Expression count = addCalls(call, "count", "sum");
-    return call.type().isFloatingPoint()
-        ? Expressions.createCall(
-            "/", call.type(), convertType(sum, call.type()), convertType(count, call.type()))
-        : Expressions.createCall("/", call.type(), sum, count);
-  }
-
-  private ColumnReference addCalls(AggregateCall call, String lowerName, String upperName) {
-    return addCall(
-        upperCalls,
-        upperName,
-        List.of(addCall(lowerCalls, lowerName, call.arguments(), call.filter())),
-        null);
-  }
-
-  private ColumnReference addCall(
-      List<Assignment<AggregateCall>> calls,
-      String name,
-      List<Expression> arguments,
-      @Nullable ColumnReference filter) {
-    DataType type =
-        AggregateCatalog.resolveSignature(name, Expressions.getTypes(arguments), List.of())
-            .resultType();
-    calls.add(
-        new Assignment<>(
-            allocator.allocateColumn(type),
-            new AggregateCall(name, arguments, false, filter, List.of(), type)));
-    return calls.getLast().column();
-  }
-
-  private static Expression convertType(Expression value, DataType type) {
-    return value.type().equals(type)
-        ? value
-        : Expressions.createCall(FunctionNames.CAST, type, value);
+    AggregateSplit split = new AggregateSplit(aggregate, allocator);
+    return split.addUpperAggregate(
+        Plans.replaceInput(expand, split.addLowerAggregate(expand.input(), List.copyOf(keys))));
   }
 }

@@ -2,7 +2,6 @@ package io.sluice.sql.optimizer;
 
 import static io.sluice.plan.Expressions.collectColumns;
 import static io.sluice.plan.Expressions.isVolatile;
-import static io.sluice.plan.Expressions.splitConjuncts;
 
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
@@ -56,22 +55,9 @@ final class JoinOrderer {
     }
     List<LogicalPlan> relations = new ArrayList<>();
     List<Expression> conditions = new ArrayList<>();
-    flattenJoins(join, JoinGraph.MAX_RELATION_COUNT, relations, conditions);
+    Plans.flattenJoins(join, JoinGraph.MAX_RELATION_COUNT, relations, conditions);
+    relations.replaceAll(this::orderJoins);
     return new JoinEnumerator(new JoinGraph(relations, conditions, estimator)).createCheapestPlan();
-  }
-
-  /** Joins that would grow {@code relations} past {@code maxCount} are ordered as one relation. */
-  private void flattenJoins(
-      LogicalPlan plan, int maxCount, List<LogicalPlan> relations, List<Expression> conditions) {
-    if (plan instanceof Join join
-        && join.type() == JoinType.INNER
-        && relations.size() + 2 <= maxCount) {
-      flattenJoins(join.left(), maxCount - 1, relations, conditions);
-      flattenJoins(join.right(), maxCount, relations, conditions);
-      conditions.addAll(splitConjuncts(join.condition()));
-    } else {
-      relations.add(orderJoins(plan));
-    }
   }
 
   private Join chooseBuildInput(Join join) {

@@ -23,6 +23,7 @@ public final class LogicalOptimizer {
       LogicalPlan plan, ColumnAllocator allocator, CardinalityEstimator estimator) {
     JoinOrderer orderer = new JoinOrderer(estimator);
     LogicalPlan optimized = orderer.placeSemiJoins(plan);
+    optimized = EagerAggregation.aggregateEagerly(optimized, allocator, estimator);
     optimized = new SemiJoinReduction(estimator, allocator).reduceAggregates(optimized);
     return orderer.orderJoins(orderer.placeSemiJoins(optimized));
   }

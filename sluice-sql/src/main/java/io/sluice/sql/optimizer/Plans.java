@@ -7,6 +7,7 @@ import static io.sluice.plan.Expressions.replaceColumns;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
+import io.sluice.plan.JoinType;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Aggregate;
@@ -171,6 +172,23 @@ public final class Plans {
       }
     }
     return plan;
+  }
+
+  /**
+   * Lists the inputs and conjuncts of a tree of inner joins. Joins that would grow {@code
+   * relations} past {@code maxCount} count as one relation.
+   */
+  static void flattenJoins(
+      LogicalPlan plan, int maxCount, List<LogicalPlan> relations, List<Expression> conditions) {
+    if (plan instanceof Join join
+        && join.type() == JoinType.INNER
+        && relations.size() + 2 <= maxCount) {
+      flattenJoins(join.left(), maxCount - 1, relations, conditions);
+      flattenJoins(join.right(), maxCount, relations, conditions);
+      conditions.addAll(Expressions.splitConjuncts(join.condition()));
+    } else {
+      relations.add(plan);
+    }
   }
 
   /** Returns the inputs of {@code join} whose columns it never fills with NULLs. */

@@ -78,14 +78,19 @@ final class AggregatePlanner {
       return addTwoSteps(input, AggregateStep.PARTIAL);
     }
     input = removeDuplicates(input.retainColumns(used));
+    List<ColumnReference> distinctColumns =
+        distinctArguments.stream()
+            .flatMap(List::stream)
+            .filter(ColumnReference.class::isInstance)
+            .map(ColumnReference.class::cast)
+            .distinct()
+            .toList();
     if (decomposable
         && distinctArguments.size() == 1
-        && distinctArguments.iterator().next() instanceof List<Expression> arguments
-        && arguments.size() == 1
-        && arguments.getFirst() instanceof ColumnReference argument
+        && !distinctColumns.isEmpty()
         && hasFewGroups()) {
       return addTwoSteps(
-          stages.colocateRows(input, List.of(argument)), AggregateStep.DISJOINT_PARTIAL);
+          stages.colocateRows(input, distinctColumns), AggregateStep.DISJOINT_PARTIAL);
     }
     input = stages.colocateRows(input, keys);
     return addResultStep(input, AggregateStep.SINGLE, resolveCalls(input));
@@ -147,15 +152,21 @@ final class AggregatePlanner {
   }
 
   private AggregateCall normalizeDistinct(AggregateCall call) {
-    if (!call.distinct() || !(call.arguments().getFirst() instanceof ColumnReference argument)) {
+    if (!call.distinct()) {
       return call;
     }
-    if (AggregateCatalog.isOrderSensitive(call.name()) && !argument.type().isFloatingPoint()) {
+    if (AggregateCatalog.isOrderSensitive(call.name())
+        && !call.arguments().getFirst().type().isFloatingPoint()) {
       // A collection keeps its values as written, and drops equal ones after it has sorted them.
       return call;
     }
     List<Expression> arguments = new ArrayList<>(call.arguments());
-    arguments.set(0, keyColumns.addKey(argument));
+    int normalizedCount = call.name().equals("count") ? arguments.size() : 1;
+    for (int index = 0; index < normalizedCount; index++) {
+      if (arguments.get(index) instanceof ColumnReference argument) {
+        arguments.set(index, keyColumns.addKey(argument));
+      }
+    }
     return new AggregateCall(
         call.name(), arguments, true, call.filter(), call.orderKeys(), call.type());
   }

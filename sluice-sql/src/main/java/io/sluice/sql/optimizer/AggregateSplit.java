@@ -1,0 +1,108 @@
+package io.sluice.sql.optimizer;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.TypeKind;
+import io.sluice.execution.aggregate.AggregateCatalog;
+import io.sluice.plan.AggregateCall;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import io.sluice.sql.logical.Assignment;
+import io.sluice.sql.logical.ColumnAllocator;
+import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.logical.LogicalPlan.Aggregate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** An aggregate as two: a lower one by finer keys, and an upper one that combines its results. */
+final class AggregateSplit {
+  private static final Set<String> IDEMPOTENT_FUNCTIONS =
+      Set.of("min", "max", "bool_and", "bool_or", "every", "bit_and", "bit_or");
+
+  private final Aggregate aggregate;
+  private final ColumnAllocator allocator;
+  private final List<Assignment<AggregateCall>> lowerCalls = new ArrayList<>();
+  private final List<Assignment<AggregateCall>> upperCalls = new ArrayList<>();
+  private final List<Assignment<Expression>> results = new ArrayList<>();
+
+  AggregateSplit(Aggregate aggregate, ColumnAllocator allocator) {
+    this.aggregate = aggregate;
+    this.allocator = allocator;
+    aggregate
+        .calls()
+        .forEach(call -> results.add(new Assignment<>(call.column(), splitCall(call.value()))));
+  }
+
+  static boolean canSplit(Aggregate aggregate) {
+    return aggregate.calls().stream().map(Assignment::value).allMatch(AggregateSplit::canSplitCall);
+  }
+
+  /** Returns the lower aggregate. {@code input} has the columns that the calls read. */
+  LogicalPlan addLowerAggregate(LogicalPlan input, List<ColumnReference> keys) {
+    return new Aggregate(input, keys, lowerCalls);
+  }
+
+  /** Returns the original's outputs. {@code input} has its keys and the lower one's results. */
+  LogicalPlan addUpperAggregate(LogicalPlan input) {
+    return Plans.addProject(new Aggregate(input, aggregate.keys(), upperCalls), results);
+  }
+
+  private static boolean canSplitCall(AggregateCall call) {
+    return !call.distinct()
+        && switch (call.name()) {
+          case "count" -> true;
+          case "sum", "avg" -> {
+            DataType type = call.arguments().getFirst().type();
+            yield type.isNumeric() && type.kind() != TypeKind.REAL;
+          }
+          default -> IDEMPOTENT_FUNCTIONS.contains(call.name());
+        };
+  }
+
+  /** Returns the value of {@code call} in terms of the upper aggregate's results. */
+  private Expression splitCall(AggregateCall call) {
+    if (!call.name().equals("avg")) {
+      return convertType(
+          addCalls(call, call.name(), call.name().equals("count") ? "sum" : call.name()),
+          call.type());
+    }
+    Expression sum = addCalls(call, "sum", "sum");
+    Expression count = addCalls(call, "count", "sum");
+    return call.type().isFloatingPoint()
+        ? Expressions.createCall(
+            "/", call.type(), convertType(sum, call.type()), convertType(count, call.type()))
+        : Expressions.createCall("/", call.type(), sum, count);
+  }
+
+  private ColumnReference addCalls(AggregateCall call, String lowerName, String upperName) {
+    return addCall(
+        upperCalls,
+        upperName,
+        List.of(addCall(lowerCalls, lowerName, call.arguments(), call.filter())),
+        null);
+  }
+
+  private ColumnReference addCall(
+      List<Assignment<AggregateCall>> calls,
+      String name,
+      List<Expression> arguments,
+      @Nullable ColumnReference filter) {
+    DataType type =
+        AggregateCatalog.resolveSignature(name, Expressions.getTypes(arguments), List.of())
+            .resultType();
+    calls.add(
+        new Assignment<>(
+            allocator.allocateColumn(type),
+            new AggregateCall(name, arguments, false, filter, List.of(), type)));
+    return calls.getLast().column();
+  }
+
+  private static Expression convertType(Expression value, DataType type) {
+    return value.type().equals(type)
+        ? value
+        : Expressions.createCall(FunctionNames.CAST, type, value);
+  }
+}

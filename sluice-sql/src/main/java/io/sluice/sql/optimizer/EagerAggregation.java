@@ -1,0 +1,233 @@
+package io.sluice.sql.optimizer;
+
+import static io.sluice.plan.Expressions.collectColumns;
+import static io.sluice.plan.Expressions.combineConjuncts;
+
+import io.sluice.columnar.Layout;
+import io.sluice.columnar.TypeKind;
+import io.sluice.plan.AggregateCall;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.Call;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.JoinType;
+import io.sluice.sql.logical.Assignment;
+import io.sluice.sql.logical.ColumnAllocator;
+import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.logical.LogicalPlan.Aggregate;
+import io.sluice.sql.logical.LogicalPlan.Join;
+import io.sluice.sql.logical.LogicalPlan.Project;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Aggregates facts by their join keys before joining a dimension whose strings are grouping keys,
+ * such as a customer's name and address. The strings are then copied, hashed and compared once for
+ * each group instead of once for each fact.
+ */
+final class EagerAggregation {
+  private static final int MIN_STRING_KEY_COUNT = 2;
+
+  /** Fewer combinations of keys are grouped by their dictionary codes, at little cost. */
+  private static final double MIN_COMBINATION_COUNT = 1 << 15;
+
+  private static final double MIN_FACTS_PER_DIMENSION_ROW = 1.5;
+
+  /** A join that keeps a smaller share of the facts is better done first. */
+  private static final double MIN_MATCHED_SHARE = 0.25;
+
+  private static final Set<String> SAFE_DECIMAL_OPERATORS = Set.of("+", "-", "*");
+
+  private final Aggregate aggregate;
+  private final CardinalityEstimator estimator;
+
+  /** The columns that projections above the joins define, in terms of the joins' outputs. */
+  private final Map<ColumnReference, Expression> definitions = new HashMap<>();
+
+  private final List<LogicalPlan> relations = new ArrayList<>();
+  private final List<Expression> conditions = new ArrayList<>();
+
+  private EagerAggregation(Aggregate aggregate, CardinalityEstimator estimator) {
+    this.aggregate = aggregate;
+    this.estimator = estimator;
+    collectInputs(aggregate.input());
+  }
+
+  static LogicalPlan aggregateEagerly(
+      LogicalPlan plan, ColumnAllocator allocator, CardinalityEstimator estimator) {
+    LogicalPlan rewritten =
+        PlanRewriter.mapInputs(plan, input -> aggregateEagerly(input, allocator, estimator));
+    return rewritten instanceof Aggregate aggregate
+            && aggregate.keys().size() >= MIN_STRING_KEY_COUNT
+            && AggregateSplit.canSplit(aggregate)
+            && !Plans.isVolatile(aggregate)
+            && new EagerAggregation(aggregate, estimator).splitAggregate(allocator)
+                instanceof LogicalPlan split
+        ? split
+        : rewritten;
+  }
+
+  private void collectInputs(LogicalPlan plan) {
+    if (plan instanceof Project project) {
+      collectInputs(project.input());
+      project
+          .assignments()
+          .forEach(each -> definitions.put(each.column(), resolveColumns(each.value())));
+    } else {
+      Plans.flattenJoins(plan, JoinGraph.MAX_RELATION_COUNT, relations, conditions);
+    }
+  }
+
+  /** Returns null if the rewrite does not apply or does not pay. */
+  private @Nullable LogicalPlan splitAggregate(ColumnAllocator allocator) {
+    relations.sort(Comparator.comparingDouble(relation -> -estimator.estimateRowCount(relation)));
+    LogicalPlan dimension =
+        relations.stream().skip(1).filter(this::hasCostlyKeys).findFirst().orElse(null);
+    if (dimension == null) {
+      return null;
+    }
+    List<LogicalPlan> facts = listConnectedRelations(dimension);
+    Set<ColumnReference> factColumns = new HashSet<>();
+    facts.forEach(relation -> factColumns.addAll(relation.getOutputs()));
+    List<Expression> lowerConditions = new ArrayList<>();
+    List<Expression> upperConditions = new ArrayList<>();
+    conditions.forEach(
+        each -> (Plans.readsOnly(each, factColumns) ? lowerConditions : upperConditions).add(each));
+    Set<ColumnReference> lowerKeys = new LinkedHashSet<>();
+    upperConditions.forEach(condition -> collectColumns(condition, lowerKeys));
+    // A dimension that closes a cycle also filters the pairs of the relations that it connects.
+    if (facts.stream().filter(fact -> !Collections.disjoint(fact.getOutputs(), lowerKeys)).count()
+        != 1) {
+      return null;
+    }
+    for (ColumnReference key : aggregate.keys()) {
+      Expression value = resolveColumns(key);
+      // Grouping by the columns of a computed key, such as a timestamp for its day, reduces little.
+      if (value instanceof Call && Plans.readsAny(value, factColumns)) {
+        return null;
+      }
+      collectColumns(value, lowerKeys);
+    }
+    lowerKeys.retainAll(factColumns);
+    Set<ColumnReference> operands = listOperands();
+    double factCount = estimateJoinedRowCount(facts, lowerConditions);
+    if (!lowerKeys.stream().allMatch(key -> key.type().hasBitwiseEquality())
+        || !operands.stream()
+            .map(this::resolveColumns)
+            .allMatch(value -> Plans.readsOnly(value, factColumns) && isSafeToPush(value))
+        || factCount < MIN_FACTS_PER_DIMENSION_ROW * estimator.estimateRowCount(dimension)
+        || estimateJoinedRowCount(relations, conditions) < MIN_MATCHED_SHARE * factCount) {
+      return null;
+    }
+    AggregateSplit split = new AggregateSplit(aggregate, allocator);
+    List<LogicalPlan> upperRelations = new ArrayList<>(relations);
+    facts.forEach(upperRelations::remove);
+    upperRelations.add(
+        split.addLowerAggregate(
+            defineColumns(joinRelations(facts, lowerConditions), operands),
+            List.copyOf(lowerKeys)));
+    return split.addUpperAggregate(
+        defineColumns(
+            joinRelations(upperRelations, upperConditions), new LinkedHashSet<>(aggregate.keys())));
+  }
+
+  private double estimateJoinedRowCount(List<LogicalPlan> inputs, List<Expression> conjuncts) {
+    return new JoinGraph(inputs, conjuncts, estimator).estimateRowCount((1L << inputs.size()) - 1);
+  }
+
+  private boolean hasCostlyKeys(LogicalPlan relation) {
+    Set<ColumnReference> columns = Plans.getOutputSet(relation);
+    List<Expression> keys =
+        aggregate.keys().stream()
+            .map(this::resolveColumns)
+            .filter(key -> key.type().getLayout() == Layout.BYTES)
+            .filter(key -> Plans.readsAny(key, columns) && Plans.readsOnly(key, columns))
+            .toList();
+    return keys.size() >= MIN_STRING_KEY_COUNT
+        && estimator.multiplyDistinctCounts(keys) >= MIN_COMBINATION_COUNT;
+  }
+
+  /**
+   * Returns the largest relation and those that conditions connect to it without {@code excluded}.
+   */
+  private List<LogicalPlan> listConnectedRelations(LogicalPlan excluded) {
+    List<LogicalPlan> connected = new ArrayList<>(List.of(relations.getFirst()));
+    Set<ColumnReference> columns = Plans.getOutputSet(relations.getFirst());
+    for (int knownCount = 0; knownCount < connected.size(); ) {
+      knownCount = connected.size();
+      for (LogicalPlan relation : relations) {
+        Set<ColumnReference> added = Plans.getOutputSet(relation);
+        Set<ColumnReference> both = new HashSet<>(Plans.concatenateLists(columns, added));
+        if (relation != excluded
+            && both.size() > columns.size()
+            && conditions.stream()
+                .anyMatch(each ->
+                    Plans.readsAny(each, added)
+                        && Plans.readsAny(each, columns)
+                        && Plans.readsOnly(each, both))) {
+          connected.add(relation);
+          columns.addAll(added);
+        }
+      }
+    }
+    return connected;
+  }
+
+  private Set<ColumnReference> listOperands() {
+    Set<ColumnReference> operands = new LinkedHashSet<>();
+    for (Assignment<AggregateCall> call : aggregate.calls()) {
+      call.value().arguments().forEach(argument -> collectColumns(argument, operands));
+      if (call.value().filter() != null) {
+        operands.add(call.value().filter());
+      }
+    }
+    return operands;
+  }
+
+  /**
+   * Returns whether {@code value} may be evaluated for rows that the join would drop, and be summed
+   * in two steps. A sum of floating-point sums would be rounded twice.
+   */
+  private static boolean isSafeToPush(Expression value) {
+    if (!(value instanceof Call call) || Expressions.isRowIndependent(value)) {
+      return !value.type().isFloatingPoint();
+    }
+    return call.type().kind() == TypeKind.DECIMAL
+        && (SAFE_DECIMAL_OPERATORS.contains(call.name())
+            || (call.name().equals("/") && Expressions.isRowIndependent(call.getArgument(1))))
+        && call.arguments().stream().allMatch(EagerAggregation::isSafeToPush);
+  }
+
+  private Expression resolveColumns(Expression expression) {
+    return Plans.substituteColumns(expression, definitions);
+  }
+
+  private LogicalPlan defineColumns(LogicalPlan input, Set<ColumnReference> columns) {
+    return Plans.addProject(
+        input,
+        columns.stream()
+            .filter(definitions::containsKey)
+            .map(column -> new Assignment<>(column, resolveColumns(column)))
+            .toList());
+  }
+
+  /** Returns a join with all conditions at the top, which {@link JoinOrderer} then orders. */
+  private static LogicalPlan joinRelations(List<LogicalPlan> inputs, List<Expression> conjuncts) {
+    if (inputs.size() == 1) {
+      return Plans.addFilter(inputs.getFirst(), conjuncts);
+    }
+    return new Join(
+        JoinType.INNER,
+        joinRelations(inputs.subList(0, inputs.size() - 1), List.of()),
+        inputs.getLast(),
+        combineConjuncts(conjuncts));
+  }
+}
