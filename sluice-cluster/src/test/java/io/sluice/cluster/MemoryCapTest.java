@@ -99,6 +99,21 @@ class MemoryCapTest {
     assertThat(stalled.getRows()).isEqualTo(expected.getRows());
   }
 
+  @Test
+  void queryWaitsForALargerMinimumWhileOthersHoldThePool() {
+    MemoryPool pool = cluster.getProcess("c0").pool();
+    MemoryAccount competitor = pool.createQueryMemory().createAccount();
+    RecordedQuery query = cluster.startQuery("SELECT max(repeat(label, 99)) > '' FROM events", 1);
+    cluster.runUntil(() -> pool.getQueryBytes() > 0);
+    competitor.reserve(POOL_BYTES - pool.getQueryBytes() - (128 << 10));
+    cluster.getSimulation().runFor(Duration.ofSeconds(5));
+    assertThat(query.getHandle().takeSnapshot().state()).isEqualTo("queued");
+
+    competitor.releaseAll();
+    cluster.runUntil(query::hasEnded);
+    assertThat(query.getRows()).containsExactly("true");
+  }
+
   private void assertSameResultWithoutCap(String sql) {
     RecordedQuery expected =
         new SimulatedCluster(0)

@@ -193,7 +193,9 @@ final class AttemptSupervisor {
     }
     boolean canResume = deliveredForm == null || deliveredForm.isRepeatable();
     long delayNanos =
-        canResume ? retryPolicy.computeRetryDelay(error, isPlanned) : RetryPolicy.NO_RETRY;
+        canResume
+            ? retryPolicy.computeRetryDelay(error, attempt.getPlacement(), isPlanned)
+            : RetryPolicy.NO_RETRY;
     if (delayNanos == RetryPolicy.NO_RETRY) {
       execution.failQuery(error);
       return;

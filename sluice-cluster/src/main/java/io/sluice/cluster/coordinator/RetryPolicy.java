@@ -1,5 +1,6 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.cluster.placement.Placement;
 import io.sluice.runtime.error.QueryException;
 import java.util.concurrent.TimeUnit;
 
@@ -45,7 +46,7 @@ final class RetryPolicy {
    *
    * @param isPlanned whether one of the attempt's workers had announced that it stops
    */
-  long computeRetryDelay(QueryException error, boolean isPlanned) {
+  long computeRetryDelay(QueryException error, Placement placement, boolean isPlanned) {
     return switch (error.getSqlState()) {
       case CONNECTION_FAILURE -> {
         if (isPlanned) {
@@ -64,9 +65,10 @@ final class RetryPolicy {
         yield isFirst && budget.tryTakeTokens(1) ? 0 : NO_RETRY;
       }
       case OUT_OF_MEMORY -> {
-        boolean isFirst = memoryScale == 1;
-        memoryScale = OUT_OF_MEMORY_SCALE;
-        yield isFirst ? FIRST_BACKOFF_NANOS : NO_RETRY;
+        // Other queries may have taken the memory, which they cannot do to an attempt's minimum.
+        boolean canGrow = memoryScale == 1 || !placement.hasLargestMinimum(memoryScale);
+        memoryScale *= OUT_OF_MEMORY_SCALE;
+        yield canGrow ? FIRST_BACKOFF_NANOS : NO_RETRY;
       }
       default -> NO_RETRY;
     };

@@ -3,6 +3,7 @@ package io.sluice.cluster.placement;
 import io.sluice.cluster.membership.Member;
 import io.sluice.storage.catalog.Split;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Where one attempt runs.
@@ -58,5 +59,12 @@ public record Placement(
         Math.min(
             BYTES_PER_ROW * Math.max(0, share.estimatedRowCount - BASE_ROW_COUNT), maxStateBytes);
     return Math.min((fixedBytes + stateBytes) * scale, poolBytes / MINIMUM_POOL_DIVISOR);
+  }
+
+  /** Returns whether no greater {@code scale} would increase the minimum on any worker. */
+  public boolean hasLargestMinimum(int scale) {
+    return IntStream.range(0, shares.size())
+        .allMatch(index ->
+            computeMinimumBytes(index, scale) == computeMinimumBytes(index, Integer.MAX_VALUE));
   }
 }
