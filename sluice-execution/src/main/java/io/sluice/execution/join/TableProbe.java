@@ -1,5 +1,6 @@
 package io.sluice.execution.join;
 
+import java.util.Objects;
 import io.sluice.columnar.Batch;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
@@ -17,7 +18,8 @@ final class TableProbe implements Operator {
   private final OperatorContext context;
   private @Nullable Prober codeProber;
   private @Nullable Prober valueProber;
-  private Prober prober;
+  /** Null until the first left rows or their end, so that a waiting instance stays small. */
+private @Nullable Prober prober;
 
   /** A batch that waits for the index of values. */
   private @Nullable Batch waitingBatch;
@@ -27,12 +29,6 @@ final class TableProbe implements Operator {
     this.build = build;
     this.table = build.getTable();
     this.context = context;
-    JoinIndex codeIndex = table.getCodeIndex();
-    if (codeIndex != null) {
-      prober = codeProber = createProber(codeIndex);
-    } else {
-      prober = valueProber = createProber(table.getValueIndex());
-    }
   }
 
   @Override
@@ -46,12 +42,13 @@ final class TableProbe implements Operator {
       prober.addInput(waitingBatch);
       waitingBatch = null;
     }
-    return prober.advance();
+    return prober == null ? OperatorStatus.NEEDS_INPUT : prober.advance();
   }
 
   @Override
   public void addInput(Batch input) {
-    if (codeProber != null && table.sharesKeyDictionary(input.getColumn(join.leftKeyIndexes[0]))) {
+    createFirstProber();
+if (codeProber != null && table.sharesKeyDictionary(input.getColumn(join.leftKeyIndexes[0]))) {
       prober = codeProber;
     } else if (valueProber != null) {
       prober = valueProber;
@@ -63,13 +60,12 @@ final class TableProbe implements Operator {
   }
 
   @Override
-  public void finishInput() {
-    prober.finishInput();
+  public void finishInput() { createFirstProber(); Objects.requireNonNull(prober).finishInput();
   }
 
   @Override
   public Batch getOutput() {
-    return prober.getOutput();
+    return Objects.requireNonNull(prober).getOutput();
   }
 
   @Override
@@ -79,6 +75,18 @@ final class TableProbe implements Operator {
     }
     if (valueProber != null) {
       valueProber.close();
+    }
+  }
+
+  private void createFirstProber() {
+    if (prober != null) {
+      return;
+    }
+    JoinIndex codeIndex = table.getCodeIndex();
+    if (codeIndex != null) {
+      prober = codeProber = createProber(codeIndex);
+    } else {
+      prober = valueProber = createProber(table.getValueIndex());
     }
   }
 

@@ -19,9 +19,10 @@ public final class StateArena {
 
   private final MemoryAccount memory;
   private final PagePool pagePool;
-  private final List<long[]> longPages = new ArrayList<>();
-  private final List<int[]> intPages = new ArrayList<>();
-  private final List<byte[]> bytePages = new ArrayList<>();
+
+  /** The arrays of longs, ints and bytes that return to the pool. */
+  private final List<Object> pooledArrays = new ArrayList<>();
+
   private long reservedBytes;
   private boolean exhausted;
 
@@ -52,7 +53,7 @@ public final class StateArena {
   public long[] acquireLongPage() {
     reserveBytes(PagePool.PAGE_BYTES);
     long[] page = pagePool.acquireLongs();
-    longPages.add(page);
+    pooledArrays.add(page);
     return page;
   }
 
@@ -60,7 +61,7 @@ public final class StateArena {
   public int[] acquireIntPage() {
     reserveBytes(PagePool.PAGE_BYTES);
     int[] page = pagePool.acquireInts();
-    intPages.add(page);
+    pooledArrays.add(page);
     return page;
   }
 
@@ -68,7 +69,7 @@ public final class StateArena {
   public byte[] acquireBytePage() {
     reserveBytes(PagePool.PAGE_BYTES);
     byte[] page = pagePool.acquireBytes();
-    bytePages.add(page);
+    pooledArrays.add(page);
     return page;
   }
 
@@ -104,8 +105,9 @@ public final class StateArena {
     if (bytes < PagePool.PAGE_BYTES) {
       return bytes < 0 ? null : new long[(int) minLength];
     }
-    longPages.add(pagePool.acquireLongs((int) (bytes / Long.BYTES)));
-    return longPages.getLast();
+    long[] array = pagePool.acquireLongs((int) (bytes / Long.BYTES));
+    pooledArrays.add(array);
+    return array;
   }
 
   /** See {@link #tryAcquireLongs}. */
@@ -114,14 +116,15 @@ public final class StateArena {
     if (bytes < PagePool.PAGE_BYTES) {
       return bytes < 0 ? null : new int[(int) minLength];
     }
-    intPages.add(pagePool.acquireInts((int) (bytes / Integer.BYTES)));
-    return intPages.getLast();
+    int[] array = pagePool.acquireInts((int) (bytes / Integer.BYTES));
+    pooledArrays.add(array);
+    return array;
   }
 
   /** Releases an array from {@link #tryAcquireLongs} before the arena ends. */
   public void releaseArray(long[] array) {
     reserveBytes((long) -array.length * Long.BYTES);
-    if (array.length >= PagePool.LONGS_PER_PAGE && longPages.remove(array)) {
+    if (array.length >= PagePool.LONGS_PER_PAGE && pooledArrays.remove(array)) {
       pagePool.releasePage(array);
     }
   }
@@ -129,7 +132,7 @@ public final class StateArena {
   /** Releases an array from {@link #tryAcquireInts} before the arena ends. */
   public void releaseArray(int[] array) {
     reserveBytes((long) -array.length * Integer.BYTES);
-    if (array.length >= PagePool.INTS_PER_PAGE && intPages.remove(array)) {
+    if (array.length >= PagePool.INTS_PER_PAGE && pooledArrays.remove(array)) {
       pagePool.releasePage(array);
     }
   }
@@ -148,18 +151,14 @@ public final class StateArena {
     memory.release(reservedBytes);
     reservedBytes = 0;
     exhausted = false;
-    for (long[] page : longPages) {
-      pagePool.releasePage(page);
+    for (Object array : pooledArrays) {
+      switch (array) {
+        case long[] longs -> pagePool.releasePage(longs);
+        case int[] ints -> pagePool.releasePage(ints);
+        default -> pagePool.releasePage((byte[]) array);
+      }
     }
-    for (int[] page : intPages) {
-      pagePool.releasePage(page);
-    }
-    for (byte[] page : bytePages) {
-      pagePool.releasePage(page);
-    }
-    longPages.clear();
-    intPages.clear();
-    bytePages.clear();
+    pooledArrays.clear();
   }
 
   /** Returns the reserved size, which is a pooled one unless it is small, or -1. */
