@@ -1,5 +1,6 @@
 package io.sluice.runtime.scheduler;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +27,9 @@ final class RunQueue {
   static final class Turn {
     @Nullable ScheduledTask task;
     @Nullable TenantQueue queue;
+
+    /** Further tasks of the group, which the thread runs or enqueues again. Charged with the first. */
+    final ArrayDeque<ScheduledTask> followers = new ArrayDeque<>();
 
     /** The most urgent waiting level when the turn began. Only a more urgent one preempts it. */
     int urgentLevel;
@@ -113,6 +117,10 @@ final class RunQueue {
     }
     turn.task = group.removeTask();
     turn.queue = queue;
+    while (group.hasTasks() && turn.followers.size() + 1 < group.burstLength) {
+      turn.followers.add(group.removeTask());
+      queue.tenant.taskCount--;
+    }
     if (group.hasTasks()) {
       attachGroup(group, queue.tenant);
     }

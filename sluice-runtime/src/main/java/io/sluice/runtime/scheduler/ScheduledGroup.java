@@ -13,6 +13,9 @@ final class ScheduledGroup implements TaskGroup {
   /** The position in {@link #queue}: the group's own level, then its order of arrival. */
   long sortKey;
 
+  /** How many of the group's queued tasks one turn takes. */
+  int burstLength = 1;
+
   private final String tenant;
   private @Nullable ScheduledTask firstTask;
   private @Nullable ScheduledTask lastTask;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * cores as idle, so a short query preempts a long one in the middle of a step, and never waits for
  * a timer tick behind it (journal/isolation.md).
  *
- * <p>A thread takes the queue's monitor once per run, to charge the last task and take the next. A
+ * <p>A thread takes the queue's monitor once per turn, to charge the last task and take the next. A
  * thread without work joins a stack of idle threads and parks; each enqueued task unparks the most
  * recently idle one, whose caches are warmest. If none is idle, every running task of a less urgent
  * level sees its slice end, and the first to return takes the new task.
@@ -37,6 +37,14 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
    * this period. The nodes of one machine thus resume together, and do not keep each other starved.
    */
   private static final long SUSPENSION_PERIOD_MILLIS = 10_000;
+
+  /**
+   * A turn takes as many tasks of a group as recently ran in this time. Runs of microseconds then
+   * share one acquisition of the monitor, and do not contend for their query's state.
+   */
+  private static final long BURST_NANOS = 50_000;
+
+  private static final int MAX_BURST_LENGTH = 32;
 
   private final long quantumNanos;
   private final LongSupplier wallClockMillis;
@@ -89,7 +97,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     return Thread.currentThread() instanceof ComputeThread thread
             && thread.turn.task != null
             && thread.turn.task.group == group
-        ? System.nanoTime() - (thread.deadlineNanos - quantumNanos)
+        ? System.nanoTime() - thread.startNanos
         : 0;
   }
 
@@ -155,7 +163,9 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
   private abstract class ComputeThread extends Thread implements TimeSlice {
     final RunQueue.Turn turn = new RunQueue.Turn();
     volatile boolean idle;
-    private long deadlineNanos;
+    private long startNanos;
+private long deadlineNanos;
+private int runCount;
 
     ComputeThread(String name) {
       super(name);
@@ -189,10 +199,22 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
           }
           continue;
         }
-        long startNanos = System.nanoTime();
-        deadlineNanos = startNanos + quantumNanos;
+        startNanos = System.nanoTime();
+        deadlineNanos = startNanos + (turn.followers.isEmpty() ? quantumNanos : Math.min(quantumNanos, 2 * BURST_NANOS));
         requeue = task.runOnce(this);
+        runFollowers();
         cpuNanos = measureCpuNanos(System.nanoTime() - startNanos);
+      }
+    }
+
+    private void runFollowers() {
+      runCount = 1;
+      for (ScheduledTask task = turn.followers.poll(); task != null; task = turn.followers.poll()) {
+        boolean runs = !shouldYield();
+        runCount += runs ? 1 : 0;
+        if (!runs || task.runOnce(this)) {
+          enqueueTask(task);
+        }
       }
     }
 
@@ -201,7 +223,8 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
       ComputeThread idleThread;
       synchronized (runQueue) {
         if (turn.task != null) {
-          runQueue.finishTurn(turn, cpuNanos, requeue);
+          turn.task.group.burstLength = Math.clamp(BURST_NANOS * runCount / (cpuNanos + 1), 1, MAX_BURST_LENGTH);
+runQueue.finishTurn(turn, cpuNanos, requeue);
         }
         idleThread = startTurn();
         runQueue.publishMask();
