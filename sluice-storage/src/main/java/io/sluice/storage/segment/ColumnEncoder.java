@@ -29,6 +29,12 @@ final class ColumnEncoder {
    */
   private static final long MIN_DICTIONARY_RANGE = 1 << 26;
 
+  /**
+   * The same for a table with tenants. An identifier from a shared sequence has a moderate range, in
+   * which one tenant's values are too sparse to index directly.
+   */
+  private static final long MIN_TENANT_DICTIONARY_RANGE = 1 << 20;
+
   private final DataType type;
   private final StagedColumn staged;
   private final boolean isKey;
@@ -62,14 +68,14 @@ final class ColumnEncoder {
   /**
    * Returns whether a column with the set-wide {@code bounds} is staged as entries for the cache.
    */
-  static boolean mayUseDictionary(DataType type, ColumnBounds bounds) {
+  static boolean mayUseDictionary(DataType type, ColumnBounds bounds, boolean hasTenants) {
     if (!type.isInteger()) {
       return type.getLayout() != Layout.INT64;
     }
     return !bounds.isKnown(0)
         || (double) bounds.getMaxes().getValue(0).toLong()
                 - (double) bounds.getMins().getValue(0).toLong()
-            > MIN_DICTIONARY_RANGE;
+            > (hasTenants ? MIN_TENANT_DICTIONARY_RANGE : MIN_DICTIONARY_RANGE);
   }
 
   /** Encodes all rows of a staged column for a single scan, which does not repay any hashing. */
