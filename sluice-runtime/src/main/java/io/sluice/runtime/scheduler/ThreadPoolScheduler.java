@@ -46,6 +46,9 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
 
   private static final int MAX_BURST_LENGTH = 32;
 
+  /** While readings of the clock are this close, only every fourth step reads it. */
+  private static final long SHORT_STEP_NANOS = 10_000;
+
   private final long quantumNanos;
   private final LongSupplier wallClockMillis;
   private final List<ComputeThread> threads = new ArrayList<>();
@@ -94,22 +97,29 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
 
   @Override
   long getCurrentRunNanos(ScheduledGroup group) {
-    return Thread.currentThread() instanceof ComputeThread thread
-            && thread.turn.task != null
-            && thread.turn.task.group == group
+    return Thread.currentThread() instanceof ComputeThread thread && thread.runsGroup(group)
         ? System.nanoTime() - thread.startNanos
         : 0;
   }
 
   @Override
   void enqueueTask(ScheduledTask task) {
+    if (Thread.currentThread() instanceof ComputeThread thread && thread.runsGroup(task.group)) {
+      thread.wokenTasks.add(task);
+      return;
+    }
     ComputeThread idleThread;
     synchronized (runQueue) {
-      int level = runQueue.addTask(task);
-      idleThread =
-          (foregroundMask & (1 << level)) != 0 ? claimForegroundThread() : claimBackgroundThread();
+      idleThread = addTask(task);
     }
     wakeThread(idleThread);
+  }
+
+  /** Queues {@code task}, and removes an idle thread for it if there is one. */
+  @GuardedBy("runQueue")
+  private @Nullable ComputeThread addTask(ScheduledTask task) {
+    int level = runQueue.addTask(task);
+    return (foregroundMask & (1 << level)) != 0 ? claimForegroundThread() : claimBackgroundThread();
   }
 
   @Override
@@ -162,7 +172,14 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
 
   private abstract class ComputeThread extends Thread implements TimeSlice {
     final RunQueue.Turn turn = new RunQueue.Turn();
+    
+    /** The tasks that the current step has woken in its own group, which are queued together. */
+    final List<ScheduledTask> wokenTasks = new ArrayList<>();
+
     volatile boolean idle;
+    private final List<ComputeThread> claimedThreads = new ArrayList<>();
+    private long lastClockNanos;
+    private int untimedStepCount;
     private long startNanos;
 private long deadlineNanos;
 private int runCount;
@@ -184,7 +201,38 @@ private int runCount;
 
     @Override
     public boolean shouldYield() {
-      return runQueue.isPreempted(turn) || System.nanoTime() - deadlineNanos > 0;
+      flushWokenTasks();
+      if (runQueue.isPreempted(turn)) {
+        return true;
+      } else if (--untimedStepCount >= 0) {
+        return false;
+      }
+      long nanos = System.nanoTime();
+      boolean hasExpired = nanos - deadlineNanos > 0;
+      untimedStepCount = !hasExpired && nanos - lastClockNanos < SHORT_STEP_NANOS ? 3 : 0;
+      lastClockNanos = nanos;
+      return hasExpired;
+    }
+
+    boolean runsGroup(ScheduledGroup group) {
+      return turn.task != null && turn.task.group == group;
+    }
+
+    private void flushWokenTasks() {
+      if (wokenTasks.isEmpty()) {
+        return;
+      }
+      synchronized (runQueue) {
+        for (ScheduledTask task : wokenTasks) {
+          ComputeThread idleThread = addTask(task);
+          if (idleThread != null) {
+            claimedThreads.add(idleThread);
+          }
+        }
+      }
+      wokenTasks.clear();
+      claimedThreads.forEach(ThreadPoolScheduler::wakeThread);
+      claimedThreads.clear();
     }
 
     @Override
@@ -199,23 +247,22 @@ private int runCount;
           }
           continue;
         }
-        startNanos = System.nanoTime();
+        startNanos = System.nanoTime(); lastClockNanos = startNanos; untimedStepCount = 0;
         deadlineNanos = startNanos + (turn.followers.isEmpty() ? quantumNanos : Math.min(quantumNanos, 2 * BURST_NANOS));
         requeue = task.runOnce(this);
-        runFollowers();
-        cpuNanos = measureCpuNanos(System.nanoTime() - startNanos);
+        runFollowers(); flushWokenTasks(); cpuNanos = measureCpuNanos(System.nanoTime() - startNanos);
       }
     }
 
     private void runFollowers() {
-      runCount = 1;
-      for (ScheduledTask task = turn.followers.poll(); task != null; task = turn.followers.poll()) {
-        boolean runs = !shouldYield();
-        runCount += runs ? 1 : 0;
-        if (!runs || task.runOnce(this)) {
-          enqueueTask(task);
+      for (runCount = 1; !turn.followers.isEmpty() && !shouldYield(); runCount++) {
+        ScheduledTask task = turn.followers.remove();
+        if (task.runOnce(this)) {
+          wokenTasks.add(task);
         }
       }
+      wokenTasks.addAll(turn.followers);
+      turn.followers.clear();
     }
 
     /** Ends the current turn, if any, and returns the next task or marks this thread idle. */
