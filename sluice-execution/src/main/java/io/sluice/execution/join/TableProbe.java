@@ -1,10 +1,10 @@
 package io.sluice.execution.join;
 
-import java.util.Objects;
 import io.sluice.columnar.Batch;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +18,9 @@ final class TableProbe implements Operator {
   private final OperatorContext context;
   private @Nullable Prober codeProber;
   private @Nullable Prober valueProber;
+
   /** Null until the first left rows or their end, so that a waiting instance stays small. */
-private @Nullable Prober prober;
+  private @Nullable Prober prober;
 
   /** A batch that waits for the index of values. */
   private @Nullable Batch waitingBatch;
@@ -48,7 +49,7 @@ private @Nullable Prober prober;
   @Override
   public void addInput(Batch input) {
     createFirstProber();
-if (codeProber != null && table.sharesKeyDictionary(input.getColumn(join.leftKeyIndexes[0]))) {
+    if (codeProber != null && table.sharesKeyDictionary(input.getColumn(join.leftKeyIndexes[0]))) {
       prober = codeProber;
     } else if (valueProber != null) {
       prober = valueProber;
@@ -60,7 +61,9 @@ if (codeProber != null && table.sharesKeyDictionary(input.getColumn(join.leftKey
   }
 
   @Override
-  public void finishInput() { createFirstProber(); Objects.requireNonNull(prober).finishInput();
+  public void finishInput() {
+    createFirstProber();
+    Objects.requireNonNull(prober).finishInput();
   }
 
   @Override

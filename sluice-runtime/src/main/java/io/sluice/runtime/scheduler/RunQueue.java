@@ -28,7 +28,9 @@ final class RunQueue {
     @Nullable ScheduledTask task;
     @Nullable TenantQueue queue;
 
-    /** Further tasks of the group, which the thread runs or enqueues again. Charged with the first. */
+    /**
+     * Further tasks of the group, which the thread runs or enqueues again. Charged with the first.
+     */
     final ArrayDeque<ScheduledTask> followers = new ArrayDeque<>();
 
     /** The most urgent waiting level when the turn began. Only a more urgent one preempts it. */

@@ -172,7 +172,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
 
   private abstract class ComputeThread extends Thread implements TimeSlice {
     final RunQueue.Turn turn = new RunQueue.Turn();
-    
+
     /** The tasks that the current step has woken in its own group, which are queued together. */
     final List<ScheduledTask> wokenTasks = new ArrayList<>();
 
@@ -181,8 +181,8 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     private long lastClockNanos;
     private int untimedStepCount;
     private long startNanos;
-private long deadlineNanos;
-private int runCount;
+    private long deadlineNanos;
+    private int runCount;
 
     ComputeThread(String name) {
       super(name);
@@ -247,10 +247,18 @@ private int runCount;
           }
           continue;
         }
-        startNanos = System.nanoTime(); lastClockNanos = startNanos; untimedStepCount = 0;
-        deadlineNanos = startNanos + (turn.followers.isEmpty() ? quantumNanos : Math.min(quantumNanos, 2 * BURST_NANOS));
+        startNanos = System.nanoTime();
+        lastClockNanos = startNanos;
+        untimedStepCount = 0;
+        deadlineNanos =
+            startNanos
+                + (turn.followers.isEmpty()
+                    ? quantumNanos
+                    : Math.min(quantumNanos, 2 * BURST_NANOS));
         requeue = task.runOnce(this);
-        runFollowers(); flushWokenTasks(); cpuNanos = measureCpuNanos(System.nanoTime() - startNanos);
+        runFollowers();
+        flushWokenTasks();
+        cpuNanos = measureCpuNanos(System.nanoTime() - startNanos);
       }
     }
 
@@ -270,8 +278,9 @@ private int runCount;
       ComputeThread idleThread;
       synchronized (runQueue) {
         if (turn.task != null) {
-          turn.task.group.burstLength = Math.clamp(BURST_NANOS * runCount / (cpuNanos + 1), 1, MAX_BURST_LENGTH);
-runQueue.finishTurn(turn, cpuNanos, requeue);
+          turn.task.group.burstLength =
+              Math.clamp(BURST_NANOS * runCount / (cpuNanos + 1), 1, MAX_BURST_LENGTH);
+          runQueue.finishTurn(turn, cpuNanos, requeue);
         }
         idleThread = startTurn();
         runQueue.publishMask();

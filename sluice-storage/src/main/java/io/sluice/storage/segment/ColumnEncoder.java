@@ -30,8 +30,8 @@ final class ColumnEncoder {
   private static final long MIN_DICTIONARY_RANGE = 1 << 26;
 
   /**
-   * The same for a table with tenants. An identifier from a shared sequence has a moderate range, in
-   * which one tenant's values are too sparse to index directly.
+   * The same for a table with tenants. An identifier from a shared sequence has a moderate range,
+   * in which one tenant's values are too sparse to index directly.
    */
   private static final long MIN_TENANT_DICTIONARY_RANGE = 1 << 20;
 

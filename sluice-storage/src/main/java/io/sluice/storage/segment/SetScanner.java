@@ -47,7 +47,10 @@ record SetScanner(SourceData data, @Nullable SliceSource peers) {
     RowGroupIndex index = data.getIndex();
     DataType type = index.getLayout().getType(columnIndex);
     boolean isIndexed =
-        ColumnEncoder.mayUseDictionary(type, index.getSummary(columnIndex).bounds(), index.getLayout().tenantColumnIndex() >= 0);
+        ColumnEncoder.mayUseDictionary(
+            type,
+            index.getSummary(columnIndex).bounds(),
+            index.getLayout().tenantColumnIndex() >= 0);
     BitSet rowGroups = rows.findRowGroups(index);
     try (SourceReader reader = data.createReader(budget)) {
       RowGatherer files = new FileGatherer(new SetCursor(reader, index, columnIndex), rows);
