@@ -45,6 +45,14 @@ class QueryExecutionTest {
   void revealsNeitherOtherTenantsNorNodesToBoundUser() {
     cluster.startNodes(1, 3);
     assertThat(runAsBoundUser("SELECT node_id FROM system.nodes")).isEmpty();
+    assertThat(runAsBoundUser("SELECT row_count FROM system.tables")).isEmpty();
+    assertThat(
+            cluster
+                .runQuery(
+                    "SELECT row_count FROM system.tables WHERE table_name = 'events' AND tenant_column = 'tenant_id'",
+                    0)
+                .getRows())
+        .containsExactly("20000");
     assertThat(runAsBoundUser("EXPLAIN SELECT count(*) FROM events WHERE tenant_id = 8"))
         .isNotEmpty()
         .noneMatch(line -> line.contains("estimated_rows"))

@@ -8,9 +8,12 @@ import io.sluice.cluster.protocol.NodeDescription;
 import io.sluice.cluster.protocol.NodeUsage;
 import io.sluice.cluster.protocol.ResultDefinition;
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
+import io.sluice.runtime.error.QueryException;
 import io.sluice.sql.PlanRequest;
 import io.sluice.sql.catalog.VirtualTables;
+import io.sluice.storage.catalog.TableSnapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -42,6 +45,14 @@ final class SystemTables {
                     session.tenantBound()
                         ? List.of()
                         : listNodes(context).stream().map(SystemTables::createRow).toList());
+            case "system.tables" ->
+                VirtualTables.createBatches(
+                    name,
+                    session.tenantBound()
+                        ? List.of()
+                        : request.snapshot().listTables().stream()
+                            .map(SystemTables::createRow)
+                            .toList());
             case "system.queries" ->
                 VirtualTables.createBatches(
                     name,
@@ -102,6 +113,22 @@ final class SystemTables {
         Map.entry("process_thread_count", node.processThreadCount()),
         Map.entry("peer_count", node.peerCount()),
         Map.entry("sent_message_count", node.sentMessageCount()));
+  }
+
+  private static Map<String, Object> createRow(TableSnapshot table) {
+    QueryException failure = table.getFailure();
+    return Map.of(
+        "table_name", table.getName(),
+        "tenant_column", getColumnName(table, table.getTenantColumnIndex()),
+        "time_column", getColumnName(table, table.getTimeColumnIndex()),
+        "row_count", failure == null ? table.getRowCount() : Values.NULL,
+        "error_message", failure == null ? Values.NULL : failure.getMessage());
+  }
+
+  private static Value getColumnName(TableSnapshot table, int columnIndex) {
+    return columnIndex < 0
+        ? Values.NULL
+        : Value.fromText(table.getColumns().get(columnIndex).name());
   }
 
   private static Map<String, Object> createRow(QuerySnapshot query) {

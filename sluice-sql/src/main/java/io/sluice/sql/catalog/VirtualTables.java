@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The columns of the virtual tables, which {@code virtual-tables.txt} defines. {@link CatalogRows}
- * has the rows of most. The coordinator has those of {@code system.nodes}, {@code system.queries}
- * and {@code pg_catalog.pg_stat_activity}.
+ * has the rows of most. The coordinator has those of the {@code system} schema and of {@code
+ * pg_catalog.pg_stat_activity}.
  */
 public final class VirtualTables {
   private static final Map<String, Definition> DEFINITIONS = readDefinitions();

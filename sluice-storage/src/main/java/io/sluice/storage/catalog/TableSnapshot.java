@@ -77,6 +77,11 @@ public final class TableSnapshot {
     return rowCount;
   }
 
+  /** Returns the reason why the table cannot be scanned, or null. */
+  public @Nullable QueryException getFailure() {
+    return failure;
+  }
+
   public ColumnStatistics getStatistics(int columnIndex) {
     return statistics.get(columnIndex);
   }
