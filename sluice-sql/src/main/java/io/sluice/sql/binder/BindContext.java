@@ -24,7 +24,7 @@ final class BindContext {
   private final VisibleCatalog catalog;
   private final ParameterTable parameters;
   private final TypeResolver types;
-  private final NestedValues nestedValues;
+  private final NestedValues nestedValues; private final NumericResults numericResults = new NumericResults();
   private final ColumnAllocator allocator = new ColumnAllocator();
   private final Set<Integer> volatileWithPositions = new HashSet<>();
   private int volatileCallCount;
@@ -54,7 +54,9 @@ final class BindContext {
     return nestedValues;
   }
 
-  ColumnAllocator getAllocator() {
+  NumericResults getNumericResults() { return numericResults; }
+
+ColumnAllocator getAllocator() {
     return allocator;
   }
 
@@ -66,7 +68,7 @@ final class BindContext {
   /** Allocates a column for the values of {@code source}. */
   ColumnReference allocateColumn(Expression source) {
     ColumnReference column = allocateColumn(source.type());
-    nestedValues.copyType(source, column);
+    nestedValues.copyType(source, column); numericResults.copyType(source, column);
     return column;
   }
 

@@ -125,12 +125,13 @@ final class FunctionBinder {
         && binder.getClause().allowsSetReturningCalls()) {
       return TableFunctions.bindExpandedArray(block, arguments.getFirst());
     }
-    Call call = types.resolveCall(name, arguments);
+    if (name.equals("round") && arguments.size() == 1 && context.getNumericResults().isNumericDouble(arguments.getFirst())) { return types.roundAsNumeric(arguments.getFirst()); }
+Call call = types.resolveCall(name, arguments);
     if (Expressions.isVolatile(call)) {
       context.countVolatileCall();
     }
     if (!FunctionCatalog.isSetReturning(name)) {
-      return NumericResults.convertResult(name, Expressions.getTypes(arguments), call);
+      return context.getNumericResults().convertResult(name, arguments, call);
     }
     requireClause(
         binder.getClause().allowsSetReturningCalls(),
@@ -165,7 +166,7 @@ final class FunctionBinder {
                 modifiers.withinGroup()
                     ? order.stream().map(item -> item.expression().type()).toList()
                     : List.of());
-    List<DataType> argumentTypes = Expressions.getTypes(arguments);
+    List<Expression> unconverted = arguments;
     arguments = types.convertAll(arguments, signature.argumentTypes());
     if (modifiers.withinGroup()) {
       if (!arguments.stream().allMatch(Expressions::isRowIndependent)) {
@@ -190,9 +191,7 @@ final class FunctionBinder {
           SqlState.INVALID_COLUMN_REFERENCE,
           "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
     }
-    return NumericResults.convertResult(
-        call.name(),
-        argumentTypes,
+    return context.getNumericResults().convertResult(call.name(), unconverted,
         block
             .grouping()
             .addCall(

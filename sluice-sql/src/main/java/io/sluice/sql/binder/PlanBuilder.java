@@ -1,5 +1,7 @@
 package io.sluice.sql.binder;
 
+import io.sluice.plan.FunctionNames;
+import io.sluice.sql.optimizer.Predicates;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
@@ -145,7 +147,15 @@ final class PlanBuilder {
     return Expressions.isRowIndependent(argument) ? argument : projectExpression(argument);
   }
 
-  /** Projects {@code keys}, omitting those that repeat an earlier key. */
+  /**
+ * Returns the operand of an aggregate in a form that raises no error for the rows that its FILTER
+ * column rejects.
+ */
+ static Expression guardOperand(Expression operand, @Nullable ColumnReference filter) {
+  return filter == null || Predicates.cannotFail(operand) ? operand : Expressions.createCall(FunctionNames.CASE, operand.type(), filter, operand, Expressions.createNull(operand.type()));
+ }
+
+/** Projects {@code keys}, omitting those that repeat an earlier key. */
   List<SortKey> projectSortKeys(List<BoundSortItem> keys) {
     Map<ColumnReference, SortKey> sortKeys = new LinkedHashMap<>();
     for (BoundSortItem key : keys) {

@@ -213,7 +213,7 @@ final class PredicateBinder {
         compareRows(FunctionNames.LESS_OR_EQUAL, operand, upper));
   }
 
-  /** Two half-open periods overlap if they start together, or each starts before the other ends. */
+  /** Follows the standard's definition, which also decides some cases with an unknown end. */
   private Expression bindOverlaps(List<Expression> left, List<Expression> right) {
     if (left.size() != 2 || right.size() != 2) {
       throw new QueryException(
@@ -221,15 +221,16 @@ final class PredicateBinder {
     }
     List<Expression> first = orderPeriod(left);
     List<Expression> second = orderPeriod(right);
-    return Expressions.createPredicate(
-        FunctionNames.OR,
-        compareRows(FunctionNames.EQUAL, first.subList(0, 1), second.subList(0, 1)),
-        Expressions.combineConjuncts(
-            compareFields(
-                FunctionNames.LESS,
-                List.of(first.getFirst(), second.getFirst()),
-                List.of(second.getLast(), first.getLast()))));
-  }
+    Expression hasKnownEnds = Expressions.createPredicate(FunctionNames.OR, compareValues(FunctionNames.EQUAL, first.getLast(), second.getLast()), compareValues(FunctionNames.NOT_EQUAL, first.getLast(), second.getLast()));
+ return Expressions.createPredicate(FunctionNames.OR, testStartsWithin(first, second), testStartsWithin(second, first),
+   Expressions.createPredicate(FunctionNames.AND, compareValues(FunctionNames.EQUAL, first.getFirst(), second.getFirst()), hasKnownEnds)); }
+
+ private Expression testStartsWithin(List<Expression> period, List<Expression> other) {
+  return Expressions.createPredicate(FunctionNames.AND, compareValues(FunctionNames.GREATER, period.getFirst(), other.getFirst()),
+   Expressions.combineDisjuncts(compareFields(FunctionNames.LESS, period, List.of(other.getLast(), other.getLast()))));
+ }
+
+ private Expression compareValues(String symbol, Expression left, Expression right) { return compareRows(symbol, List.of(left), List.of(right)); }
 
   /** Returns the start and end of a period. If one endpoint is NULL, the other is the start. */
   private List<Expression> orderPeriod(List<Expression> period) {
@@ -256,7 +257,7 @@ final class PredicateBinder {
     if (symbol.startsWith("!~~")) {
       return negatePredicate(applyOperator(symbol.substring(1), operands));
     }
-    return types.resolveCall(PATTERN_FUNCTIONS.getOrDefault(symbol, symbol), operands);
+    return context.getNumericResults().convertResult(symbol, operands, types.resolveCall(PATTERN_FUNCTIONS.getOrDefault(symbol, symbol), operands));
   }
 
   /** The elements of an untyped array must not be rounded to the scale of the operand. */

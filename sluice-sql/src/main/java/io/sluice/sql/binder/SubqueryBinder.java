@@ -1,5 +1,6 @@
 package io.sluice.sql.binder;
 
+import io.sluice.sql.optimizer.Predicates;
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.AggregateCall;
@@ -80,18 +81,17 @@ final class SubqueryBinder {
     return new QueryBinder(block.environment().withOuterScope(outerScope)).bindQuery(query);
   }
 
-  /** In a branch of CASE, the subquery's final projections move into that branch. */
+  /** Moves final projections that can fail to the outer query, where only the rows that need them evaluate them. */
   private Expression bindScalar(Relation relation) {
     Expression value = relation.columns().getFirst();
     LogicalPlan plan = relation.plan();
-    if (binder.buildGuard().equals(Expressions.TRUE)) {
-      return deferScalar(plan, relation.columns()).getFirst();
-    }
+    
     while (plan instanceof LogicalPlan.Project project) {
       value = context.copyExpression(Plans.substituteColumns(value, Plans.getDefinitions(project)));
       plan = project.input();
     }
-    if (plan == relation.plan() || Expressions.isVolatile(value)) {
+    boolean computesUnusedRows = !binder.buildGuard().equals(Expressions.TRUE) || (!outerScope.getCapturedColumns().isEmpty() && !(plan instanceof LogicalPlan.Aggregate aggregate && aggregate.keys().isEmpty()));
+ if (!computesUnusedRows || Predicates.cannotFail(value) || Expressions.isVolatile(value)) {
       return deferScalar(relation.plan(), relation.columns()).getFirst();
     }
     PlanBuilder subquery = new PlanBuilder(context, plan);

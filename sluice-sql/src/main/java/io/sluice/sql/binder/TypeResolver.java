@@ -62,7 +62,10 @@ final class TypeResolver {
     return resolveCall("subscript", values, resolveCall("array_position", keys, key));
   }
 
-  /** Returns the common type of the branches of {@code construct}, such as CASE. */
+  /** Rounds a double to a whole number with halves away from zero, not to even. */
+ Expression roundAsNumeric(Expression value) { return resolveCall("round", value, createInteger(0)); }
+
+/** Returns the common type of the branches of {@code construct}, such as CASE. */
   DataType findCommonType(String construct, List<Expression> branches) {
     DataType type = TypeCoercion.findCommonType(construct, Expressions.getTypes(branches));
     List<Expression> typed =

@@ -101,9 +101,7 @@ final class WindowCalls {
             window.partitionBy().stream().map(binder::bindTyped).toList(),
             order,
             order.isEmpty() && positional);
-    return NumericResults.convertResult(
-        call.name(),
-        Expressions.getTypes(arguments),
+    return context.getNumericResults().convertResult(call.name(), arguments,
         calls
             .computeIfAbsent(partitioning, _ -> new LinkedHashMap<>())
             .computeIfAbsent(bound, _ -> context.allocateColumn(bound.type())));
@@ -136,11 +134,8 @@ final class WindowCalls {
               projectBound(frame.end()),
               frame.exclusion());
     }
-    return new WindowCall(
-        call.name(),
-        call.arguments().stream().map(builder::projectArgument).toList(),
-        call.filter() == null ? null : builder.projectExpression(call.filter()),
-        frame,
+    ColumnReference filter = call.filter() == null ? null : builder.projectExpression(call.filter());
+ return new WindowCall(call.name(), call.arguments().stream().map(argument -> builder.projectArgument(PlanBuilder.guardOperand(argument, filter))).toList(), filter, frame,
         call.type());
   }
 

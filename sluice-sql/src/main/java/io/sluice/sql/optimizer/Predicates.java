@@ -59,7 +59,7 @@ public final class Predicates {
   }
 
   /** Returns true only if no row makes {@code expression} raise an error. */
-  static boolean cannotFail(Expression expression) {
+  public static boolean cannotFail(Expression expression) {
     if (!(expression instanceof Call call) || isRowIndependent(call)) {
       return true;
     }
