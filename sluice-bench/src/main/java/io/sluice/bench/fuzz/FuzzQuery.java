@@ -14,7 +14,16 @@ import org.jspecify.annotations.Nullable;
  * @param needsPostgres whether it uses something that DuckDB lacks or defines differently
  */
 record FuzzQuery(String sql, List<ValueType> types, boolean ordered, boolean needsPostgres) {
+  /** These enclose SQL that only PostgreSQL gets. For the other engines it is a comment. */
+  static final String POSTGRES_START = "/*postgres ";
+
+  static final String POSTGRES_END = " postgres*/";
+
   private static final double TOLERANCE = 1e-9;
+
+  String buildPostgresSql() {
+    return sql.replace(POSTGRES_START, "").replace(POSTGRES_END, "");
+  }
 
   /** Describes the first difference between two results, or returns null if they agree. */
   @Nullable String findDifference(QueryResult expected, QueryResult actual) {

@@ -153,7 +153,8 @@ final class FuzzSession implements AutoCloseable {
   private QueryResult readResult(Connection connection, FuzzQuery query) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setQueryTimeout(TIMEOUT_SECONDS);
-      try (ResultSet rows = statement.executeQuery(query.sql())) {
+      try (ResultSet rows =
+          statement.executeQuery(connection == postgres ? query.buildPostgresSql() : query.sql())) {
         var builder = new ResultBuilder(MAX_RESULT_BYTES);
         if (connection == postgres) {
           JdbcRows.copyWireText(rows, builder);

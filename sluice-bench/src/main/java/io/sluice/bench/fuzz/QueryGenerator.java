@@ -271,6 +271,9 @@ final class QueryGenerator {
       while (!lateral && choices.drawChance(30)) {
         condition += " AND " + createLink(left.columns(), right.columns(), choices.drawChance(40));
       }
+      if (type.equals("FULL JOIN")) {
+        condition += createTrueEquality(left, right);
+      }
       left =
           new Relation(
               !lateral && !equality && choices.drawChance(25)
@@ -285,6 +288,19 @@ final class QueryGenerator {
                   + right.rowCount());
     }
     return left;
+  }
+
+  /**
+   * PostgreSQL runs a FULL JOIN only on a hashable equality, so it alone gets one that always
+   * holds.
+   */
+  private static String createTrueEquality(Relation left, Relation right) {
+    return " %sAND num_nulls(%s) / 2 = num_nulls(%s) / 2%s"
+        .formatted(
+            FuzzQuery.POSTGRES_START,
+            left.columns().getFirst().sql(),
+            right.columns().getFirst().sql(),
+            FuzzQuery.POSTGRES_END);
   }
 
   private Relation createLateral(Relation left, long maxRowCount) {

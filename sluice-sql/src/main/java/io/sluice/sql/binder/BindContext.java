@@ -24,7 +24,8 @@ final class BindContext {
   private final VisibleCatalog catalog;
   private final ParameterTable parameters;
   private final TypeResolver types;
-  private final NestedValues nestedValues; private final NumericResults numericResults = new NumericResults();
+  private final NestedValues nestedValues;
+  private final NumericResults numericResults = new NumericResults();
   private final ColumnAllocator allocator = new ColumnAllocator();
   private final Set<Integer> volatileWithPositions = new HashSet<>();
   private int volatileCallCount;
@@ -54,9 +55,11 @@ final class BindContext {
     return nestedValues;
   }
 
-  NumericResults getNumericResults() { return numericResults; }
+  NumericResults getNumericResults() {
+    return numericResults;
+  }
 
-ColumnAllocator getAllocator() {
+  ColumnAllocator getAllocator() {
     return allocator;
   }
 
@@ -68,7 +71,8 @@ ColumnAllocator getAllocator() {
   /** Allocates a column for the values of {@code source}. */
   ColumnReference allocateColumn(Expression source) {
     ColumnReference column = allocateColumn(source.type());
-    nestedValues.copyType(source, column); numericResults.copyType(source, column);
+    nestedValues.copyType(source, column);
+    numericResults.copyType(source, column);
     return column;
   }
 

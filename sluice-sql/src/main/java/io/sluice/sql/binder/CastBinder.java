@@ -77,8 +77,10 @@ final class CastBinder {
       throw new QueryException(
           SqlState.CANNOT_COERCE, "cannot cast type %s to %s".formatted(source, type));
     }
-    if (type.isInteger() && binder.getContext().getNumericResults().isNumericDouble(operand)) { operand = types.roundAsNumeric(operand); }
-Expression result =
+    if (type.isInteger() && binder.getContext().getNumericResults().isNumericDouble(operand)) {
+      operand = types.roundAsNumeric(operand);
+    }
+    Expression result =
         type.kind() == TypeKind.UNKNOWN ? operand : types.convertType(operand, type);
     return name.array() ? result : applyModifier(result, name, baseType);
   }

@@ -243,7 +243,12 @@ final class ExpressionBinder {
       arguments.add(unified.get(index));
     }
     arguments.add(unified.getLast());
-    return context.getNumericResults().convertResult(FunctionNames.CASE, results, new Call(FunctionNames.CASE, arguments, unified.getLast().type()));
+    return context
+        .getNumericResults()
+        .convertResult(
+            FunctionNames.CASE,
+            results,
+            new Call(FunctionNames.CASE, arguments, unified.getLast().type()));
   }
 
   private Expression bindArray(ArrayConstructor array) {

@@ -2,7 +2,6 @@ package io.sluice.sql.binder;
 
 import static io.sluice.sql.binder.BindErrors.createError;
 
-import io.sluice.columnar.DataType;
 import io.sluice.columnar.PostgresType;
 import io.sluice.execution.aggregate.AggregateCatalog;
 import io.sluice.execution.aggregate.AggregateSignature;
@@ -125,8 +124,12 @@ final class FunctionBinder {
         && binder.getClause().allowsSetReturningCalls()) {
       return TableFunctions.bindExpandedArray(block, arguments.getFirst());
     }
-    if (name.equals("round") && arguments.size() == 1 && context.getNumericResults().isNumericDouble(arguments.getFirst())) { return types.roundAsNumeric(arguments.getFirst()); }
-Call call = types.resolveCall(name, arguments);
+    if (name.equals("round")
+        && arguments.size() == 1
+        && context.getNumericResults().isNumericDouble(arguments.getFirst())) {
+      return types.roundAsNumeric(arguments.getFirst());
+    }
+    Call call = types.resolveCall(name, arguments);
     if (Expressions.isVolatile(call)) {
       context.countVolatileCall();
     }
@@ -191,17 +194,21 @@ Call call = types.resolveCall(name, arguments);
           SqlState.INVALID_COLUMN_REFERENCE,
           "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
     }
-    return context.getNumericResults().convertResult(call.name(), unconverted,
-        block
-            .grouping()
-            .addCall(
-                new Grouping.BoundCall(
-                    call.name(),
-                    arguments,
-                    modifiers.distinct(),
-                    filter,
-                    order,
-                    signature.resultType())));
+    return context
+        .getNumericResults()
+        .convertResult(
+            call.name(),
+            unconverted,
+            block
+                .grouping()
+                .addCall(
+                    new Grouping.BoundCall(
+                        call.name(),
+                        arguments,
+                        modifiers.distinct(),
+                        filter,
+                        order,
+                        signature.resultType())));
   }
 
   /** Returns the fields of a row in {@code count}, or nothing if the call has other arguments. */

@@ -136,9 +136,24 @@ final class Grouping {
   }
 
   private AggregateCall projectCall(BoundCall call) {
-    ColumnReference filter = call.filter() == null ? null : builder.projectExpression(call.filter());
- return new AggregateCall(call.name(), call.arguments().stream().map(argument -> builder.projectArgument(PlanBuilder.guardOperand(argument, filter))).toList(), call.distinct(), filter,
-  builder.projectSortKeys(call.order().stream().map(key -> new BoundSortItem(PlanBuilder.guardOperand(key.expression(), filter), key.descending(), key.nullsFirst())).toList()), call.type());
+    ColumnReference filter =
+        call.filter() == null ? null : builder.projectExpression(call.filter());
+    return new AggregateCall(
+        call.name(),
+        call.arguments().stream()
+            .map(argument -> builder.projectArgument(PlanBuilder.guardOperand(argument, filter)))
+            .toList(),
+        call.distinct(),
+        filter,
+        builder.projectSortKeys(
+            call.order().stream()
+                .map(key ->
+                    new BoundSortItem(
+                        PlanBuilder.guardOperand(key.expression(), filter),
+                        key.descending(),
+                        key.nullsFirst()))
+                .toList()),
+        call.type());
   }
 
   private void addExpandedAggregate(

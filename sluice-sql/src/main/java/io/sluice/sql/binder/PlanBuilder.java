@@ -1,13 +1,13 @@
 package io.sluice.sql.binder;
 
-import io.sluice.plan.FunctionNames;
-import io.sluice.sql.optimizer.Predicates;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
 import io.sluice.plan.SortKey;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.optimizer.Predicates;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -148,14 +148,21 @@ final class PlanBuilder {
   }
 
   /**
- * Returns the operand of an aggregate in a form that raises no error for the rows that its FILTER
- * column rejects.
- */
- static Expression guardOperand(Expression operand, @Nullable ColumnReference filter) {
-  return filter == null || Predicates.cannotFail(operand) ? operand : Expressions.createCall(FunctionNames.CASE, operand.type(), filter, operand, Expressions.createNull(operand.type()));
- }
+   * Returns the operand of an aggregate in a form that raises no error for the rows that its FILTER
+   * column rejects.
+   */
+  static Expression guardOperand(Expression operand, @Nullable ColumnReference filter) {
+    return filter == null || Predicates.cannotFail(operand)
+        ? operand
+        : Expressions.createCall(
+            FunctionNames.CASE,
+            operand.type(),
+            filter,
+            operand,
+            Expressions.createNull(operand.type()));
+  }
 
-/** Projects {@code keys}, omitting those that repeat an earlier key. */
+  /** Projects {@code keys}, omitting those that repeat an earlier key. */
   List<SortKey> projectSortKeys(List<BoundSortItem> keys) {
     Map<ColumnReference, SortKey> sortKeys = new LinkedHashMap<>();
     for (BoundSortItem key : keys) {

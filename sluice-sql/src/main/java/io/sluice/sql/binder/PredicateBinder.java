@@ -221,16 +221,32 @@ final class PredicateBinder {
     }
     List<Expression> first = orderPeriod(left);
     List<Expression> second = orderPeriod(right);
-    Expression hasKnownEnds = Expressions.createPredicate(FunctionNames.OR, compareValues(FunctionNames.EQUAL, first.getLast(), second.getLast()), compareValues(FunctionNames.NOT_EQUAL, first.getLast(), second.getLast()));
- return Expressions.createPredicate(FunctionNames.OR, testStartsWithin(first, second), testStartsWithin(second, first),
-   Expressions.createPredicate(FunctionNames.AND, compareValues(FunctionNames.EQUAL, first.getFirst(), second.getFirst()), hasKnownEnds)); }
+    Expression hasKnownEnds =
+        Expressions.createPredicate(
+            FunctionNames.OR,
+            compareValues(FunctionNames.EQUAL, first.getLast(), second.getLast()),
+            compareValues(FunctionNames.NOT_EQUAL, first.getLast(), second.getLast()));
+    return Expressions.createPredicate(
+        FunctionNames.OR,
+        testStartsWithin(first, second),
+        testStartsWithin(second, first),
+        Expressions.createPredicate(
+            FunctionNames.AND,
+            compareValues(FunctionNames.EQUAL, first.getFirst(), second.getFirst()),
+            hasKnownEnds));
+  }
 
- private Expression testStartsWithin(List<Expression> period, List<Expression> other) {
-  return Expressions.createPredicate(FunctionNames.AND, compareValues(FunctionNames.GREATER, period.getFirst(), other.getFirst()),
-   Expressions.combineDisjuncts(compareFields(FunctionNames.LESS, period, List.of(other.getLast(), other.getLast()))));
- }
+  private Expression testStartsWithin(List<Expression> period, List<Expression> other) {
+    return Expressions.createPredicate(
+        FunctionNames.AND,
+        compareValues(FunctionNames.GREATER, period.getFirst(), other.getFirst()),
+        Expressions.combineDisjuncts(
+            compareFields(FunctionNames.LESS, period, List.of(other.getLast(), other.getLast()))));
+  }
 
- private Expression compareValues(String symbol, Expression left, Expression right) { return compareRows(symbol, List.of(left), List.of(right)); }
+  private Expression compareValues(String symbol, Expression left, Expression right) {
+    return compareRows(symbol, List.of(left), List.of(right));
+  }
 
   /** Returns the start and end of a period. If one endpoint is NULL, the other is the start. */
   private List<Expression> orderPeriod(List<Expression> period) {
@@ -257,7 +273,12 @@ final class PredicateBinder {
     if (symbol.startsWith("!~~")) {
       return negatePredicate(applyOperator(symbol.substring(1), operands));
     }
-    return context.getNumericResults().convertResult(symbol, operands, types.resolveCall(PATTERN_FUNCTIONS.getOrDefault(symbol, symbol), operands));
+    return context
+        .getNumericResults()
+        .convertResult(
+            symbol,
+            operands,
+            types.resolveCall(PATTERN_FUNCTIONS.getOrDefault(symbol, symbol), operands));
   }
 
   /** The elements of an untyped array must not be rounded to the scale of the operand. */

@@ -1,6 +1,5 @@
 package io.sluice.sql.binder;
 
-import io.sluice.sql.optimizer.Predicates;
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.AggregateCall;
@@ -18,6 +17,7 @@ import io.sluice.sql.ast.QueryNode;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.optimizer.Plans;
+import io.sluice.sql.optimizer.Predicates;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -81,17 +81,24 @@ final class SubqueryBinder {
     return new QueryBinder(block.environment().withOuterScope(outerScope)).bindQuery(query);
   }
 
-  /** Moves final projections that can fail to the outer query, where only the rows that need them evaluate them. */
+  /**
+   * Moves final projections that can fail to the outer query, where only the rows that need them
+   * evaluate them.
+   */
   private Expression bindScalar(Relation relation) {
     Expression value = relation.columns().getFirst();
     LogicalPlan plan = relation.plan();
-    
+
     while (plan instanceof LogicalPlan.Project project) {
       value = context.copyExpression(Plans.substituteColumns(value, Plans.getDefinitions(project)));
       plan = project.input();
     }
-    boolean computesUnusedRows = !binder.buildGuard().equals(Expressions.TRUE) || (!outerScope.getCapturedColumns().isEmpty() && !(plan instanceof LogicalPlan.Aggregate aggregate && aggregate.keys().isEmpty()));
- if (!computesUnusedRows || Predicates.cannotFail(value) || Expressions.isVolatile(value)) {
+    boolean computesUnusedRows =
+        !binder.buildGuard().equals(Expressions.TRUE)
+            || (!outerScope.getCapturedColumns().isEmpty()
+                && !(plan instanceof LogicalPlan.Aggregate aggregate
+                    && aggregate.keys().isEmpty()));
+    if (!computesUnusedRows || Predicates.cannotFail(value) || Expressions.isVolatile(value)) {
       return deferScalar(relation.plan(), relation.columns()).getFirst();
     }
     PlanBuilder subquery = new PlanBuilder(context, plan);

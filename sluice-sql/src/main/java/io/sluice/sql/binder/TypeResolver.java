@@ -63,9 +63,11 @@ final class TypeResolver {
   }
 
   /** Rounds a double to a whole number with halves away from zero, not to even. */
- Expression roundAsNumeric(Expression value) { return resolveCall("round", value, createInteger(0)); }
+  Expression roundAsNumeric(Expression value) {
+    return resolveCall("round", value, createInteger(0));
+  }
 
-/** Returns the common type of the branches of {@code construct}, such as CASE. */
+  /** Returns the common type of the branches of {@code construct}, such as CASE. */
   DataType findCommonType(String construct, List<Expression> branches) {
     DataType type = TypeCoercion.findCommonType(construct, Expressions.getTypes(branches));
     List<Expression> typed =

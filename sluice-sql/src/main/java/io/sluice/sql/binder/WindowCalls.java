@@ -101,10 +101,14 @@ final class WindowCalls {
             window.partitionBy().stream().map(binder::bindTyped).toList(),
             order,
             order.isEmpty() && positional);
-    return context.getNumericResults().convertResult(call.name(), arguments,
-        calls
-            .computeIfAbsent(partitioning, _ -> new LinkedHashMap<>())
-            .computeIfAbsent(bound, _ -> context.allocateColumn(bound.type())));
+    return context
+        .getNumericResults()
+        .convertResult(
+            call.name(),
+            arguments,
+            calls
+                .computeIfAbsent(partitioning, _ -> new LinkedHashMap<>())
+                .computeIfAbsent(bound, _ -> context.allocateColumn(bound.type())));
   }
 
   /** Adds the windows. One without ORDER BY numbers its rows in {@code inputOrder}. */
@@ -134,8 +138,15 @@ final class WindowCalls {
               projectBound(frame.end()),
               frame.exclusion());
     }
-    ColumnReference filter = call.filter() == null ? null : builder.projectExpression(call.filter());
- return new WindowCall(call.name(), call.arguments().stream().map(argument -> builder.projectArgument(PlanBuilder.guardOperand(argument, filter))).toList(), filter, frame,
+    ColumnReference filter =
+        call.filter() == null ? null : builder.projectExpression(call.filter());
+    return new WindowCall(
+        call.name(),
+        call.arguments().stream()
+            .map(argument -> builder.projectArgument(PlanBuilder.guardOperand(argument, filter)))
+            .toList(),
+        filter,
+        frame,
         call.type());
   }
 
