@@ -12,15 +12,18 @@ import org.jspecify.annotations.Nullable;
  * thread uses it at a time.
  */
 final class PartitionBuffers {
-  private static final long[] NO_HASHES = {};
+  /** Scratch space belongs to the thread, so that a parked stage holds none. */
+  private static final ThreadLocal<Scratch> SCRATCH =
+      ThreadLocal.withInitial(() -> new Scratch(new long[Batch.MAX_ROW_COUNT], new RowGrouper(0)));
+
+  private record Scratch(long[] hashes, RowGrouper grouper) {}
 
   private final ExchangeDefinition definition;
   private final ExchangeTargets targets;
   private final MemoryAccount memory;
   private final int targetCount;
   private final @Nullable BatchBuilder[] builders;
-  private final RowGrouper grouper;
-  private long[] hashes = NO_HASHES;
+
   private int nextPartition;
 
   PartitionBuffers(ExchangeDefinition definition, ExchangeTargets targets, MemoryAccount memory) {
@@ -29,7 +32,7 @@ final class PartitionBuffers {
     this.memory = memory;
     this.targetCount = targets.getTargetCount();
     this.builders = new BatchBuilder[targets.getPartitionCount()];
-    this.grouper = new RowGrouper(builders.length);
+
     this.nextPartition = Math.max(0, targets.consumers().ownIndex()) % builders.length;
   }
 
@@ -53,7 +56,7 @@ final class PartitionBuffers {
     }
     int nodeCount = targets.consumers().nodes().size();
     long flushBytes = definition.eager() ? 0 : bufferBytes / nodeCount;
-    long retainedBytes = grouper.getRetainedBytes() + (long) Long.BYTES * hashes.length;
+    long retainedBytes = 0;
     for (int target = 0; target < targetCount; target++) {
       retainedBytes += flushIfFull(target, flushBytes);
     }
@@ -76,10 +79,10 @@ final class PartitionBuffers {
 
   private void scatterRows(Batch batch) {
     int rowCount = batch.getRowCount();
+    long[] hashes = SCRATCH.get().hashes();
+    RowGrouper grouper = SCRATCH.get().grouper();
+    grouper.setPartitionCount(builders.length);
     int[] partitions = grouper.getPartitionBuffer(rowCount);
-    if (hashes.length < rowCount) {
-      hashes = new long[partitions.length];
-    }
     VectorHasher.hashRows(batch, definition.keyIndexes(), hashes);
     for (int row = 0; row < rowCount; row++) {
       partitions[row] = computePartition(hashes[row], builders.length);

@@ -7,12 +7,16 @@ import java.util.Arrays;
 public final class RowGrouper {
   private static final int[] EMPTY = {};
 
-  private final int partitionCount;
+  private int partitionCount;
   private int[] partitions = EMPTY;
   private int[] rows = EMPTY;
   private int[] endOffsets = EMPTY;
 
   public RowGrouper(int partitionCount) {
+    this.partitionCount = partitionCount;
+  }
+
+  public void setPartitionCount(int partitionCount) {
     this.partitionCount = partitionCount;
   }
 
@@ -30,11 +34,11 @@ public final class RowGrouper {
 
   /** Returns the row indexes ordered by partition. */
   public int[] groupRows(int rowCount) {
-    if (endOffsets.length == 0) {
+    if (endOffsets.length < partitionCount) {
       endOffsets = new int[partitionCount];
     }
     int[] offsets = endOffsets;
-    Arrays.fill(offsets, 0);
+    Arrays.fill(offsets, 0, partitionCount, 0);
     for (int row = 0; row < rowCount; row++) {
       offsets[partitions[row]]++;
     }
