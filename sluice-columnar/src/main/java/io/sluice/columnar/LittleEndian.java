@@ -21,6 +21,22 @@ public final class LittleEndian {
     return (long) LONGS.get(bytes, offset);
   }
 
+  /**
+   * Returns up to eight of {@code length} bytes, padded with zeros. A negative length counts as 0.
+   */
+  public static long readPrefix(byte[] bytes, int offset, int length) {
+    int halfBitCount = Math.min(Math.max(length, 0), Long.BYTES) * (Byte.SIZE / 2);
+    if (offset <= bytes.length - Long.BYTES) {
+      // A single shift could not move all 64 bits.
+      return readLong(bytes, offset) & ~(-1L << halfBitCount << halfBitCount);
+    }
+    long word = 0;
+    for (int index = 0; index < Math.min(length, Long.BYTES); index++) {
+      word |= (bytes[offset + index] & 0xFFL) << (Byte.SIZE * index);
+    }
+    return word;
+  }
+
   public static void writeInt(byte[] bytes, int offset, int value) {
     INTS.set(bytes, offset, value);
   }

@@ -165,16 +165,8 @@ final class BytesExtremumAccumulator extends ResultStateAccumulator {
   }
 
   private static long readPrefix(byte[] data, int start, int length) {
-    long word = 0;
-    if (start + Long.BYTES <= data.length) {
-      word = LittleEndian.readLong(data, start);
-    } else {
-      for (int index = 0; index < length; index++) {
-        word |= (data[start + index] & 0xFFL) << (Byte.SIZE * index);
-      }
-    }
-    long mask = (1L << (Byte.SIZE * Math.min(length, LONG_STRING - 1))) - 1;
-    return Long.reverseBytes(word & mask) | Math.min(length, LONG_STRING);
+    long word = LittleEndian.readPrefix(data, start, Math.min(length, LONG_STRING - 1));
+    return Long.reverseBytes(word) | Math.min(length, LONG_STRING);
   }
 
   private boolean supersedesString(int group, byte[] data, int start, int end) {

@@ -86,23 +86,28 @@ final class HashedKeys {
     for (int row = column.findMismatch(ids, 0, rowCount);
         row < rowCount;
         row = column.findMismatch(ids, row + 1, rowCount)) {
-      ids[row] = insertRow(row);
+      insertRow(ids, row);
     }
   }
 
-  private int insertRow(int row) {
+  private void insertRow(int[] ids, int row) {
     int nextId = getKeyCount();
-    int id = index.findOrAddEntry(hashes[row], candidate -> matchesRow(row, candidate));
-    if (id == nextId) {
+    ids[row] =
+        index.findOrAddEntry(
+            hashes[row],
+            candidate -> {
+              ids[row] = candidate;
+              return matchesRow(ids, row);
+            });
+    if (ids[row] == nextId) {
       newRows[0] = row;
-      storeRows(newRows, 1, id);
+      storeRows(newRows, 1, nextId);
     }
-    return id;
   }
 
-  private boolean matchesRow(int row, int id) {
+  private boolean matchesRow(int[] ids, int row) {
     for (KeyColumn column : columns) {
-      if (!column.matchesRow(row, id)) {
+      if (column.findMismatch(ids, row, row + 1) == row) {
         return false;
       }
     }

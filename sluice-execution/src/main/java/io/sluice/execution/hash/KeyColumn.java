@@ -26,8 +26,6 @@ sealed interface KeyColumn permits WordKeyColumn, BytesKeyColumn {
    */
   int findMismatch(int[] ids, int startRow, int rowCount);
 
-  boolean matchesRow(int row, int id);
-
   /** Returns the keys with the listed ids. The result is valid until the next call. */
   FlatVector readKeys(int[] ids, int count);
 

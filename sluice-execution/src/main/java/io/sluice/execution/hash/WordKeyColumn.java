@@ -117,16 +117,6 @@ final class WordKeyColumn implements KeyColumn {
   }
 
   @Override
-  public boolean matchesRow(int row, int id) {
-    for (int part = 0; part < words.length; part++) {
-      if (words[part].getLong(id) != inputWords[part][row]) {
-        return false;
-      }
-    }
-    return matchesNullFlag(row, id);
-  }
-
-  @Override
   public FlatVector readKeys(int[] ids, int count) {
     output.clear();
     output.extendRows(count);
