@@ -48,6 +48,22 @@ class FailureHandlingTest {
   }
 
   @Test
+  void hedgesLightQueriesThatAreSlowOnARestartedWorker() {
+    simulation.runFor(Duration.ofSeconds(30));
+    cluster.getProcess("w2").host().crash();
+    cluster.startNode("w2", NodeRole.WORKER);
+    simulation.runFor(Duration.ofSeconds(2));
+    // The worker still answers its probes.
+    cluster.getProcess("w2").host().setIoDelay(Duration.ofSeconds(5));
+    List<RecordedQuery> queries = startLightQueries();
+
+    assertThat(simulation.runUntil(() -> haveEnded(queries), Duration.ofMillis(500))).isTrue();
+    queries.forEach(query -> assertThat(query.getRows()).containsExactly("1000"));
+    assertThat(queries).anyMatch(query -> query.getHandle().takeSnapshot().attemptCount() == 2);
+    cluster.assertReleasedWithin(FAILURE_TIMEOUT);
+  }
+
+  @Test
   void readmitsAWorkerAfterALongPartition() {
     setPartitioned("c0", "w0", true);
     simulation.runFor(Duration.ofSeconds(15));

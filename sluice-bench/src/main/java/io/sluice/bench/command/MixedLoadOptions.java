@@ -157,7 +157,8 @@ final class MixedLoadOptions {
     }
 
     void startClients(
-        RequestClass requestClass, int count, List<Reference> references, LongSupplier schedule) {
+        RequestClass requestClass, int count, List<Reference> references, LongSupplier schedule)
+        throws SQLException {
       for (int index = 0; index < count && !references.isEmpty(); index++) {
         String url = urls.get((requestClass.ordinal() + index) % urls.size());
         recorder.startClient(

@@ -59,8 +59,9 @@ public final class HistoryRecorder {
     return originNanos;
   }
 
-  /** Starts a thread that owns the client's connection. */
-  public void startClient(Client client) {
+  /** Opens the client's connection, and starts a thread that owns it. */
+  public void startClient(Client client) throws SQLException {
+    client.connection.openSession();
     SplittableRandom random = seedSource.split();
     threads.add(Thread.ofPlatform().daemon().start(() -> runClient(client, random)));
   }

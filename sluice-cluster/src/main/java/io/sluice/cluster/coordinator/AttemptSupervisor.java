@@ -5,6 +5,7 @@ import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.WorkerRing;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.PlanForm;
+import io.sluice.cluster.placement.QueryPlacer;
 import io.sluice.cluster.protocol.Assignment;
 import io.sluice.cluster.protocol.AttemptDefinition;
 import io.sluice.cluster.protocol.EndMessage;
@@ -34,6 +35,10 @@ final class AttemptSupervisor {
   private static final long MAX_HEDGED_CPU_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final int MAX_HEDGE_COUNT = 3;
+
+  /** An attempt that takes longer on a worker that has just started is hedged on a warm one. */
+  private static final long COLD_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private static final Duration NO_WORKER_TIMEOUT = Duration.ofSeconds(15);
 
   private final CoordinatorContext context;
@@ -141,6 +146,9 @@ final class AttemptSupervisor {
     cancelTimer();
     Placement placement = attempt.getPlacement();
     record.recordStart(attempt.getAttemptId(), placement);
+    if (placeOnWarmerOwner(attempt) != null) {
+      startTimer(COLD_HEDGE_DELAY_NANOS, () -> hedgeColdAttempt(attempt));
+    }
     return new AttemptDefinition(
         attempt.getAttemptId(),
         placement.form().plan(),
@@ -211,7 +219,7 @@ final class AttemptSupervisor {
   /** Starts a second attempt on other workers if every live one waits for a suspected worker. */
   void handleSuspicion() {
     ClusterView view = context.membership().getView();
-    if (committedAttempt != null || hedgeCount == MAX_HEDGE_COUNT || !view.hasActiveWorker()) {
+    if (!view.hasActiveWorker()) {
       return;
     }
     for (Attempt attempt : liveAttempts) {
@@ -221,11 +229,7 @@ final class AttemptSupervisor {
         return;
       }
     }
-    if (context
-        .retryBudget()
-        .tryTakeTokens(liveAttempts.getLast().getPlacement().shares().size())) {
-      hedgeCount++;
-      context.counters().hedgeCount().increment();
+    if (tryCountHedge(liveAttempts.getLast())) {
       createAttempt(view).beginAttempt(null);
     }
   }
@@ -244,6 +248,33 @@ final class AttemptSupervisor {
     }
   }
 
+  private void hedgeColdAttempt(Attempt attempt) {
+    Placement placement = placeOnWarmerOwner(attempt);
+    if (placement != null && liveAttempts.equals(List.of(attempt)) && tryCountHedge(attempt)) {
+      addAttempt(placement).beginAttempt(null);
+    }
+  }
+
+  /** A resumed result needs the plan form that began it, so it stays where it is. */
+  private @Nullable Placement placeOnWarmerOwner(Attempt attempt) {
+    return deliveredForm != null
+        ? null
+        : QueryPlacer.placeOnWarmerOwner(
+            query.pruned(), context.membership().getView(), attempt.getPlacement());
+  }
+
+  /** Returns whether {@code attempt} may get a hedge, and then charges for it. */
+  private boolean tryCountHedge(Attempt attempt) {
+    if (committedAttempt != null
+        || hedgeCount == MAX_HEDGE_COUNT
+        || !context.retryBudget().tryTakeTokens(attempt.getPlacement().shares().size())) {
+      return false;
+    }
+    hedgeCount++;
+    context.counters().hedgeCount().increment();
+    return true;
+  }
+
   private Attempt createAttempt(ClusterView view) {
     long randomBits = VectorHasher.hashLong(record.getSequenceId() + hedgeCount);
     // Only one instance repeats the order of an unsorted result.
@@ -254,6 +285,10 @@ final class AttemptSupervisor {
                 .placer()
                 .placeQuery(
                     query.pruned(), query.request().session().partitionCount(), view, randomBits);
+    return addAttempt(placement);
+  }
+
+  private Attempt addAttempt(Placement placement) {
     Attempt attempt = new Attempt(context, this, placement, deliveredTotals);
     liveAttempts.add(attempt);
     return attempt;

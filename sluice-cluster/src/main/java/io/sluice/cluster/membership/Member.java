@@ -166,10 +166,14 @@ public final class Member {
     return interactiveCount.get() < description.threadCount();
   }
 
+  public boolean isWarmingUp() {
+    return usage.process().uptimeMillis() < WARM_UP_MILLIS;
+  }
+
   /** Returns whether the node has just started, and {@code other} has run for much longer. */
   public boolean isColderThan(Member other) {
     long uptimeMillis = usage.process().uptimeMillis();
-    return uptimeMillis < WARM_UP_MILLIS
+    return isWarmingUp()
         && other.usage.process().uptimeMillis()
             > uptimeMillis + uptimeMillis / 4 + START_SKEW_MILLIS;
   }

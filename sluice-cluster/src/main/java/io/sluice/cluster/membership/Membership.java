@@ -158,7 +158,6 @@ public final class Membership {
     members.remove(member.getAddress());
     membersById.remove(member.getNodeId());
     member.state = Member.State.LEFT;
-    failedLinks.removeStaleLinks(runtime.clock().getNanos());
     refreshView();
     listener.handleMemberFailure(member, reason);
   }

@@ -3,9 +3,11 @@ package io.sluice.cluster.placement;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.membership.WorkerRing;
+import io.sluice.storage.catalog.Split;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the plan form, the workers and the partition count of each attempt. Thread-safe.
@@ -108,8 +110,35 @@ public final class QueryPlacer {
   /** Places the single-stage form on one worker. The view must have a worker. */
   public Placement placeSingleInstance(PrunedQuery query, ClusterView view, long randomBits) {
     WorkerRing ring = view.workers();
-    Member worker =
-        ring.getWorker(interactiveWindows.chooseStartIndex(query, view, ring, 1, randomBits));
+    return createSingleInstance(
+        query,
+        ring.getWorker(interactiveWindows.chooseStartIndex(query, view, ring, 1, randomBits)));
+  }
+
+  /**
+   * Places the single-stage form on an owner that is warmer than the only worker of {@code
+   * placement}. Returns null if there is none, or the attempt is not interactive.
+   */
+  public static @Nullable Placement placeOnWarmerOwner(
+      PrunedQuery query, ClusterView view, Placement placement) {
+    Member worker = placement.shares().getFirst().worker();
+    Split anchorSplit = query.anchorSplit();
+    if (!worker.isWarmingUp()
+        || !placement.isInteractive()
+        || placement.shares().size() > 1
+        || anchorSplit == null
+        || !view.hasActiveWorker()) {
+      return null;
+    }
+    WorkerRing.Owners owners = view.workers().findOwners(anchorSplit.placementKey());
+    Member owner = view.workers().getWorker(owners.firstIndex());
+    if (owner == worker) {
+      owner = view.workers().getWorker(owners.secondIndex());
+    }
+    return worker.isColderThan(owner) ? createSingleInstance(query, owner) : null;
+  }
+
+  private static Placement createSingleInstance(PrunedQuery query, Member worker) {
     return new Placement(
         query.statement().getSingleStageForm(),
         List.of(new Placement.Share(worker, query.splits(), query.estimatedRowCount())),

@@ -45,6 +45,11 @@ class MembershipTest {
     links.addLink(workers.get(2), isolated, 0);
     assertThat(links.selectConnectedWorkers(workers)).hasSize(9).doesNotContain(isolated);
 
+    List<Member> newSessions = TestMembers.createWorkers(10, 1);
+    assertThat(links.selectConnectedWorkers(newSessions))
+        .hasSize(9)
+        .doesNotContain(newSessions.get(3));
+
     assertThat(links.removeStaleLinks(TimeUnit.MINUTES.toNanos(2))).isTrue();
     assertThat(links.selectConnectedWorkers(workers)).hasSize(10);
   }

@@ -6,6 +6,7 @@ import io.sluice.runtime.scheduler.Scheduler;
 import io.sluice.runtime.scheduler.SteppedScheduler;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -28,6 +29,7 @@ public final class SimulatedNode implements EventLoop {
   /** A task yields at one check in this many, on average. */
   private final int yieldInterval;
 
+  private long ioDelayNanos;
   private boolean turnScheduled;
   private boolean paused;
   private boolean crashed;
@@ -50,7 +52,13 @@ public final class SimulatedNode implements EventLoop {
 
   /** Returns an executor that runs each operation after a random delay, in any order. */
   public IoExecutor getIoExecutor() {
-    return (group, operation) -> scheduleAction(simulation.drawDelay(IO_NANOS), operation);
+    return (group, operation) ->
+        scheduleAction(ioDelayNanos + simulation.drawDelay(IO_NANOS), operation);
+  }
+
+  /** Adds {@code delay} to each later I/O operation, as a slow disk does. */
+  public void setIoDelay(Duration delay) {
+    ioDelayNanos = delay.toNanos();
   }
 
   public SimulatedDisk getDisk() {
