@@ -1,6 +1,8 @@
 package io.sluice.runtime.transport;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
@@ -12,6 +14,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sluice.runtime.io.EventLoop;
 import io.sluice.runtime.scheduler.KernelScheduling;
@@ -22,6 +25,15 @@ import java.util.concurrent.TimeUnit;
  */
 public final class EventLoops implements AutoCloseable {
   private static final int MAX_UNSENT_BYTES = 128 << 10;
+
+  private static final int IPPROTO_TCP = 6;
+  private static final ChannelOption<Integer> TCP_THIN_LINEAR_TIMEOUTS =
+      new IntegerUnixChannelOption("TCP_THIN_LINEAR_TIMEOUTS", IPPROTO_TCP, 16);
+  private static final ChannelOption<Integer> TCP_RTO_MAX_MS =
+      new IntegerUnixChannelOption("TCP_RTO_MAX_MS", IPPROTO_TCP, 44);
+
+  /** The lowest maximum that Linux accepts. */
+  private static final int MAX_RETRANSMISSION_MILLIS = 1_000;
 
   private final EventLoopGroup group;
 
@@ -43,6 +55,21 @@ public final class EventLoops implements AutoCloseable {
   public static void limitUnsentBytes(Channel channel) {
     if (channel instanceof EpollSocketChannel epollChannel) {
       epollChannel.config().setTcpNotSentLowAt(MAX_UNSENT_BYTES);
+    }
+  }
+
+  /**
+   * Keeps TCP from doubling its retransmission timeout. Otherwise four consecutive losses on a
+   * congested network silence a link for longer than its heartbeats allow (journal/scale.md).
+   */
+  static void limitRetransmissionBackoff(Channel channel) {
+    if (channel instanceof EpollSocketChannel) {
+      try {
+        channel.config().setOption(TCP_THIN_LINEAR_TIMEOUTS, 1);
+        channel.config().setOption(TCP_RTO_MAX_MS, MAX_RETRANSMISSION_MILLIS);
+      } catch (ChannelException _) {
+        // Linux before 6.15 lacks the second option. The first covers links with little in flight.
+      }
     }
   }
 

@@ -220,5 +220,6 @@ public final class NettyTransport implements Transport, AutoCloseable {
         .setRecvByteBufAllocator(
             new AdaptiveRecvByteBufAllocator(512, 4 << 10, 256 << 10).maxMessagesPerRead(2));
     EventLoops.limitUnsentBytes(channel);
+    EventLoops.limitRetransmissionBackoff(channel);
   }
 }
