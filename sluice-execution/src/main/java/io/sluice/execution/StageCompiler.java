@@ -9,6 +9,7 @@ import io.sluice.execution.operator.OperatorFactory;
 import io.sluice.execution.operator.OperatorTree;
 import io.sluice.execution.operator.UnionOperator;
 import io.sluice.execution.operator.VirtualTableRows;
+import io.sluice.execution.recursion.RecursionFactory;
 import io.sluice.execution.scan.ScanOperatorFactory;
 import io.sluice.execution.sort.LimitOperator;
 import io.sluice.execution.sort.RankFilterOperator;
@@ -45,6 +46,10 @@ public final class StageCompiler {
       case PlanNode.Union union -> _ -> new UnionOperator(union.inputs().size());
 
       case PlanNode.SpoolWrite write -> SpoolWriter.createFactory(write);
+      case PlanNode.Recursion recursion ->
+          new RecursionFactory(recursion, StageCompiler::compileNode);
+      case PlanNode.RecursionRead _ ->
+          throw new IllegalStateException("RecursionRead outside the step of a recursion");
       case PlanNode.SpoolRead read -> context -> new SpoolReader(context, read);
       case PlanNode.Aggregate aggregate -> AggregationPlan.compileAggregate(aggregate);
 

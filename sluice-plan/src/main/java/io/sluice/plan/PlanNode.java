@@ -279,6 +279,39 @@ public sealed interface PlanNode {
     }
   }
 
+  /**
+   * WITH RECURSIVE, in one partition. Returns the rows of the last input, and then those of {@code
+   * step}, which runs again until it returns none. The other inputs are the parts of the step that
+   * do not change between iterations.
+   *
+   * @param step a plan without scans or exchanges, whose leaves are {@link RecursionRead} nodes
+   */
+  record Recursion(List<PlanNode> inputs, PlanNode step) implements PlanNode {
+    @Override
+    public List<PlanNode> getInputs() {
+      return inputs;
+    }
+
+    @Override
+    public List<DataType> getOutputTypes() {
+      return step.getOutputTypes();
+    }
+  }
+
+  /** Returns an input of the enclosing {@link Recursion}, or rows of its own result. */
+  record RecursionRead(int inputIndex, List<DataType> types) implements Leaf {
+    /** The {@code inputIndex} for the rows of the previous iteration. */
+    public static final int PREVIOUS_ROWS = -1;
+
+    /** The {@code inputIndex} for the rows of all earlier iterations. */
+    public static final int ALL_ROWS = -2;
+
+    @Override
+    public List<DataType> getOutputTypes() {
+      return types;
+    }
+  }
+
   /** Returns the rows of inputs with equal types, reading one input after the other. */
   record Union(List<PlanNode> inputs) implements PlanNode {
     @Override

@@ -48,6 +48,7 @@ public enum SqlState {
   UNDEFINED_OBJECT("42704", false),
   DUPLICATE_ALIAS("42712", false),
   AMBIGUOUS_FUNCTION("42725", false),
+  INVALID_RECURSION("42P19", false),
   GROUPING_ERROR("42803", false),
   DATATYPE_MISMATCH("42804", false),
   WRONG_OBJECT_TYPE("42809", false),

@@ -10,16 +10,26 @@ record Environment(
   /**
    * A WITH query, with the environment of its definition, which links to the earlier ones.
    *
-   * @param beingDefined whether a reference would be recursive
+   * @param recursion the binder of this query while it binds its own definition
    */
-  record WithItem(NamedQuery definition, Environment environment, boolean beingDefined) {}
+  record WithItem(
+      NamedQuery definition, Environment environment, @Nullable RecursionBinder recursion) {}
 
-  Environment addWithItem(NamedQuery definition, boolean beingDefined) {
-    return new Environment(context, new WithItem(definition, this, beingDefined), outerScope);
+  Environment addWithItem(NamedQuery definition, @Nullable RecursionBinder recursion) {
+    return new Environment(context, new WithItem(definition, this, recursion), outerScope);
   }
 
   Environment withOuterScope(OuterScope scope) {
     return new Environment(context, withItems, scope);
+  }
+
+  /** Returns the binder of the innermost WITH RECURSIVE query that is being defined, or null. */
+  @Nullable RecursionBinder findRecursion() {
+    WithItem item = withItems;
+    while (item != null && item.recursion == null) {
+      item = item.environment.withItems;
+    }
+    return item == null ? null : item.recursion;
   }
 
   @Nullable WithItem findWithItem(String name) {

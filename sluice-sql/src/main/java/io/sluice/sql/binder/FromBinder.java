@@ -140,17 +140,16 @@ final class FromBinder {
   }
 
   private Relation bindWithItem(Environment.WithItem item) {
-    if (item.beingDefined()) {
-      throw QueryException.createUnsupported("a recursive WITH query");
-    }
     NamedQuery definition = item.definition();
-    Environment definitionEnvironment =
-        definition.recursive()
-            ? item.environment().addWithItem(definition, true)
-            : item.environment();
     Relation relation =
-        context.bindWithReference(
-            definition, () -> new QueryBinder(definitionEnvironment).bindQuery(definition.query()));
+        item.recursion() != null
+            ? item.recursion().bindReference(environment)
+            : context.bindWithReference(
+                definition,
+                () ->
+                    definition.recursive()
+                        ? new RecursionBinder(definition, item.environment()).bindDefinition()
+                        : new QueryBinder(item.environment()).bindQuery(definition.query()));
     List<String> names =
         renameColumns(definition.name(), relation.names(), definition.columnNames());
     return new Relation(relation.plan(), relation.columns(), names, relation.order(), Map.of());

@@ -31,6 +31,18 @@ final class QueryBinder {
 
   Relation bindQuery(QueryNode query) {
     environment.context().countRelation();
+    Environment inner = addWithItems(query);
+    if (query.body() instanceof QueryBody.Select select) {
+      return SelectBinder.bindSelect(inner, select, query);
+    }
+    Relation body = new QueryBinder(inner).bindBody(query.body());
+    boolean hasClauses =
+        !query.orderBy().isEmpty() || query.limit() != null || query.offset() != null;
+    return hasClauses ? SelectBinder.applyClauses(inner, body, query) : body;
+  }
+
+  /** Returns the environment of the body of {@code query}. */
+  Environment addWithItems(QueryNode query) {
     Environment inner = environment;
     Set<String> names = new HashSet<>();
     for (NamedQuery named : query.namedQueries()) {
@@ -41,15 +53,9 @@ final class QueryBinder {
             "WITH query name \"%s\" specified more than once",
             named.name());
       }
-      inner = inner.addWithItem(named, false);
+      inner = inner.addWithItem(named, null);
     }
-    if (query.body() instanceof QueryBody.Select select) {
-      return SelectBinder.bindSelect(inner, select, query);
-    }
-    Relation body = new QueryBinder(inner).bindBody(query.body());
-    boolean hasClauses =
-        !query.orderBy().isEmpty() || query.limit() != null || query.offset() != null;
-    return hasClauses ? SelectBinder.applyClauses(inner, body, query) : body;
+    return inner;
   }
 
   Relation bindBody(QueryBody body) {

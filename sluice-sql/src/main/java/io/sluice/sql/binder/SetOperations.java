@@ -88,7 +88,7 @@ final class SetOperations {
     }
   }
 
-  private List<DataType> findColumnTypes(SetOperator operator, List<Relation> operands) {
+  List<DataType> findColumnTypes(SetOperator operator, List<Relation> operands) {
     List<List<Expression>> values = operands.stream().map(SetOperations::listValues).toList();
     int columnCount = values.getFirst().size();
     if (values.stream().anyMatch(row -> row.size() != columnCount)) {
@@ -106,7 +106,7 @@ final class SetOperations {
         .toList();
   }
 
-  private static List<Expression> listValues(Relation operand) {
+  static List<Expression> listValues(Relation operand) {
     List<Expression> values = new ArrayList<>(operand.columns());
     operand.untypedValues().forEach(values::set);
     return values;

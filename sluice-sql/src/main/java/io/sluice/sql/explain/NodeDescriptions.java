@@ -63,6 +63,8 @@ final class NodeDescriptions {
                   describeList(
                       window.calls(), call -> describeCall(call.name(), call.arguments())));
       case PlanNode.SpoolWrite write -> "SpoolWrite spool=" + write.spoolId();
+      case PlanNode.Recursion recursion -> "Recursion step=" + describeTree(recursion.step());
+      case PlanNode.RecursionRead read -> "RecursionRead input=" + read.inputIndex();
       case PlanNode.SpoolRead read -> "SpoolRead spool=" + read.spoolId();
       case PlanNode.Union _ -> "Union";
     };
@@ -170,5 +172,11 @@ final class NodeDescriptions {
 
   private static String describeConstant(Enum<?> constant) {
     return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static String describeTree(PlanNode node) {
+    return node.getInputs().stream()
+        .map(input -> " " + describeTree(input))
+        .collect(Collectors.joining("", "(" + describeNode(node), ")"));
   }
 }

@@ -70,6 +70,30 @@ public sealed interface LogicalPlan {
       List<ColumnReference> outputs)
       implements Leaf {}
 
+  /**
+   * In the step of a {@link Recursion}: the rows of its previous iteration, or of all earlier ones.
+   */
+  record RecursionScan(boolean readsAllRows, List<ColumnReference> outputs) implements Leaf {}
+
+  /** WITH RECURSIVE: the rows of {@code anchor}, then those of {@code step} until it has none. */
+  record Recursion(
+      LogicalPlan anchor,
+      List<ColumnReference> anchorColumns,
+      LogicalPlan step,
+      List<ColumnReference> stepColumns,
+      List<ColumnReference> outputs)
+      implements LogicalPlan {
+    @Override
+    public List<LogicalPlan> getInputs() {
+      return List.of(anchor, step);
+    }
+
+    @Override
+    public List<ColumnReference> getOutputs() {
+      return outputs;
+    }
+  }
+
   /** VALUES. A SELECT without FROM reads one row without columns. */
   record ValuesList(List<List<Expression>> rows, List<ColumnReference> outputs) implements Leaf {}
 

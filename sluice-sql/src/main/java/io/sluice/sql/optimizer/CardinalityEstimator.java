@@ -48,6 +48,7 @@ import org.jspecify.annotations.Nullable;
 public final class CardinalityEstimator {
   private static final double VIRTUAL_TABLE_ROW_COUNT = 100;
   private static final double TABLE_FUNCTION_ROW_COUNT = 20;
+  private static final double ITERATION_COUNT = 10;
   private static final double MIN_ANTI_JOIN_SELECTIVITY = 0.1;
 
   /** The share of each table that {@link #assumeLargeTenant} gives a tenant, at least. */
@@ -134,7 +135,11 @@ public final class CardinalityEstimator {
   private Estimate computeEstimate(LogicalPlan plan) {
     return switch (plan) {
       case Scan scan -> estimateScan(scan);
-      case VirtualScan _ -> createEstimate(VIRTUAL_TABLE_ROW_COUNT);
+      case VirtualScan _, LogicalPlan.RecursionScan _ -> createEstimate(VIRTUAL_TABLE_ROW_COUNT);
+      case LogicalPlan.Recursion recursion ->
+          createEstimate(
+              estimateRowCount(recursion.anchor())
+                  + estimateRowCount(recursion.step()) * ITERATION_COUNT);
       case LogicalPlan.SpoolScan scan -> {
         Estimate source = estimatePlan(scan.source());
         for (int index = 0; index < scan.outputs().size(); index++) {

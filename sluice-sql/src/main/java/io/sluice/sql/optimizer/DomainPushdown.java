@@ -132,7 +132,13 @@ final class DomainPushdown {
       case LogicalPlan.Unary unary -> rebuildOver(unary, pushDomain(unary.input()));
       case Union union -> pushThroughUnion(union);
       case Join join -> pushThroughJoin(join);
-      case Scan _, VirtualScan _, LogicalPlan.SpoolScan _, DependentJoin _ ->
+      case LogicalPlan.Recursion _ ->
+          throw QueryException.createUnsupported("a correlated recursive WITH query");
+      case Scan _,
+          VirtualScan _,
+          LogicalPlan.SpoolScan _,
+          LogicalPlan.RecursionScan _,
+          DependentJoin _ ->
           throw new IllegalStateException("unexpected correlated " + plan.getClass().getName());
     };
   }

@@ -86,6 +86,15 @@ final class PlanRewriter {
       case LogicalPlan.SpoolScan scan ->
           new LogicalPlan.SpoolScan(
               scan.spoolId(), scan.source(), scan.sourceColumns(), mapColumns(scan.outputs()));
+      case LogicalPlan.RecursionScan scan ->
+          new LogicalPlan.RecursionScan(scan.readsAllRows(), mapColumns(scan.outputs()));
+      case LogicalPlan.Recursion recursion ->
+          new LogicalPlan.Recursion(
+              inputMapper.apply(recursion.anchor()),
+              mapColumns(recursion.anchorColumns()),
+              inputMapper.apply(recursion.step()),
+              mapColumns(recursion.stepColumns()),
+              mapColumns(recursion.outputs()));
       case ValuesList values ->
           new ValuesList(mapRows(values.rows()), mapColumns(values.outputs()));
       case Filter filter ->

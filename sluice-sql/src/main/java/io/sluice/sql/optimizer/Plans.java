@@ -100,6 +100,15 @@ public final class Plans {
     return columns;
   }
 
+  /**
+   * Returns whether the rows of {@code plan} change with the iterations of an enclosing recursion.
+   */
+  public static boolean dependsOnIteration(LogicalPlan plan) {
+    return plan instanceof LogicalPlan.RecursionScan
+        || (!(plan instanceof LogicalPlan.Recursion)
+            && plan.getInputs().stream().anyMatch(Plans::dependsOnIteration));
+  }
+
   /** Returns whether a second evaluation of {@code plan} could return other rows. */
   static boolean isNondeterministic(LogicalPlan plan) {
     return isVolatile(plan) || hasUnorderedLimit(plan);

@@ -67,7 +67,10 @@ final class SubplanSharing {
   }
 
   private static boolean isShareable(LogicalPlan plan) {
-    return endsInBlockingNode(plan) && readsTable(plan) && !Plans.isVolatile(plan);
+    return endsInBlockingNode(plan)
+        && readsTable(plan)
+        && !Plans.isVolatile(plan)
+        && !Plans.dependsOnIteration(plan);
   }
 
   private static boolean endsInBlockingNode(LogicalPlan plan) {

@@ -33,6 +33,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans each logical node for the columns that its consumer requires. All forms of a plan visit the
@@ -45,9 +46,20 @@ public final class StagePlanner {
   private final StageList stages = new StageList();
   private final ScanPlanner scans;
   private final SpoolPlanner spools;
+  private final @Nullable RecursionPlanner recursion;
   private int runtimeFilterCount;
 
   public StagePlanner(ColumnAllocator allocator, CardinalityEstimator estimator, PlanScale scale) {
+    this(allocator, estimator, scale, null);
+  }
+
+  /** With {@code recursion}, creates the planner of that recursion's step. */
+  StagePlanner(
+      ColumnAllocator allocator,
+      CardinalityEstimator estimator,
+      PlanScale scale,
+      @Nullable RecursionPlanner recursion) {
+    this.recursion = recursion;
     this.allocator = allocator;
     this.estimator = estimator;
     this.scale = scale;
@@ -95,10 +107,15 @@ public final class StagePlanner {
    * @param ordered whether the consumer observes the order of rows
    */
   Fragment planNode(LogicalPlan plan, Set<ColumnReference> required, boolean ordered) {
+    if (recursion != null && !Plans.dependsOnIteration(plan)) {
+      return recursion.planInvariant(plan, required);
+    }
     return switch (plan) {
       case Scan scan -> scans.planScan(scan, Expressions.TRUE, required);
       case Filter(Scan scan, Expression predicate) -> scans.planScan(scan, predicate, required);
       case LogicalPlan.SpoolScan scan -> spools.planReader(scan, required);
+      case LogicalPlan.Recursion node -> new RecursionPlanner(this).planRecursion(node);
+      case LogicalPlan.RecursionScan scan -> RecursionPlanner.planScan(scan);
       case VirtualScan scan ->
           new Fragment(
               new PlanNode.VirtualScan(scan.tableName(), scan.columns()),

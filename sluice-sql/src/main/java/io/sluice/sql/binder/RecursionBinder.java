@@ -1,0 +1,178 @@
+package io.sluice.sql.binder;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.decimal.DecimalTypes;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.QueryBody;
+import io.sluice.sql.ast.QueryNode;
+import io.sluice.sql.ast.QueryNode.NamedQuery;
+import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.optimizer.Plans;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Binds one reference to a query of WITH RECURSIVE, which need not refer to itself. */
+final class RecursionBinder {
+  /** The step is bound again while it widens the column types, at most this often. */
+  private static final int MAX_ROUND_COUNT = 4;
+
+  private final NamedQuery definition;
+  private final Environment environment;
+  private final BindContext context;
+
+  /** The columns that the step reads; null while the anchor is bound. */
+  private @Nullable List<DataType> types;
+
+  private List<String> names = List.of();
+  private boolean refersToItself;
+
+  RecursionBinder(NamedQuery definition, Environment outer) {
+    this.definition = definition;
+    this.environment = outer.addWithItem(definition, this);
+    this.context = outer.context();
+  }
+
+  Relation bindDefinition() {
+    QueryNode query = definition.query();
+    if (!(query.body() instanceof QueryBody.SetOperation union
+        && union.operator() == QueryBody.SetOperator.UNION
+        && query.orderBy().isEmpty()
+        && query.limit() == null
+        && query.offset() == null)) {
+      return new QueryBinder(environment).bindQuery(query);
+    }
+    QueryBinder binder = new QueryBinder(new QueryBinder(environment).addWithItems(query));
+    SetOperations operations = new SetOperations(context);
+    List<Relation> operands = new ArrayList<>();
+    union
+        .operands()
+        .subList(0, union.operands().size() - 1)
+        .forEach(operand -> operands.add(binder.bindBody(operand)));
+    names = operands.getFirst().names();
+    List<DataType> current = operations.findColumnTypes(union.operator(), operands);
+    for (int round = 0; round < MAX_ROUND_COUNT; round++) {
+      types = current;
+      Relation step = binder.bindBody(union.operands().getLast());
+      List<Relation> all = Plans.concatenateLists(operands, List.of(step));
+      if (!refersToItself) {
+        return operations.combineRelations(union.operator(), union.all(), all);
+      }
+      List<DataType> widened =
+          widenTypes(current, operations.findColumnTypes(union.operator(), all), round);
+      if (widened.equals(current)) {
+        return createRecursion(
+            operands.size() == 1
+                ? operands.getFirst()
+                : operations.combineRelations(union.operator(), true, operands),
+            step,
+            current,
+            union.all());
+      }
+      current = widened;
+    }
+    throw QueryException.createUnsupported("a recursive query whose column types keep widening");
+  }
+
+  /** Binds the query's name where {@code location}, a part of its own definition, uses it. */
+  Relation bindReference(Environment location) {
+    if (types == null) {
+      throw new QueryException(
+          SqlState.INVALID_RECURSION,
+          "recursive reference to query \"%s\" must be in the last operand of a UNION without ORDER BY or LIMIT"
+              .formatted(definition.name()));
+    }
+    if (location.findRecursion() != this) {
+      throw QueryException.createUnsupported("a recursive reference within another WITH RECURSIVE");
+    }
+    refersToItself = true;
+    List<ColumnReference> columns = allocateColumns(types);
+    return new Relation(new LogicalPlan.RecursionScan(false, columns), columns, names);
+  }
+
+  /**
+   * A decimal that the step widens gets all 38 digits. If its scale grows in a second round, it
+   * would grow in every one, and becomes that of quotients.
+   */
+  private static List<DataType> widenTypes(
+      List<DataType> current, List<DataType> common, int round) {
+    List<DataType> widened = new ArrayList<>(common);
+    for (int index = 0; index < widened.size(); index++) {
+      DataType type = common.get(index);
+      int scale = current.get(index).scale();
+      if (type.kind() == TypeKind.DECIMAL && !type.equals(current.get(index))) {
+        int neededScale =
+            round > 0 && type.scale() > scale
+                ? DecimalTypes.QUOTIENT_SCALE
+                : Math.min(type.scale(), DecimalTypes.QUOTIENT_SCALE);
+        widened.set(
+            index,
+            DataType.createDecimal(DataType.MAX_DECIMAL_PRECISION, Math.max(scale, neededScale)));
+      }
+    }
+    return widened;
+  }
+
+  private Relation createRecursion(
+      Relation anchor, Relation step, List<DataType> columnTypes, boolean keepsDuplicates) {
+    PlanBuilder anchorBuilder = new PlanBuilder(context, anchor.plan());
+    PlanBuilder stepBuilder = new PlanBuilder(context, step.plan());
+    List<ColumnReference> anchorColumns =
+        projectRows(anchorBuilder, anchor, columnTypes, keepsDuplicates);
+    List<ColumnReference> stepColumns =
+        projectRows(stepBuilder, step, columnTypes, keepsDuplicates);
+    if (!keepsDuplicates) {
+      removeKnownRows(stepBuilder, stepColumns);
+    }
+    List<ColumnReference> outputs = allocateColumns(columnTypes);
+    return new Relation(
+        new LogicalPlan.Recursion(
+            anchorBuilder.buildPlan(),
+            anchorColumns,
+            stepBuilder.buildPlan(),
+            stepColumns,
+            outputs),
+        outputs,
+        names);
+  }
+
+  private List<ColumnReference> projectRows(
+      PlanBuilder builder, Relation relation, List<DataType> columnTypes, boolean keepsDuplicates) {
+    List<ColumnReference> columns =
+        builder.projectExpressions(
+            context.getTypes().convertAll(SetOperations.listValues(relation), columnTypes));
+    if (!keepsDuplicates) {
+      builder.addNode(input ->
+          new LogicalPlan.Aggregate(input, columns.stream().distinct().toList(), List.of()));
+    }
+    return columns;
+  }
+
+  private void removeKnownRows(PlanBuilder builder, List<ColumnReference> columns) {
+    List<ColumnReference> known = allocateColumns(Expressions.getTypes(columns));
+    List<Expression> equalities = new ArrayList<>();
+    for (int index = 0; index < columns.size(); index++) {
+      equalities.add(
+          Expressions.createPredicate(
+              FunctionNames.IS_NOT_DISTINCT_FROM, columns.get(index), known.get(index)));
+    }
+    LogicalPlan matches =
+        new LogicalPlan.Filter(
+            new LogicalPlan.RecursionScan(true, known), Expressions.combineConjuncts(equalities));
+    ColumnReference isKnown = context.allocateColumn(DataType.BOOLEAN);
+    builder.addNode(input ->
+        new LogicalPlan.DependentJoin(
+            LogicalPlan.SubqueryKind.EXISTS, input, matches, Expressions.TRUE, isKnown));
+    builder.addFilter(PredicateBinder.negatePredicate(isKnown));
+  }
+
+  private List<ColumnReference> allocateColumns(List<DataType> columnTypes) {
+    return columnTypes.stream().map(context::allocateColumn).toList();
+  }
+}
