@@ -25,16 +25,21 @@ public final class LittleEndian {
    * Returns up to eight of {@code length} bytes, padded with zeros. A negative length counts as 0.
    */
   public static long readPrefix(byte[] bytes, int offset, int length) {
-    int halfBitCount = Math.min(Math.max(length, 0), Long.BYTES) * (Byte.SIZE / 2);
     if (offset <= bytes.length - Long.BYTES) {
-      // A single shift could not move all 64 bits.
-      return readLong(bytes, offset) & ~(-1L << halfBitCount << halfBitCount);
+      return readLong(bytes, offset) & getPrefixMask(length);
     }
     long word = 0;
     for (int index = 0; index < Math.min(length, Long.BYTES); index++) {
       word |= (bytes[offset + index] & 0xFFL) << (Byte.SIZE * index);
     }
     return word;
+  }
+
+  /** Returns the mask of the first {@code length} bytes of a word, for any {@code length}. */
+  private static long getPrefixMask(int length) {
+    // A single shift could not move all 64 bits.
+    int halfBitCount = Math.min(Math.max(length, 0), Long.BYTES) * (Byte.SIZE / 2);
+    return ~(-1L << halfBitCount << halfBitCount);
   }
 
   public static void writeInt(byte[] bytes, int offset, int value) {

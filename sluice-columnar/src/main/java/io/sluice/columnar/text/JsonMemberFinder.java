@@ -1,14 +1,18 @@
 package io.sluice.columnar.text;
 
 import io.sluice.columnar.text.JsonTemplate.Anchor;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the member with one key in many documents, and validates them. Programs write their objects
- * in few layouts, so each document is first matched against the {@link JsonTemplate}s of earlier
- * ones. Not thread-safe.
+ * in few layouts, so the documents are first matched against the {@link JsonTemplate}s of earlier
+ * ones, and only the rest are scanned. Not thread-safe.
  */
 public final class JsonMemberFinder {
+  /** The documents that are matched together. Their text should stay in the L1 cache. */
+  private static final int CHUNK_LENGTH = 128;
+
   private static final int MAX_LAYOUT_COUNT = 8;
 
   /**
@@ -16,23 +20,34 @@ public final class JsonMemberFinder {
    */
   private static final int DOCUMENTS_PER_TEMPLATE = 128;
 
-  /** After this many scans in succession, only one document in this many tries the templates. */
-  private static final int MAX_MISS_COUNT = 16;
+  /** Fewer remaining documents are scanned without creating a template. */
+  private static final int MIN_TEMPLATE_DOCUMENT_COUNT = 8;
+
+  /** A layout is dropped after it has matched nothing in this many chunks. */
+  private static final int MAX_IDLE_CHUNK_COUNT = 4;
 
   private final byte[] key;
   private final JsonScanner scanner = new JsonScanner();
   private final Layout[] layouts = new Layout[MAX_LAYOUT_COUNT];
+  private final JsonCursors cursors = new JsonCursors(CHUNK_LENGTH);
+  private final int[] valueStarts = new int[CHUNK_LENGTH];
+  private final int[] valueEnds = new int[CHUNK_LENGTH];
   private int layoutCount;
-
-  /** The first template is created from the fourth document. */
-  private long templateCredit = DOCUMENTS_PER_TEMPLATE - 4;
-
-  private long missCount;
-  private int valueStart;
-  private int valueEnd;
+  private long templateCredit = DOCUMENTS_PER_TEMPLATE;
 
   /** A template with the bounds of the member's value, which are null if it has no such member. */
-  private record Layout(JsonTemplate template, @Nullable Anchor start, @Nullable Anchor end) {}
+  private static final class Layout {
+    final JsonTemplate template;
+    final @Nullable Anchor start;
+    final @Nullable Anchor end;
+    int idleChunkCount;
+
+    Layout(JsonTemplate template, int valueStart, int valueEnd) {
+      this.template = template;
+      this.start = valueStart < 0 ? null : template.findAnchor(valueStart);
+      this.end = valueStart < 0 ? null : template.findAnchor(valueEnd);
+    }
+  }
 
   /** Creates a finder of the member whose key is the UTF-8 text {@code key}. */
   public JsonMemberFinder(byte[] key) {
@@ -40,70 +55,74 @@ public final class JsonMemberFinder {
   }
 
   /**
-   * Returns whether {@code data[start, end)} is an object with the member. Of duplicate keys, the
-   * last one counts. Throws 22P02 if the document is invalid.
+   * Narrows each document {@code data[starts[row], ends[row])} to the value of its member. A start
+   * of -1 stands for no document, before and after. Throws 22P02 if a document is invalid.
    */
-  public boolean findMember(byte[] data, int start, int end) {
-    templateCredit++;
-    int triedCount =
-        missCount < MAX_MISS_COUNT || missCount % MAX_MISS_COUNT == 0 ? layoutCount : 0;
-    for (int index = 0; index < triedCount; index++) {
+  public void selectMembers(byte[] data, int[] starts, int[] ends, int rowCount) {
+    for (int firstRow = 0; firstRow < rowCount; firstRow += CHUNK_LENGTH) {
+      int count = Math.min(rowCount - firstRow, CHUNK_LENGTH);
+      cursors.startChunk(data, starts, ends, firstRow, count);
+      templateCredit += count;
+      matchLayouts();
+      while (cursors.getPendingCount() > 0) {
+        scanDocument(data, cursors.removePending());
+      }
+      System.arraycopy(valueStarts, 0, starts, firstRow, count);
+      System.arraycopy(valueEnds, 0, ends, firstRow, count);
+    }
+  }
+
+  private void matchLayouts() {
+    Arrays.fill(valueStarts, -1);
+    int retainedCount = 0;
+    for (int index = 0; index < layoutCount; index++) {
       Layout layout = layouts[index];
-      if (layout.template().matchDocument(scanner, data, start, end)) {
-        missCount = 0;
-        if (index > 0) {
-          layouts[index] = layouts[index - 1];
-          layouts[index - 1] = layout;
-        }
-        if (layout.start() == null || layout.end() == null) {
-          return false;
-        }
-        valueStart = layout.template().getPosition(layout.start());
-        valueEnd = layout.template().getPosition(layout.end());
-        return true;
+      if (cursors.getPendingCount() > 0) {
+        layout.idleChunkCount = matchLayout(layout) ? 0 : layout.idleChunkCount + 1;
       }
+      layouts[retainedCount] = layout;
+      retainedCount += layout.idleChunkCount < MAX_IDLE_CHUNK_COUNT ? 1 : 0;
     }
-    missCount++;
-    return scanDocument(data, start, end, triedCount == layoutCount);
+    layoutCount = retainedCount;
   }
 
-  public int getValueStart() {
-    return valueStart;
-  }
-
-  public int getValueEnd() {
-    return valueEnd;
-  }
-
-  private boolean scanDocument(byte[] data, int start, int end, boolean isNewLayout) {
-    int container = scanner.openDocument(data, start, end);
-    boolean found = false;
-    while ((container == '{' || container == '[') && scanner.advanceItem()) {
-      if (container == '{' && scanner.hasKey(key)) {
-        found = true;
-        valueStart = scanner.getValueStart();
-        valueEnd = scanner.getValueEnd();
+  /** Removes the pending documents that match, and returns whether there were any. */
+  private boolean matchLayout(Layout layout) {
+    int pendingCount = cursors.getPendingCount();
+    cursors.startMatch();
+    for (int literal = 0;
+        literal < layout.template.getLiteralCount() && cursors.isMatching();
+        literal++) {
+      if (layout.start != null && layout.start.literalIndex() == literal) {
+        cursors.storePositions(layout.start.offset(), valueStarts);
       }
+      if (layout.end != null && layout.end.literalIndex() == literal) {
+        cursors.storePositions(layout.end.offset(), valueEnds);
+      }
+      layout.template.matchLiteral(literal, cursors);
     }
-
-    if (container == '{'
-        && isNewLayout
-        && templateCredit >= DOCUMENTS_PER_TEMPLATE
-        && JsonTemplate.isReadable(data, end)) {
-      templateCredit -= DOCUMENTS_PER_TEMPLATE;
-      addLayout(JsonTemplate.tryCreate(data, start, end), found);
-    }
-    return found;
+    cursors.finishMatch(valueStarts);
+    return cursors.getPendingCount() < pendingCount;
   }
 
-  /** Adds a layout, or replaces the one that has matched least often. */
-  private void addLayout(@Nullable JsonTemplate template, boolean hasMember) {
+  private void scanDocument(byte[] data, int document) {
+    int start = cursors.getStart(document);
+    int end = cursors.getEnd(document);
+    if (scanner.findMember(data, start, end, key)) {
+      valueStarts[document] = scanner.getValueStart();
+      valueEnds[document] = scanner.getValueEnd();
+    }
+    if (templateCredit < DOCUMENTS_PER_TEMPLATE
+        || layoutCount == MAX_LAYOUT_COUNT
+        || cursors.getPendingCount() < MIN_TEMPLATE_DOCUMENT_COUNT
+        || !JsonCursors.isReadable(data, end)) {
+      return;
+    }
+    templateCredit -= DOCUMENTS_PER_TEMPLATE;
+    JsonTemplate template = JsonTemplate.tryCreate(data, start, end);
     if (template != null) {
-      layoutCount = Math.min(layoutCount + 1, MAX_LAYOUT_COUNT);
-      layouts[layoutCount - 1] =
-          hasMember
-              ? new Layout(template, template.findAnchor(valueStart), template.findAnchor(valueEnd))
-              : new Layout(template, null, null);
+      layouts[layoutCount] = new Layout(template, valueStarts[document], valueEnds[document]);
+      matchLayout(layouts[layoutCount++]);
     }
   }
 }

@@ -79,6 +79,25 @@ public final class JsonScanner {
     return true;
   }
 
+  /**
+   * Validates a document, and returns whether it is an object with the UTF-8 text {@code key}. The
+   * value of the last such member becomes the current one.
+   */
+  public boolean findMember(byte[] data, int start, int end, byte[] key) {
+    int container = openDocument(data, start, end);
+    int memberStart = -1;
+    int memberEnd = -1;
+    while ((container == '{' || container == '[') && advanceItem()) {
+      if (container == '{' && hasKey(key)) {
+        memberStart = valueStart;
+        memberEnd = valueEnd;
+      }
+    }
+    valueStart = memberStart;
+    valueEnd = memberEnd;
+    return memberStart >= 0;
+  }
+
   public int getValueStart() {
     return valueStart;
   }
@@ -93,7 +112,7 @@ public final class JsonScanner {
   }
 
   /** Returns whether the key of the current member is the UTF-8 text {@code name}. */
-  boolean hasKey(byte[] name) {
+  private boolean hasKey(byte[] name) {
     int extraLength = keyEnd - keyStart - 2 - name.length;
     if (extraLength == 0) {
       return Arrays.equals(data, keyStart + 1, keyEnd - 1, name, 0, name.length)
@@ -118,17 +137,21 @@ public final class JsonScanner {
     return index < end;
   }
 
-  /** Sets the text that ends at {@code end}, for {@link #skipValue}. */
-  void setText(byte[] data, int end) {
-    // An unchanged reference is not stored, which would pass the collector's write barrier.
-    if (this.data != data) {
-      this.data = data;
-    }
+  /**
+   * Validates the value at {@code start}, inside {@code depth} containers of a document that ends
+   * at {@code end}. Returns the value's end.
+   */
+  int skipValue(byte[] data, int start, int end, int depth) {
+    setText(data, end);
+    return skipValue(start, depth);
+  }
+
+  private void setText(byte[] data, int end) {
+    this.data = data;
     this.end = end;
   }
 
-  /** Validates the value at {@code start}, inside {@code depth} containers, and returns its end. */
-  int skipValue(int start, int depth) {
+  private int skipValue(int start, int depth) {
     return switch (peekByte(start)) {
       case '"' -> skipString(start);
       case '{', '[' -> skipContainer(start, depth + 1);
@@ -169,11 +192,7 @@ public final class JsonScanner {
     byte[] bytes = data;
     int index = start;
     for (; index < end && index <= bytes.length - Long.BYTES; index += Long.BYTES) {
-      long word = LittleEndian.readLong(bytes, index);
-      // Flipping one bit turns a quote into a space, and keeps control characters below that.
-      long flags =
-          flagBytesBelow(word ^ (('"' ^ ' ') * ONES), ' ' + 1)
-              | flagBytesBelow(word ^ ('\\' * ONES), 1);
+      long flags = flagSpecialCharacters(LittleEndian.readLong(bytes, index));
       if (flags != 0) {
         return Math.min(end, index + Long.numberOfTrailingZeros(flags) / Byte.SIZE);
       }
@@ -214,8 +233,7 @@ public final class JsonScanner {
     requireSyntax(TextParser.isDigit(peekByte(start)), start);
     int index = start;
     for (; index < end && index <= data.length - Long.BYTES; index += Long.BYTES) {
-      long offsets = LittleEndian.readLong(data, index) ^ ('0' * ONES);
-      long flags = (offsets | (offsets + (0x80 - 10) * ONES)) & SIGNS;
+      long flags = flagNonDigits(LittleEndian.readLong(data, index));
       if (flags != 0) {
         return Math.min(end, index + Long.numberOfTrailingZeros(flags) / Byte.SIZE);
       }
@@ -274,11 +292,20 @@ public final class JsonScanner {
         rest.isEmpty() ? "the input ended unexpectedly" : "unexpected \"" + rest + "\"");
   }
 
-  /**
-   * Returns a word whose lowest set bit, if any, is in the first byte of {@code word} below {@code
-   * limit}.
-   */
+  /** The flag functions return a word whose lowest set bit is in the first byte that qualifies. */
   private static long flagBytesBelow(long word, int limit) {
     return (word - limit * ONES) & ~word & SIGNS;
+  }
+
+  /** Flags quotes, backslashes and control characters. */
+  private static long flagSpecialCharacters(long word) {
+    // Flipping one bit turns a quote into a space, and keeps control characters below that.
+    return flagBytesBelow(word ^ (('"' ^ ' ') * ONES), ' ' + 1)
+        | flagBytesBelow(word ^ ('\\' * ONES), 1);
+  }
+
+  private static long flagNonDigits(long word) {
+    long offsets = word ^ ('0' * ONES);
+    return (offsets | (offsets + (0x80 - 10) * ONES)) & SIGNS;
   }
 }

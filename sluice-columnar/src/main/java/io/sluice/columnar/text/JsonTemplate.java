@@ -1,146 +1,95 @@
 package io.sluice.columnar.text;
 
-import io.sluice.columnar.LittleEndian;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The text of a valid JSON object without its values: a sequence of literals, with one value
- * between each two. Nested objects are part of the literals. A document that has the same literals
- * and valid values is valid and has the same keys, so matching it needs neither tokens nor key
- * comparisons. Not thread-safe.
+ * The text of a valid JSON object without its values: a sequence of literals with values between
+ * them. Nested objects are part of the literals. A document that has the same literals and valid
+ * values is valid and has the same keys, so matching it needs neither tokens nor key comparisons.
  */
 final class JsonTemplate {
   private static final int MAX_DEPTH = 4;
   private static final int MAX_LITERAL_COUNT = 256;
-  private static final int MAX_LITERAL_BYTES = 4096;
 
-  /** For each literal, its start in the last document that was matched. */
-  private int[] starts = new int[8];
+  private final List<Literal> literals = new ArrayList<>();
 
-  private int[] lengths = new int[8];
+  /** The end of the last literal or value in the document that the template is created from. */
+  private int position;
 
-  /** For each literal, the nesting depth of the value that follows it. */
-  private int[] depths = new int[8];
-
-  private int literalCount;
-
-  /** The bytes of all literals, each padded with zeros to whole words. */
-  private long[] words = {};
+  /**
+   * @param start the position in the document that the template was created from
+   * @param valueDepth the nesting depth of the value that follows, or 0 if none does
+   */
+  private record Literal(byte[] text, int length, int start, int valueDepth) {}
 
   /** A position in a document, as an offset from the start of a literal. */
   record Anchor(int literalIndex, int offset) {}
 
-  private JsonTemplate() {}
+  private JsonTemplate(int start) {
+    this.position = start;
+  }
 
   /**
-   * Returns the template of the valid object {@code data[start, end)}, unless that is too large.
+   * Returns the template of the valid document {@code data[start, end)} if it is a small object.
    */
   static @Nullable JsonTemplate tryCreate(byte[] data, int start, int end) {
-    JsonTemplate template = new JsonTemplate();
-    template.starts[0] = start;
-    if (!template.addMembers(data, start, end, 1)) {
+    if (new JsonScanner().openDocument(data, start, end) != '{') {
       return null;
     }
-    template.endLiteral(end, 0);
-    return template.copyLiterals(data) ? template : null;
+    JsonTemplate template = new JsonTemplate(start);
+    template.addMembers(data, start, end, 1);
+    template.addLiterals(data, end, 0);
+    return template.literals.size() < MAX_LITERAL_COUNT ? template : null;
   }
 
-  /** Returns whether {@code data[start, end)} matches. Throws 22P02 if a value is invalid. */
-  boolean matchDocument(JsonScanner scanner, byte[] data, int start, int end) {
-    if (!isReadable(data, end)) {
-      return false;
-    }
-    scanner.setText(data, end);
-    long[] expectedWords = words;
-    int wordIndex = 0;
-    int position = start;
-    for (int literal = 0; ; literal++) {
-      starts[literal] = position;
-      int remainingBytes = lengths[literal];
-      if (remainingBytes > end - position) {
-        return false;
-      }
-      long difference = 0;
-      for (; remainingBytes > Long.BYTES; remainingBytes -= Long.BYTES, position += Long.BYTES) {
-        difference |= LittleEndian.readLong(data, position) ^ expectedWords[wordIndex++];
-      }
-      difference |=
-          (LittleEndian.readLong(data, position) ^ expectedWords[wordIndex++])
-              << (-Byte.SIZE * remainingBytes);
-      position += remainingBytes;
-      if (literal == literalCount - 1) {
-        return difference == 0 && position == end;
-      }
-      if (difference != 0 || data[position] <= ' ') {
-        return false;
-      }
-      position = scanner.skipValue(position, depths[literal]);
+  int getLiteralCount() {
+    return literals.size();
+  }
+
+  /** Advances {@code cursors} over a literal and over any value that follows it. */
+  void matchLiteral(int index, JsonCursors cursors) {
+    Literal literal = literals.get(index);
+    cursors.matchText(literal.text(), literal.length());
+    if (literal.valueDepth() > 0) {
+      cursors.skipValues(literal.valueDepth());
     }
   }
 
-  /**
-   * Returns whether a word can be read at every position of a document that ends at {@code end}.
-   */
-  static boolean isReadable(byte[] data, int end) {
-    return end <= data.length - Long.BYTES;
-  }
-
-  /** Returns the anchor of a position of the last document that is not inside one of its values. */
-  Anchor findAnchor(int position) {
-    int literal = literalCount - 1;
-    while (starts[literal] > position) {
-      literal--;
+  /** Returns the anchor of a position of the original document that is not inside a value. */
+  Anchor findAnchor(int originalPosition) {
+    int index = literals.size() - 1;
+    while (literals.get(index).start() > originalPosition) {
+      index--;
     }
-    return new Anchor(literal, position - starts[literal]);
+    return new Anchor(index, originalPosition - literals.get(index).start());
   }
 
-  /** Returns the position of {@code anchor} in the last document that was matched. */
-  int getPosition(Anchor anchor) {
-    return starts[anchor.literalIndex()] + anchor.offset();
-  }
-
-  private boolean addMembers(byte[] data, int start, int end, int depth) {
+  private void addMembers(byte[] data, int start, int end, int depth) {
     JsonScanner members = new JsonScanner();
     members.openDocument(data, start, end);
-    while (literalCount < MAX_LITERAL_COUNT && members.advanceItem()) {
+    while (literals.size() < MAX_LITERAL_COUNT && members.advanceItem()) {
       if (data[members.getValueStart()] == '{' && depth < MAX_DEPTH) {
         addMembers(data, members.getValueStart(), members.getValueEnd(), depth + 1);
       } else {
-        endLiteral(members.getValueStart(), depth);
-        starts[literalCount] = members.getValueEnd();
+        addLiterals(data, members.getValueStart(), depth);
+        position = members.getValueEnd();
       }
-    }
-    return literalCount < MAX_LITERAL_COUNT;
-  }
-
-  private void endLiteral(int end, int valueDepth) {
-    lengths[literalCount] = end - starts[literalCount];
-    depths[literalCount] = valueDepth;
-    if (++literalCount == starts.length) {
-      starts = Arrays.copyOf(starts, 2 * literalCount);
-      lengths = Arrays.copyOf(lengths, 2 * literalCount);
-      depths = Arrays.copyOf(depths, 2 * literalCount);
     }
   }
 
-  private boolean copyLiterals(byte[] data) {
-    int wordCount = 0;
-    for (int literal = 0; literal < literalCount; literal++) {
-      wordCount += Math.ceilDiv(lengths[literal], Long.BYTES);
+  private void addLiterals(byte[] data, int end, int valueDepth) {
+    while (position < end && literals.size() < MAX_LITERAL_COUNT) {
+      int literalEnd = Math.min(end, position + JsonCursors.MAX_TEXT_LENGTH);
+      literals.add(
+          new Literal(
+              Arrays.copyOfRange(data, position, position + JsonCursors.MAX_TEXT_LENGTH),
+              literalEnd - position,
+              position,
+              literalEnd == end ? valueDepth : 0));
+      position = literalEnd;
     }
-    if (wordCount > MAX_LITERAL_BYTES / Long.BYTES) {
-      return false;
-    }
-    words = new long[wordCount];
-    int firstWord = 0;
-    for (int literal = 0; literal < literalCount; literal++) {
-      for (int offset = 0; offset < lengths[literal]; offset++) {
-        words[firstWord + offset / Long.BYTES] |=
-            (data[starts[literal] + offset] & 0xFFL) << (Byte.SIZE * offset);
-      }
-      firstWord += Math.ceilDiv(lengths[literal], Long.BYTES);
-    }
-    return true;
   }
 }

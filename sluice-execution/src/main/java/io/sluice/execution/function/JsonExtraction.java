@@ -1,19 +1,23 @@
 package io.sluice.execution.function;
 
+import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.TypeKind;
-import io.sluice.columnar.text.JsonMemberFinder;
+import io.sluice.columnar.Value;
 import io.sluice.columnar.text.JsonScanner;
 import io.sluice.columnar.text.JsonTree;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The operators that select a part of a JSON document. They scan its text, so they also accept type
  * text, and a part of a jsonb value is already canonical.
  */
-final class JsonExtraction implements RowFunction {
+final class JsonExtraction implements Kernel, RowFunction {
   /** How the arguments after the document identify the part. */
   private enum PathKind {
     KEY,
@@ -22,15 +26,15 @@ final class JsonExtraction implements RowFunction {
     ARGUMENTS
   }
 
-  private static final int MAX_CACHED_STEP_COUNT = 8;
+  private static final Pattern ARRAY_INDEX = Pattern.compile("[+-]?\\d{1,9}");
+
+  /** A longer path is followed row by row, which bounds the memory of its templates. */
+  private static final int MAX_KEY_COUNT = 8;
 
   private final PathKind pathKind;
   private final JsonScanner scanner = new JsonScanner();
 
-  /** For the first steps of a path that is the same in all rows, the finder of the step's key. */
-  private final @Nullable JsonMemberFinder[] finders = new JsonMemberFinder[MAX_CACHED_STEP_COUNT];
-
-  private boolean hasScalarPath;
+  private @Nullable Kernel kernel;
 
   /** The selected part; {@code start} is -1 if there is none. */
   private int start;
@@ -64,7 +68,7 @@ final class JsonExtraction implements RowFunction {
   }
 
   private static void addFunction(Registry registry, String signature, PathKind pathKind) {
-    registry.addKernel(signature, () -> new RowKernel(new JsonExtraction(pathKind)));
+    registry.addKernel(signature, () -> new JsonExtraction(pathKind));
   }
 
   /** Appends a JSON value as it is or, for type text, with a string unquoted and null as NULL. */
@@ -81,18 +85,30 @@ final class JsonExtraction implements RowFunction {
   }
 
   @Override
+  public FlatVector computeRows(Invocation call) {
+    if (kernel == null) {
+      List<byte[]> keys = listScalarKeys(call.getRow());
+      kernel =
+          keys.isEmpty() || keys.size() > MAX_KEY_COUNT
+              ? new RowKernel(this)
+              : new JsonMemberKernel(keys);
+    }
+    return kernel.computeRows(call);
+  }
+
+  @Override
   public void computeRow(Row row) {
     byte[] data = row.getData(0);
-    hasScalarPath = row.areScalarsFrom(1);
+
     start = row.getStart(0);
     end = row.getEnd(0);
     switch (pathKind) {
-      case KEY -> selectMember(data, 0, (BytesVector) row.getVector(1), row.getPosition(1));
+      case KEY -> selectMember(data, row.getValue(1).toBytes());
       case INDEX -> selectElement(data, row.getLong(1));
       case ARRAY -> followPath(data, (BytesVector) row.getElements(1));
       case ARGUMENTS -> {
         for (int index = 1; index < row.getArgumentCount() && start >= 0; index++) {
-          followStep(data, index - 1, (BytesVector) row.getVector(index), row.getPosition(index));
+          followStep(data, (BytesVector) row.getVector(index), row.getPosition(index));
         }
       }
     }
@@ -103,38 +119,49 @@ final class JsonExtraction implements RowFunction {
     }
   }
 
+  /** Returns the path if it is the same in all rows and cannot index an array, or else nothing. */
+  private List<byte[]> listScalarKeys(Row row) {
+    if (pathKind == PathKind.INDEX || !row.areScalarsFrom(1)) {
+      return List.of();
+    }
+    List<Value> steps =
+        pathKind == PathKind.ARRAY
+            ? ArrayCodec.decodeArray(DataType.TEXT, row.getValue(1))
+            : IntStream.range(1, row.getArgumentCount()).mapToObj(row::getValue).toList();
+    return pathKind == PathKind.KEY
+            || steps.stream()
+                .noneMatch(step -> step.isNull() || ARRAY_INDEX.matcher(step.toText()).matches())
+        ? steps.stream().map(Value::toBytes).toList()
+        : List.of();
+  }
+
   private void followPath(byte[] data, BytesVector path) {
     if (path.getRowCount() == 0) {
       scanner.validateDocument(data, start, end);
       selectCurrentValue();
     }
     for (int index = 0; index < path.getRowCount() && start >= 0; index++) {
-      followStep(data, index, path, index);
+      followStep(data, path, index);
     }
   }
 
-  private void followStep(byte[] data, int stepIndex, BytesVector steps, int position) {
+  private void followStep(byte[] data, BytesVector steps, int position) {
     int container = scanner.openDocument(data, start, end);
     if (steps.isNull(position)) {
       start = -1;
-    } else if (container == '[' && steps.getText(position).matches("[+-]?\\d{1,9}")) {
+    } else if (container == '[' && ARRAY_INDEX.matcher(steps.getText(position)).matches()) {
       selectElement(data, Integer.parseInt(steps.getText(position)));
     } else {
-      selectMember(data, stepIndex, steps, position);
+      selectMember(data, steps.getValue(position).toBytes());
     }
   }
 
-  private void selectMember(byte[] data, int stepIndex, BytesVector keys, int position) {
-    JsonMemberFinder finder = stepIndex < finders.length ? finders[stepIndex] : null;
-    if (finder == null) {
-      finder = new JsonMemberFinder(keys.getValue(position).toBytes());
-      if (hasScalarPath && stepIndex < finders.length) {
-        finders[stepIndex] = finder;
-      }
+  private void selectMember(byte[] data, byte[] key) {
+    if (scanner.findMember(data, start, end, key)) {
+      selectCurrentValue();
+    } else {
+      start = -1;
     }
-    boolean found = finder.findMember(data, start, end);
-    start = found ? finder.getValueStart() : -1;
-    end = finder.getValueEnd();
   }
 
   /** A negative {@code index} counts from the end. */
