@@ -47,7 +47,6 @@ public record SecurityDirectory(Path directory) {
         SslContextBuilder.forServer(getNodeCertificate().toFile(), getNodeKey().toFile())
             .trustManager(getAuthorityCertificate().toFile())
             .clientAuth(ClientAuth.REQUIRE)
-            .sslProvider(chooseInternalProvider())
             .protocols("TLSv1.3"));
   }
 
@@ -58,7 +57,6 @@ public record SecurityDirectory(Path directory) {
             .keyManager(getNodeCertificate().toFile(), getNodeKey().toFile())
             .trustManager(getAuthorityCertificate().toFile())
             .endpointIdentificationAlgorithm(null)
-            .sslProvider(chooseInternalProvider())
             .protocols("TLSv1.3"));
   }
 
@@ -69,8 +67,6 @@ public record SecurityDirectory(Path directory) {
         certificate.equals(getNodeCertificate()) ? getNodeKey() : directory.resolve("server.key");
     return buildContext(() ->
         SslContextBuilder.forServer(certificate.toFile(), key.toFile())
-            // The JDK keeps each client's state in the heap, and so within the memory cap.
-            .sslProvider(SslProvider.JDK)
             .protocols("TLSv1.3", "TLSv1.2"));
   }
 
@@ -107,13 +103,9 @@ public record SecurityDirectory(Path directory) {
   }
 
   /**
-   * A wide query makes a worker open hundreds of links at once. With the JDK's handshake, before it
-   * is compiled, that takes longer than the links' timeout (journal/scale.md).
+   * Netty uses BoringSSL where its library loads. The JDK's handshake, before it is compiled, times
+   * out when hundreds of connections open at once (journal/scale.md).
    */
-  private static SslProvider chooseInternalProvider() {
-    return OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
-  }
-
   private SslContext buildContext(Supplier<SslContextBuilder> builder) {
     try {
       return builder.get().build();
