@@ -15,15 +15,22 @@ record FlowMessage(Kind kind, StreamId streamId, long offset) implements StreamM
     BACKLOG,
     /** To a sender: frames up to the offset may be sent. */
     CREDIT,
-    /** To a sender: the receiver has verified the stream, or needs no more of it. */
+    /** To a sender: the receiver needs no more of the stream. */
     CLOSE,
     /** To a node: as many bytes as the offset return to its allowance. The stream is irrelevant. */
-    ALLOWANCE
+    ALLOWANCE,
+    /** To a sender: the receiver has verified the stream. No result waits for this. */
+    VERIFIED
   }
 
   @Override
   public MessageType<?> getType() {
     return TYPE;
+  }
+
+  @Override
+  public boolean isDeferrable() {
+    return kind == Kind.VERIFIED;
   }
 
   @Override

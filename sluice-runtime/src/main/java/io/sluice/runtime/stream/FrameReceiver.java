@@ -126,7 +126,7 @@ public final class FrameReceiver extends Endpoint implements AutoCloseable {
     }
     deferCall(() -> listener.handleFrame(this, senderIndex, frame, last));
     if (last) {
-      deferFlowMessage(FlowMessage.Kind.CLOSE, senderIndex, 0);
+      deferFlowMessage(FlowMessage.Kind.VERIFIED, senderIndex, 0);
     }
   }
 

@@ -94,7 +94,7 @@ public final class FrameSender extends Endpoint implements AutoCloseable {
       return;
     }
     Stream stream = streams[receiverIndex];
-    if (flow.kind() == FlowMessage.Kind.CLOSE) {
+    if (flow.kind() != FlowMessage.Kind.CREDIT) {
       openPeers.clear(receiverIndex);
       streams[receiverIndex] = null;
       if (stream != null) {

@@ -92,7 +92,7 @@ public final class StreamService {
   private void handleFlow(NodeAddress sender, FlowMessage message) {
     switch (message.kind()) {
       case BACKLOG -> routeToReceiver(sender, message, true);
-      case CREDIT -> senders.routeMessage(sender, message, false);
+      case CREDIT, VERIFIED -> senders.routeMessage(sender, message, false);
       case CLOSE -> {
         if (senders.routeMessage(sender, message, true) == EndpointTable.Outcome.HELD) {
           scheduleExpiry();

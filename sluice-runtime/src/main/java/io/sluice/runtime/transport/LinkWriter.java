@@ -7,7 +7,8 @@ import io.sluice.runtime.scheduler.PriorityLevels;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,9 @@ final class LinkWriter {
   /** After this many bytes the event loop serves its other sockets. */
   private static final int MAX_TURN_BYTES = 256 << 10;
 
-  private final Executor eventLoop;
+  private static final long DEFERRAL_MILLIS = 10;
+
+  private final ScheduledExecutorService eventLoop;
   private final Runnable writeAction = this::writeMessages;
 
   /** By priority, offset so that control messages come first. */
@@ -35,12 +38,15 @@ final class LinkWriter {
   private boolean writeScheduled;
 
   @GuardedBy("this")
+  private boolean deferredWriteScheduled;
+
+  @GuardedBy("this")
   private boolean closed;
 
   private @Nullable Channel channel;
   private boolean wroteSinceHeartbeat;
 
-  LinkWriter(Executor eventLoop) {
+  LinkWriter(ScheduledExecutorService eventLoop) {
     this.eventLoop = eventLoop;
     for (int priority = Transport.CONTROL_PRIORITY; priority < PriorityLevels.COUNT; priority++) {
       queues.add(new ArrayDeque<>(2));
@@ -55,7 +61,11 @@ final class LinkWriter {
       }
       queues.get(priority - Transport.CONTROL_PRIORITY).add(message);
     }
-    scheduleWrite();
+    if (message.isDeferrable()) {
+      scheduleDeferredWrite();
+    } else {
+      scheduleWrite();
+    }
     return true;
   }
 
@@ -98,6 +108,23 @@ final class LinkWriter {
     for (Message message = pollMessage(); message != null; message = pollMessage()) {
       message.handleDequeue();
     }
+  }
+
+  private void scheduleDeferredWrite() {
+    synchronized (this) {
+      if (deferredWriteScheduled) {
+        return;
+      }
+      deferredWriteScheduled = true;
+    }
+    eventLoop.schedule(this::writeDeferredMessages, DEFERRAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void writeDeferredMessages() {
+    synchronized (this) {
+      deferredWriteScheduled = false;
+    }
+    writeMessages();
   }
 
   private void writeMessages() {

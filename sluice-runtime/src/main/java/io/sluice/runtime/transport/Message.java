@@ -9,6 +9,11 @@ public interface Message {
   /** Appends the bytes that the type's decoder reads. May run later, on a network thread. */
   void encode(ByteBuf output);
 
+  /** Returns whether the message may wait some milliseconds, to share a packet with a later one. */
+  default boolean isDeferrable() {
+    return false;
+  }
+
   /**
    * Called once, without locks, when the transport has encoded, delivered or dropped the message.
    */

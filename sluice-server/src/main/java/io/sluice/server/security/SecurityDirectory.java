@@ -1,10 +1,8 @@
 package io.sluice.server.security;
 
 import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import io.sluice.server.config.ConfigurationException;
 import java.io.IOException;
 import java.io.InputStream;
