@@ -13,6 +13,9 @@ public final class MemoryAccount {
    */
   private static final int SLACK_SHIFT = 3;
 
+  /** A required reservation may come from the headroom, which its slack must not use up. */
+  private static final long MAX_REQUIRED_SLACK_BYTES = 32 << 10;
+
   private final QueryMemory query;
   private long reservedBytes;
 
@@ -142,11 +145,17 @@ public final class MemoryAccount {
     return spillWaker;
   }
 
+  private long computeSlackBytes(ReservationKind kind) {
+    long slackBytes = reservedBytes >> SLACK_SHIFT;
+    return kind == ReservationKind.REQUIRED
+        ? Math.min(slackBytes, MAX_REQUIRED_SLACK_BYTES)
+        : slackBytes;
+  }
+
   private boolean tryGrow(long bytes, ReservationKind kind) {
     long targetBytes = reservedBytes + bytes;
     if (targetBytes > grantedBytes
-        && !query.tryGrowAccount(
-            this, targetBytes - grantedBytes, reservedBytes >> SLACK_SHIFT, kind)) {
+        && !query.tryGrowAccount(this, targetBytes - grantedBytes, computeSlackBytes(kind), kind)) {
       return false;
     }
     reservedBytes = targetBytes;

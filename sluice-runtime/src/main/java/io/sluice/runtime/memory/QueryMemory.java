@@ -99,6 +99,10 @@ public final class QueryMemory {
       }
       missingBytes = tryTransfer(account, bytes, slackBytes, requestBytes, kind);
     }
+    if (missingBytes < 0) {
+      // The pool does not see the query's own limit, nor which of its accounts is the largest.
+      requestSpill(bytes);
+    }
     return missingBytes == 0;
   }
 
@@ -185,7 +189,7 @@ public final class QueryMemory {
     if (bytes > computeLimit(limitBytes, kind) - usedBytes) {
       return -1;
     }
-    long freeBytes = Math.min(heldBytes, limitBytes) - usedBytes;
+    long freeBytes = Math.min(heldBytes, computeLimit(limitBytes, kind)) - usedBytes;
     if (bytes > freeBytes) {
       return bytes - freeBytes;
     }

@@ -17,6 +17,19 @@ class MemoryPoolTest {
   private final MemoryPool pool = new MemoryPool(100 * MEBIBYTE);
 
   @Test
+  void spillableStateLeavesAQuarterOfTheQueryLimit() {
+    long limitBytes = 40 << 20;
+    QueryMemory query = new MemoryPool(1 << 30).tryAdmitQuery(0, limitBytes);
+    MemoryAccount state = query.createAccount();
+    state.markSpillable(() -> {});
+    while (state.tryReserve(1 << 16)) {}
+    state.reserve(1 << 16);
+
+    assertThat(state.isSpillRequested()).isTrue();
+    query.createAccount().reserve(limitBytes / 4 - (1 << 17));
+  }
+
+  @Test
   void spillableStateLeavesHeadroomForRequiredMemory() {
     MemoryAccount account = pool.createQueryMemory().createAccount();
     fillAccount(account);
