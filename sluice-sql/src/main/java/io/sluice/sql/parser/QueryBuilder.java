@@ -1,5 +1,7 @@
 package io.sluice.sql.parser;
 
+import java.util.Set;
+import io.sluice.sql.ast.TableNode.Alias;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.ExpressionNode;
@@ -196,7 +198,8 @@ final class QueryBuilder {
   }
 
   private TableNode buildJoin(JoinContext context) {
-    JoinKind kind =
+    if (context.AS() != null) { throw createUnsupported("an alias of USING", context.AS().getSymbol()); }
+JoinKind kind =
         switch (context.joinType() == null ? "" : context.joinType().getText()) {
           case "left", "leftouter" -> JoinKind.LEFT;
           case "right", "rightouter" -> JoinKind.RIGHT;
@@ -225,8 +228,7 @@ final class QueryBuilder {
                 aliasContext.identifier().getText(),
                 Identifiers.listNames(aliasContext.identifierList()));
     return switch (primary) {
-      case NamedTableContext named when named.TABLESAMPLE() != null ->
-          throw createUnsupported("TABLESAMPLE", named.TABLESAMPLE().getSymbol());
+      case NamedTableContext named when named.tableSample() != null -> buildSample(named, alias);
       case RowsFromContext _ -> throw createUnsupported("ROWS FROM", primary.getStart());
       case TableFunctionContext function when !function.columnDefinition().isEmpty() ->
           new TableNode.TableFunction(
@@ -264,4 +266,16 @@ final class QueryBuilder {
         expressions.buildList(function.expressionList()),
         findPosition(function));
   }
+
+/** Both methods keep each row independently, which is a valid result of SYSTEM too. */
+ private TableNode buildSample(NamedTableContext named, TableNode.@Nullable Alias alias) {
+  TableSampleContext sample = named.tableSample();
+  if (sample.IDENTIFIER() != null || !Set.of("bernoulli", "system").contains(sample.identifier().getText())) { throw createUnsupported("TABLESAMPLE with REPEATABLE or another method than BERNOULLI and SYSTEM", sample.getStart()); }
+  int position = findPosition(named);
+  List<String> parts = Identifiers.listParts(named.qualifiedName());
+  ExpressionNode draw = new ExpressionNode.OperatorCall("*", List.of(new ExpressionNode.FunctionCall("random", List.of(), position), new Literal("100", true, Literal.SYNTHETIC, position)), position);
+  QueryBody select = new QueryBody.Select(false, List.of(), List.of(new SelectItem(new ExpressionNode.Star(List.of(), position), null)), List.of(new TableNode.NamedTable(parts, null, position)),
+    new ExpressionNode.OperatorCall("<", List.of(draw, expressions.visit(sample.expression(0))), position), List.of(), false, null, Map.of(), position);
+  return new TableNode.DerivedTable(new QueryNode(List.of(), select, List.of(), null, null, false, position), false, alias != null ? alias : new TableNode.Alias(parts.getLast(), List.of()), position);
+ }
 }

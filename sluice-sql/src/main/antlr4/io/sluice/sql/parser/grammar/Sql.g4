@@ -123,7 +123,7 @@ frameBound: CURRENT ROW | (UNBOUNDED | expression) (PRECEDING | FOLLOWING);
 table
   : table CROSS JOIN tablePrimary                                              #join
   | table NATURAL joinType JOIN tablePrimary                                   #join
-  | table joinType JOIN right=table (ON expression | USING identifierList)     #join
+  | table joinType JOIN right=table (ON expression | USING identifierList (AS identifier)?)  #join
   | tablePrimary                                                               #singleTable
   ;
 
@@ -133,12 +133,14 @@ tablePrimary
   : LATERAL? qualifiedName '(' expressionList? ')' (WITH ORDINALITY)?
       (tableAlias | AS? identifier? '(' columnDefinition (',' columnDefinition)* ')')?  #tableFunction
   | LATERAL? ROWS FROM '(' expressionList ')' (WITH ORDINALITY)? tableAlias?       #rowsFrom
-  | ONLY? qualifiedName tableAlias? (TABLESAMPLE identifier '(' expression ')')?   #namedTable
+  | ONLY? qualifiedName tableAlias? tableSample?                                   #namedTable
   | LATERAL? '(' query ')' tableAlias?                                             #derivedTable
   | '(' table ')' tableAlias?                                                      #nestedTable
   ;
 
 tableAlias: AS? identifier identifierList?;
+
+tableSample: TABLESAMPLE identifier '(' expression ')' (IDENTIFIER '(' expression ')')?;
 
 columnDefinition: identifier dataType;
 
@@ -174,6 +176,7 @@ operand
   | operator=('+' | '-') operand                                        #unaryOperator
   | operand COLLATE qualifiedName                                       #collate
   | operand AT TIME ZONE operand                                        #atTimeZone
+    | operand AT LOCAL                                                    #atLocal
   | operand operator='^' operand                                        #binaryOperator
   | operand operator=('*' | '/' | '%') operand                          #binaryOperator
   | operand operator=('+' | '-') operand                                #binaryOperator
@@ -220,7 +223,7 @@ primary
 
 whenClause: WHEN expression THEN expression;
 
-argument: (identifier '=>')? expression;
+argument: (identifier '=>')? expression (':' jsonValue=expression)?;
 
 arrayElements: '[' (expressionList | arrayElements (',' arrayElements)*)? ']';
 
