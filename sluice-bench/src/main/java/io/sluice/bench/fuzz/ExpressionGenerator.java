@@ -70,6 +70,10 @@ final class ExpressionGenerator {
     return expandSection(type, positional ? ".sequence" : ".window", choices.drawInteger(0, 1));
   }
 
+  String createWindow() {
+    return expandTemplate("{window}", ValueType.INT, 0);
+  }
+
   /** Creates a predicate of the kind that scans use to prune the table {@code alias}. */
   String createScanPredicate(String alias) {
     return expandTemplate(choices.chooseTemplate("scan"), ValueType.BOOL, 0)

@@ -95,11 +95,15 @@ final class QueryGenerator {
     boolean exact = !types.contains(ValueType.APPROX);
     boolean windows = choices.drawChance(20);
     List<String> items = new ArrayList<>();
+    String namedWindow =
+        windows && types.getFirst() == ValueType.BIG ? " WINDOW w AS " + local.createWindow() : "";
     for (ValueType type : types) {
       items.add(
-          windows && choices.drawChance(60)
-              ? local.createWindowCall(type)
-              : nesting.createExpression(type, choices.drawInteger(0, 2)));
+          items.isEmpty() && !namedWindow.isEmpty()
+              ? "count(*) OVER w"
+              : windows && choices.drawChance(60)
+                  ? local.createWindowCall(type)
+                  : nesting.createExpression(type, choices.drawInteger(0, 2)));
     }
     if (exact && !windows && choices.drawChance(5)) {
       String key = choices.chooseItem(from.columns()).sql();
@@ -112,7 +116,8 @@ final class QueryGenerator {
     return createResult(
         (exact && choices.drawChance(15) ? "SELECT DISTINCT " : "SELECT ")
             + nameItems(items)
-            + clauses,
+            + clauses
+            + namedWindow,
         types,
         from.rowCount());
   }
@@ -274,11 +279,17 @@ final class QueryGenerator {
       if (type.equals("FULL JOIN")) {
         condition += createTrueEquality(left, right);
       }
+      boolean joinsTwoTables =
+          joinCount == 0 && !left.uniqueKey().isEmpty() && !right.uniqueKey().isEmpty();
+      String clause =
+          joinsTwoTables && equality && choices.drawChance(10)
+              ? "USING (%s)".formatted(choices.chooseText("id", "tenant_id, name", "\"amount\""))
+              : "ON " + condition;
       left =
           new Relation(
               !lateral && !equality && choices.drawChance(25)
                   ? left.sql() + " CROSS JOIN " + right.sql()
-                  : "%s %s %s ON %s".formatted(left.sql(), type, right.sql(), condition),
+                  : String.join(" ", left.sql(), type, right.sql(), clause),
               columns,
               left.uniqueKey().isEmpty() || right.uniqueKey().isEmpty()
                   ? List.of()
@@ -315,8 +326,11 @@ final class QueryGenerator {
     String call =
         type == ValueType.INT
             ? "generate_series(1, %s %% 4)".formatted(generator.chooseOperand(type))
-            : "unnest(ARRAY[%s, %s])"
-                .formatted(generator.chooseOperand(type), generator.createExpression(type, 1));
+            : type == ValueType.TS
+                ? "generate_series(%1$s, %1$s + INTERVAL '2 days', INTERVAL '20 hours')"
+                    .formatted(generator.chooseOperand(type))
+                : "unnest(ARRAY[%s, %s])"
+                    .formatted(generator.chooseOperand(type), generator.createExpression(type, 1));
     String column = type == ValueType.INT ? "CAST(" + alias + ".c0 AS integer)" : alias + ".c0";
     return new Relation(
         "LATERAL %s %s (c0)".formatted(call, alias),

@@ -82,7 +82,7 @@ public record Setting(
     define("extra_float_digits", "1", acceptInteger(-15, 3));
     define("search_path", "\"$user\", public", value -> value);
     define("role", "none", acceptOneOf("none"));
-define("work_mem", "4MB", value -> value);
+    define("work_mem", "4MB", value -> value);
     define("jit", "off", Setting::normalizeBoolean);
     define("row_security", "on", Setting::normalizeBoolean);
     define("lock_timeout", "0", Setting::normalizeDuration);

@@ -1,8 +1,7 @@
 package io.sluice.sql.binder;
 
-import io.sluice.sql.ast.ExpressionNode.FunctionCall;
-import io.sluice.execution.function.FunctionCatalog;
 import io.sluice.columnar.DataType;
+import io.sluice.execution.function.FunctionCatalog;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
@@ -12,6 +11,7 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.ExpressionNode;
 import io.sluice.sql.ast.ExpressionNode.ColumnName;
 import io.sluice.sql.ast.ExpressionNode.FieldAccess;
+import io.sluice.sql.ast.ExpressionNode.FunctionCall;
 import io.sluice.sql.ast.ExpressionNode.Star;
 import io.sluice.sql.catalog.VisibleCatalog;
 import java.util.ArrayList;
@@ -42,12 +42,20 @@ final class ColumnResolver {
     return resolveField(access, true);
   }
 
-  /** Binds {@code node}, with {@code table} or {@code table.*} as a JSON object, also in {@code array_agg}. */
+  /**
+   * Binds {@code node}, with {@code table} or {@code table.*} as a JSON object, also in {@code
+   * array_agg}.
+   */
   Expression resolveJsonArgument(ExpressionNode node) {
-    if (node instanceof FunctionCall call && call.name().equals("array_agg") && call.arguments().size() == 1 && findWholeRow(call.arguments().getFirst()) != null) {
- ExpressionNode object = new FunctionCall("to_json", call.arguments(), call.position());
- return binder.bindExpression(new FunctionCall(call.name(), List.of(object), call.modifiers(), call.position())); }
-WholeRow row = findWholeRow(node);
+    if (node instanceof FunctionCall call
+        && call.name().equals("array_agg")
+        && call.arguments().size() == 1
+        && findWholeRow(call.arguments().getFirst()) != null) {
+      ExpressionNode object = new FunctionCall("to_json", call.arguments(), call.position());
+      return binder.bindExpression(
+          new FunctionCall(call.name(), List.of(object), call.modifiers(), call.position()));
+    }
+    WholeRow row = findWholeRow(node);
     if (row == null) {
       return binder.bindExpression(node);
     }
@@ -124,9 +132,12 @@ WholeRow row = findWholeRow(node);
   }
 
   private Expression resolveField(FieldAccess access, boolean asText) {
-    if (access.operand() instanceof FunctionCall call && FunctionCatalog.isSetReturning(call.name() + "." + access.name())) {
- return binder.bindExpression(new FunctionCall(call.name() + "." + access.name(), call.arguments(), call.position())); }
-Expression struct =
+    if (access.operand() instanceof FunctionCall call
+        && FunctionCatalog.isSetReturning(call.name() + "." + access.name())) {
+      return binder.bindExpression(
+          new FunctionCall(call.name() + "." + access.name(), call.arguments(), call.position()));
+    }
+    Expression struct =
         switch (access.operand()) {
           case FieldAccess parent -> resolveField(parent, false);
           case ColumnName name -> resolvePath(name, false);

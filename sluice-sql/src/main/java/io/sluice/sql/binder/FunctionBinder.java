@@ -94,7 +94,8 @@ final class FunctionBinder {
       case "position" -> bindScalar("strpos", binder.bindAll(call.arguments()));
       case "row_to_json" -> bindScalar("to_json", bindJsonArguments(binder, call));
       case "to_json",
-          "to_jsonb", "array_to_json",
+          "to_jsonb",
+          "array_to_json",
           "json_build_object",
           "jsonb_build_object",
           "json_build_array",

@@ -25,7 +25,21 @@ import java.util.Set;
 public final class Predicates {
   /** Besides comparisons, the calls that are NULL when any argument is. */
   private static final Set<String> STRICT_FUNCTIONS =
-      Set.of("+", "-", "*", "/", "%", FunctionNames.CAST, FunctionNames.NOT, FunctionNames.LIKE, "date_trunc", "date_bin", "timezone", "floor", "lower", "upper");
+      Set.of(
+          "+",
+          "-",
+          "*",
+          "/",
+          "%",
+          FunctionNames.CAST,
+          FunctionNames.NOT,
+          FunctionNames.LIKE,
+          "date_trunc",
+          "date_bin",
+          "timezone",
+          "floor",
+          "lower",
+          "upper");
 
   /** Besides comparisons, the calls that never raise an error that depends on the row. */
   private static final Set<String> TOTAL_FUNCTIONS =

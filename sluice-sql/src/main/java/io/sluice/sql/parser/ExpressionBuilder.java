@@ -1,34 +1,5 @@
 package io.sluice.sql.parser;
 
-import io.sluice.sql.ast.ExpressionNode.ColumnName;
-import io.sluice.sql.ast.ExpressionNode.Star;
-import io.sluice.sql.ast.ExpressionNode.BooleanTest;
-import io.sluice.sql.ast.ExpressionNode.FieldAccess;
-import io.sluice.sql.ast.ExpressionNode.Row;
-import io.sluice.sql.ast.ExpressionNode.QuantifiedArray;
-import io.sluice.sql.ast.ExpressionNode.Slice;
-import io.sluice.sql.parser.grammar.SqlParser.QualifiedNameContext;
-import io.sluice.sql.ast.ExpressionNode.Subscript;
-import io.sluice.sql.ast.ExpressionNode.BooleanLiteral;
-import io.sluice.sql.ast.ExpressionNode.Literal;
-import io.sluice.sql.ast.ExpressionNode.QuantifiedSubquery;
-import io.sluice.sql.ast.ExpressionNode.DistinctTest;
-import io.sluice.sql.ast.ExpressionNode.Placeholder;
-import io.sluice.sql.ast.ExpressionNode.NullLiteral;
-import io.sluice.sql.ast.ExpressionNode.Logical;
-import io.sluice.sql.ast.ExpressionNode.Subquery;
-import io.sluice.sql.ast.ExpressionNode.CallModifiers;
-import io.sluice.sql.ast.ExpressionNode.Case;
-import io.sluice.sql.ast.ExpressionNode.OperatorCall;
-import io.sluice.sql.ast.ExpressionNode.InList;
-import io.sluice.sql.ast.ExpressionNode.Not;
-import io.sluice.sql.ast.ExpressionNode.FunctionCall;
-import io.sluice.sql.ast.ExpressionNode.Cast;
-import io.sluice.sql.ast.ExpressionNode.WhenClause;
-import io.sluice.sql.ast.ExpressionNode.ArrayConstructor;
-import io.sluice.sql.ast.ExpressionNode.NullTest;
-import io.sluice.sql.ast.ExpressionNode.NamedArgument;
-import io.sluice.sql.ast.ExpressionNode.Between;
 import static io.sluice.sql.parser.QueryBuilder.createUnsupported;
 import static io.sluice.sql.parser.QueryBuilder.findPosition;
 
@@ -36,12 +7,41 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.ExpressionNode;
 import io.sluice.sql.ast.ExpressionNode.*;
+import io.sluice.sql.ast.ExpressionNode.ArrayConstructor;
+import io.sluice.sql.ast.ExpressionNode.Between;
+import io.sluice.sql.ast.ExpressionNode.BooleanLiteral;
+import io.sluice.sql.ast.ExpressionNode.BooleanTest;
+import io.sluice.sql.ast.ExpressionNode.CallModifiers;
+import io.sluice.sql.ast.ExpressionNode.Case;
+import io.sluice.sql.ast.ExpressionNode.Cast;
+import io.sluice.sql.ast.ExpressionNode.ColumnName;
+import io.sluice.sql.ast.ExpressionNode.DistinctTest;
+import io.sluice.sql.ast.ExpressionNode.FieldAccess;
+import io.sluice.sql.ast.ExpressionNode.FunctionCall;
+import io.sluice.sql.ast.ExpressionNode.InList;
+import io.sluice.sql.ast.ExpressionNode.Literal;
+import io.sluice.sql.ast.ExpressionNode.Logical;
+import io.sluice.sql.ast.ExpressionNode.NamedArgument;
+import io.sluice.sql.ast.ExpressionNode.Not;
+import io.sluice.sql.ast.ExpressionNode.NullLiteral;
+import io.sluice.sql.ast.ExpressionNode.NullTest;
+import io.sluice.sql.ast.ExpressionNode.OperatorCall;
+import io.sluice.sql.ast.ExpressionNode.Placeholder;
+import io.sluice.sql.ast.ExpressionNode.QuantifiedArray;
+import io.sluice.sql.ast.ExpressionNode.QuantifiedSubquery;
+import io.sluice.sql.ast.ExpressionNode.Row;
+import io.sluice.sql.ast.ExpressionNode.Slice;
+import io.sluice.sql.ast.ExpressionNode.Star;
+import io.sluice.sql.ast.ExpressionNode.Subquery;
+import io.sluice.sql.ast.ExpressionNode.Subscript;
+import io.sluice.sql.ast.ExpressionNode.WhenClause;
 import io.sluice.sql.ast.SortItem;
 import io.sluice.sql.ast.WindowNode;
 import io.sluice.sql.ast.WindowNode.BoundKind;
 import io.sluice.sql.parser.grammar.SqlBaseVisitor;
 import io.sluice.sql.parser.grammar.SqlParser;
 import io.sluice.sql.parser.grammar.SqlParser.*;
+import io.sluice.sql.parser.grammar.SqlParser.QualifiedNameContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -253,9 +253,12 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
         "timezone", visitAll(context.operand().reversed()), findPosition(context.AT().getSymbol()));
   }
 
-  @Override public ExpressionNode visitAtLocal(AtLocalContext context) { throw createUnsupported("AT LOCAL", context.AT().getSymbol()); }
+  @Override
+  public ExpressionNode visitAtLocal(AtLocalContext context) {
+    throw createUnsupported("AT LOCAL", context.AT().getSymbol());
+  }
 
-@Override
+  @Override
   public ExpressionNode visitCast(CastContext context) {
     return TypeBuilder.buildCast(
         visit(context.primary()), context.dataType(), findPosition(context));
@@ -446,8 +449,10 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
 
   @Override
   public ExpressionNode visitArgument(ArgumentContext context) {
-    if (context.jsonValue != null) { throw createUnsupported("an SQL/JSON constructor", context.getStart()); }
- ExpressionNode value = visit(context.expression(0));
+    if (context.jsonValue != null) {
+      throw createUnsupported("an SQL/JSON constructor", context.getStart());
+    }
+    ExpressionNode value = visit(context.expression(0));
     return context.identifier() == null
         ? value
         : new NamedArgument(context.identifier().getText(), value, findPosition(context));

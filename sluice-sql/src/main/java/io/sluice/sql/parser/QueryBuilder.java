@@ -1,7 +1,5 @@
 package io.sluice.sql.parser;
 
-import java.util.Set;
-import io.sluice.sql.ast.TableNode.Alias;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.ExpressionNode;
@@ -20,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
@@ -37,6 +36,9 @@ final class QueryBuilder {
     }
     List<NamedQuery> namedQueries = new ArrayList<>();
     for (NamedQueryContext named : context.namedQuery()) {
+      if (!named.searchOrCycle().isEmpty()) {
+        throw createUnsupported("SEARCH or CYCLE", named.searchOrCycle(0).getStart());
+      }
       namedQueries.add(
           new NamedQuery(
               named.identifier().getText(),
@@ -198,8 +200,10 @@ final class QueryBuilder {
   }
 
   private TableNode buildJoin(JoinContext context) {
-    if (context.AS() != null) { throw createUnsupported("an alias of USING", context.AS().getSymbol()); }
-JoinKind kind =
+    if (context.AS() != null) {
+      throw createUnsupported("an alias of USING", context.AS().getSymbol());
+    }
+    JoinKind kind =
         switch (context.joinType() == null ? "" : context.joinType().getText()) {
           case "left", "leftouter" -> JoinKind.LEFT;
           case "right", "rightouter" -> JoinKind.RIGHT;
@@ -267,15 +271,41 @@ JoinKind kind =
         findPosition(function));
   }
 
-/** Both methods keep each row independently, which is a valid result of SYSTEM too. */
- private TableNode buildSample(NamedTableContext named, TableNode.@Nullable Alias alias) {
-  TableSampleContext sample = named.tableSample();
-  if (sample.IDENTIFIER() != null || !Set.of("bernoulli", "system").contains(sample.identifier().getText())) { throw createUnsupported("TABLESAMPLE with REPEATABLE or another method than BERNOULLI and SYSTEM", sample.getStart()); }
-  int position = findPosition(named);
-  List<String> parts = Identifiers.listParts(named.qualifiedName());
-  ExpressionNode draw = new ExpressionNode.OperatorCall("*", List.of(new ExpressionNode.FunctionCall("random", List.of(), position), new Literal("100", true, Literal.SYNTHETIC, position)), position);
-  QueryBody select = new QueryBody.Select(false, List.of(), List.of(new SelectItem(new ExpressionNode.Star(List.of(), position), null)), List.of(new TableNode.NamedTable(parts, null, position)),
-    new ExpressionNode.OperatorCall("<", List.of(draw, expressions.visit(sample.expression(0))), position), List.of(), false, null, Map.of(), position);
-  return new TableNode.DerivedTable(new QueryNode(List.of(), select, List.of(), null, null, false, position), false, alias != null ? alias : new TableNode.Alias(parts.getLast(), List.of()), position);
- }
+  /** Both methods keep each row independently, which is a valid result of SYSTEM too. */
+  private TableNode buildSample(NamedTableContext named, TableNode.@Nullable Alias alias) {
+    TableSampleContext sample = named.tableSample();
+    if (sample.IDENTIFIER() != null
+        || !Set.of("bernoulli", "system").contains(sample.identifier().getText())) {
+      throw createUnsupported(
+          "TABLESAMPLE with REPEATABLE or another method than BERNOULLI and SYSTEM",
+          sample.getStart());
+    }
+    int position = findPosition(named);
+    List<String> parts = Identifiers.listParts(named.qualifiedName());
+    ExpressionNode draw =
+        new ExpressionNode.OperatorCall(
+            "*",
+            List.of(
+                new ExpressionNode.FunctionCall("random", List.of(), position),
+                new Literal("100", true, Literal.SYNTHETIC, position)),
+            position);
+    QueryBody select =
+        new QueryBody.Select(
+            false,
+            List.of(),
+            List.of(new SelectItem(new ExpressionNode.Star(List.of(), position), null)),
+            List.of(new TableNode.NamedTable(parts, null, position)),
+            new ExpressionNode.OperatorCall(
+                "<", List.of(draw, expressions.visit(sample.expression(0))), position),
+            List.of(),
+            false,
+            null,
+            Map.of(),
+            position);
+    return new TableNode.DerivedTable(
+        new QueryNode(List.of(), select, List.of(), null, null, false, position),
+        false,
+        alias != null ? alias : new TableNode.Alias(parts.getLast(), List.of()),
+        position);
+  }
 }

@@ -173,8 +173,14 @@ public final class SqlScanner {
       index = exponentEnd > exponentStart ? exponentEnd : index;
     }
     if (classifyCharacter(readCharacter(index)) == LETTER) {
-      boolean hasRadix = index == start + 1 && readCharacter(start) == '0' && "xXoObB".indexOf(readCharacter(index)) >= 0;
- throw hasRadix || readCharacter(index) == '_' ? QueryException.createUnsupported("a number with underscores or a radix prefix").withPosition(start + 1) : createSyntaxError("trailing junk after numeric literal");
+      boolean hasRadix =
+          index == start + 1
+              && readCharacter(start) == '0'
+              && "xXoObB".indexOf(readCharacter(index)) >= 0;
+      throw hasRadix || readCharacter(index) == '_'
+          ? QueryException.createUnsupported("a number with underscores or a radix prefix")
+              .withPosition(start + 1)
+          : createSyntaxError("trailing junk after numeric literal");
     }
     return index;
   }

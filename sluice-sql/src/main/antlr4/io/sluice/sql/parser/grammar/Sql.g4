@@ -66,7 +66,12 @@ query
     (limit offset? | offset limit?)? (FOR (IDENTIFIER | NO)+)?
   ;
 
-namedQuery: identifier identifierList? AS (NOT? MATERIALIZED)? '(' query ')';
+namedQuery: identifier identifierList? AS (NOT? MATERIALIZED)? '(' query ')' searchOrCycle*;
+
+searchOrCycle
+    : IDENTIFIER (IDENTIFIER FIRST BY)? identifier (',' identifier)* SET identifier
+      (TO primary DEFAULT primary)? (USING identifier)?
+    ;
 
 orderBy: ORDER BY sortItem (',' sortItem)*;
 
