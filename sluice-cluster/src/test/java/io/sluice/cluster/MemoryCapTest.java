@@ -105,7 +105,7 @@ class MemoryCapTest {
     MemoryAccount competitor = pool.createQueryMemory().createAccount();
     RecordedQuery query = cluster.startQuery("SELECT max(repeat(label, 99)) > '' FROM events", 1);
     cluster.runUntil(() -> pool.getQueryBytes() > 0);
-    competitor.reserve(POOL_BYTES - pool.getQueryBytes() - (128 << 10));
+    competitor.reserve(POOL_BYTES - pool.getUsedBytes() - (128 << 10));
     cluster.getSimulation().runFor(Duration.ofSeconds(5));
     assertThat(query.getHandle().takeSnapshot().state()).isEqualTo("queued");
 

@@ -63,10 +63,10 @@ final class CapCommand implements Callable<Integer> {
   int stallSeconds;
 
   @Option(
-      names = "--permit-error",
+      names = "--spilling",
       split = ",",
-      description = "SQLSTATEs that are no failure, such as 53100 with a full spill disk.")
-  Set<String> permittedSqlStates = Set.of();
+      description = "For a full spill disk: the only queries that may fail, with SQLSTATE 53100.")
+  Set<String> spillingQueryNames = Set.of();
 
   @Option(
       names = "--digests",
@@ -148,6 +148,7 @@ final class CapCommand implements Callable<Integer> {
   /** Submits {@code group} at once, and returns whether it passed. */
   private boolean runGroup(Target target, List<CheckedQuery> group) throws Exception {
     var outcomes = new OutcomeCounts();
+    var spillOutcomes = new OutcomeCounts();
     try (QueryClient monitor = target.createClient(0, null);
         ExecutorService clients = Executors.newCachedThreadPool()) {
       var sampler = new MemorySampler(nodes, monitor);
@@ -157,8 +158,10 @@ final class CapCommand implements Callable<Integer> {
                   .map(query ->
                       CompletableFuture.runAsync(
                           () ->
-                              outcomes.recordOutcome(
-                                  () -> executeQuery(target, query.sql()), query.findDifference()),
+                              (spillingQueryNames.contains(query.name()) ? spillOutcomes : outcomes)
+                                  .recordOutcome(
+                                      () -> executeQuery(target, query.sql()),
+                                      query.findDifference()),
                           clients))
                   .toArray(CompletableFuture[]::new)));
       System.out.printf(
@@ -166,8 +169,10 @@ final class CapCommand implements Callable<Integer> {
           group.getFirst().name() + (group.size() > 1 ? " +" + (group.size() - 1) : ""),
           sampler.describeMaxima());
       outcomes.printCounts();
-      return outcomes.isAcceptable(permittedSqlStates)
-          && sampler.getMaxRunningCount() >= group.size() / 2;
+      spillOutcomes.printCounts();
+      return outcomes.isAcceptable(Set.of())
+          && spillOutcomes.isAcceptable(Set.of("53100"))
+          && (!spillingQueryNames.isEmpty() || sampler.getMaxRunningCount() >= group.size() / 2);
     }
   }
 

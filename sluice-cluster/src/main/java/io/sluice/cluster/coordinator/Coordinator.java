@@ -28,6 +28,7 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.memory.PinnedMemory;
 import io.sluice.runtime.transport.Transport;
 import io.sluice.sql.OptimizedQuery;
 import io.sluice.sql.StatementPlanner;
@@ -46,10 +47,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The entry points of a coordinator, for clients and for the messages of workers. Thread-safe. */
 public final class Coordinator implements QueryService {
-  /** The plan cache and the unfinished queries each take a share of the pool's size, beside it. */
+  /** The plan cache and the unfinished queries each take up to a share of the pool. */
   private static final int PLAN_CACHE_DIVISOR = 16;
 
   private static final int QUERY_BUDGET_DIVISOR = 8;
+
+  /** The whole capacity of the plan cache is reserved at the start. */
+  private static final long MAX_PLAN_CACHE_BYTES = 128 << 20;
 
   private final CoordinatorContext context;
   private final SignalRouter signals;
@@ -57,17 +61,22 @@ public final class Coordinator implements QueryService {
   public Coordinator(
       NodeSettings settings, NodeRuntime runtime, Catalog catalog, Supplier<NodeUsage> localUsage) {
     long poolBytes = runtime.pool().getCapacityBytes();
+    long planCacheBytes = Math.min(poolBytes / PLAN_CACHE_DIVISOR, MAX_PLAN_CACHE_BYTES);
+    if (!new PinnedMemory(runtime.pool()).tryResize(planCacheBytes)) {
+      throw new QueryException(
+          SqlState.OUT_OF_MEMORY,
+          "the catalog leaves no room for plan_cache_bytes=" + planCacheBytes);
+    }
     Map<Long, Attempt> attempts = new ConcurrentHashMap<>();
     context =
         new CoordinatorContext(
             settings,
             runtime,
             catalog,
-            new StatementPlanner<>(
-                settings.sharedTables(), poolBytes / PLAN_CACHE_DIVISOR, this::compileQuery),
+            new StatementPlanner<>(settings.sharedTables(), planCacheBytes, this::compileQuery),
             new Membership(runtime, new MemberEvents()),
             new QueryPlacer(settings.rowsPerPartition(), attempts::size),
-            new QueryRegistry(poolBytes / QUERY_BUDGET_DIVISOR),
+            new QueryRegistry(runtime.pool(), poolBytes / QUERY_BUDGET_DIVISOR),
             new BackendRegistry(runtime.seed()),
             new RetryBudget(),
             new CoordinatorContext.Counters(new LongAdder(), new LongAdder()),

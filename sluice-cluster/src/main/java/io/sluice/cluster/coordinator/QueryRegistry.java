@@ -3,6 +3,7 @@ package io.sluice.cluster.coordinator;
 import io.sluice.cluster.api.SessionState;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.memory.MemoryPool;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ final class QueryRegistry {
   private static final long SLOW_QUERY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final long budgetBytes;
+  private final QueueMemory memory;
   private final Map<Long, QueryExecution> executions = new ConcurrentHashMap<>();
   private final AtomicLong chargedBytes = new AtomicLong();
   private final Map<String, Long> tenantBytes = new ConcurrentHashMap<>();
@@ -57,7 +59,8 @@ final class QueryRegistry {
     }
   }
 
-  QueryRegistry(long budgetBytes) {
+  QueryRegistry(MemoryPool pool, long budgetBytes) {
+    this.memory = new QueueMemory(pool, budgetBytes);
     this.budgetBytes = budgetBytes;
   }
 
@@ -84,7 +87,7 @@ final class QueryRegistry {
 
   void finishQuery(QueryRecord record, @Nullable QueryException error) {
     long bytes = record.chargedBytes;
-    chargedBytes.addAndGet(-bytes);
+    memory.tryCoverBytes(Math.min(budgetBytes, chargedBytes.addAndGet(-bytes)));
     String tenant = record.getTenant();
     if (tenant != null) {
       tenantBytes.computeIfPresent(tenant, (_, total) -> total == bytes ? null : total - bytes);
@@ -125,7 +128,8 @@ final class QueryRegistry {
   private void chargeBytes(QueryRecord record, long bytes) {
     record.chargedBytes += bytes;
     long totalBytes = chargedBytes.addAndGet(bytes);
-    if (totalBytes > budgetBytes && totalBytes > record.chargedBytes) {
+    boolean fits = totalBytes <= budgetBytes && memory.tryCoverBytes(totalBytes);
+    if (!fits && totalBytes > record.chargedBytes) {
       throw createQueueFullError("the coordinator", budgetBytes);
     }
   }

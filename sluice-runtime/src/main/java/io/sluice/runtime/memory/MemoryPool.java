@@ -133,10 +133,10 @@ public final class MemoryPool {
       synchronized (this) {
         long targetBytes = queryBytes + bytes;
         withinLimit = targetBytes <= computeLimit(query, bytes, kind);
-        excessBytes = targetBytes - computeShare(SPILL_THRESHOLD);
+        excessBytes = targetBytes - computeQueryShare(SPILL_THRESHOLD);
         mayEvictProtected =
             kind != ReservationKind.SPILLABLE
-                || targetBytes <= computeShare(GUARANTEED_QUERY_SHARE)
+                || targetBytes <= computeQueryShare(GUARANTEED_QUERY_SHARE)
                 || query.getGrantedBytes() + bytes < largeQueryBytes;
         if (withinLimit) {
           missingBytes = targetBytes + cacheBytes - capacityBytes;
@@ -224,14 +224,14 @@ public final class MemoryPool {
   private long computeLimit(QueryMemory query, long bytes, ReservationKind kind) {
     return switch (kind) {
       case REQUIRED -> capacityBytes;
-      case DEFERRABLE -> computeShare(DEFERRABLE_LIMIT);
+      case DEFERRABLE -> computeQueryShare(DEFERRABLE_LIMIT);
       case SPILLABLE -> {
         long targetBytes = query.getGrantedBytes() + bytes;
         if (targetBytes < largeQueryBytes) {
-          yield computeShare(DEFERRABLE_LIMIT);
+          yield computeQueryShare(DEFERRABLE_LIMIT);
         }
-        long fairBytes = computeShare(SPILL_THRESHOLD) / Math.max(1, largeQueries.size());
-        yield computeShare(targetBytes <= fairBytes ? SPILLABLE_LIMIT : SPILL_THRESHOLD);
+        long fairBytes = computeQueryShare(SPILL_THRESHOLD) / Math.max(1, largeQueries.size());
+        yield computeQueryShare(targetBytes <= fairBytes ? SPILLABLE_LIMIT : SPILL_THRESHOLD);
       }
     };
   }
@@ -261,6 +261,14 @@ public final class MemoryPool {
     for (int index = 0; index < candidates.size() && remainingBytes > 0; index++) {
       remainingBytes -= candidates.get(index).query().requestSpill(remainingBytes);
     }
+  }
+
+  /**
+   * Returns a share of what queries can use, so that pinned memory does not take their headroom.
+   */
+  @GuardedBy("this")
+  private long computeQueryShare(double fraction) {
+    return (long) ((double) (capacityBytes - pinnedBytes) * fraction);
   }
 
   private long computeShare(double fraction) {
