@@ -66,7 +66,10 @@ public final class ClusterNode implements AutoCloseable {
     this.closeActions = closeActions;
     pool = new MemoryPool(config.poolBytes());
     int threadCount = config.threadCount();
-    eventLoops = new EventLoops(countNetworkThreads(config.role(), threadCount));
+    eventLoops =
+        new EventLoops(
+            countNetworkThreads(config.role(), threadCount),
+            config.role().isCoordinator() ? 0 : Math.ceilDiv(threadCount, 8));
     closeActions.push(eventLoops::close);
     ioExecutor = new ThreadPoolIoExecutor(config.role().isWorker() ? Math.max(2, threadCount) : 2);
     closeActions.push(ioExecutor::close);

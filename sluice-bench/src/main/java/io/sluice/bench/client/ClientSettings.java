@@ -19,6 +19,11 @@ public record ClientSettings(
   /** The user that needs no credentials on a local cluster. */
   public static final String DEFAULT_USER = "sluice";
 
+  ClientSettings replaceFetchSize(int newFetchSize) {
+    return new ClientSettings(
+        user, sessionSettings, timeout, newFetchSize, endMarkerRequired, credentials);
+  }
+
   ClientSettings replaceUser(String newUser) {
     return new ClientSettings(
         newUser, sessionSettings, timeout, fetchSize, endMarkerRequired, credentials);

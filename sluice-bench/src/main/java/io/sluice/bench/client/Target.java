@@ -15,6 +15,8 @@ public final class Target implements AutoCloseable {
   /** The URL that selects the embedded database. */
   public static final String EMBEDDED_DUCKDB_URL = "duckdb";
 
+  private static final int STREAMING_FETCH_SIZE = 10_000;
+
   private final List<String> urls;
   private final @Nullable DuckDb embedded;
   private final ClientSettings settings;
@@ -28,8 +30,24 @@ public final class Target implements AutoCloseable {
 
   /** Creates a client for {@code user}, or for the configured user if it is null. */
   public QueryClient createClient(int clientIndex, @Nullable String user) {
+    return createClient(clientIndex, user, settings);
+  }
+
+  /**
+   * Creates a client that fetches results in parts. A result of millions of rows would otherwise
+   * cause collector pauses in this process, which other clients would record as latency.
+   */
+  public QueryClient createStreamingClient(int clientIndex, @Nullable String user) {
+    return createClient(
+        clientIndex,
+        user,
+        settings.fetchSize() > 0 ? settings : settings.replaceFetchSize(STREAMING_FETCH_SIZE));
+  }
+
+  private QueryClient createClient(
+      int clientIndex, @Nullable String user, ClientSettings baseSettings) {
     String url = urls.get(clientIndex % urls.size());
-    ClientSettings clientSettings = user == null ? settings : settings.replaceUser(user);
+    ClientSettings clientSettings = user == null ? baseSettings : baseSettings.replaceUser(user);
     if (embedded != null && url.equals(EMBEDDED_DUCKDB_URL)) {
       return new JdbcQueryClient(embedded::openPostgresCompatibleConnection, false, clientSettings);
     }

@@ -88,7 +88,7 @@ public final class LoadGenerator implements AutoCloseable {
           "%d heavy clients need a heavy query, but none is selected".formatted(clientCount));
     }
     for (int index = 0; index < clientCount; index++) {
-      QueryClient client = target.createClient(index, users.apply(index));
+      QueryClient client = target.createStreamingClient(index, users.apply(index));
       RandomGenerator random = seedSource.split();
       int firstQueryIndex = index;
       Future<?> task =

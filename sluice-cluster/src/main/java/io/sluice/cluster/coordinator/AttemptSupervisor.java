@@ -157,6 +157,7 @@ final class AttemptSupervisor {
         query.tenant(),
         workers,
         placement.partitionCount(),
+        placement.estimateInitialCpuNanos(),
         query.isAnalyzed() || !placement.isInteractive());
   }
 

@@ -1,6 +1,7 @@
 package io.sluice.cluster.placement;
 
 import io.sluice.cluster.membership.Member;
+import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.storage.catalog.Split;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,6 +17,9 @@ public record Placement(
     PlanForm form, List<Share> shares, int partitionCount, boolean isInteractive) {
   /** The fixed cost of an attempt on a worker, in scanned rows. */
   static final long ATTEMPT_COST_ROWS = 20_000;
+
+  /** A scan takes at least about this long for each row. */
+  private static final long MIN_NANOS_PER_ROW = 2;
 
   private static final long BASE_BYTES = 256 << 10;
   private static final long STAGE_BYTES = 32 << 10;
@@ -66,5 +70,18 @@ public record Placement(
     return IntStream.range(0, shares.size())
         .allMatch(index ->
             computeMinimumBytes(index, scale) == computeMinimumBytes(index, Integer.MAX_VALUE));
+  }
+
+  /**
+   * Returns the CPU time at whose priority the attempt starts. A large scan would reach it within
+   * milliseconds anyway, but would occupy every foreground thread of its workers until then. The
+   * bound keeps a scan that ends early ahead of the queries that have really run long.
+   */
+  public int estimateInitialCpuNanos() {
+    if (isInteractive) {
+      return 0;
+    }
+    long rowCount = shares.stream().mapToLong(Share::estimatedRowCount).sum();
+    return (int) Math.min(rowCount * MIN_NANOS_PER_ROW, PriorityLevels.BACKGROUND_CPU_NANOS);
   }
 }

@@ -11,6 +11,7 @@ import java.util.List;
  * @param tenant the tenant to which the work is charged
  * @param workers the first one runs the stages that have one partition
  * @param partitionCount the partitions of each parallel stage
+ * @param initialCpuNanos the CPU time that sets the priority at which the attempt starts
  */
 public record AttemptDefinition(
     long attemptId,
@@ -20,4 +21,5 @@ public record AttemptDefinition(
     String tenant,
     List<NodeAddress> workers,
     int partitionCount,
+    int initialCpuNanos,
     boolean isProfiled) {}

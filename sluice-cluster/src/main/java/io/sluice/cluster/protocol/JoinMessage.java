@@ -22,6 +22,11 @@ public record JoinMessage(NodeDescription node, NodeAddress target) implements M
   }
 
   @Override
+  public boolean opensControlLink() {
+    return true;
+  }
+
+  @Override
   public void encode(ByteBuf output) {
     node.encode(output);
     target.encode(output);

@@ -39,6 +39,7 @@ public final class StartDecoder {
         WireFormat.readText(input),
         WireFormat.readList(input, () -> readEntry(input, NodeAddress.class, NodeAddress::decode)),
         input.readInt(),
+        input.readInt(),
         input.readBoolean());
   }
 

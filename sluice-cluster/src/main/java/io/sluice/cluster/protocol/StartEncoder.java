@@ -77,7 +77,10 @@ public final class StartEncoder {
         worker.encode(output);
       }
     }
-    output.writeInt(attempt.partitionCount()).writeBoolean(attempt.isProfiled());
+    output
+        .writeInt(attempt.partitionCount())
+        .writeInt(attempt.initialCpuNanos())
+        .writeBoolean(attempt.isProfiled());
   }
 
   private void writeSplits(ByteBuf output, List<Split> splits) {

@@ -85,6 +85,7 @@ final class WorkerAttempt implements InstanceListener {
     this.reservation = reservation;
     this.memory = reservation.getMemory();
     this.taskGroup = worker.getServices().scheduler().createGroup(attempt.tenant());
+    taskGroup.setRemoteCpuNanos(attempt.initialCpuNanos());
     this.scanInputs =
         new ScanInputs(
             worker.getServices().segmentCache(),

@@ -62,6 +62,7 @@ class StartCodecTest {
             "tenant",
             workers,
             4,
+            1_000,
             false);
     List<Split> splits =
         List.of(new Split(sets, null, 5, 100, 6), new Split(sets, Value.fromLong(8), 9, 200, 10));

@@ -5,6 +5,12 @@ public final class PriorityLevels {
   public static final int COUNT = 8;
   public static final int LOWEST = COUNT - 1;
 
+  /**
+   * Queries beyond this CPU time (134 ms, level 5) run on background threads. A timer tick of delay
+   * adds little to them.
+   */
+  public static final long BACKGROUND_CPU_NANOS = 1L << 27;
+
   /** Bit {@code i} of a level mask stands for level {@code i}. */
   static final int ALL_LEVELS_MASK = (1 << COUNT) - 1;
 

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class ThreadPoolScheduler extends AbstractScheduler implements AutoCloseable {
   public static final long DEFAULT_QUANTUM_NANOS = 1_000_000;
 
-  /** Queries with up to 34 ms of CPU time. A timer tick of delay adds little to a longer one. */
-  private static final int URGENT_MASK = 0b1111;
+  private static final int URGENT_MASK =
+      (1 << PriorityLevels.computeLevel(PriorityLevels.BACKGROUND_CPU_NANOS)) - 1;
 
   /** A background run that waits this long for a core shows that other threads take them all. */
   private static final long STARVATION_NANOS = 500_000_000;
@@ -319,6 +319,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
   private final class BackgroundThread extends ComputeThread {
     private final ThreadMXBean threadClocks = ManagementFactory.getThreadMXBean();
     private long totalCpuNanos;
+    private boolean wasPreempted;
 
     BackgroundThread(int index) {
       super("sluice-background-" + index);
@@ -333,7 +334,9 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     @Override
     @GuardedBy("runQueue")
     @Nullable ComputeThread startTurn() {
-      if (runQueue.hasTasks(~foregroundMask) && countActiveThreads() <= getThreadCount()) {
+      // Parking for every short query would leave cores idle until the next wake-up.
+      boolean lacksCore = wasPreempted && countActiveThreads() > getThreadCount();
+      if (runQueue.hasTasks(~foregroundMask) && !lacksCore) {
         runQueue.startTurn(turn, ~foregroundMask);
       } else {
         idle = true;
@@ -348,6 +351,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
       long previousCpuNanos = totalCpuNanos;
       totalCpuNanos = threadClocks.getCurrentThreadCpuTime();
       long cpuNanos = Math.min(elapsedNanos, totalCpuNanos - previousCpuNanos);
+      wasPreempted = elapsedNanos - cpuNanos > quantumNanos;
       if (elapsedNanos - cpuNanos > STARVATION_NANOS) {
         suspendBackgroundThreads();
       }

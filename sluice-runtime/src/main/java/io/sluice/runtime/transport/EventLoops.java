@@ -18,6 +18,7 @@ import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sluice.runtime.io.EventLoop;
 import io.sluice.runtime.scheduler.KernelScheduling;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -36,16 +37,32 @@ public final class EventLoops implements AutoCloseable {
   private static final int MAX_RETRANSMISSION_MILLIS = 1_000;
 
   private final EventLoopGroup group;
+  private final EventLoopGroup controlGroup;
 
-  /** Starts {@code threadCount} threads. */
+  /** Starts {@code threadCount} threads that serve all sockets. */
   public EventLoops(int threadCount) {
-    group =
+    this(threadCount, 0);
+  }
+
+  /**
+   * Starts {@code threadCount} threads, and {@code controlThreadCount} more for the links that
+   * {@linkplain Message#opensControlLink carry no exchanges}.
+   */
+  public EventLoops(int threadCount, int controlThreadCount) {
+    group = startGroup(threadCount, "sluice-network");
+    controlGroup =
+        controlThreadCount == 0 ? group : startGroup(controlThreadCount, "sluice-control");
+  }
+
+  private static EventLoopGroup startGroup(int threadCount, String name) {
+    EventLoopGroup group =
         new MultiThreadIoEventLoopGroup(
             threadCount,
-            new DefaultThreadFactory("sluice-network", true),
+            new DefaultThreadFactory(name, true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     // Netty starts a thread on first use; starting them now keeps the thread count constant.
     group.forEach(loop -> loop.execute(KernelScheduling::requestShortSlice));
+    return group;
   }
 
   /**
@@ -77,6 +94,10 @@ public final class EventLoops implements AutoCloseable {
     return group;
   }
 
+  EventLoopGroup getControlGroup() {
+    return controlGroup;
+  }
+
   public Class<? extends ServerChannel> getServerChannelClass() {
     return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
   }
@@ -92,6 +113,8 @@ public final class EventLoops implements AutoCloseable {
 
   @Override
   public void close() {
-    group.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+    for (EventLoopGroup loops : List.of(controlGroup, group)) {
+      loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly(5, TimeUnit.SECONDS);
+    }
   }
 }

@@ -15,6 +15,15 @@ public interface Message {
   }
 
   /**
+   * Returns whether a link that is opened for this message leads to a coordinator. Such a link has
+   * threads of its own, so that the start and result of a query never wait behind other queries'
+   * exchanges.
+   */
+  default boolean opensControlLink() {
+    return false;
+  }
+
+  /**
    * Called once, without locks, when the transport has encoded, delivered or dropped the message.
    */
   default void handleDequeue() {}

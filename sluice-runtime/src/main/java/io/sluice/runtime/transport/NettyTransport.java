@@ -98,7 +98,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     sentMessageCount.increment();
     while (!closed) {
       List<Link> peerLinks = links.get(peer);
-      Link link = peerLinks != null ? peerLinks.getFirst() : openLink(peer);
+      Link link = peerLinks != null ? peerLinks.getFirst() : openLink(peer, message);
       if (link.getWriter().tryQueueMessage(priority, message)) {
         return;
       }
@@ -159,12 +159,14 @@ public final class NettyTransport implements Transport, AutoCloseable {
     router.reportLinkFailure(peer, reason);
   }
 
-  private synchronized Link openLink(NodeAddress peer) {
+  private synchronized Link openLink(NodeAddress peer, Message firstMessage) {
     List<Link> peerLinks = links.get(peer);
     if (peerLinks != null) {
       return peerLinks.getFirst();
     }
-    io.netty.channel.EventLoop eventLoop = eventLoops.getGroup().next();
+    io.netty.channel.EventLoop eventLoop =
+        (firstMessage.opensControlLink() ? eventLoops.getControlGroup() : eventLoops.getGroup())
+            .next();
     Link link = new Link(this, eventLoop, peer);
     links.put(peer, List.of(link));
     long timeoutMillis =

@@ -3,6 +3,7 @@ package io.sluice.server.cli;
 import io.sluice.server.config.NodeOptions;
 import io.sluice.server.launcher.JvmOptions;
 import io.sluice.server.monitoring.LogConfigurator;
+import io.sluice.server.node.HeapPretoucher;
 import io.sluice.server.node.SluiceNode;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
@@ -41,6 +42,7 @@ final class NodeCommand implements Callable<Integer> {
     }
     LogConfigurator.setLevel(options.common.logLevel);
     SluiceNode node = SluiceNode.startNode(options);
+    HeapPretoucher.startThreads(Math.ceilDiv(options.threadCount, 8));
     CountDownLatch stopped = new CountDownLatch(1);
     Runtime.getRuntime()
         .addShutdownHook(

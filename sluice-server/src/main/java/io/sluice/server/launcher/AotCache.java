@@ -16,17 +16,14 @@ import java.util.List;
  * share those pages (journal/jvm-options.md).
  */
 public final class AotCache {
-  /** The cache holds compressed pointers, which a larger heap does not use. */
-  private static final long MAX_HEAP_BYTES = 30 * ByteSize.GIBIBYTE;
-
   private static final ByteSize TRAINING_CAP = new ByteSize(512 * ByteSize.MEBIBYTE);
 
   private AotCache() {}
 
-  /** Returns the options that make a node with {@code heapBytes} use the cache, if it exists. */
-  static List<String> listJvmOptions(long heapBytes) {
+  /** Returns the options that make a node use the cache, if it exists. */
+  static List<String> listJvmOptions() {
     String buildDirectory = System.getProperty(JvmOptions.BUILD_PROPERTY);
-    if (buildDirectory == null || heapBytes > MAX_HEAP_BYTES) {
+    if (buildDirectory == null) {
       return List.of();
     }
     Path file = getFile(buildDirectory);

@@ -14,8 +14,11 @@ public final class JvmOptions {
   /** Below this heap size the serial collector's pauses are short, and it needs no side tables. */
   private static final long SERIAL_COLLECTOR_HEAP_BYTES = 512 * ByteSize.MEBIBYTE;
 
-  private static final long MAX_REGION_BYTES = 32 * ByteSize.MEBIBYTE;
-  private static final long YOUNG_BYTES_PER_THREAD = 256 * ByteSize.MEBIBYTE;
+  /**
+   * From this heap size on, a concurrent collector has the room to keep up with allocation. G1's
+   * pauses alone delay over 1% of light queries (journal/garbage-collector.md).
+   */
+  private static final long CONCURRENT_COLLECTOR_HEAP_BYTES = 2 * ByteSize.GIBIBYTE;
 
   /** The system property in which {@code bin/sluice} names the directory that holds lib/. */
   static final String BUILD_PROPERTY = "sluice.build";
@@ -51,7 +54,26 @@ public final class JvmOptions {
         "-Dio.netty.allocator.smallCacheSize=8",
         "-Dio.netty.allocator.normalCacheSize=4",
         "-Dio.netty.leakDetection.level=disabled");
-    options.addAll(AotCache.listJvmOptions(layout.heapBytes()));
+    boolean usesZgc =
+        profile != CommonOptions.Profile.SMALL
+            && layout.heapBytes() >= CONCURRENT_COLLECTOR_HEAP_BYTES;
+    if (usesZgc) {
+      Collections.addAll(
+          options, "-XX:+UseZGC", "-Xms256m", "-XX:-ZUncommit", "-XX:TrimNativeHeapInterval=5000");
+    } else {
+      // The cache holds compressed pointers, which ZGC does not use.
+      options.addAll(AotCache.listJvmOptions());
+      addPausingCollectorOptions(options, profile, layout, threadCount);
+    }
+    if (!extraOptions.isBlank()) {
+      Collections.addAll(options, extraOptions.strip().split("\\s+"));
+    }
+    Collections.addAll(options, "-cp", getClassPath());
+    return options;
+  }
+
+  private static void addPausingCollectorOptions(
+      List<String> options, CommonOptions.Profile profile, MemoryLayout layout, int threadCount) {
     if (profile == CommonOptions.Profile.SMALL) {
       Collections.addAll(
           options,
@@ -81,22 +103,14 @@ public final class JvmOptions {
           "-Xms" + layout.heapBytes() / ByteSize.MEBIBYTE + "m",
           // G1 would spread its young generation over 60% of the heap, and take a page fault on
           // each page of it.
-          "-XX:MaxNewSize="
-              + Math.min(
-                  layout.heapBytes() / 4, YOUNG_BYTES_PER_THREAD * Math.clamp(threadCount, 2, 16)),
+          "-XX:MaxNewSize=" + layout.heapBytes() / 4,
           // An array above half a region occupies whole regions, which the pool does not count.
-          "-XX:G1HeapRegionSize="
-              + Math.min(Long.highestOneBit(layout.heapBytes() / 128), MAX_REGION_BYTES),
+          "-XX:G1HeapRegionSize=" + Long.highestOneBit(layout.heapBytes() / 128),
           "-XX:MaxGCPauseMillis=20",
           "-XX:ParallelGCThreads=" + Math.max(2, threadCount),
           "-XX:+UseTransparentHugePages",
           "-XX:TrimNativeHeapInterval=5000");
     }
-    if (!extraOptions.isBlank()) {
-      Collections.addAll(options, extraOptions.strip().split("\\s+"));
-    }
-    Collections.addAll(options, "-cp", getClassPath());
-    return options;
   }
 
   /** Returns the jars of the build that {@code bin/sluice} selected, else this JVM's class path. */
