@@ -24,10 +24,16 @@ abstract sealed class SlotTable permits HashIndex, LongSet {
   private static final int MAX_PAGE_ENTRY_COUNT = PAGE_LENGTH * 5 / 8;
   private static final int MAX_DEPTH = Integer.SIZE - PAGE_SHIFT;
 
-  private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+  /**
+   * Four slots usually hold the end of a probe, and lie in one cache line more often than eight.
+   */
+  private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_256;
 
-  /** Narrower vectors compare too few slots at once to replace the probe loop. */
-  private static final boolean PROBES_VECTORS = LONGS.length() >= 4;
+  private static final boolean PROBES_VECTORS =
+      LongVector.SPECIES_PREFERRED.length() >= LONGS.length();
+
+  /** The directory depth from which the pages exceed the L2 cache. */
+  private static final int MIN_PREFETCH_DEPTH = 4;
 
   final StateArena arena;
   private long[][] directory = {{}};
@@ -49,6 +55,9 @@ abstract sealed class SlotTable permits HashIndex, LongSet {
 
   private int overflowCount;
 
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching loads.
+  private long prefetchedBits;
+
   SlotTable(StateArena arena) {
     this.arena = arena;
   }
@@ -62,8 +71,7 @@ abstract sealed class SlotTable permits HashIndex, LongSet {
    * are added until {@link #finishBatch}.
    *
    * <p>In a table of several pages, the start is the first slot that is empty or has the row's
-   * hash. That search has no unpredictable branch, so the cache misses of many rows overlap, and
-   * the probe loop then usually ends at once.
+   * hash. That search has no unpredictable branch, and the probe loop then usually ends at once.
    */
   final int[] prepareBatch(int[] hashes, int rowCount) {
     if (directory[0].length == 0) {
@@ -76,6 +84,16 @@ abstract sealed class SlotTable permits HashIndex, LongSet {
     int[] starts = probeStarts;
     long[][] pages = directory;
     int shift = Integer.SIZE - depth;
+    if (depth >= MIN_PREFETCH_DEPTH) {
+      // This short loop has more cache misses in flight than the next one could.
+      long bits = 0;
+      for (int row = 0; row < rowCount; row++) {
+        long[] page = pages[hashes[row] >>> shift];
+        bits ^=
+            page[hashes[row] & PAGE_MASK] ^ page[(hashes[row] + LONGS.length() - 1) & PAGE_MASK];
+      }
+      prefetchedBits = bits;
+    }
     for (int row = 0; row < rowCount; row++) {
       starts[row] = skipOtherSlots(pages[hashes[row] >>> shift], hashes[row]);
     }

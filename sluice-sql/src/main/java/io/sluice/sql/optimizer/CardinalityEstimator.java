@@ -103,6 +103,12 @@ public final class CardinalityEstimator {
     return Math.min(1, estimateRowCount(join.right()) / getKeyDivisor(join, List.of(equality)));
   }
 
+  /** Estimates the share of NULLs in a {@code column} of {@code plan}, before any filter. */
+  public double estimateNullFraction(LogicalPlan plan, ColumnReference column) {
+    estimatePlan(plan);
+    return getDomain(column).nullFraction();
+  }
+
   /** Returns the rows that the scans under {@code plan} read. */
   double estimateScannedRowCount(LogicalPlan plan) {
     return plan instanceof Scan || plan instanceof Filter(Scan _, _)

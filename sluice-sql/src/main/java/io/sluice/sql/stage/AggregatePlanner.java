@@ -92,8 +92,14 @@ final class AggregatePlanner {
       return addTwoSteps(
           stages.colocateRows(input, distinctColumns), AggregateStep.DISJOINT_PARTIAL);
     }
-    input = stages.colocateRows(input, keys);
+    input = colocateGroups(input);
     return addResultStep(input, AggregateStep.SINGLE, resolveCalls(input));
+  }
+
+  private Fragment colocateGroups(Fragment input) {
+    return planner
+        .getStages()
+        .colocateRows(input, planner.getCopartitioning().selectPartitionKeys(aggregate, keys));
   }
 
   private boolean hasFewGroups() {
@@ -139,8 +145,7 @@ final class AggregatePlanner {
             input.getIndexes(keys),
             resolved,
             Expressions.getTypes(columns));
-    Fragment states =
-        planner.getStages().colocateRows(new Fragment(node, columns, Partitioning.ARBITRARY), keys);
+    Fragment states = colocateGroups(new Fragment(node, columns, Partitioning.ARBITRARY));
     return addResultStep(states, AggregateStep.FINAL, merged);
   }
 

@@ -63,6 +63,7 @@ final class JoinPlanner {
     List<Equality> equalities = Equality.listEqualities(join);
     List<Expression> residual = Equality.listResidualConjuncts(join);
     Set<ColumnReference> kept = StagePlanner.addRequired(required, residual);
+    planner.getCopartitioning().alignInputs(join, equalities);
     Side left = planSide(join.left(), equalities.stream().map(Equality::left).toList(), kept);
     Side right = planSide(join.right(), equalities.stream().map(Equality::right).toList(), kept);
 

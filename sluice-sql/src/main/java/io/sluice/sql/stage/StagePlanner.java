@@ -46,6 +46,7 @@ public final class StagePlanner {
   private final StageList stages = new StageList();
   private final ScanPlanner scans;
   private final SpoolPlanner spools;
+  private final Copartitioning copartitioning;
   private final @Nullable RecursionPlanner recursion;
   private int runtimeFilterCount;
 
@@ -63,6 +64,7 @@ public final class StagePlanner {
     this.allocator = allocator;
     this.estimator = estimator;
     this.scale = scale;
+    this.copartitioning = new Copartitioning(estimator);
     Partitioning leafPartitioning =
         scale == PlanScale.SINGLE_INSTANCE ? Partitioning.SINGLE : Partitioning.ARBITRARY;
     this.scans = new ScanPlanner(leafPartitioning);
@@ -82,6 +84,10 @@ public final class StagePlanner {
 
   StageList getStages() {
     return stages;
+  }
+
+  Copartitioning getCopartitioning() {
+    return copartitioning;
   }
 
   CardinalityEstimator getEstimator() {
