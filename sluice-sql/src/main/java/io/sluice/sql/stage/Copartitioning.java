@@ -8,7 +8,6 @@ import io.sluice.sql.optimizer.CardinalityEstimator;
 import io.sluice.sql.optimizer.Equality;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
