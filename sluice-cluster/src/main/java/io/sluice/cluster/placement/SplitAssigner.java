@@ -19,8 +19,11 @@ final class SplitAssigner {
   /** A split with more than this share of a worker's mean rows is divided. */
   private static final double MAX_SPLIT_SHARE = 0.25;
 
-  /** A scan is not worth spreading in smaller parts than this. */
-  private static final long MIN_WORKER_ROW_COUNT = 1 << 16;
+  /**
+   * Fewer rows take about 2 ms to scan. Spreading them costs more: each further worker caches the
+   * tenant, builds the broadcast join tables and sends partial groups of its own.
+   */
+  private static final long MIN_WORKER_ROW_COUNT = 1 << 19;
 
   private static final int MAX_PART_COUNT = 1 << 12;
 

@@ -64,7 +64,7 @@ record ExchangeTargets(
    */
   void sendBatches(int targetIndex, @Nullable Batch[] batches, Flush flush) {
     int ownIndex = consumers.ownIndex();
-    if (sender != null && (broadcast || targetIndex != ownIndex)) {
+    if (sender != null && (broadcast || targetIndex != ownIndex) && !sender.isComplete()) {
       Frame frame = FrameLayout.encodeFrame(batches);
       int endIndex = broadcast ? consumers.nodes().size() : targetIndex + 1;
       for (int nodeIndex = targetIndex; nodeIndex < endIndex; nodeIndex++) {

@@ -1,5 +1,7 @@
 package io.sluice.execution.join;
 
+import io.sluice.execution.operator.BatchListSource;
+import io.sluice.execution.scan.ScanInputs;
 import io.sluice.columnar.DataType;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
@@ -35,7 +37,11 @@ public final class JoinFactory implements OperatorFactory {
   final TableScope scope;
   final List<ColumnEncoding> rightEncodings;
 
+  /** Under a broadcast, the scan from which all left rows derive, if there is one. */
+  private final PlanNode.@Nullable Scan leftScan;
+
   public JoinFactory(PlanNode.Join node) {
+    leftScan = node.scope() == TableScope.BROADCAST ? findLeftScan(node) : null;
     type = node.type();
     leftTypes = node.left().getOutputTypes();
     rightTypes = node.right().getOutputTypes();
@@ -63,6 +69,10 @@ public final class JoinFactory implements OperatorFactory {
   @Override
   public Operator createOperator(OperatorContext context) {
     QueryContext query = context.getQuery();
+    if (leftScan != null && !query.getService(ScanInputs.class).hasSplits(leftScan.scanId())) {
+      // No instance on this node has left rows, so none needs the table.
+      return new BatchListSource(List.of());
+    }
     int instanceCount = scope == TableScope.INSTANCE ? 1 : context.getInstanceId().localCount();
     JoinBuild build =
         instanceCount == 1
@@ -85,6 +95,16 @@ public final class JoinFactory implements OperatorFactory {
   /** Returns whether unmatched left rows are paired with a right row of NULLs. */
   boolean needsNullRow() {
     return type.keepsUnmatchedLeftRows() && type.outputsRightColumns();
+  }
+
+  private static PlanNode.@Nullable Scan findLeftScan(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Scan scan -> scan;
+      case PlanNode.Filter filter -> findLeftScan(filter.input());
+      case PlanNode.Project project -> findLeftScan(project.input());
+      case PlanNode.Join join when !join.type().tracksRightMatches() -> findLeftScan(join.left());
+      default -> null;
+    };
   }
 
   private ColumnEncoding chooseEncoding(int rightIndex) {

@@ -26,6 +26,10 @@ public final class ScanInputs {
     return scannedRowCount.get();
   }
 
+  public boolean hasSplits(int scanId) {
+    return !getSplits(scanId).isEmpty();
+  }
+
   SegmentCache getCache() {
     return cache;
   }
@@ -39,7 +43,7 @@ public final class ScanInputs {
    * sooner, and each would fill a partial aggregation of its own.
    */
   boolean tryAddReader(int scanId) {
-    return !getSplits(scanId).isEmpty() && readerCounts.getAndIncrement(scanId) < threadCount;
+    return hasSplits(scanId) && readerCounts.getAndIncrement(scanId) < threadCount;
   }
 
   void addScannedRows(long rowCount) {
