@@ -1,13 +1,13 @@
 package io.sluice.execution.join;
 
-import io.sluice.execution.operator.BatchListSource;
-import io.sluice.execution.scan.ScanInputs;
 import io.sluice.columnar.DataType;
+import io.sluice.execution.operator.BatchListSource;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorFactory;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.rows.ColumnEncoding;
+import io.sluice.execution.scan.ScanInputs;
 import io.sluice.plan.JoinKey;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.PlanNode;
