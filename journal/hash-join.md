@@ -67,3 +67,9 @@ A broadcast reader that closed early first counted as finished. That was wrong, 
 With three workers of 256 MB, every TPC-H query at scale factor 10 and every heavy dashboard query at 200 million rows returned the checksum of a run with 12 GB,
 alone. So did eight submitted at once (TPC-H queries 3, 5, 7, 9, 10, 13, 18 and 21, and then each heavy query twice). Peak resident memory was 397 MB, against a limit of 482 MB. A full join of 20 rows with 15 million on a boolean column stayed under the cap too. The optimizer builds on the
 smaller input, so only unit tests reach the case of one key that exceeds memory.
+
+## Unique strings on the build side
+
+A trial workload with UUID keys grouped 244,000 joined rows by a customer's name, which is unique among 20,000 build rows. The build had stopped interning
+that column, so the join copied each name and the aggregation hashed it again. A column that fits now becomes a dictionary even so, marked as not distinct,
+and the aggregation hashes each name once. The query went from 111 to 11 ms, in single runs on a busy machine on which unrelated queries varied by 1.5 times.

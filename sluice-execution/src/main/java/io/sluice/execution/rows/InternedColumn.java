@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A column of strings that stores each distinct value once and returns dictionary vectors, so that
- * the operators above work on codes. If the values turn out too many or too long for a dictionary,
- * every further row gets an entry of its own, and the column returns flat vectors.
+ * the operators above work on codes. If the values turn out nearly unique, every further row gets
+ * an entry of its own. If the entries are too many or too long for a dictionary, the column returns
+ * flat vectors.
  */
 final class InternedColumn implements StoredColumn {
   private static final int MAX_ENTRY_COUNT = 1 << 17;
@@ -60,6 +61,9 @@ final class InternedColumn implements StoredColumn {
         codes.setInt(rowCount + row, entries.rowCount + row);
       }
       entries.appendVector(source, count);
+      for (int row = entries.rowCount - count; row < entries.rowCount && fitsDictionary(); row++) {
+        entryBytes += entries.getLength(row);
+      }
     } else {
       if (lookup == null) {
         lookup = known.new Lookup(arena);
@@ -70,8 +74,7 @@ final class InternedColumn implements StoredColumn {
     }
     rowCount += count;
     int entryCount = entries.rowCount;
-    if (entryCount > MAX_ENTRY_COUNT
-        || entryBytes > MAX_DICTIONARY_BYTES
+    if (!fitsDictionary()
         || (entryCount >= SAMPLE_ENTRY_COUNT && entryCount > rowCount - rowCount / 16)) {
       stringCodes = null;
       lookup = null;
@@ -80,10 +83,11 @@ final class InternedColumn implements StoredColumn {
 
   @Override
   public void finishAppends() {
-    if (stringCodes != null) {
-      stringCodes = null;
-      lookup = null;
-      int entryCount = entries.rowCount;
+    boolean isDistinct = stringCodes != null;
+    stringCodes = null;
+    lookup = null;
+    int entryCount = entries.rowCount;
+    if (dictionary == null && fitsDictionary()) {
       arena.reserveBytes(entryBytes + (Integer.BYTES + 1L) * entryCount);
       BytesVector values = entries.createOutputVector();
       int[] rows =
@@ -91,7 +95,7 @@ final class InternedColumn implements StoredColumn {
               ? VectorRows.getIdentity()
               : IntStream.range(0, entryCount).toArray();
       entries.gatherRows(rows, entryCount, values);
-      dictionary = new Dictionary(values, true);
+      dictionary = new Dictionary(values, isDistinct);
     }
   }
 
@@ -124,6 +128,10 @@ final class InternedColumn implements StoredColumn {
       codes.gatherElements(rows, count, entryRows);
       entries.gatherRows(entryRows, count, target);
     }
+  }
+
+  private boolean fitsDictionary() {
+    return entries.rowCount <= MAX_ENTRY_COUNT && entryBytes <= MAX_DICTIONARY_BYTES;
   }
 
   private void addMissingEntries(
