@@ -226,7 +226,7 @@ public final class ClusterNode implements AutoCloseable {
         new SliceService(runtime, cache, action -> sliceExecutor.execute(null, action));
     closeActions.push(slices::close);
     cache.setOwnership(_ -> false, _ -> false);
-    new CacheAgent(transport, cache, slices, backgroundExecutor).registerHandlers();
+    new CacheAgent(runtime, cache, slices, backgroundExecutor).registerHandlers();
   }
 
   private WorkerRuntime startWorkerRuntime(Storage storage, Timer timer) {

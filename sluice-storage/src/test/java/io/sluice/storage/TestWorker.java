@@ -30,6 +30,7 @@ import java.util.Map;
 /** A node's storage whose clock and I/O queue the test drives. */
 public final class TestWorker implements Clock {
   private final Deque<Runnable> operations = new ArrayDeque<>();
+  private final Deque<Runnable> timerActions = new ArrayDeque<>();
   private final IoExecutor executor = (_, operation) -> operations.add(operation);
   private final MemoryPool pool;
   private final Storage storage;
@@ -48,8 +49,8 @@ public final class TestWorker implements Clock {
             this,
             executor,
             (_, action) -> {
-              operations.add(action);
-              return () -> operations.remove(action);
+              timerActions.add(action);
+              return () -> timerActions.remove(action);
             });
   }
 
@@ -75,11 +76,14 @@ public final class TestWorker implements Clock {
     return nanos / 1000;
   }
 
-  /** Runs I/O operations until none is queued, and returns how many ran. */
+  /**
+   * Runs I/O operations, and timers while there is none, until both are done, and returns how many
+   * ran.
+   */
   public int runOperations() {
     int count = 0;
-    for (; !operations.isEmpty(); count++) {
-      operations.remove().run();
+    for (; !operations.isEmpty() || !timerActions.isEmpty(); count++) {
+      (operations.isEmpty() ? timerActions : operations).remove().run();
     }
     return count;
   }

@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
       CapCommand.class,
       BurstCommand.class,
       CancelCommand.class,
+      DelayCommand.class,
       FaultsCommand.class
     })
 public final class BenchCommand {}

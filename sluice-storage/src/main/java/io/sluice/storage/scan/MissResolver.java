@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * with their neighbors, or by streaming them past the cache. Runs on the I/O executor.
  */
 final class MissResolver {
-  /** After this many misses of a column, it is loaded for all owned tenants. */
+  /** After this many misses of a column of a clustered set, all owned tenants are loaded. */
   private static final int MISSES_BEFORE_FILL = 3;
 
   /**
@@ -137,19 +137,22 @@ final class MissResolver {
     ColdTenantScan scan = requireNonNull(context.tenantScan());
     int[] missCounts = Arrays.stream(columnIndexes).map(set::recordMiss).toArray();
     int missCount = Arrays.stream(missCounts).min().orElse(0);
-    if (Arrays.stream(missCounts)
-        .anyMatch(count -> count % MISSES_BETWEEN_FILLS == MISSES_BEFORE_FILL)) {
-      cache.startFill(set, columnIndexes);
-    }
     List<SegmentKey> keys = listKeys(requests);
     long rowCount = index.countRows(SegmentBuilder.findRowGroups(index, keys));
-    boolean isLoadDue = index.isClustered() || missCount > 1;
+    boolean isLoadCheap = rowCount <= MAX_EAGER_ROW_COUNT || cache.isDecodedByPeers(set);
+    // The miss that loads an unclustered set is the last one, since it loads all owned tenants.
+    int fillMissCount = index.isClustered() ? MISSES_BEFORE_FILL : isLoadCheap ? 1 : 2;
+    if (Arrays.stream(missCounts)
+        .anyMatch(count -> count % MISSES_BETWEEN_FILLS == fillMissCount)) {
+      cache.startFill(set, columnIndexes);
+    }
+    boolean isLoadDue = index.isClustered() || missCount >= fillMissCount;
     boolean waitsForLoad =
-        rowCount <= MAX_EAGER_ROW_COUNT
+        isLoadCheap
             || (scan.isContended() && isLoadDue)
-            || cache.isDecodedByPeers(set)
             || (index.isClustered() && set.recordStream(keys, columnIndexes))
             || cache.isOnDisk(set, keys, columnIndexes);
+
     boolean includesNeighbors = scan.isContended() && missCount >= MISSES_BEFORE_FILL;
     Supplier<@Nullable LoadPlan> planner =
         () ->

@@ -76,6 +76,18 @@ class DiskTierTest {
   }
 
   @Test
+  void deletesOnlyFilesOfObsoleteSets() throws IOException {
+    fillDiskTier(1 << 30);
+    long setId = table.selectSplits(List.of()).getFirst().sourceSets().getFirst().id();
+    SegmentCache cache = startWorker(1 << 30).getStorage().getSegmentCache();
+    List<Path> files = listCacheFiles();
+    cache.deleteSets(candidate -> candidate != setId);
+    assertThat(listCacheFiles()).isNotEmpty().isEqualTo(files);
+    cache.deleteSets(candidate -> candidate == setId);
+    assertThat(listCacheFiles()).isEmpty();
+  }
+
+  @Test
   void staysWithinItsCapacity() throws IOException {
     fillDiskTier(200_000);
     assertThat(listCacheFiles().stream().mapToLong(path -> path.toFile().length()).sum())

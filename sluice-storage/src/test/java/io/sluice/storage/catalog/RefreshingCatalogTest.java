@@ -149,6 +149,28 @@ class RefreshingCatalogTest {
   }
 
   @Test
+  void retiresSetsOfDeletedFilesButNotOfUnreadableTables() throws Exception {
+    Path first = files.writeFile("t/a.parquet", "SELECT 1 AS id");
+    Path second = files.writeFile("u/a.parquet", "SELECT 2 AS id");
+    RefreshingCatalog catalog = openCatalog();
+    long deletedId =
+        catalog.getSnapshot().findTable("t").getSourceSets().getFirst().getSourceSet().id();
+    SetInventory inventory = new SetInventory();
+    inventory.updateSnapshot(catalog.getSnapshot(), 0);
+
+    Files.delete(first);
+    Files.writeString(second, "truncated");
+    catalog.refreshSnapshot();
+    inventory.updateSnapshot(catalog.getSnapshot(), 0);
+
+    assertThat(inventory.takeObsoleteIds(1)).isEmpty();
+    assertThat(inventory.listLiveIds()).hasSize(2);
+    assertThat(inventory.takeObsoleteIds(SetInventory.RETENTION_TIME.toNanos()))
+        .containsExactly(deletedId);
+    assertThat(inventory.listLiveIds()).hasSize(1).doesNotContain(deletedId);
+  }
+
+  @Test
   void readsCopyOfFileThatHasAnotherModificationTime() throws Exception {
     Path path = files.writeFile("t/a.parquet", "SELECT 1 AS id");
     TableSnapshot table = openCatalog().getSnapshot().findTable("t");
