@@ -62,7 +62,7 @@ final class CancelCommand implements Callable<Integer> {
   @Option(
       names = "--copies",
       description =
-          "Copies of a query to cancel together. Those beyond the cluster's --tenant-concurrency are queued.")
+          "Copies of a query to cancel together. Those that the cluster cannot admit are queued.")
   int copyCount = 1;
 
   @Option(
