@@ -45,8 +45,15 @@ final class NumberFormatter {
       target.appendByte('-');
       magnitude.negate();
     }
-    appendMagnitude(scale + 1, target);
-    insertPoint(scale, target);
+    if (scale > 0 && scale <= WORD_DIGITS && magnitude.fitsInLong()) {
+      long unit = Decimals.getPowerOfTen(scale);
+      target.appendPadded(magnitude.getLow() / unit, 1);
+      target.appendByte('.');
+      target.appendPadded(magnitude.getLow() % unit, scale);
+    } else {
+      appendMagnitude(scale + 1, target);
+      insertPoint(scale, target);
+    }
   }
 
   private void appendMagnitude(int minDigitCount, TextBuffer target) {

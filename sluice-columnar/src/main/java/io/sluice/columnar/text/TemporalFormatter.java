@@ -38,16 +38,10 @@ public final class TemporalFormatter {
     long hours = micros / Dates.MICROS_PER_HOUR;
     long microsOfHour = Math.abs(micros - hours * Dates.MICROS_PER_HOUR);
     int seconds = (int) (microsOfHour / Dates.MICROS_PER_SECOND);
-    target.appendPadded(Math.abs(hours), 2);
-    target.appendTwoDigits(':', seconds / 60);
-    target.appendTwoDigits(':', seconds % 60);
+    target.appendThreeFields(Math.abs(hours), 2, ':', seconds / 60, seconds % 60);
     long fraction = microsOfHour - seconds * Dates.MICROS_PER_SECOND;
     if (fraction != 0) {
-      target.appendByte('.');
-      target.appendPadded(fraction, 6);
-      while (target.getBytes()[target.getLength() - 1] == '0') {
-        target.setLength(target.getLength() - 1);
-      }
+      target.appendFraction(fraction);
     }
   }
 
@@ -99,9 +93,12 @@ public final class TemporalFormatter {
   private static int appendDateDigits(long epochDay, TextBuffer target) {
     int civilDate = Dates.computeCivilDate(epochDay);
     int year = Dates.getYear(civilDate);
-    target.appendPadded(year > 0 ? year : 1L - year, 4);
-    target.appendTwoDigits('-', Dates.getMonth(civilDate));
-    target.appendTwoDigits('-', Dates.getDayOfMonth(civilDate));
+    target.appendThreeFields(
+        year > 0 ? year : 1L - year,
+        4,
+        '-',
+        Dates.getMonth(civilDate),
+        Dates.getDayOfMonth(civilDate));
     return year;
   }
 

@@ -11,6 +11,7 @@ import java.util.Arrays;
 public final class TextBuffer {
   private static final int MAX_LENGTH = 1 << 30;
   private static final long EIGHT_DIGITS = 100_000_000;
+  private static final long ZERO_DIGITS = 0x3030_3030_3030_3030L;
   private static final byte[] EMPTY = {};
 
   private static final byte[] HEX_DIGITS = "0123456789abcdef".getBytes(StandardCharsets.US_ASCII);
@@ -104,19 +105,50 @@ public final class TextBuffer {
     return new String(bytes, 0, length, StandardCharsets.UTF_8);
   }
 
-  /** Splits a value below 10^8 into halves, pairs and digits, each within its lane of a word. */
+  /**
+   * Appends {@code first} with at least {@code minDigitCount} digits, which is 2 or 4, and then two
+   * values from 0 to 99, each as {@code separator} and two digits.
+   */
+  void appendThreeFields(long first, int minDigitCount, char separator, int second, int third) {
+    long limit = minDigitCount == 2 ? 100 : 10_000;
+    if (first >= limit) {
+      appendPadded(first / limit, 1);
+    }
+    long digits =
+        splitDigits(((first >= limit ? first % limit : first) * 100 + second) * 100 + third)
+            | ZERO_DIGITS;
+    byte[] target = reserveBytes(2 * Long.BYTES);
+    LittleEndian.writeLong(target, length, digits >>> (Byte.SIZE * (4 - minDigitCount)));
+    LittleEndian.writeLong(
+        target,
+        length + minDigitCount,
+        separator * 0x100_0001L | (digits >>> 24 & 0xFF_FF00) | digits >>> 48 << 32);
+    length += minDigitCount + 6;
+  }
+
+  /** Appends a point and {@code millionths}, from 1 to 999,999, without its trailing zeros. */
+  void appendFraction(long millionths) {
+    long digits = splitDigits(millionths * 10);
+    LittleEndian.writeLong(reserveBytes(Long.BYTES), length, (digits | ZERO_DIGITS) + ('.' - '0'));
+    length += Long.BYTES - Long.numberOfLeadingZeros(digits) / Byte.SIZE;
+  }
+
   private void appendDigits(long value, int digitCount) {
+    LittleEndian.writeLong(
+        reserveBytes(Long.BYTES),
+        length,
+        (splitDigits(value) | ZERO_DIGITS) >>> (Byte.SIZE * (Long.BYTES - digitCount)));
+    length += digitCount;
+  }
+
+  /** Splits a value below 10^8 into halves, pairs and digits, each within its lane of a word. */
+  private static long splitDigits(long value) {
     long upperHalf = value / 10_000;
     long halves = upperHalf | (value - 10_000 * upperHalf) << 32;
     long upperPairs = ((halves * 10_486) >>> 20) & 0x0000_007F_0000_007FL;
     long pairs = upperPairs | (halves - 100 * upperPairs) << 16;
     long tens = ((pairs * 103) >>> 10) & 0x000F_000F_000F_000FL;
-    long digits = tens | (pairs - 10 * tens) << 8;
-    LittleEndian.writeLong(
-        reserveBytes(Long.BYTES),
-        length,
-        (digits | 0x3030_3030_3030_3030L) >>> (Byte.SIZE * (Long.BYTES - digitCount)));
-    length += digitCount;
+    return tens | (pairs - 10 * tens) << 8;
   }
 
   private static int countDigits(long value) {

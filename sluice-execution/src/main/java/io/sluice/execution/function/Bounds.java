@@ -5,6 +5,7 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.decimal.Decimals;
 import io.sluice.columnar.time.Dates;
+import io.sluice.execution.hash.RowKernels;
 
 /**
  * An inclusive range of 64-bit values. Arithmetic saturates, so a result that may have overflowed
@@ -41,13 +42,10 @@ record Bounds(long lower, long upper) {
       return new Bounds(longs.getLowerBound(), longs.getUpperBound());
     }
     long[] values = Vectors.getLowWords(vector);
-    long lower = Long.MAX_VALUE;
-    long upper = Long.MIN_VALUE;
-    for (int row = 0, count = vector.getRowCount(); row < count; row++) {
-      lower = Math.min(lower, values[row]);
-      upper = Math.max(upper, values[row]);
-    }
-    return new Bounds(lower, upper);
+    int count = vector.getRowCount();
+    return new Bounds(
+        ~RowKernels.findGreatest(values, 0, count, -1),
+        RowKernels.findGreatest(values, 0, count, 0));
   }
 
   /** Returns whether this range lies strictly within {@code other}. */

@@ -1,6 +1,7 @@
 package io.sluice.execution.function;
 
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Layout;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.text.JsonTree;
 import io.sluice.columnar.text.TextParser;
@@ -39,7 +40,10 @@ final class Casts {
         case UNKNOWN, JSON, JSONB -> IDENTITY;
         case BOOLEAN ->
             createRowCast(row -> row.returnText(row.getLong(0) != 0 ? "true" : "false"));
-        default -> createRowCast(Casts::formatValue);
+        default ->
+            source.getLayout() == Layout.BYTES
+                ? createRowCast(Casts::formatValue)
+                : new Implementation.Scalar(FormattingKernel::new, true, false);
       };
     }
     return switch (source.kind()) {

@@ -12,6 +12,7 @@ import io.sluice.columnar.decimal.MutableInt128;
 import io.sluice.columnar.time.Dates;
 import io.sluice.columnar.time.TimeField;
 import io.sluice.columnar.time.ZoneConverter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,11 @@ final class TimeExtraction implements Kernel {
   private static final int MICROS_SCALE = 6;
   private static final DataType EPOCH_TYPE =
       DataType.createDecimal(DataType.MAX_INT64_DECIMAL_PRECISION, MICROS_SCALE);
+
+  private static final int CACHED_DAY_COUNT = 512;
+
+  /** A direct-mapped cache of a date field, whose entries are {@code epochDay << 32 | value}. */
+  private long[] cachedDays = {};
 
   static void registerFunctions(Registry registry) {
     for (String type : List.of("timestamptz", "timestamp", "date", "time", "interval")) {
@@ -97,7 +103,7 @@ final class TimeExtraction implements Kernel {
     }
   }
 
-  private static void extractRows(Invocation call, TimeField field, Int64Vector result) {
+  private void extractRows(Invocation call, TimeField field, Int64Vector result) {
     TypeKind kind = call.getType(1).kind();
     long[] source = call.getLongs(1);
     long[] target = result.getValues();
@@ -108,21 +114,30 @@ final class TimeExtraction implements Kernel {
     }
     ZoneConverter zone = kind == TypeKind.TIMESTAMPTZ ? call.getZoneConverter() : null;
     boolean dependsOnDay = isDateField(field) && field != TimeField.JULIAN;
-    long previousDay = Long.MIN_VALUE;
-    long value = 0;
     for (int row = 0; row < count; row++) {
       if (!result.isNull(row)) {
         long offset = zone == null ? 0 : zone.getOffset(source[row]);
-        long day = kind == TypeKind.DATE ? source[row] : Dates.getEpochDay(source[row] + offset);
-        if (!dependsOnDay) {
-          value = extractField(field, kind, source[row], offset);
-        } else if (day != previousDay) {
-          previousDay = day;
-          value = extractDateField(field, day);
-        }
+        target[row] =
+            dependsOnDay
+                ? getDateField(
+                    field,
+                    kind == TypeKind.DATE ? source[row] : Dates.getEpochDay(source[row] + offset))
+                : extractField(field, kind, source[row], offset);
       }
-      target[row] = value;
     }
+  }
+
+  private int getDateField(TimeField field, long epochDay) {
+    if (cachedDays.length == 0) {
+      cachedDays = new long[CACHED_DAY_COUNT];
+      Arrays.fill(cachedDays, Long.MIN_VALUE);
+    }
+    int index = (int) epochDay & (CACHED_DAY_COUNT - 1);
+    if (cachedDays[index] >> Integer.SIZE != epochDay) {
+      cachedDays[index] =
+          epochDay << Integer.SIZE | Integer.toUnsignedLong(extractDateField(field, epochDay));
+    }
+    return (int) cachedDays[index];
   }
 
   private static void extractRow(Row row) {
