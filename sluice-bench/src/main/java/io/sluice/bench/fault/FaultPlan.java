@@ -58,6 +58,8 @@ public record FaultPlan(
       long outageMillis = (long) (minOutage.toMillis() * Math.pow(ratio, random.nextDouble()));
       if (kind == Fault.PAUSE && hostIndex < coordinatorCount) {
         outageMillis = Math.min(outageMillis, MAX_COORDINATOR_PAUSE_MILLIS);
+      } else if (kind == Fault.RESTART) {
+        outageMillis = 0;
       }
       int peerIndex = (hostIndex + 1 + random.nextInt(nodeCount - 1)) % nodeCount;
       steps.add(new Step(delayMillis, kind, hostIndex, peerIndex, outageMillis, random.nextLong()));
