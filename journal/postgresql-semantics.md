@@ -53,9 +53,10 @@ still decodes and scans the whole struct, which a columnar struct would avoid.
 
 ## Infinite timestamps
 
-`coalesce(end_date, 'infinity')` is the usual open end in billing. The infinities are the first
-values outside the finite range, so comparisons, sorts and pruning need no change. Without more,
-`infinity - 1 day` would be a date in the year 294000. Checking in each time kernel would slow the
+`coalesce(end_date, 'infinity')` is the usual open end in billing. The infinities are ordinary
+values outside the finite range, so comparisons, sorts and pruning need no change. We first took the
+days next to that range, but a file from DuckDB then failed `valid_to = 'infinity'`; now they are
+DuckDB's, the largest 32-bit and 64-bit integers. Without more, `infinity - 1 day` would be finite. Checking in each time kernel would slow the
 hot loops, so one wrapper tests the bounds of each batch and takes infinite rows out.
 
 ## EXCLUDE
@@ -71,6 +72,9 @@ the existing sliding aggregate and their states are merged.
 | Unroll to a fixed depth | Rejected: a date spine has thousands of iterations. |
 | A distributed stage for each iteration | Rejected: stages form a tree, on which the proof of deadlock freedom rests. |
 | Iterate in one instance over buffered inputs | Chosen. Scans and all invariant work stay parallel. |
+
+On shared cores, a counter took 1.5 s for 100,000 iterations. With `UNION`, which joins each iteration
+with all earlier rows, it took 3.7 s for 10,000; a hash set kept between iterations would make that linear.
 
 The columns of the anchor cannot simply type the step: `0::numeric` has scale 0 and would round every
 running total. The step is bound again until its types stop widening.

@@ -42,6 +42,10 @@ SELECT CAST(n AS INTEGER) AS n, CAST(n % 7 AS INTEGER) AS remainder,
        CASE WHEN n % 5 > 0 THEN 'label ' || CAST(n % 3 AS TEXT) END AS label
 FROM generate_series(1, 10000) AS series (n);
 
+CREATE TABLE validities (end_date DATE, end_time TIMESTAMP);
+INSERT INTO validities VALUES
+  ('infinity', 'infinity'), ('-infinity', '-infinity'), ('2026-01-01', '2026-01-01'), (NULL, NULL);
+
 CREATE TABLE shipments (
   shipment_id INTEGER,
   address STRUCT("City" TEXT, floor_number INTEGER, since TIMESTAMP, tags INTEGER[], geo STRUCT(lat DOUBLE)),

@@ -28,14 +28,6 @@ public final class Dates {
   public static final long MIN_TIMESTAMP = MIN_DAY * MICROS_PER_DAY;
   public static final long MAX_TIMESTAMP = (MAX_DAY + 1) * MICROS_PER_DAY - 1;
 
-  /**
-   * Infinities lie directly outside the finite range, so they compare like other values. Any value
-   * beyond them, such as one from a Parquet file, is infinite too.
-   */
-  private static final long INFINITE_DAY = MAX_DAY + 1;
-
-  private static final long NEGATIVE_INFINITE_DAY = MIN_DAY - 1;
-
   private static final int DAYS_PER_ERA = 146_097;
 
   /** A count of 400-year eras that makes every representable year positive. */
@@ -140,10 +132,12 @@ public final class Dates {
         : value < (isDate ? MIN_DAY : MIN_TIMESTAMP) ? -1 : 0;
   }
 
-  /** Returns the infinite date or timestamp with the nonzero {@code sign}. */
+  /**
+   * Returns the infinite date or timestamp with the nonzero {@code sign}. It is the value that
+   * DuckDB writes to Parquet, and compares like any other.
+   */
   public static long createInfinity(TypeKind kind, int sign) {
-    return (sign > 0 ? INFINITE_DAY : NEGATIVE_INFINITE_DAY)
-        * (kind == TypeKind.DATE ? 1 : MICROS_PER_DAY);
+    return sign * (kind == TypeKind.DATE ? Integer.MAX_VALUE : Long.MAX_VALUE);
   }
 
   public static long checkDate(long epochDay) {
