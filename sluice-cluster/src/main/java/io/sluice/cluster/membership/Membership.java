@@ -29,7 +29,7 @@ public final class Membership {
   private static final int BUSY_PROBE_TICKS = 2;
   private static final int IDLE_PROBE_TICKS = 20;
   private static final int MAX_PROBE_TICKS = 80;
-  private static final int BUSY_PROBES_PER_TICK = 100;
+  private static final int BUSY_PROBES_PER_TICK = 40;
   private static final int IDLE_PROBES_PER_TICK = 12;
 
   private final NodeRuntime runtime;

@@ -25,6 +25,7 @@ final class Link extends ByteToMessageDecoder {
   private final NettyTransport transport;
   private final ScheduledExecutorService eventLoop;
   private final LinkWriter writer;
+  private final HeartbeatSchedule heartbeats = new HeartbeatSchedule();
 
   /** The address that was dialed or, on an accepted connection, the one in the handshake. */
   private @Nullable NodeAddress peer;
@@ -33,9 +34,6 @@ final class Link extends ByteToMessageDecoder {
   private @Nullable ScheduledFuture<?> heartbeatTimer;
   private boolean handshakeReceived;
   private boolean failed;
-
-  /** Counted in timer ticks, so that a pause of this process does not fail its links. */
-  private int silentIntervalCount;
 
   Link(NettyTransport transport, ScheduledExecutorService eventLoop, @Nullable NodeAddress peer) {
     this.transport = transport;
@@ -110,7 +108,7 @@ final class Link extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
-    silentIntervalCount = 0;
+    heartbeats.recordRead();
     if (failed) {
       input.skipBytes(input.readableBytes());
       return;
@@ -122,7 +120,12 @@ final class Link extends ByteToMessageDecoder {
       return;
     }
     if (handshakeReceived) {
-      transport.getRouter().deliverEncoded(Objects.requireNonNull(peer), body.readByte(), body);
+      int code = body.readByte();
+      if (code == WireFormat.HEARTBEAT_CODE) {
+        heartbeats.recordPeerPeriod(body.readByte());
+      } else {
+        transport.getRouter().deliverEncoded(Objects.requireNonNull(peer), code, body);
+      }
       return;
     }
     NodeAddress advertisedAddress = WireFormat.readHandshake(body);
@@ -134,10 +137,11 @@ final class Link extends ByteToMessageDecoder {
   }
 
   private void checkHeartbeat() {
-    if (++silentIntervalCount > TransportConfig.MISSED_HEARTBEAT_LIMIT) {
-      failLink("missed_heartbeat_count=" + TransportConfig.MISSED_HEARTBEAT_LIMIT);
-    } else {
-      writer.writeHeartbeat();
+    boolean isDue = heartbeats.recordTick(writer.takeWrittenFlag(), transport.getPeerCount());
+    if (heartbeats.isPeerSilent()) {
+      failLink("missed_heartbeat_count=" + heartbeats.getTimeoutTicks());
+    } else if (isDue) {
+      writer.writeHeartbeat(heartbeats.getOwnPeriodTicks());
     }
   }
 }

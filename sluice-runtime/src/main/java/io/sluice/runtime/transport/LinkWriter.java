@@ -44,7 +44,7 @@ final class LinkWriter {
   private boolean closed;
 
   private @Nullable Channel channel;
-  private boolean wroteSinceHeartbeat;
+  private boolean hasWritten;
 
   LinkWriter(ScheduledExecutorService eventLoop) {
     this.eventLoop = eventLoop;
@@ -78,16 +78,20 @@ final class LinkWriter {
     scheduleWrite();
   }
 
-  /**
-   * Writes a heartbeat unless something was written since the last call. Runs on the event loop.
-   */
-  void writeHeartbeat() {
-    if (channel != null && !wroteSinceHeartbeat && channel.isWritable()) {
+  /** Returns whether a message was written since the last call. Runs on the event loop. */
+  boolean takeWrittenFlag() {
+    boolean result = hasWritten;
+    hasWritten = false;
+    return result;
+  }
+
+  /** Writes a heartbeat unless the socket is full. Runs on the event loop. */
+  void writeHeartbeat(int periodTicks) {
+    if (channel != null && channel.isWritable()) {
       ByteBuf buffer = channel.alloc().ioBuffer();
-      WireFormat.writeFrame(buffer, WireFormat.HEARTBEAT_CODE, _ -> {});
+      WireFormat.writeFrame(buffer, WireFormat.HEARTBEAT_CODE, body -> body.writeByte(periodTicks));
       channel.writeAndFlush(buffer, channel.voidPromise());
     }
-    wroteSinceHeartbeat = false;
   }
 
   void scheduleWrite() {
@@ -161,7 +165,7 @@ final class LinkWriter {
       return 0;
     }
     int byteCount = buffer.readableBytes();
-    wroteSinceHeartbeat = true;
+    hasWritten = true;
     target.writeAndFlush(buffer, target.voidPromise());
     return byteCount;
   }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param advertisedHost the host at which peers reach this node
  * @param serverTls with {@code clientTls}, encrypts every link; both are null for plain TCP
  * @param heartbeatInterval a link that receives nothing for {@link #MISSED_HEARTBEAT_LIMIT}
- *     intervals fails
+ *     intervals fails; a node with hundreds of peers waits up to 4 intervals longer
  */
 public record TransportConfig(
     String listenHost,
