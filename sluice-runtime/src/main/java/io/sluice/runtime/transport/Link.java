@@ -18,9 +18,14 @@ import org.slf4j.LoggerFactory;
 /**
  * One connection to a peer. It always reads its socket. Apart from {@link #getWriter} and {@link
  * #requestFailure}, it is confined to its event loop.
+ *
+ * <p>A node with many peers closes links that carry no message for a minute. Both ends exchange
+ * goodbyes, and report a failure unless these show that every message has arrived.
  */
 final class Link extends ByteToMessageDecoder {
   private static final Logger LOGGER = LoggerFactory.getLogger(Link.class);
+
+  private static final int IDLE_TICK_LIMIT = 60;
 
   private final NettyTransport transport;
   private final ScheduledExecutorService eventLoop;
@@ -33,7 +38,11 @@ final class Link extends ByteToMessageDecoder {
   private @Nullable Channel channel;
   private @Nullable ScheduledFuture<?> heartbeatTimer;
   private boolean handshakeReceived;
-  private boolean failed;
+  private boolean isClosed;
+  private boolean hasSentGoodbye;
+  private long receivedMessageCount;
+  private long lastMessageCount;
+  private int idleTickCount;
 
   Link(NettyTransport transport, ScheduledExecutorService eventLoop, @Nullable NodeAddress peer) {
     this.transport = transport;
@@ -51,18 +60,14 @@ final class Link extends ByteToMessageDecoder {
   }
 
   void failLink(String reason) {
-    if (failed) {
+    if (isClosed) {
       return;
     }
-    failed = true;
-    if (heartbeatTimer != null) {
-      heartbeatTimer.cancel(false);
-    }
-    if (channel != null) {
-      channel.close();
-    }
+    closeChannel();
     if (peer == null) {
       writer.close();
+    } else if (hasSentGoodbye) {
+      transport.getRouter().reportLinkFailure(peer, reason);
     } else {
       transport.removeLink(peer, this, reason);
     }
@@ -71,7 +76,7 @@ final class Link extends ByteToMessageDecoder {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     channel = context.channel();
-    if (failed) {
+    if (isClosed) {
       channel.close();
       return;
     }
@@ -100,7 +105,7 @@ final class Link extends ByteToMessageDecoder {
     if (cause instanceof CorruptedFrameException) {
       LOGGER.warn(
           "Closing the link to {}: {}", context.channel().remoteAddress(), cause.getMessage());
-    } else if (!(cause instanceof IOException) && !failed) {
+    } else if (!(cause instanceof IOException) && !isClosed) {
       LOGGER.warn("Closing the link to {}", context.channel().remoteAddress(), cause);
     }
     failLink(cause.toString());
@@ -109,7 +114,7 @@ final class Link extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
     heartbeats.recordRead();
-    if (failed) {
+    if (isClosed) {
       input.skipBytes(input.readableBytes());
       return;
     }
@@ -123,7 +128,10 @@ final class Link extends ByteToMessageDecoder {
       int code = body.readByte();
       if (code == WireFormat.HEARTBEAT_CODE) {
         heartbeats.recordPeerPeriod(body.readByte());
+      } else if (code == WireFormat.GOODBYE_CODE) {
+        handleGoodbye(body.readLong());
       } else {
+        receivedMessageCount++;
         transport.getRouter().deliverEncoded(Objects.requireNonNull(peer), code, body);
       }
       return;
@@ -141,7 +149,50 @@ final class Link extends ByteToMessageDecoder {
     if (heartbeats.isPeerSilent()) {
       failLink("missed_heartbeat_count=" + heartbeats.getTimeoutTicks());
     } else if (isDue) {
-      writer.writeHeartbeat(heartbeats.getOwnPeriodTicks());
+      writer.writeControlFrame(
+          WireFormat.HEARTBEAT_CODE, body -> body.writeByte(heartbeats.getOwnPeriodTicks()));
+    }
+    checkIdleness();
+  }
+
+  private void checkIdleness() {
+    long queuedCount = writer.getQueuedMessageCount();
+    idleTickCount = queuedCount + receivedMessageCount == lastMessageCount ? idleTickCount + 1 : 0;
+    lastMessageCount = queuedCount + receivedMessageCount;
+    if (idleTickCount >= IDLE_TICK_LIMIT
+        && transport.getPeerCount() > transport.getConfig().retainedPeerCount()
+        && !isClosed
+        && peer != null
+        && writer.tryCloseAfter(queuedCount)) {
+      sendGoodbye();
+    }
+  }
+
+  /** A message that the peer has not received crossed its goodbye, and fails the link. */
+  private void handleGoodbye(long peerReceivedCount) {
+    if (!writer.tryCloseAfter(peerReceivedCount)) {
+      failLink("a message crossed the closing of the idle link");
+      return;
+    }
+    sendGoodbye();
+    closeChannel();
+  }
+
+  private void sendGoodbye() {
+    if (!hasSentGoodbye && peer != null) {
+      hasSentGoodbye = true;
+      transport.removeIdleLink(peer, this);
+      writer.writeControlFrame(WireFormat.GOODBYE_CODE, body -> body.writeLong(receivedMessageCount));
+    }
+  }
+
+  private void closeChannel() {
+    isClosed = true;
+    if (heartbeatTimer != null) {
+      heartbeatTimer.cancel(false);
+    }
+    if (channel != null) {
+      channel.close();
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.sluice.runtime.transport;
 
+import java.util.function.Consumer;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -43,6 +44,9 @@ final class LinkWriter {
   @GuardedBy("this")
   private boolean closed;
 
+  @GuardedBy("this")
+  private long queuedMessageCount;
+
   private @Nullable Channel channel;
   private boolean hasWritten;
 
@@ -60,6 +64,7 @@ final class LinkWriter {
         return false;
       }
       queues.get(priority - Transport.CONTROL_PRIORITY).add(message);
+ queuedMessageCount++;
     }
     if (message.isDeferrable()) {
       scheduleDeferredWrite();
@@ -85,13 +90,23 @@ final class LinkWriter {
     return result;
   }
 
-  /** Writes a heartbeat unless the socket is full. Runs on the event loop. */
-  void writeHeartbeat(int periodTicks) {
+  /** Writes a frame of the link itself, unless the socket is full. Runs on the event loop. */
+  void writeControlFrame(int code, Consumer<ByteBuf> encoder) {
     if (channel != null && channel.isWritable()) {
       ByteBuf buffer = channel.alloc().ioBuffer();
-      WireFormat.writeFrame(buffer, WireFormat.HEARTBEAT_CODE, body -> body.writeByte(periodTicks));
+      WireFormat.writeFrame(buffer, code, encoder);
       channel.writeAndFlush(buffer, channel.voidPromise());
     }
+  }
+
+  synchronized long getQueuedMessageCount() {
+    return queuedMessageCount;
+  }
+
+  /** Refuses further messages if exactly {@code messageCount} were queued; returns whether so. */
+  synchronized boolean tryCloseAfter(long messageCount) {
+    closed |= queuedMessageCount == messageCount;
+    return queuedMessageCount == messageCount;
   }
 
   void scheduleWrite() {

@@ -140,6 +140,16 @@ public final class NettyTransport implements Transport, AutoCloseable {
     links.put(peer, List.copyOf(peerLinks));
   }
 
+  /** Removes {@code link}, which takes no more messages, and leaves the peer's other links. */
+  synchronized void removeIdleLink(NodeAddress peer, Link link) {
+    links.computeIfPresent(
+        peer,
+        (_, peerLinks) -> {
+          List<Link> others = peerLinks.stream().filter(other -> other != link).toList();
+          return others.isEmpty() ? null : others;
+        });
+  }
+
   /** Closes the failed {@code link} and the peer's other links, and reports the failure once. */
   void removeLink(NodeAddress peer, Link link, String reason) {
     List<Link> peerLinks;

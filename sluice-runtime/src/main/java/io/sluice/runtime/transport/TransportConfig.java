@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param serverTls with {@code clientTls}, encrypts every link; both are null for plain TCP
  * @param heartbeatInterval a link that receives nothing for {@link #MISSED_HEARTBEAT_LIMIT}
  *     intervals fails; a node with hundreds of peers waits up to 4 intervals longer
+ * @param retainedPeerCount with more peers than this, idle links are closed
  */
 public record TransportConfig(
     String listenHost,
@@ -19,7 +20,14 @@ public record TransportConfig(
     String advertisedHost,
     @Nullable SslContext serverTls,
     @Nullable SslContext clientTls,
-    Duration heartbeatInterval) {
+    Duration heartbeatInterval,
+ int retainedPeerCount) {
+  /** Creates settings that keep idle links to up to 256 peers. */
+ public TransportConfig(String listenHost, int port, String advertisedHost, @Nullable SslContext serverTls, @Nullable SslContext clientTls, Duration heartbeatInterval) {
+ this(listenHost, port, advertisedHost, serverTls, clientTls, heartbeatInterval, DEFAULT_RETAINED_PEER_COUNT);
+}
+
+ private static final int DEFAULT_RETAINED_PEER_COUNT = 256;
   public static final Duration DEFAULT_HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
   public static final int MISSED_HEARTBEAT_LIMIT = 8;
 

@@ -17,6 +17,9 @@ final class WireFormat {
   static final int HANDSHAKE_CODE = 0;
   static final int HEARTBEAT_CODE = 1;
 
+  /** Ends an idle link. The body is the number of messages that its sender has received. */
+  static final int GOODBYE_CODE = -1;
+
   private static final int MAGIC = 0x534C4345;
 
   /** Increase it in each release that changes the encoding of a message or a plan. */

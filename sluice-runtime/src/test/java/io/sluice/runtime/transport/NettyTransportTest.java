@@ -113,6 +113,40 @@ class NettyTransportTest {
   }
 
   @Test
+  void idleLinkClosesWithoutAFailureAndOpensAgain() throws Exception {
+    Peer sender =
+        startPeer(new TransportConfig("127.0.0.1", 0, "127.0.0.1", null, null, Duration.ofMillis(10), 0));
+    Peer receiver =
+        startPeer(new TransportConfig("127.0.0.1", 0, "127.0.0.1", null, null, Duration.ofMillis(10)));
+    for (int number = 0; number < 2; number++) {
+      sender.transport().send(receiver.getAddress(), new Numbered(number, 0));
+      assertThat(receiver.messages().take().number()).isEqualTo(number);
+      while (sender.transport().getPeerCount() + receiver.transport().getPeerCount() > 0) {
+        Thread.sleep(10);
+      }
+    }
+    assertThat(sender.failures()).isEmpty();
+    assertThat(receiver.failures()).isEmpty();
+  }
+
+  @Test
+  void messageThatCrossesAGoodbyeFailsTheLink() throws Exception {
+    Peer peer = startPeer(TransportConfig.createLoopback());
+    NodeAddress address = new NodeAddress("127.0.0.1", 1);
+    ByteBuf frames = Unpooled.buffer();
+    WireFormat.writeHandshake(frames, address);
+    WireFormat.writeFrame(frames, Numbered.TYPE.code(), new Numbered(1, 0)::encode);
+    try (Socket socket = new Socket("127.0.0.1", peer.getAddress().port())) {
+      socket.getOutputStream().write(ByteBufUtil.getBytes(frames));
+      peer.messages().take();
+      peer.transport().send(address, new Numbered(2, 0));
+      WireFormat.writeFrame(frames.clear(), WireFormat.GOODBYE_CODE, body -> body.writeLong(0));
+      socket.getOutputStream().write(ByteBufUtil.getBytes(frames));
+      assertThat(peer.failures().take()).contains("crossed");
+    }
+  }
+
+  @Test
   void corruptFrameFailsTheLinkAndIsNotDelivered() throws Exception {
     Peer receiver = startPeer(TransportConfig.createLoopback());
     ByteBuf frames = Unpooled.buffer();
