@@ -2,9 +2,11 @@ package io.sluice.cluster.membership;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -18,12 +20,18 @@ final class FailedLinks {
   /** After this time, attempts try the link again. */
   private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+  /** Bounds the cost of a selection when congestion fails many links. The oldest are dropped. */
+  private static final int MAX_LINK_COUNT = 4096;
+
   private record Link(long reporter, long peer) {}
 
-  private final Map<Link, Long> reportNanos = new LinkedHashMap<>();
+  private final SequencedMap<Link, Long> reportNanos = new LinkedHashMap<>();
 
   void addLink(Member reporter, Member peer, long nowNanos) {
     reportNanos.put(new Link(getIncarnation(reporter), getIncarnation(peer)), nowNanos);
+    if (reportNanos.size() > MAX_LINK_COUNT) {
+      reportNanos.pollFirstEntry();
+    }
   }
 
   /** Removes expired links; returns whether there were any. */
@@ -41,22 +49,27 @@ final class FailedLinks {
     }
     Map<Long, Member> selected = new LinkedHashMap<>();
     workers.forEach(worker -> selected.put(getIncarnation(worker), worker));
-    List<Link> links = new ArrayList<>(reportNanos.keySet());
-    while (true) {
-      links.removeIf(
-          link -> !selected.containsKey(link.reporter) || !selected.containsKey(link.peer));
-      if (links.isEmpty()) {
-        return List.copyOf(selected.values());
-      }
-      Map<Long, Integer> linkCounts = new LinkedHashMap<>();
-      for (Link link : links) {
+    Map<Long, List<Long>> neighbors = new LinkedHashMap<>();
+    for (Link link : reportNanos.keySet()) {
+      if (selected.containsKey(link.reporter) && selected.containsKey(link.peer)) {
         // The peer is inserted first, so that it loses a tie against the reporter.
-        linkCounts.merge(link.peer, 1, Integer::sum);
-        linkCounts.merge(link.reporter, 1, Integer::sum);
+        neighbors.computeIfAbsent(link.peer, _ -> new ArrayList<>()).add(link.reporter);
+        neighbors.computeIfAbsent(link.reporter, _ -> new ArrayList<>()).add(link.peer);
       }
-      selected.remove(
-          Collections.max(linkCounts.entrySet(), Map.Entry.comparingByValue()).getKey());
     }
+    while (!neighbors.isEmpty()) {
+      Map.Entry<Long, List<Long>> worst =
+          Collections.max(
+              neighbors.entrySet(), Comparator.comparingInt(entry -> entry.getValue().size()));
+      Long excluded = worst.getKey();
+      for (Long neighbor : worst.getValue()) {
+        neighbors.computeIfPresent(
+            neighbor, (_, others) -> others.remove(excluded) && others.isEmpty() ? null : others);
+      }
+      neighbors.remove(excluded);
+      selected.remove(excluded);
+    }
+    return List.copyOf(selected.values());
   }
 
   private static long getIncarnation(Member member) {

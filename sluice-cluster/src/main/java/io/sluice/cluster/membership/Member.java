@@ -203,6 +203,11 @@ public final class Member {
     isDraining = status.isDraining();
   }
 
+  /** Returns whether {@code ownedBuckets} differ from those that the node was last sent. */
+  boolean needsBuckets(@Nullable OwnedBuckets ownedBuckets) {
+    return ownedBuckets != null && !ownedBuckets.equals(sentBuckets);
+  }
+
   /** Sends a probe. {@code ownedBuckets} is null if the node is not among the current workers. */
   void sendProbe(@Nullable OwnedBuckets ownedBuckets) {
     List<ProbeMessage.RemoteCpu> times = new ArrayList<>();
@@ -212,8 +217,8 @@ public final class Member {
     });
     hasNewActivity = false;
     detector.recordProbe();
-    boolean isChanged = ownedBuckets != null && !ownedBuckets.equals(sentBuckets);
-    sentBuckets = isChanged ? ownedBuckets : sentBuckets;
+    boolean isChanged = needsBuckets(ownedBuckets);
+    sentBuckets = ownedBuckets != null ? ownedBuckets : sentBuckets;
     sendMessage(
         new ProbeMessage(
             sessionId, state == State.JOINING, isChanged ? ownedBuckets : null, times));

@@ -9,6 +9,7 @@ import io.sluice.columnar.VectorHasher;
 import io.sluice.runtime.io.EventLoop;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +41,10 @@ public final class Membership {
   private @Nullable Map<Member, OwnedBuckets> ownedBuckets;
   private long sessionCount;
   private long tickCount;
+
+  /** The link failures that were reported since the last tick. */
+  private int linkReportCount;
+
   private boolean isViewRefreshPending;
   private volatile ClusterView view = ClusterView.createView(List.of(), failedLinks);
   private volatile boolean isClosed;
@@ -109,7 +114,10 @@ public final class Membership {
     Member peer = members.get(peerAddress);
     if (reporter != null && peer != null && reporter != peer) {
       failedLinks.addLink(reporter, peer, runtime.clock().getNanos());
-      refreshView();
+      // The first report takes effect before the attempt's retry. A burst waits for the tick.
+      if (linkReportCount++ == 0) {
+        refreshView();
+      }
     }
   }
 
@@ -122,32 +130,37 @@ public final class Membership {
         Math.clamp(members.size() / BUSY_PROBES_PER_TICK, BUSY_PROBE_TICKS, MAX_PROBE_TICKS);
     int idleTicks =
         Math.clamp(members.size() / IDLE_PROBES_PER_TICK, IDLE_PROBE_TICKS, MAX_PROBE_TICKS);
-    boolean isViewNew = ownedBuckets == null;
+    List<Member> newSuspects = new ArrayList<>();
     for (Member member : List.copyOf(members.values())) {
       member.detector.recordTick();
-      if (member.detector.isProbeDue(member.isBusy() || isViewNew ? busyTicks : idleTicks)) {
+      if (isProbeDue(member, busyTicks, idleTicks)) {
         member.sendProbe(getOwnedBuckets().get(member));
-      } else {
-        checkPendingProbe(member);
+      } else if (member.detector.hasFailed()) {
+        long timeoutMillis =
+            FailureDetector.EVICTION_TICKS * FailureDetector.TICK_NANOS / 1_000_000;
+        removeMember(member, "it answered no probe within timeout_millis=" + timeoutMillis);
+      } else if (member.detector.isSuspected()
+          && (member.state == Member.State.ACTIVE || member.state == Member.State.DRAINING)) {
+        LOGGER.info("Node {} at {} is SUSPECTED", member.getNodeId(), member.getAddress());
+        member.state = Member.State.SUSPECTED;
+        newSuspects.add(member);
       }
     }
-    if (++tickCount % IDLE_PROBE_TICKS == 0
-        && failedLinks.removeStaleLinks(runtime.clock().getNanos())) {
+    boolean hasExpiredLinks =
+        ++tickCount % IDLE_PROBE_TICKS == 0
+            && failedLinks.removeStaleLinks(runtime.clock().getNanos());
+    if (hasExpiredLinks || linkReportCount > 1 || !newSuspects.isEmpty()) {
       refreshView();
     }
+    linkReportCount = 0;
+    newSuspects.forEach(member -> listener.handleMemberFailure(member, "a probe is overdue"));
   }
 
-  private void checkPendingProbe(Member member) {
-    if (member.detector.hasFailed()) {
-      long timeoutMillis = FailureDetector.EVICTION_TICKS * FailureDetector.TICK_NANOS / 1_000_000;
-      removeMember(member, "it answered no probe within timeout_millis=" + timeoutMillis);
-    } else if (member.detector.isSuspected()
-        && (member.state == Member.State.ACTIVE || member.state == Member.State.DRAINING)) {
-      LOGGER.info("Node {} at {} is SUSPECTED", member.getNodeId(), member.getAddress());
-      member.state = Member.State.SUSPECTED;
-      refreshView();
-      listener.handleMemberFailure(member, "a probe is overdue");
-    }
+  /** A new view hastens only the probes of the members whose buckets it changes. */
+  private boolean isProbeDue(Member member, int busyTicks, int idleTicks) {
+    return member.detector.isProbeDue(idleTicks)
+        || (member.detector.isProbeDue(busyTicks)
+            && (member.isBusy() || member.needsBuckets(getOwnedBuckets().get(member))));
   }
 
   private void removeMember(@Nullable Member member, String reason) {

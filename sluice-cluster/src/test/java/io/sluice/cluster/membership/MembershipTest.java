@@ -55,6 +55,16 @@ class MembershipTest {
   }
 
   @Test
+  void excludesOneSideOfEachLinkAfterManyFailures() {
+    List<Member> many = TestMembers.createWorkers(1_000, 1);
+    FailedLinks links = new FailedLinks();
+    for (int index = 0; index < 100_000; index++) {
+      links.addLink(many.get(index / 200), many.get(800 + index % 200), 0);
+    }
+    assertThat(links.selectConnectedWorkers(many)).hasSize(1_000 - Math.ceilDiv(4_096, 200));
+  }
+
+  @Test
   void suspectsLaterAfterASlowRoundTripButNotAfterAPause() {
     FailureDetector detector = new FailureDetector();
     assertThat(countTicksToSuspicion(detector, 10)).isEqualTo(6);

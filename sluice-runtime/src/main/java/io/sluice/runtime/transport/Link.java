@@ -182,7 +182,8 @@ final class Link extends ByteToMessageDecoder {
     if (!hasSentGoodbye && peer != null) {
       hasSentGoodbye = true;
       transport.removeIdleLink(peer, this);
-      writer.writeControlFrame(WireFormat.GOODBYE_CODE, body -> body.writeLong(receivedMessageCount));
+      writer.writeControlFrame(
+          WireFormat.GOODBYE_CODE, body -> body.writeLong(receivedMessageCount));
     }
   }
 

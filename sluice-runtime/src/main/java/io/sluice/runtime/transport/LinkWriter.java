@@ -1,6 +1,5 @@
 package io.sluice.runtime.transport;
 
-import java.util.function.Consumer;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +64,7 @@ final class LinkWriter {
         return false;
       }
       queues.get(priority - Transport.CONTROL_PRIORITY).add(message);
- queuedMessageCount++;
+      queuedMessageCount++;
     }
     if (message.isDeferrable()) {
       scheduleDeferredWrite();

@@ -21,13 +21,26 @@ public record TransportConfig(
     @Nullable SslContext serverTls,
     @Nullable SslContext clientTls,
     Duration heartbeatInterval,
- int retainedPeerCount) {
+    int retainedPeerCount) {
   /** Creates settings that keep idle links to up to 256 peers. */
- public TransportConfig(String listenHost, int port, String advertisedHost, @Nullable SslContext serverTls, @Nullable SslContext clientTls, Duration heartbeatInterval) {
- this(listenHost, port, advertisedHost, serverTls, clientTls, heartbeatInterval, DEFAULT_RETAINED_PEER_COUNT);
-}
+  public TransportConfig(
+      String listenHost,
+      int port,
+      String advertisedHost,
+      @Nullable SslContext serverTls,
+      @Nullable SslContext clientTls,
+      Duration heartbeatInterval) {
+    this(
+        listenHost,
+        port,
+        advertisedHost,
+        serverTls,
+        clientTls,
+        heartbeatInterval,
+        DEFAULT_RETAINED_PEER_COUNT);
+  }
 
- private static final int DEFAULT_RETAINED_PEER_COUNT = 256;
+  private static final int DEFAULT_RETAINED_PEER_COUNT = 256;
   public static final Duration DEFAULT_HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
   public static final int MISSED_HEARTBEAT_LIMIT = 8;
 

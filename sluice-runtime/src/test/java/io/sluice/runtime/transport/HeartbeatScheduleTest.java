@@ -11,7 +11,8 @@ class HeartbeatScheduleTest {
 
   @ParameterizedTest
   @CsvSource({"10, 1, 8", "200, 2, 9", "1000, 5, 12"})
-  void bothEndsFollowThePeriodOfTheNodeWithMorePeers(int peerCount, int periodTicks, int timeoutTicks) {
+  void bothEndsFollowThePeriodOfTheNodeWithMorePeers(
+      int peerCount, int periodTicks, int timeoutTicks) {
     int leafHeartbeatCount = 0;
     for (int tick = 0; tick < 100; tick++) {
       exchangeHeartbeat(hub, peerCount, leaf);
@@ -28,7 +29,8 @@ class HeartbeatScheduleTest {
     assertThat(silentTickCount).isEqualTo(timeoutTicks + 1);
   }
 
-  private static boolean exchangeHeartbeat(HeartbeatSchedule sender, int peerCount, HeartbeatSchedule receiver) {
+  private static boolean exchangeHeartbeat(
+      HeartbeatSchedule sender, int peerCount, HeartbeatSchedule receiver) {
     boolean isDue = sender.recordTick(false, peerCount);
     if (isDue) {
       receiver.recordRead();

@@ -115,9 +115,11 @@ class NettyTransportTest {
   @Test
   void idleLinkClosesWithoutAFailureAndOpensAgain() throws Exception {
     Peer sender =
-        startPeer(new TransportConfig("127.0.0.1", 0, "127.0.0.1", null, null, Duration.ofMillis(10), 0));
+        startPeer(
+            new TransportConfig("127.0.0.1", 0, "127.0.0.1", null, null, Duration.ofMillis(10), 0));
     Peer receiver =
-        startPeer(new TransportConfig("127.0.0.1", 0, "127.0.0.1", null, null, Duration.ofMillis(10)));
+        startPeer(
+            new TransportConfig("127.0.0.1", 0, "127.0.0.1", null, null, Duration.ofMillis(10)));
     for (int number = 0; number < 2; number++) {
       sender.transport().send(receiver.getAddress(), new Numbered(number, 0));
       assertThat(receiver.messages().take().number()).isEqualTo(number);
