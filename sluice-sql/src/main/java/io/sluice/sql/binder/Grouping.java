@@ -3,6 +3,7 @@ package io.sluice.sql.binder;
 import static io.sluice.sql.binder.BindErrors.createError;
 
 import io.sluice.columnar.DataType;
+import io.sluice.execution.aggregate.AggregateCatalog;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
@@ -138,10 +139,12 @@ final class Grouping {
   private AggregateCall projectCall(BoundCall call) {
     ColumnReference filter =
         call.filter() == null ? null : builder.projectExpression(call.filter());
+    // The fraction of a percentile must stay a constant.
+    ColumnReference guard = AggregateCatalog.isOrderedSet(call.name()) ? null : filter;
     return new AggregateCall(
         call.name(),
         call.arguments().stream()
-            .map(argument -> builder.projectArgument(PlanBuilder.guardOperand(argument, filter)))
+            .map(argument -> builder.projectArgument(PlanBuilder.guardOperand(argument, guard)))
             .toList(),
         call.distinct(),
         filter,

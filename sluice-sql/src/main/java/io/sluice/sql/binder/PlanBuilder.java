@@ -152,7 +152,11 @@ final class PlanBuilder {
    * column rejects.
    */
   static Expression guardOperand(Expression operand, @Nullable ColumnReference filter) {
-    return filter == null || Predicates.cannotFail(operand)
+    boolean mayFail =
+        Expressions.isRowIndependent(operand)
+            ? operand instanceof Expression.Call
+            : !Predicates.cannotFail(operand);
+    return filter == null || !mayFail
         ? operand
         : Expressions.createCall(
             FunctionNames.CASE,
