@@ -21,6 +21,11 @@ public final class Int64Vector extends FlatVector {
   /** The row count for which the bounds were declared, or -1. */
   private int boundedRowCount = -1;
 
+  private long step;
+
+  /** The row count for which the step was declared, or -1. */
+  private int steppedRowCount = -1;
+
   private @Nullable Consumer<long[]> deferredWriter;
 
   public Int64Vector() {}
@@ -80,6 +85,16 @@ public final class Int64Vector extends FlatVector {
     this.boundedRowCount = rowCount;
   }
 
+  /** Declares that the current non-NULL values differ by multiples of the positive {@code step}. */
+  public void setStep(long step) {
+    this.step = step;
+    this.steppedRowCount = rowCount;
+  }
+
+  public long getStep() {
+    return steppedRowCount == rowCount ? step : 1;
+  }
+
   public boolean hasBounds() {
     return boundedRowCount == rowCount;
   }
@@ -96,6 +111,7 @@ public final class Int64Vector extends FlatVector {
   public void clear() {
     super.clear();
     boundedRowCount = -1;
+    steppedRowCount = -1;
     deferredWriter = null;
   }
 
@@ -150,6 +166,9 @@ public final class Int64Vector extends FlatVector {
     gatherWords(vector.getValues(), rows, offset, count, values, targetRow);
     if (targetRow == 0 && vector.hasBounds()) {
       setBounds(vector.lowerBound, vector.upperBound);
+    }
+    if (targetRow == 0) {
+      setStep(vector.getStep());
     }
   }
 

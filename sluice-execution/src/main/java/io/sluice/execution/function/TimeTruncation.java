@@ -83,6 +83,7 @@ final class TimeTruncation {
   private static void binRows(
       Int64Vector column, long origin, ConstantDivisor width, Int64Vector result) {
     width.divideRows(column, origin, width.getDivisor(), origin, result);
+    result.setStep(width.getDivisor());
   }
 
   private static void truncateRows(
@@ -101,6 +102,9 @@ final class TimeTruncation {
         }
       }
       target[row] = previousResult;
+    }
+    if (wholeDays && (zone == null || zone.isFixedOffset())) {
+      result.setStep(Dates.MICROS_PER_DAY);
     }
     if (zone == null && hasTimestampBounds(column)) {
       result.setBounds(

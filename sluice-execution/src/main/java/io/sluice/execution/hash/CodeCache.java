@@ -90,7 +90,7 @@ public final class CodeCache {
     if (ranges != null) {
       CodeRange[] widened = batchRanges.clone();
       for (int column = 0; column < widened.length; column++) {
-        if (ranges[column].dictionary() == widened[column].dictionary()) {
+        if (ranges[column].sharesCodes(widened[column])) {
           widened[column] = ranges[column].widenRange(widened[column]);
         }
       }
@@ -190,7 +190,7 @@ public final class CodeCache {
 
   private boolean widenOnlyRange(CodeRange[] columnRanges, CodeRange required) {
     CodeRange current = columnRanges[0];
-    if (current.dictionary() != required.dictionary() || required.nullable()) {
+    if (!current.sharesCodes(required) || required.nullable()) {
       return false;
     }
     CodeRange widened = current.widenRange(required);
@@ -234,9 +234,7 @@ public final class CodeCache {
       return false;
     }
     replaceSlots(
-        new CodeRange[] {new CodeRange(dictionary, 0, codeCount - 1, false)},
-        newEntries,
-        codeCount);
+        new CodeRange[] {new CodeRange(dictionary, 0, codeCount - 1)}, newEntries, codeCount);
     clearedChunks = new BitSet();
     return clearChunks(clearedChunks, required);
   }

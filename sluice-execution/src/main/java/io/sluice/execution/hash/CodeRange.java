@@ -10,9 +10,11 @@ import org.jspecify.annotations.Nullable;
  * An inclusive range of the codes of {@code dictionary}, or of plain integers if that is null. Each
  * member has an offset from 0 to {@code getSize() - 1}.
  *
+ * @param step plain integers, such as time buckets, are {@code phase + code * step}
  * @param nullable whether the last offset stands for a plain NULL
  */
-record CodeRange(@Nullable Dictionary dictionary, long min, long max, boolean nullable) {
+record CodeRange(
+    @Nullable Dictionary dictionary, long min, long max, long step, long phase, boolean nullable) {
   /** A range up to this size is taken as declared, so that later batches fit in it too. */
   private static final int SMALL_SIZE = 256;
 
@@ -21,20 +23,28 @@ record CodeRange(@Nullable Dictionary dictionary, long min, long max, boolean nu
   /** Integers beyond this magnitude have no range, which keeps all arithmetic from overflowing. */
   private static final long MAX_MAGNITUDE = 1L << 60;
 
+  /** A larger step is ignored, for the same reason. */
+  private static final long MAX_STEP = 1L << 40;
+
+  CodeRange(Dictionary dictionary, long min, long max) {
+    this(dictionary, min, max, 1, 0, false);
+  }
+
   /** Returns a range that contains the rows of {@code vector}, or null if there is none. */
   static @Nullable CodeRange computeRange(ColumnVector vector, int rowCount) {
     if (vector instanceof DictionaryVector encoded) {
       Dictionary dictionary = encoded.getDictionary();
       return dictionary.getEntryCount() <= SMALL_SIZE
-          ? new CodeRange(dictionary, 0, dictionary.getEntryCount() - 1, false)
-          : new CodeRange(dictionary, encoded.getMinCode(), encoded.getMaxCode(), false);
+          ? new CodeRange(dictionary, 0, dictionary.getEntryCount() - 1)
+          : new CodeRange(dictionary, encoded.getMinCode(), encoded.getMaxCode());
     }
     if (!(vector instanceof Int64Vector longs)) {
       return null;
     }
     long min = longs.getLowerBound();
     long max = longs.getUpperBound();
-    if (Long.compareUnsigned(max - min, SMALL_SIZE) >= 0) {
+    long step = longs.getStep() <= MAX_STEP ? longs.getStep() : 1;
+    if (step > 1 || Long.compareUnsigned(max - min, SMALL_SIZE) >= 0) {
       min = Long.MAX_VALUE;
       max = Long.MIN_VALUE;
       long[] values = longs.getValues();
@@ -51,23 +61,34 @@ record CodeRange(@Nullable Dictionary dictionary, long min, long max, boolean nu
     }
     return min > max || min < -MAX_MAGNITUDE || max > MAX_MAGNITUDE
         ? null
-        : new CodeRange(null, min, max, longs.mayHaveNulls());
+        : new CodeRange(
+            null,
+            Math.floorDiv(min, step),
+            Math.floorDiv(max, step),
+            step,
+            Math.floorMod(min, step),
+            longs.mayHaveNulls());
   }
 
   long getSize() {
     return max - min + (nullable ? 2 : 1);
   }
 
+  /** Returns whether a code has the same meaning in both ranges. */
+  boolean sharesCodes(CodeRange other) {
+    return dictionary == other.dictionary && step == other.step && phase == other.phase;
+  }
+
   boolean containsRange(CodeRange other) {
-    return dictionary == other.dictionary
+    return sharesCodes(other)
         && min <= other.min
         && max >= other.max
         && (nullable || !other.nullable);
   }
 
   /**
-   * Returns a range that contains this one and {@code other}, which has the same dictionary. A side
-   * that moves does so by the size or more, so that repeated widening is amortized.
+   * Returns a range that contains this one and {@code other}, which shares its codes. A side that
+   * moves does so by the size or more, so that repeated widening is amortized.
    */
   CodeRange widenRange(CodeRange other) {
     long margin = getSize() * (getSize() < MAX_FAST_GROWTH_SIZE ? 3 : 1);
@@ -77,14 +98,16 @@ record CodeRange(@Nullable Dictionary dictionary, long min, long max, boolean nu
         dictionary,
         other.min < min ? Math.max(lowest, Math.min(other.min, min - margin)) : min,
         other.max > max ? Math.min(highest, Math.max(other.max, max + margin)) : max,
+        step,
+        phase,
         nullable || other.nullable);
   }
 
   /** Multiplies each row's entry in {@code slots} by the size, and adds the row's offset. */
   void combineOffsets(ColumnVector vector, int rowCount, int[] slots) {
     int size = (int) getSize();
-    int base = (int) min;
     if (vector instanceof DictionaryVector encoded) {
+      int base = (int) min;
       int[] codes = encoded.getCodes();
       for (int row = 0; row < rowCount; row++) {
         slots[row] = slots[row] * size + codes[row] - base;
@@ -93,14 +116,19 @@ record CodeRange(@Nullable Dictionary dictionary, long min, long max, boolean nu
     }
     Int64Vector longs = (Int64Vector) vector;
     long[] values = longs.getValues();
+    long firstValue = phase + min * step;
+    int shift = Long.numberOfTrailingZeros(step);
+    int inverse = invertOddNumber((int) (step >> shift));
     if (longs.mayHaveNulls()) {
       boolean[] nulls = longs.getNulls();
       for (int row = 0; row < rowCount; row++) {
-        slots[row] = slots[row] * size + (nulls[row] ? size - 1 : (int) values[row] - base);
+        slots[row] =
+            slots[row] * size
+                + (nulls[row] ? size - 1 : (int) ((values[row] - firstValue) >> shift) * inverse);
       }
     } else {
       for (int row = 0; row < rowCount; row++) {
-        slots[row] = slots[row] * size + (int) values[row] - base;
+        slots[row] = slots[row] * size + (int) ((values[row] - firstValue) >> shift) * inverse;
       }
     }
   }
@@ -119,13 +147,24 @@ record CodeRange(@Nullable Dictionary dictionary, long min, long max, boolean nu
     Int64Vector longs = (Int64Vector) target;
     long[] values = longs.resetRows(count);
     for (int index = 0; index < count; index++) {
-      values[index] = offsets[index] + min;
+      values[index] = phase + (offsets[index] + min) * step;
     }
     for (int index = 0; nullable && index < count; index++) {
-      if (values[index] > max) {
+      if (offsets[index] + min > max) {
         longs.setNull(index);
       }
     }
-    longs.setBounds(min, max);
+    longs.setBounds(phase + min * step, phase + max * step);
+    longs.setStep(step);
+  }
+
+  /** Returns the inverse modulo 2^32, by which exact division is a multiplication. */
+  private static int invertOddNumber(int number) {
+    int inverse = number;
+    // Each Newton step doubles the correct bits, of which there are three at first.
+    for (int bitCount = 3; bitCount < Integer.SIZE; bitCount *= 2) {
+      inverse *= 2 - number * inverse;
+    }
+    return inverse;
   }
 }

@@ -14,6 +14,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class KeyTableTest {
   private static final int BATCH_ROW_COUNT = Batch.MAX_ROW_COUNT;
@@ -45,6 +47,19 @@ final class KeyTableTest {
     assertThat(table.getKeyCount()).isEqualTo(41 * BATCH_ROW_COUNT);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {7, 3_600_000_000L, 1L << 40, 1L << 50})
+  void keepsIdsOfKeysWithAStepWhenTheirPhaseChanges(long step) {
+    long[] keys =
+        new Random(4).longs(4L * BATCH_ROW_COUNT, -200, 200).map(code -> 5 + code * step).toArray();
+    int[] ids = insertKeys(keys, step);
+
+    insertKeys(Arrays.stream(keys).map(key -> key + 1).toArray(), step);
+
+    assertThat(insertKeys(keys)).isEqualTo(ids);
+    assertThat(table.getKeyCount()).isEqualTo(2 * Arrays.stream(keys).distinct().count());
+  }
+
   @Test
   void longSetReturnsEachValueOnce() {
     LongSet set = new LongSet(arena);
@@ -64,13 +79,19 @@ final class KeyTableTest {
     assertThat(expected).isEmpty();
   }
 
-  /** Returns the ids of {@code keys}, having checked that they read back as those keys. */
   private int[] insertKeys(long[] keys) {
+    return insertKeys(keys, 1);
+  }
+
+  /** Returns the ids of {@code keys}, having checked that they read back as those keys. */
+  private int[] insertKeys(long[] keys, long step) {
     int[] allIds = new int[keys.length];
     int[] ids = new int[BATCH_ROW_COUNT];
     for (int start = 0; start < keys.length; start += BATCH_ROW_COUNT) {
       long[] batchKeys = Arrays.copyOfRange(keys, start, start + BATCH_ROW_COUNT);
-      ColumnVector[] columns = {new Int64Vector(batchKeys)};
+      Int64Vector vector = new Int64Vector(batchKeys);
+      vector.setStep(step);
+      ColumnVector[] columns = {vector};
       boolean inserted = false;
       while (!inserted) {
         inserted = table.insertKeys(columns, BATCH_ROW_COUNT, ids);

@@ -6,16 +6,21 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ThreadPoolSchedulerTest {
   private static final Duration LONG_QUERY_CPU_TIME = Duration.ofSeconds(10);
 
-  @Test
-  void tokensCirculateWithoutALostWakeUp() throws InterruptedException {
+  /** Within a group, wake-ups are queued together and a turn takes several tasks. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8, 64})
+  void tokensCirculateWithoutALostWakeUp(int tasksPerGroup) throws InterruptedException {
     int taskCount = 64;
     int tokenCount = 8;
     AtomicIntegerArray tokens = new AtomicIntegerArray(taskCount);
@@ -23,7 +28,11 @@ class ThreadPoolSchedulerTest {
     CountDownLatch retiredTokens = new CountDownLatch(tokenCount);
     TaskHandle[] handles = new TaskHandle[taskCount];
     try (ThreadPoolScheduler scheduler = new ThreadPoolScheduler(4)) {
+      TaskGroup group = null;
       for (int index = 0; index < taskCount; index++) {
+        if (index % tasksPerGroup == 0) {
+          group = scheduler.createGroup("tenant" + index % 5);
+        }
         int ownIndex = index;
         int nextIndex = (index + 1) % taskCount;
         Task task =
@@ -38,13 +47,49 @@ class ThreadPoolSchedulerTest {
               }
               return TaskStatus.BLOCKED;
             };
-        handles[index] = scheduler.createGroup("tenant" + index % 5).createTask(task);
+        handles[index] = group.createTask(task);
       }
       for (int token = 0; token < tokenCount; token++) {
         tokens.incrementAndGet(token * tokenCount);
         handles[token * tokenCount].wake();
       }
       assertThat(retiredTokens.await(2, TimeUnit.MINUTES)).isTrue();
+    }
+  }
+
+  /** The tasks that a turn took along with a long one must reach the other threads. */
+  @Test
+  void longTasksRunInParallelAfterShortOnes() throws InterruptedException {
+    int threadCount = 4;
+    CountDownLatch shortRuns = new CountDownLatch(10_000);
+    CountDownLatch finished = new CountDownLatch(threadCount);
+    AtomicInteger runningCount = new AtomicInteger();
+    AtomicBoolean allRunning = new AtomicBoolean();
+    try (var scheduler = new ThreadPoolScheduler(threadCount, TimeUnit.HOURS.toNanos(1))) {
+      TaskGroup group = scheduler.createGroup("tenant");
+      group.expediteTasks();
+      for (int index = 0; index < threadCount; index++) {
+        Task task =
+            slice -> {
+              shortRuns.countDown();
+              if (shortRuns.getCount() > 0) {
+                return TaskStatus.YIELDED;
+              }
+              if (runningCount.incrementAndGet() == threadCount) {
+                allRunning.set(true);
+              }
+              while (!allRunning.get()) {
+                if (slice.shouldYield()) {
+                  runningCount.decrementAndGet();
+                  return TaskStatus.YIELDED;
+                }
+              }
+              finished.countDown();
+              return TaskStatus.FINISHED;
+            };
+        group.createTask(task).wake();
+      }
+      assertThat(finished.await(2, TimeUnit.MINUTES)).isTrue();
     }
   }
 
