@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 final class ByteInput extends InputStream {
   static final int PADDING_BYTES = Long.BYTES;
 
+  private final PageBuffers buffers;
   private final MemoryBudget budget;
   private byte[] buffer = new byte[PADDING_BYTES];
   private int position;
@@ -22,7 +23,8 @@ final class ByteInput extends InputStream {
   private long unreadSourceBytes;
   private int windowBytes;
 
-  ByteInput(MemoryBudget budget) {
+  ByteInput(PageBuffers buffers, MemoryBudget budget) {
+    this.buffers = buffers;
     this.budget = budget;
   }
 
@@ -154,9 +156,9 @@ final class ByteInput extends InputStream {
 
   private void ensureCapacity(int length) {
     if (length > buffer.length - PADDING_BYTES) {
-      int capacity = Math.addExact(length, length / 8 + PADDING_BYTES);
+      int capacity = PageBuffers.roundCapacity(Math.addExact(length, PADDING_BYTES));
       budget.reserve(capacity - buffer.length);
-      buffer = new byte[capacity];
+      buffer = buffers.replaceBuffer(buffer, capacity);
     }
   }
 }

@@ -50,10 +50,14 @@ final class LeafReader implements ColumnReader {
   /** Limits a call to about {@link Batch#TARGET_BYTE_COUNT} bytes when values are long. */
   private int rowLimit;
 
-  LeafReader(ReadableObject object, ParquetField.Primitive leaf, MemoryBudget budget) {
+  LeafReader(
+      ReadableObject object,
+      ParquetField.Primitive leaf,
+      PageBuffers buffers,
+      MemoryBudget budget) {
     budget.reserve(6L * Integer.BYTES * MAX_ROW_COUNT);
     this.leaf = leaf;
-    this.pages = new PageReader(object, leaf, budget);
+    this.pages = new PageReader(object, leaf, buffers, budget);
     this.values = new ValueDecoder(leaf.type(), pages.getValueInput(), budget);
     this.codeDecoder = new HybridDecoder(pages.getValueInput());
     this.repetitionDecoder = new HybridDecoder(pages.getRepetitionInput());

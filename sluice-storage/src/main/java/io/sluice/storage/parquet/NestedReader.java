@@ -29,13 +29,13 @@ final class NestedReader implements ColumnReader {
   private final JsonValueWriter json = new JsonValueWriter();
   private final ScopedBudget outputBudget;
 
-  NestedReader(ReadableObject object, ParquetField root, MemoryBudget budget) {
+  NestedReader(ReadableObject object, ParquetField root, PageBuffers buffers, MemoryBudget budget) {
     List<ParquetField.Primitive> fields = root.listLeaves();
     this.root = root;
     this.firstLeafIndex = fields.getFirst().leafIndex();
     this.leaves =
         fields.stream()
-            .map(leaf -> new LeafCursor(new LeafReader(object, leaf, budget)))
+            .map(leaf -> new LeafCursor(new LeafReader(object, leaf, buffers, budget)))
             .toArray(LeafCursor[]::new);
     this.outputBudget = new ScopedBudget(budget);
   }

@@ -26,14 +26,18 @@ final class PageReader {
   /** The bytes of the chunk that follow the current page. */
   private long followingBytes;
 
-  PageReader(ReadableObject object, ParquetField.Primitive leaf, MemoryBudget budget) {
+  PageReader(
+      ReadableObject object,
+      ParquetField.Primitive leaf,
+      PageBuffers buffers,
+      MemoryBudget budget) {
     this.object = object;
     this.leaf = leaf;
     this.decompressor = new PageDecompressor(budget);
-    this.chunkInput = new ByteInput(budget);
-    this.valueInput = new ByteInput(budget);
-    this.repetitionInput = new ByteInput(budget);
-    this.definitionInput = new ByteInput(budget);
+    this.chunkInput = new ByteInput(buffers, budget);
+    this.valueInput = new ByteInput(buffers, budget);
+    this.repetitionInput = new ByteInput(buffers, budget);
+    this.definitionInput = new ByteInput(buffers, budget);
   }
 
   void openChunk(ColumnChunk chunk) {

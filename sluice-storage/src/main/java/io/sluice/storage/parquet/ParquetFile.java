@@ -27,6 +27,7 @@ public final class ParquetFile implements AutoCloseable {
 
   private final StoredObject object;
   private final ReadableObject input;
+  private final PageBuffers buffers = new PageBuffers();
 
   /** Creates a file that reads {@code object} through {@code input}, and closes that. */
   public ParquetFile(StoredObject object, ReadableObject input) {
@@ -68,12 +69,13 @@ public final class ParquetFile implements AutoCloseable {
   public ColumnReader createReader(ParquetField field, MemoryBudget budget) {
     return new FailureNamingReader(
         field instanceof ParquetField.Primitive leaf
-            ? new LeafReader(input, leaf, budget)
-            : new NestedReader(input, field, budget));
+            ? new LeafReader(input, leaf, buffers, budget)
+            : new NestedReader(input, field, buffers, budget));
   }
 
   @Override
   public void close() {
+    buffers.close();
     input.close();
   }
 

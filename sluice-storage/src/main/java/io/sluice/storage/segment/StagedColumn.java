@@ -126,6 +126,11 @@ final class StagedColumn {
     if (chunk instanceof DictionaryVector encoded && tryCopyDictionary(encoded.getDictionary())) {
       scatterIndexes(encoded.getCodes(), dictionaryStart, count, destinations, start, target);
     } else {
+      if (start == 0) {
+        // A column that starts without a dictionary usually has an entry for every row.
+        entryBudget.reserveAtLeast(entries.getRetainedBytes() + (long) Long.BYTES * target.length);
+        entries.ensureCapacity(target.length);
+      }
       scatterAscending(entries.getRowCount(), count, destinations, start, target);
       entries.appendRange(chunk, 0, count);
     }

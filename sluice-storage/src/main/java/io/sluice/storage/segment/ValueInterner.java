@@ -103,6 +103,8 @@ final class ValueInterner {
   private void internBatch(FlatVector source, int[] rows, int first, int count, int[] codes) {
     if (source instanceof BytesVector strings && strings.getDataLength() > 0) {
       prefetchStrings(strings, rows, first, count);
+    } else if (source instanceof Int64Vector longs) {
+      prefetchWords(longs.getValues(), rows, first, count);
     }
     for (int index = 0; index < count; index++) {
       batchHashes[index] = hashRow(source, rows[first + index]);
@@ -127,6 +129,12 @@ final class ValueInterner {
       int end = offsets[rows[first + index] + 1];
       batchHashes[index] =
           data[Math.min(batchHashes[index], lastOffset)] + data[Math.max(end - 1, 0)];
+    }
+  }
+
+  private void prefetchWords(long[] words, int[] rows, int first, int count) {
+    for (int index = 0; index < count; index++) {
+      batchHashes[index] = (int) words[rows[first + index]];
     }
   }
 
