@@ -111,3 +111,14 @@ in consecutive runs of 10 s, two starts each:
 
 Classes bring the ramp forward by about half a run, and profiles add nothing. Five JVMs that each need about 30 s of C2 time keep four cores busy
 for 40 s, whenever they start. The cache stays without profiles. Only cached machine code would help, which JDK 25 does not have.
+
+## Less inlining on nodes with few threads
+
+The earlier trial of inlining limits was too mild. With four JVMs on the same cores, in single runs on a busy machine:
+
+| Options | C2 time, before and after | Ramp | Warm speed |
+|---|---|---|---|
+| `-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000` | 46 s, 19 s | Twice the queries | Light mix -1% and +7%; TPC-H 1 took 6% and 21% more CPU |
+| `-XX:FreqInlineSize=100 -XX:InlineSmallCode=800 -XX:MaxInlineLevel=5` | 81 to 87 s, 54 s | 2,423 queries/s in the fifth 10 s, against 820 to 1,593 | Not measured |
+
+Nodes of one or two threads use the first. Larger nodes have the cores to compile soon, and keep the faster code.

@@ -20,6 +20,12 @@ public final class JvmOptions {
    */
   private static final long CONCURRENT_COLLECTOR_HEAP_BYTES = 2 * ByteSize.GIBIBYTE;
 
+  /**
+   * A node with so few threads spends its first minutes in the compiler, which less inlining
+   * shortens by half (journal/jvm-options.md).
+   */
+  private static final int MAX_THREADS_WITH_LESS_INLINING = 2;
+
   /** The system property in which {@code bin/sluice} names the directory that holds lib/. */
   static final String BUILD_PROPERTY = "sluice.build";
 
@@ -54,6 +60,9 @@ public final class JvmOptions {
         "-Dio.netty.allocator.smallCacheSize=8",
         "-Dio.netty.allocator.normalCacheSize=4",
         "-Dio.netty.leakDetection.level=disabled");
+    if (threadCount <= MAX_THREADS_WITH_LESS_INLINING) {
+      Collections.addAll(options, "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000");
+    }
     boolean usesZgc =
         profile != CommonOptions.Profile.SMALL
             && layout.heapBytes() >= CONCURRENT_COLLECTOR_HEAP_BYTES;
