@@ -118,6 +118,17 @@ final class PredicateBinder {
 
   Expression bindQuantifiedArray(QuantifiedArray quantified) {
     String symbol = quantified.symbol();
+    if (quantified.array() instanceof Subquery subquery
+        && subquery.kind() == ExpressionNode.SubqueryKind.ARRAY) {
+      // A join avoids a copy of the array for each row.
+      return binder.bindExpression(
+          new ExpressionNode.QuantifiedSubquery(
+              quantified.left(),
+              symbol,
+              quantified.all(),
+              subquery.query(),
+              quantified.position()));
+    }
     Expression left = binder.bindShared(quantified.left());
     Expression array = binder.bindExpression(quantified.array());
     if (TypeResolver.isUntyped(array)) {
