@@ -26,6 +26,7 @@ final class Link extends ByteToMessageDecoder {
   private static final Logger LOGGER = LoggerFactory.getLogger(Link.class);
 
   private static final int IDLE_TICK_LIMIT = 60;
+  private static final int TICK_PHASE_COUNT = 8;
 
   private final NettyTransport transport;
   private final ScheduledExecutorService eventLoop;
@@ -80,10 +81,7 @@ final class Link extends ByteToMessageDecoder {
       channel.close();
       return;
     }
-    long intervalNanos = transport.getConfig().heartbeatInterval().toNanos();
-    heartbeatTimer =
-        eventLoop.scheduleWithFixedDelay(
-            this::checkHeartbeat, intervalNanos, intervalNanos, TimeUnit.NANOSECONDS);
+    scheduleTick();
     writer.startWriting(channel, transport.getLocalAddress());
   }
 
@@ -144,7 +142,15 @@ final class Link extends ByteToMessageDecoder {
     }
   }
 
-  private void checkHeartbeat() {
+  /** Ticks fall on a few common instants of each interval, so that links share their wake-ups. */
+  private void scheduleTick() {
+    long intervalNanos = transport.getConfig().heartbeatInterval().toNanos();
+    long delayNanos = intervalNanos - Math.floorMod(System.nanoTime(), intervalNanos / TICK_PHASE_COUNT);
+    heartbeatTimer = eventLoop.schedule(this::handleTick, delayNanos, TimeUnit.NANOSECONDS);
+  }
+
+  private void handleTick() {
+    scheduleTick();
     boolean isDue = heartbeats.recordTick(writer.takeWrittenFlag(), transport.getPeerCount());
     if (heartbeats.isPeerSilent()) {
       failLink("missed_heartbeat_count=" + heartbeats.getTimeoutTicks());
