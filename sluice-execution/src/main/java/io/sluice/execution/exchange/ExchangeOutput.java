@@ -6,6 +6,7 @@ import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.runtime.stream.FrameSender;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /**
  * The output that the sinks of one stage share on one node. Thread-safe.
@@ -15,7 +16,7 @@ import java.util.List;
  * leave together. The last sink to finish sends what remains.
  */
 final class ExchangeOutput {
-  private final ExchangeService service;
+  private final IntSupplier bufferBytes;
   private final ExchangeDefinition definition;
   private final ExchangeTargets targets;
   private final QueryMemory memory;
@@ -33,12 +34,12 @@ final class ExchangeOutput {
   private record FreeBuffers(PartitionBuffers buffers, Thread lastThread) {}
 
   ExchangeOutput(
-      ExchangeService service,
+      IntSupplier bufferBytes,
       ExchangeDefinition definition,
       int sinkCount,
       ExchangeTargets targets,
       QueryMemory memory) {
-    this.service = service;
+    this.bufferBytes = bufferBytes;
     this.definition = definition;
     this.targets = targets;
     this.memory = memory;
@@ -53,7 +54,7 @@ final class ExchangeOutput {
   void appendBatch(Batch batch) {
     PartitionBuffers buffers = borrowBuffers();
     try {
-      buffers.appendBatch(batch, service.getBufferBytes());
+      buffers.appendBatch(batch, bufferBytes.getAsInt());
     } finally {
       synchronized (this) {
         freeBuffers.add(new FreeBuffers(buffers, Thread.currentThread()));

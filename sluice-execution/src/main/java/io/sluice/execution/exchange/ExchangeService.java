@@ -22,6 +22,12 @@ public final class ExchangeService {
   /** Buffers are sized for at least this many exchanges, so that a burst of queries finds room. */
   private static final int MIN_EXCHANGE_COUNT = 64;
 
+  /**
+   * An exchange counts as one for each such number of nodes, and gets as many times the buffers. A
+   * buffer is divided among the nodes, and each frame costs three messages whatever its size.
+   */
+  private static final int NODES_PER_WEIGHT = 32;
+
   private final StreamService streams;
   private final long budgetBytes;
   private final int maxBufferBytes;
@@ -57,8 +63,10 @@ public final class ExchangeService {
       PartitionPlacement placement,
       QueryContext query,
       Consumer<QueryException> failureHandler) {
-    openExchangeCount.addAndGet(plan.getDefinitions().size());
-    QueryExchanges exchanges = new QueryExchanges(this, attemptId, plan, query, failureHandler);
+    int weight = Math.ceilDiv(placement.workers().size(), NODES_PER_WEIGHT);
+    openExchangeCount.addAndGet(weight * plan.getDefinitions().size());
+    QueryExchanges exchanges =
+        new QueryExchanges(this, attemptId, plan, weight, query, failureHandler);
     try {
       exchanges.openEnds(placement);
     } catch (RuntimeException exception) {

@@ -40,6 +40,7 @@ public final class QueryExchanges implements AutoCloseable {
   }
 
   private final ExchangeService service;
+  private final int weight;
   private final long attemptId;
   private final List<ExchangeDefinition> definitions;
   private final QueryContext query;
@@ -51,9 +52,11 @@ public final class QueryExchanges implements AutoCloseable {
       ExchangeService service,
       long attemptId,
       ExchangePlan plan,
+      int weight,
       QueryContext query,
       Consumer<QueryException> failureHandler) {
     this.service = service;
+    this.weight = weight;
     this.attemptId = attemptId;
     this.definitions = plan.getDefinitions();
     this.query = query;
@@ -69,7 +72,7 @@ public final class QueryExchanges implements AutoCloseable {
         ends.localRuns.forEach(Inbox::close);
         ends.inboxes.forEach(Inbox::close);
       }
-      service.removeExchanges(definitions.size());
+      service.removeExchanges(weight * definitions.size());
     }
   }
 
@@ -182,7 +185,7 @@ public final class QueryExchanges implements AutoCloseable {
         readerCount,
         producerCount,
         query.getMemory().createAccount(),
-        () -> Math.ceilDiv(2 * service.getBufferBytes(), inboxCount));
+        () -> Math.ceilDiv(2 * getBufferBytes(), inboxCount));
   }
 
   private ExchangeOutput createOutput(
@@ -192,7 +195,8 @@ public final class QueryExchanges implements AutoCloseable {
       @Nullable Inbox inbox,
       @Nullable FrameSender sender) {
     ExchangeTargets targets = new ExchangeTargets(definition.broadcast(), consumers, inbox, sender);
-    return new ExchangeOutput(service, definition, sinkCount, targets, query.getMemory());
+    return new ExchangeOutput(
+        this::getBufferBytes, definition, sinkCount, targets, query.getMemory());
   }
 
   private void openReceiver(Inbox inbox, ChannelId id, StageLocation producers, int ownIndex) {
@@ -204,7 +208,7 @@ public final class QueryExchanges implements AutoCloseable {
     if (!consumers.hasRemoteNodes()) {
       return null;
     }
-    ChannelEnd end = createEnd(id, consumers, ownIndex, () -> 2 * service.getBufferBytes());
+    ChannelEnd end = createEnd(id, consumers, ownIndex, () -> 2 * getBufferBytes());
     return service.getStreams().openSender(end, query.getTaskGroup()::getPriority);
   }
 
@@ -218,6 +222,10 @@ public final class QueryExchanges implements AutoCloseable {
         query.getMemory(),
         bufferBytes,
         failureHandler);
+  }
+
+  private int getBufferBytes() {
+    return weight * service.getBufferBytes();
   }
 
   private ChannelId createChannelId(ExchangeDefinition definition, int runIndex) {

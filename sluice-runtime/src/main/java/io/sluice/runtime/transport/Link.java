@@ -145,7 +145,8 @@ final class Link extends ByteToMessageDecoder {
   /** Ticks fall on a few common instants of each interval, so that links share their wake-ups. */
   private void scheduleTick() {
     long intervalNanos = transport.getConfig().heartbeatInterval().toNanos();
-    long delayNanos = intervalNanos - Math.floorMod(System.nanoTime(), intervalNanos / TICK_PHASE_COUNT);
+    long delayNanos =
+        intervalNanos - Math.floorMod(System.nanoTime(), intervalNanos / TICK_PHASE_COUNT);
     heartbeatTimer = eventLoop.schedule(this::handleTick, delayNanos, TimeUnit.NANOSECONDS);
   }
 
