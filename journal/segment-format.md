@@ -77,5 +77,6 @@ in bulk by our own code, because the loader needs Parquet's dictionary codes and
 so pages above 4 MB are decompressed as streams. With `--memory 256MB` on three workers, the four heavy queries ran on one 468 MB row
 group of 20 million rows, with a peak resident size of 404 MB. Their answers on that file were not compared with DuckDB's.
 
-Of the 38 files of Apache's parquet-testing collection that we have, 36 give DuckDB's values. DuckDB cannot read `map_no_value`, which
-Sluice reads without an error. In `int96_from_spark` one value differs: Sluice gives 290000-12-30 23:00 and DuckDB a date in 226414 BC.
+All 38 files of Apache's parquet-testing collection that we have give the expected values (`ParquetSamplesTest`): three those of their CSV files, 33
+DuckDB's, and two those of their documentation. DuckDB cannot read `map_no_value`. In `int96_from_spark` it returns a date in 226414 BC for the value
+that Spark wrote as `290000-12-31T01:00:00+02:00`, according to the collection's `int96_from_spark.md`. Sluice's 290000-12-30 23:00 is that instant.
