@@ -78,3 +78,17 @@ with all earlier rows, it took 3.7 s for 10,000; a hash set kept between iterati
 
 The columns of the anchor cannot simply type the step: `0::numeric` has scale 0 and would round every
 running total. The step is bound again until its types stop widening.
+
+## Speed of these statements
+
+The same statements on 300,000 page views, beside DuckDB, showed no quadratic plan except
+`= ANY (ARRAY(subquery))`, which copied the array for each row and is now a join. The slowest were
+tests on `text::jsonb`, which built the canonical form of every document first. Times are the best of
+five, with 2 threads on shared cores, so small differences are noise.
+
+| Expression | Before | After | Change |
+|---|---|---|---|
+| `props::jsonb @> '{"plan": "pro"}'` | 1,132 ms | 67 ms | Skips the cast, and parses only the named members |
+| `props::jsonb ? 'ab'` | 1,008 ms | 39 ms | Skips the cast, and scans for the key |
+| `(props::jsonb)['n']` | 771 ms | 82 ms | Is fused like `->` |
+| `jsonb_each(props::jsonb)` | 3,368 ms | 2,623 ms | Compares ASCII keys without encoding them; still builds the canonical form |

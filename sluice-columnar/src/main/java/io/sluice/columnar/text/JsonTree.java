@@ -32,7 +32,7 @@ public final class JsonTree {
       JsonFactory.builder().disable(TokenStreamFactory.Feature.CHARSET_DETECTION).build();
 
   /** Shorter keys come first, and keys of one length are in byte order. */
-  private static final Comparator<String> KEY_ORDER =
+  private static final Comparator<String> BYTE_KEY_ORDER =
       Comparator.comparing(
           key -> key.getBytes(StandardCharsets.UTF_8),
           Comparator.<byte[]>comparingInt(bytes -> bytes.length)
@@ -46,7 +46,7 @@ public final class JsonTree {
   }
 
   public static Map<String, Object> createObject() {
-    return new TreeMap<>(KEY_ORDER);
+    return new TreeMap<>(JsonTree::compareKeys);
   }
 
   public static String formatJsonb(Object node) {
@@ -92,6 +92,21 @@ public final class JsonTree {
       }
     }
     target.appendByte('"');
+  }
+
+  private static int compareKeys(String left, String right) {
+    if (!isAscii(left) || !isAscii(right)) {
+      return BYTE_KEY_ORDER.compare(left, right);
+    }
+    return left.length() != right.length() ? left.length() - right.length() : left.compareTo(right);
+  }
+
+  private static boolean isAscii(String text) {
+    int bits = 0;
+    for (int index = 0; index < text.length(); index++) {
+      bits |= text.charAt(index);
+    }
+    return bits < 0x80;
   }
 
   private static void appendItems(Collection<?> items, String brackets, TextBuffer target) {

@@ -10,12 +10,16 @@ import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Replaces nested calls with equivalent ones that avoid a costly intermediate value. */
 public final class CallFusion {
   /** By extraction operator, the one that returns JSON rather than text. */
   private static final Map<String, String> JSON_OPERATORS =
       Map.of("->", "->", "->>", "->", "#>", "#>", "#>>", "#>");
+
+  /** The jsonb operators that validate their left operand and do not need its canonical form. */
+  private static final Set<String> TESTING_OPERATORS = Set.of("@>", "?");
 
   private static final DataType PATH_TYPE = DataType.createArray(DataType.TEXT);
   private static final Expression EMPTY_PATH =
@@ -36,6 +40,17 @@ public final class CallFusion {
         && inner.name().equals("/")
         && inner.type().kind() == TypeKind.DECIMAL) {
       return new Call(RoundingFunctions.FLOOR_QUOTIENT, inner.arguments(), call.type());
+    }
+    if (call.name().equals("subscript") && inner.type().kind() == TypeKind.JSONB) {
+      return fuseCall(new Call("->", call.arguments(), call.type()));
+    }
+    if (TESTING_OPERATORS.contains(call.name())
+        && inner.name().equals(FunctionNames.CAST)
+        && inner.type().kind() == TypeKind.JSONB) {
+      Expression text =
+          Expressions.createCall(FunctionNames.CAST, DataType.TEXT, inner.getArgument(0));
+      return Expressions.createCall(
+          JsonFunctions.TEXT_PREFIX + call.name(), call.type(), text, call.getArgument(1));
     }
     String jsonOperator = JSON_OPERATORS.get(call.name());
     return jsonOperator != null && inner.name().equals(FunctionNames.CAST)

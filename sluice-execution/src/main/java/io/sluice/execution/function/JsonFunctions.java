@@ -7,6 +7,7 @@ import io.sluice.columnar.text.JsonTree;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Functions that inspect, expand, compare and modify JSON documents. */
 final class JsonFunctions {
+  /** Names the form of a jsonb operator whose left operand is JSON text in any form. */
+  static final String TEXT_PREFIX = "text.";
+
   private JsonFunctions() {}
 
   static void registerFunctions(Registry registry) {
@@ -40,14 +44,14 @@ final class JsonFunctions {
     }
     registry.addRowFunction("json.elements(json) text[]", JsonFunctions::collectElements);
     registry.addRowFunction(
-        "@>(jsonb, jsonb) bool",
-        row -> row.returnBoolean(containsDocument(getTree(row, 0), getTree(row, 1))));
+        "@>(jsonb, jsonb) bool", row -> row.returnBoolean(containsArgument(row, 0, 1)));
     registry.addRowFunction(
-        "<@(jsonb, jsonb) bool",
-        row -> row.returnBoolean(containsDocument(getTree(row, 1), getTree(row, 0))));
+        "<@(jsonb, jsonb) bool", row -> row.returnBoolean(containsArgument(row, 1, 0)));
+    registry.addRowFunction("?; jsonb_exists(jsonb, text) bool", JsonFunctions::testKey);
     registry.addRowFunction(
-        "?; jsonb_exists(jsonb, text) bool",
-        row -> row.returnBoolean(getKeys(getTree(row, 0)).contains(row.getText(1))));
+        TEXT_PREFIX + "@>(text, jsonb) bool",
+        row -> row.returnBoolean(containsArgument(row, 0, 1)));
+    registry.addRowFunction(TEXT_PREFIX + "?(text, text) bool", JsonFunctions::testKey);
     registry.addRowFunction(
         "?|; jsonb_exists_any(jsonb, text[]) bool",
         row -> row.returnBoolean(!Collections.disjoint(getKeys(getTree(row, 0)), getNames(row))));
@@ -185,6 +189,36 @@ final class JsonFunctions {
     JsonScanner scanner = openContainer(row, '{');
     return SetFunction.iterateValues(
         scanner::advanceItem, target -> ((BytesVector) target).appendText(scanner.getKey()));
+  }
+
+  /** Against an object, only the members that it names are parsed. */
+  private static boolean containsArgument(Row row, int outerIndex, int innerIndex) {
+    Object inner = getTree(row, innerIndex);
+    if (!(inner instanceof Map<?, ?> members) || members.isEmpty()) {
+      return containsDocument(getTree(row, outerIndex), inner);
+    }
+    JsonScanner scanner = new JsonScanner();
+    byte[] data = row.getData(outerIndex);
+    for (Map.Entry<?, ?> member : members.entrySet()) {
+      byte[] key = ((String) member.getKey()).getBytes(StandardCharsets.UTF_8);
+      if (!scanner.findMember(data, row.getStart(outerIndex), row.getEnd(outerIndex), key)
+          || !containsNode(
+              JsonTree.parseJson(
+                  data, scanner.getValueStart(), scanner.getValueEnd() - scanner.getValueStart()),
+              member.getValue())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static void testKey(Row row) {
+    JsonScanner scanner = new JsonScanner();
+    row.returnBoolean(
+        scanner.openDocument(row.getData(0), row.getStart(0), row.getEnd(0)) == '{'
+            ? scanner.findMember(
+                row.getData(0), row.getStart(0), row.getEnd(0), row.getValue(1).toBytes())
+            : getElements(getTree(row, 0)).contains(row.getText(1)));
   }
 
   /** At the top level only, an array also contains each of its scalar elements. */
