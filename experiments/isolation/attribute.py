@@ -51,7 +51,7 @@ if len(sys.argv) > 3:
             if now - start > 100_000:
                 reason = "woken behind " + shorten(match[2]) if reason == "woken" else reason
                 kernel_waits[int(match[6])].append((start, now, "kernel: %s %s" % (shorten(match[5]), reason)))
-network_threads = [tid for tid, waits in kernel_waits.items() if re.search("network|control", waits[0][2].split()[1])]
+network_threads = [tid for tid, waits in kernel_waits.items() if re.search("network|control|java", waits[0][2].split()[1])]
 
 
 def select_events(start, end):

@@ -5,6 +5,7 @@ import io.sluice.bench.client.Target;
 import io.sluice.bench.workload.QueryTemplate;
 import io.sluice.bench.workload.Request;
 import io.sluice.bench.workload.Workload;
+import io.sluice.runtime.scheduler.KernelScheduling;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -27,6 +28,11 @@ public final class LoadGenerator implements AutoCloseable {
   private final AnswerLog answers;
   private final SplittableRandom seedSource;
   private final ExecutorService executor = Executors.newCachedThreadPool();
+
+  /** Its threads have a low priority, so that reading large results delays no light client. */
+  private final ExecutorService heavyExecutor =
+      Executors.newThreadPerTaskExecutor(Thread.ofPlatform().factory());
+
   private final List<Future<?>> clients = new ArrayList<>();
   private final List<HeavyClient> heavyClients = new ArrayList<>();
 
@@ -92,7 +98,8 @@ public final class LoadGenerator implements AutoCloseable {
       RandomGenerator random = seedSource.split();
       int firstQueryIndex = index;
       Future<?> task =
-          executor.submit(() -> {
+          heavyExecutor.submit(() -> {
+            KernelScheduling.lowerPriority();
             try (client) {
               for (int queryIndex = firstQueryIndex;
                   window.isBeforeEnd(System.nanoTime());
@@ -148,5 +155,6 @@ public final class LoadGenerator implements AutoCloseable {
   @Override
   public void close() {
     executor.close();
+    heavyExecutor.close();
   }
 }

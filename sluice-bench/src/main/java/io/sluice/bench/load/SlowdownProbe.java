@@ -2,6 +2,7 @@ package io.sluice.bench.load;
 
 import io.sluice.bench.client.QueryClient;
 import io.sluice.bench.workload.Request;
+import io.sluice.runtime.scheduler.KernelScheduling;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -36,6 +37,8 @@ public final class SlowdownProbe {
 
   /** Warms up in whole passes until {@code warmupEndNanos}, then takes the median of three. */
   public void measureIdleLatencies(long warmupEndNanos) throws IOException {
+    // Otherwise this thread can wait for a timer tick behind another one of the load generator.
+    KernelScheduling.requestShortSlice();
     do {
       for (Request request : requests) {
         measureLatency(request);

@@ -49,8 +49,8 @@ public final class KernelScheduling {
   }
 
   /**
-   * Makes the calling thread give way to the network threads. At equal priority, a network thread
-   * that has just run waits up to a timer tick behind a busy thread; see journal/isolation.md.
+   * Makes the calling thread give way to those that serve short queries. At equal priority, a
+   * thread that has just run waits up to a timer tick behind a busy one; see journal/isolation.md.
    */
   public static void lowerPriority() {
     updateAttributes(attributes -> {

@@ -46,22 +46,29 @@ public final class EventLoops implements AutoCloseable {
 
   /**
    * Starts {@code threadCount} threads, and {@code controlThreadCount} more for the links that
-   * {@linkplain Message#opensControlLink carry no exchanges}.
+   * {@linkplain Message#opensControlLink carry no exchanges}. The others, which mostly serve heavy
+   * queries, then give way to these and to the foreground compute threads.
    */
   public EventLoops(int threadCount, int controlThreadCount) {
-    group = startGroup(threadCount, "sluice-network");
-    controlGroup =
-        controlThreadCount == 0 ? group : startGroup(controlThreadCount, "sluice-control");
+    if (controlThreadCount == 0) {
+      group = startGroup(threadCount, "sluice-network", KernelScheduling::requestShortSlice);
+      controlGroup = group;
+    } else {
+      group = startGroup(threadCount, "sluice-network", KernelScheduling::lowerPriority);
+      controlGroup =
+          startGroup(controlThreadCount, "sluice-control", KernelScheduling::requestShortSlice);
+    }
   }
 
-  private static EventLoopGroup startGroup(int threadCount, String name) {
+  private static EventLoopGroup startGroup(
+      int threadCount, String name, Runnable threadInitializer) {
     EventLoopGroup group =
         new MultiThreadIoEventLoopGroup(
             threadCount,
             new DefaultThreadFactory(name, true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     // Netty starts a thread on first use; starting them now keeps the thread count constant.
-    group.forEach(loop -> loop.execute(KernelScheduling::requestShortSlice));
+    group.forEach(loop -> loop.execute(threadInitializer));
     return group;
   }
 
@@ -108,7 +115,7 @@ public final class EventLoops implements AutoCloseable {
 
   /** Returns one of the threads, for timers and serial work. */
   public EventLoop chooseEventLoop() {
-    return EventLoop.wrapExecutor(group.next());
+    return EventLoop.wrapExecutor(controlGroup.next());
   }
 
   @Override

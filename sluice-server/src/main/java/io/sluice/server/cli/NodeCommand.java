@@ -42,7 +42,7 @@ final class NodeCommand implements Callable<Integer> {
     }
     LogConfigurator.setLevel(options.common.logLevel);
     SluiceNode node = SluiceNode.startNode(options);
-    HeapPretoucher.startThreads(Math.ceilDiv(options.threadCount, 8));
+    HeapPretoucher.startThreads(Math.ceilDiv(options.threadCount, 4));
     CountDownLatch stopped = new CountDownLatch(1);
     Runtime.getRuntime()
         .addShutdownHook(

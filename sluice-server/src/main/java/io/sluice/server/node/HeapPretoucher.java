@@ -4,10 +4,13 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
+import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -21,8 +24,9 @@ import org.slf4j.LoggerFactory;
  * for the kernel to provide it. {@code -XX:+AlwaysPreTouch} would avoid that too, but delays the
  * start by a second per gigabyte in a virtual machine (journal/garbage-collector.md).
  *
- * <p>On Linux, ZGC keeps its heap in a sparse in-memory file. Reading a mapping of that file
- * allocates its pages and changes no content.
+ * <p>On Linux, ZGC keeps its heap in a sparse in-memory file. The slow part comes first and takes
+ * no lock that an allocation needs: reading a mapping of that file, which allocates its pages and
+ * changes no content. Filling the heap with arrays once then makes ZGC commit and map those pages.
  */
 public final class HeapPretoucher {
   private static final Logger LOGGER = LoggerFactory.getLogger(HeapPretoucher.class);
@@ -31,6 +35,11 @@ public final class HeapPretoucher {
 
   /** A node that has never used this share of its heap does not take the rest. */
   private static final double START_SHARE = 0.1;
+
+  /** The rest of the heap stays free, so that no allocation stalls while the arrays are held. */
+  private static final double END_SHARE = 0.93;
+
+  private static final int ARRAY_BYTES = 128 << 10;
 
   private final Path heapFile;
   private final AtomicLong nextOffset = new AtomicLong();
@@ -70,12 +79,23 @@ public final class HeapPretoucher {
   }
 
   private void touchHeap() {
-    Runtime runtime = Runtime.getRuntime();
-    try (FileChannel file = FileChannel.open(heapFile)) {
-      while (runtime.totalMemory() < runtime.maxMemory() * START_SHARE) {
+    try {
+      while (getCommittedShare() < START_SHARE) {
         waitForCollection();
       }
-      long heapBytes = Math.min(file.size(), runtime.maxMemory());
+      allocateFilePages();
+      commitHeap();
+      // The arrays are in the old generation, which only a major collection frees.
+      System.gc();
+      LOGGER.info("heap pre-touched");
+    } catch (IOException | InterruptedException exception) {
+      LOGGER.atWarn().setCause(exception).log("cannot pre-touch the heap");
+    }
+  }
+
+  private void allocateFilePages() throws IOException {
+    try (FileChannel file = FileChannel.open(heapFile)) {
+      long heapBytes = Math.min(file.size(), Runtime.getRuntime().maxMemory());
       for (long offset = nextOffset.getAndAdd(MAPPING_BYTES);
           offset < heapBytes;
           offset = nextOffset.getAndAdd(MAPPING_BYTES)) {
@@ -84,9 +104,20 @@ public final class HeapPretoucher {
           file.map(FileChannel.MapMode.READ_ONLY, offset, length, arena).load();
         }
       }
-    } catch (IOException | InterruptedException exception) {
-      LOGGER.atWarn().setCause(exception).log("cannot pre-touch the heap");
     }
+  }
+
+  /** Holds the arrays softly, so that they can never cause an {@link OutOfMemoryError}. */
+  private static void commitHeap() {
+    List<SoftReference<byte[]>> arrays = new ArrayList<>();
+    long maxArrayCount = Runtime.getRuntime().maxMemory() / ARRAY_BYTES;
+    while (arrays.size() < maxArrayCount && getCommittedShare() < END_SHARE) {
+      arrays.add(new SoftReference<>(new byte[ARRAY_BYTES]));
+    }
+  }
+
+  private static double getCommittedShare() {
+    return (double) Runtime.getRuntime().totalMemory() / Runtime.getRuntime().maxMemory();
   }
 
   private static void waitForCollection() throws InterruptedException {
