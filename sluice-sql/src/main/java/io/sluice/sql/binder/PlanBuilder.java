@@ -152,11 +152,7 @@ final class PlanBuilder {
    * column rejects.
    */
   static Expression guardOperand(Expression operand, @Nullable ColumnReference filter) {
-    boolean mayFail =
-        Expressions.isRowIndependent(operand)
-            ? operand instanceof Expression.Call
-            : !Predicates.cannotFail(operand);
-    return filter == null || !mayFail
+    return filter == null || !Predicates.needsGuard(operand)
         ? operand
         : Expressions.createCall(
             FunctionNames.CASE,

@@ -31,6 +31,7 @@ final class SelectList {
   private final List<String> names = new ArrayList<>();
   private final List<ExpressionNode> nodes = new ArrayList<>();
   private final Map<Integer, Expression> expressions = new HashMap<>();
+  private final List<Map.Entry<ExpressionNode, Expression>> subqueryKeys = new ArrayList<>();
 
   SelectList(QueryBlock block, List<SelectItem> items) {
     this.block = block;
@@ -86,7 +87,10 @@ final class SelectList {
         .resolveUntyped(item != null ? item : bindExpression(node, clause));
   }
 
-  /** Each binding of a subquery has its own column, so a key with one matches an item by syntax. */
+  /**
+   * Each binding of a subquery has its own column, so a key with one matches an item or another key
+   * by syntax.
+   */
   private Expression bindExpression(ExpressionNode node, Clause clause) {
     Expression expression = block.createBinder(clause).bindExpression(node);
     if (Expressions.collectColumns(expression).stream().anyMatch(block.builder()::isDeferred)) {
@@ -95,6 +99,12 @@ final class SelectList {
           return bindItem(index, clause);
         }
       }
+      for (Map.Entry<ExpressionNode, Expression> key : subqueryKeys) {
+        if (SyntaxEquality.isEquivalent(key.getKey(), node)) {
+          return key.getValue();
+        }
+      }
+      subqueryKeys.add(Map.entry(node, expression));
     }
     return expression;
   }

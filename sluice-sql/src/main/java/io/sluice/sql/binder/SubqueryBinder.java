@@ -98,7 +98,7 @@ final class SubqueryBinder {
             || (!outerScope.getCapturedColumns().isEmpty()
                 && !(plan instanceof LogicalPlan.Aggregate aggregate
                     && aggregate.keys().isEmpty()));
-    if (!computesUnusedRows || Predicates.cannotFail(value) || Expressions.isVolatile(value)) {
+    if (!computesUnusedRows || !Predicates.needsGuard(value) || Expressions.isVolatile(value)) {
       return deferScalar(relation.plan(), relation.columns()).getFirst();
     }
     PlanBuilder subquery = new PlanBuilder(context, plan);

@@ -72,8 +72,13 @@ public final class Predicates {
     return propagatesNulls(predicate, columns);
   }
 
+  /** Returns whether evaluating {@code expression} where no row needs it can raise an error. */
+  public static boolean needsGuard(Expression expression) {
+    return isRowIndependent(expression) ? expression instanceof Call : !cannotFail(expression);
+  }
+
   /** Returns true only if no row makes {@code expression} raise an error. */
-  public static boolean cannotFail(Expression expression) {
+  static boolean cannotFail(Expression expression) {
     if (!(expression instanceof Call call) || isRowIndependent(call)) {
       return true;
     }
