@@ -1,5 +1,7 @@
 package io.sluice.storage.segment;
 
+import io.sluice.storage.source.TableLayout;
+import java.util.regex.Pattern;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.FlatVector;
@@ -30,10 +32,12 @@ final class ColumnEncoder {
   private static final long MIN_DICTIONARY_RANGE = 1 << 26;
 
   /**
-   * The same for a table with tenants. An identifier from a shared sequence has a moderate range,
-   * in which one tenant's values are too sparse to index directly.
+   * The same for identifiers in a table with tenants. One tenant's values of a shared sequence are
+   * too sparse to index directly. Measures keep their packed form, which is faster to sum.
    */
-  private static final long MIN_TENANT_DICTIONARY_RANGE = 1 << 20;
+  private static final long MIN_IDENTIFIER_DICTIONARY_RANGE = 1 << 16;
+
+  private static final Pattern IDENTIFIER_NAME = Pattern.compile("(?i:(.*_)?(id|key))|.*[a-z]I[dD]");
 
   private final DataType type;
   private final StagedColumn staged;
@@ -68,14 +72,16 @@ final class ColumnEncoder {
   /**
    * Returns whether a column with the set-wide {@code bounds} is staged as entries for the cache.
    */
-  static boolean mayUseDictionary(DataType type, ColumnBounds bounds, boolean hasTenants) {
+  static boolean mayUseDictionary(TableLayout table, int columnIndex, ColumnBounds bounds) {
+    DataType type = table.getType(columnIndex);
     if (!type.isInteger()) {
       return type.getLayout() != Layout.INT64;
     }
+    boolean isIdentifier = table.tenantColumnIndex() >= 0 && IDENTIFIER_NAME.matcher(table.columns().get(columnIndex).name()).matches();
     return !bounds.isKnown(0)
         || (double) bounds.getMaxes().getValue(0).toLong()
                 - (double) bounds.getMins().getValue(0).toLong()
-            > (hasTenants ? MIN_TENANT_DICTIONARY_RANGE : MIN_DICTIONARY_RANGE);
+            > (isIdentifier ? MIN_IDENTIFIER_DICTIONARY_RANGE : MIN_DICTIONARY_RANGE);
   }
 
   /** Encodes all rows of a staged column for a single scan, which does not repay any hashing. */

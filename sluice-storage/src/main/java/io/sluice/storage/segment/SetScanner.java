@@ -48,9 +48,7 @@ record SetScanner(SourceData data, @Nullable SliceSource peers) {
     DataType type = index.getLayout().getType(columnIndex);
     boolean isIndexed =
         ColumnEncoder.mayUseDictionary(
-            type,
-            index.getSummary(columnIndex).bounds(),
-            index.getLayout().tenantColumnIndex() >= 0);
+            index.getLayout(), columnIndex, index.getSummary(columnIndex).bounds());
     BitSet rowGroups = rows.findRowGroups(index);
     try (SourceReader reader = data.createReader(budget)) {
       RowGatherer files = new FileGatherer(new SetCursor(reader, index, columnIndex), rows);
