@@ -44,7 +44,7 @@ They stay, because a lost message must fail one end.
 ## Parked instances
 
 A join now creates its prober with the first left rows, and the scratch arrays of a hash exchange, up to 32 KB for each stage, belong to the thread.
-The stall query's instances still hold about 2 KB of objects each on one worker, half of that for an empty join table. With one partition on each of 64 workers, every instance also has
+An instance whose right input is empty builds its table only when left rows arrive; that table was 1.1 KB of the 2.7 KB of objects in each instance of the stall query. With one partition on each of 64 workers, every instance also has
 its own stream ends; that was about 5 KB before these changes.
 
 ## Warm-up

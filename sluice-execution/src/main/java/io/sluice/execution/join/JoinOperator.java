@@ -31,6 +31,12 @@ final class JoinOperator implements Operator {
 
   private List<JoinScanFilter> scanFilters = List.of();
   private boolean awaitsPartitions;
+  private boolean hasRightRows;
+
+  /** The batch for which a table without rows is being built. */
+  private @Nullable Batch firstLeftBatch;
+
+  private boolean leftFinished;
 
   JoinOperator(JoinFactory join, JoinBuild build, OperatorContext context) {
     this.join = join;
@@ -62,19 +68,26 @@ final class JoinOperator implements Operator {
       rightBatch = null;
       return build.prepareForRows(context);
     }
+    if (awaitsLeftRows()) {
+      return leftFinished || !join.type.keepsUnmatchedLeftRows()
+          ? OperatorStatus.FINISHED
+          : OperatorStatus.NEEDS_INPUT;
+    }
     OperatorStatus status = build.advanceBuild(context);
     return status == OperatorStatus.FINISHED ? startProbe() : status;
   }
 
   @Override
   public int getRequestedInput() {
-    return probe == null ? RIGHT_INPUT : LEFT_INPUT;
+    return rightFinished ? LEFT_INPUT : RIGHT_INPUT;
   }
 
   @Override
   public void addInput(Batch input) {
     if (probe != null) {
       probe.addInput(input);
+    } else if (rightFinished) {
+      firstLeftBatch = input;
     } else if (build.isShared()) {
       if (appendBuffers == null) {
         appendArena =
@@ -86,6 +99,7 @@ final class JoinOperator implements Operator {
       rightBatch = appendBuffers.prepareBatch(input);
     } else {
       rightBatch = input;
+      hasRightRows = true;
     }
   }
 
@@ -93,6 +107,8 @@ final class JoinOperator implements Operator {
   public void finishInput() {
     if (probe != null) {
       probe.finishInput();
+    } else if (rightFinished) {
+      leftFinished = true;
     } else {
       rightFinished = true;
       releaseAppendBuffers();
@@ -110,6 +126,20 @@ final class JoinOperator implements Operator {
     closeProbe();
     releaseAppendBuffers();
     build.releaseInstance();
+  }
+
+  /** An instance whose own right input was empty builds no table unless left rows arrive. */
+  private boolean awaitsLeftRows() {
+    return !build.isShared() && !hasRightRows && firstLeftBatch == null;
+  }
+
+  /** Gives a new probe the batch that arrived before it. */
+  private OperatorStatus passFirstLeftBatch() {
+    if (firstLeftBatch != null) {
+      Objects.requireNonNull(probe).addInput(firstLeftBatch);
+      firstLeftBatch = null;
+    }
+    return OperatorStatus.IN_PROGRESS;
   }
 
   private void closeProbe() {
@@ -147,7 +177,7 @@ final class JoinOperator implements Operator {
       context.publishScanFilter(join.runtimeFilters.get(index).filterId(), scanFilters.getLast());
     }
     probe = new TableProbe(join, build, context);
-    return OperatorStatus.NEEDS_INPUT;
+    return passFirstLeftBatch();
   }
 
   private OperatorStatus startSpilledJoin() {

@@ -1,7 +1,5 @@
 package io.sluice.storage.segment;
 
-import io.sluice.storage.source.TableLayout;
-import java.util.regex.Pattern;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.FlatVector;
@@ -9,7 +7,9 @@ import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.Value;
 import io.sluice.storage.source.ColumnBounds;
+import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.MemoryBudget;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses and builds the encoding of each segment's rows of one staged column. */
@@ -37,7 +37,8 @@ final class ColumnEncoder {
    */
   private static final long MIN_IDENTIFIER_DICTIONARY_RANGE = 1 << 16;
 
-  private static final Pattern IDENTIFIER_NAME = Pattern.compile("(?i:(.*_)?(id|key))|.*[a-z]I[dD]");
+  private static final Pattern IDENTIFIER_NAME =
+      Pattern.compile("(?i:(.*_)?(id|key))|.*[a-z]I[dD]");
 
   private final DataType type;
   private final StagedColumn staged;
@@ -77,7 +78,9 @@ final class ColumnEncoder {
     if (!type.isInteger()) {
       return type.getLayout() != Layout.INT64;
     }
-    boolean isIdentifier = table.tenantColumnIndex() >= 0 && IDENTIFIER_NAME.matcher(table.columns().get(columnIndex).name()).matches();
+    boolean isIdentifier =
+        table.tenantColumnIndex() >= 0
+            && IDENTIFIER_NAME.matcher(table.columns().get(columnIndex).name()).matches();
     return !bounds.isKnown(0)
         || (double) bounds.getMaxes().getValue(0).toLong()
                 - (double) bounds.getMins().getValue(0).toLong()
