@@ -45,7 +45,6 @@ record SetScanner(SourceData data, @Nullable SliceSource peers) {
   /** Stages {@code rows} of a column in the form that its encoding for the cache needs. */
   StagedColumn stageColumn(int columnIndex, RowPlacement rows, MemoryBudget budget) {
     RowGroupIndex index = data.getIndex();
-    DataType type = index.getLayout().getType(columnIndex);
     boolean isIndexed =
         ColumnEncoder.mayUseDictionary(
             index.getLayout(), columnIndex, index.getSummary(columnIndex).bounds());
