@@ -1,7 +1,6 @@
 package io.sluice.storage.segment;
 
 import io.sluice.columnar.Batch;
-import io.sluice.columnar.DataType;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.SourceData;
 import io.sluice.storage.source.SourceReader;
