@@ -38,6 +38,7 @@ final class CancelCommand implements Callable<Integer> {
           "sluice_live_instances",
           "sluice_spill_bytes",
           "sluice_unfinished_queries");
+  private static final Duration TARGET = Duration.ofMillis(100);
   private static final Duration LIMIT = Duration.ofSeconds(2);
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(30);
   private static final String TOTAL_LABEL = "total";
@@ -60,6 +61,11 @@ final class CancelCommand implements Callable<Integer> {
   int cancellationCount = 100;
 
   @Option(
+      names = "--warmup",
+      description = "Cancellations before those, while the JVMs compile. They are reported apart.")
+  int warmupCount = 45;
+
+  @Option(
       names = "--copies",
       description =
           "Copies of a query to cancel together. Those that the cluster cannot admit are queued.")
@@ -71,6 +77,7 @@ final class CancelCommand implements Callable<Integer> {
   int maxDelayMillis = 2_000;
 
   private final Map<String, Histogram> releaseMicrosByLabel = new TreeMap<>();
+  private boolean isWarm;
   private List<NodeProcess> nodes = List.of();
 
   @Override
@@ -81,7 +88,8 @@ final class CancelCommand implements Callable<Integer> {
     try (Target target = options.openTarget();
         QueryClient client = target.createClient(0, null)) {
       client.openSession();
-      for (int index = 0; index < cancellationCount; index++) {
+      for (int index = 0; index < warmupCount + cancellationCount; index++) {
+ isWarm = index >= warmupCount;
         QueryTemplate query = workload.queries().get(index % workload.queries().size());
         runTrial(
             client,
@@ -92,8 +100,8 @@ final class CancelCommand implements Callable<Integer> {
       }
     }
     releaseMicrosByLabel.forEach(CancelCommand::printPercentiles);
-    Histogram total = releaseMicrosByLabel.get(TOTAL_LABEL);
-    return total != null && total.getMaxValue() * 1_000 <= LIMIT.toNanos() ? 0 : 1;
+    boolean isWithinLimit = releaseMicrosByLabel.values().stream().allMatch(micros -> micros.getMaxValue() * 1_000 <= LIMIT.toNanos());
+    return releaseMicrosByLabel.containsKey(TOTAL_LABEL) && isWithinLimit ? 0 : 1;
   }
 
   /** Starts the copies of {@code sql}, cancels them after {@code delay}, and records the time. */
@@ -188,11 +196,12 @@ final class CancelCommand implements Callable<Integer> {
   }
 
   private void recordRelease(String queryName, Method method, Duration releaseTime) {
-    if (releaseTime.compareTo(LIMIT) > 0) {
+    if (releaseTime.compareTo(TARGET) > 0) {
       System.out.printf(
-          "not released within %d ms: %s, %s%n", releaseTime.toMillis(), queryName, method);
+          "%sreleased after %d ms: %s, %s%n", isWarm ? "" : "warm-up: ", releaseTime.toMillis(), queryName, method);
     }
-    for (String label : List.of("query " + queryName, "method " + method, TOTAL_LABEL)) {
+    List<String> labels = isWarm ? List.of("query " + queryName, "method " + method, TOTAL_LABEL) : List.of("warm-up");
+    for (String label : labels) {
       releaseMicrosByLabel
           .computeIfAbsent(label, _ -> new Histogram(3))
           .recordValue(releaseTime.toNanos() / 1_000);

@@ -71,7 +71,8 @@ final class AttemptSupervisor {
     this.execution = execution;
     this.record = record;
     this.query = query;
-    this.retryPolicy = new RetryPolicy(context.retryBudget());
+    this.retryPolicy =
+        new RetryPolicy(context.retryBudget(), context.settings().limits().maxMemoryBytes());
   }
 
   Mailbox getMailbox() {
@@ -165,7 +166,7 @@ final class AttemptSupervisor {
     return new Assignment(
         definition,
         workerIndex,
-        placement.computeMinimumBytes(workerIndex, retryPolicy.getMemoryScale()),
+        placement.computeMinimumBytes(workerIndex, retryPolicy.getMemoryFailureCount()),
         placement.shares().get(workerIndex).splits(),
         workerIndex == 0
             ? new ResultDefinition(query.request().format(), deliveredTotals, query.virtualRows())
@@ -312,7 +313,10 @@ final class AttemptSupervisor {
     }
     // An attempt that has waited for its slot would lose it with a refusal.
     sequence.addMemory(
-        attempt.getPlacement(), retryPolicy.getMemoryScale(), attempt.getAttemptId(), tenant);
+        attempt.getPlacement(),
+        retryPolicy.getMemoryFailureCount(),
+        attempt.getAttemptId(),
+        tenant);
     return sequence;
   }
 

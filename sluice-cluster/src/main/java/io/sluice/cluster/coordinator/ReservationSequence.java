@@ -40,11 +40,11 @@ final class ReservationSequence {
             new ReserveMessage(owner.getSessionId(), getSlotId(attemptId), resource, tenant, 1)));
   }
 
-  void addMemory(Placement placement, int memoryScale, long attemptId, String tenant) {
+  void addMemory(Placement placement, int memoryFailureCount, long attemptId, String tenant) {
     List<Step> memorySteps = new ArrayList<>();
     for (int index = 0; index < placement.shares().size(); index++) {
       Member worker = placement.shares().get(index).worker();
-      long bytes = placement.computeMinimumBytes(index, memoryScale);
+      long bytes = placement.computeMinimumBytes(index, memoryFailureCount);
       ReserveMessage.Resource resource = ReserveMessage.Resource.MEMORY;
       memorySteps.add(
           new Step(

@@ -14,16 +14,17 @@ final class RetryPolicy {
   /** A rolling restart interrupts a long query once for each of its workers. */
   private static final int MAX_PLANNED_FAILURE_COUNT = 256;
 
-  private static final int OUT_OF_MEMORY_SCALE = 8;
   private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final RetryBudget budget;
+  private final long maxMemoryBytes;
   private int failureCount;
   private int plannedFailureCount;
   private boolean hasRetriedDamage;
-  private int memoryScale = 1;
+  private int memoryFailureCount;
 
-  RetryPolicy(RetryBudget budget) {
+  RetryPolicy(RetryBudget budget, long maxMemoryBytes) {
+    this.maxMemoryBytes = maxMemoryBytes;
     this.budget = budget;
   }
 
@@ -35,9 +36,9 @@ final class RetryPolicy {
     };
   }
 
-  /** Returns the factor by which the next attempt's memory minimum grows. */
-  int getMemoryScale() {
-    return memoryScale;
+  /** Returns the attempts that have run out of memory, which raise the next one's minimum. */
+  int getMemoryFailureCount() {
+    return memoryFailureCount;
   }
 
   /**
@@ -64,12 +65,8 @@ final class RetryPolicy {
         hasRetriedDamage = true;
         yield isFirst && budget.tryTakeTokens(1) ? 0 : NO_RETRY;
       }
-      case OUT_OF_MEMORY -> {
-        // Other queries may have taken the memory, which they cannot do to an attempt's minimum.
-        boolean canGrow = memoryScale == 1 || !placement.hasLargestMinimum(memoryScale);
-        memoryScale *= OUT_OF_MEMORY_SCALE;
-        yield canGrow ? FIRST_BACKOFF_NANOS : NO_RETRY;
-      }
+      // Other queries may have taken the memory, which they cannot do to an attempt's minimum.
+      case OUT_OF_MEMORY -> placement.canRaiseMinimum(memoryFailureCount++, maxMemoryBytes) ? FIRST_BACKOFF_NANOS : NO_RETRY;
       default -> NO_RETRY;
     };
   }

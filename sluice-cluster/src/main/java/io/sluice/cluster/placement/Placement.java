@@ -29,6 +29,10 @@ public record Placement(
   private static final long MAX_STATE_BYTES_PER_PARTITION = 4 << 20;
   private static final int STATE_POOL_DIVISOR = 20;
   private static final int MINIMUM_POOL_DIVISOR = 6;
+  private static final int MINIMUM_GROWTH_FACTOR = 8;
+
+  /** A minimum of this share of the pool is admitted only while no other large one is. */
+  private static final double EXCLUSIVE_POOL_SHARE = 0.45;
 
   /**
    * One worker's part.
@@ -46,9 +50,10 @@ public record Placement(
    * Returns the memory with which a worker admits its share: fixed buffers, and some operator state
    * if it scans many rows. The attempt may grow beyond it, and spills if it cannot.
    *
-   * @param scale multiplies the estimate, after an attempt has run out of memory
+   * @param failureCount the attempts that have run out of memory. Each raises the minimum, up to a
+   *     sixth of the pool, and then to a size that excludes other heavy queries
    */
-  public long computeMinimumBytes(int workerIndex, int scale) {
+  public long computeMinimumBytes(int workerIndex, int failureCount) {
     Share share = shares.get(workerIndex);
     long poolBytes = share.worker.getDescription().poolBytes();
     int localPartitionCount = Math.ceilDiv(partitionCount, shares.size());
@@ -62,14 +67,23 @@ public record Placement(
     long stateBytes =
         Math.min(
             BYTES_PER_ROW * Math.max(0, share.estimatedRowCount - BASE_ROW_COUNT), maxStateBytes);
-    return Math.min((fixedBytes + stateBytes) * scale, poolBytes / MINIMUM_POOL_DIVISOR);
+    long sharedLimitBytes = poolBytes / MINIMUM_POOL_DIVISOR;
+    long minimumBytes = Math.min(fixedBytes + stateBytes, sharedLimitBytes);
+    for (int failure = 0; failure < failureCount; failure++) {
+      if (minimumBytes == sharedLimitBytes) {
+        return (long) ((double) poolBytes * EXCLUSIVE_POOL_SHARE);
+      }
+      minimumBytes = Math.min(minimumBytes * MINIMUM_GROWTH_FACTOR, sharedLimitBytes);
+    }
+    return minimumBytes;
   }
 
-  /** Returns whether no greater {@code scale} would increase the minimum on any worker. */
-  public boolean hasLargestMinimum(int scale) {
+  /** Returns whether one more failure raises a minimum that is still below {@code limitBytes}. */
+  public boolean canRaiseMinimum(int failureCount, long limitBytes) {
     return IntStream.range(0, shares.size())
-        .allMatch(index ->
-            computeMinimumBytes(index, scale) == computeMinimumBytes(index, Integer.MAX_VALUE));
+        .anyMatch(index ->
+            computeMinimumBytes(index, failureCount)
+                < Math.min(limitBytes, computeMinimumBytes(index, failureCount + 1)));
   }
 
   /**

@@ -173,7 +173,12 @@ final class LeafReader implements ColumnReader {
     if (entryCount < 0 || entryCount > (long) Byte.SIZE * header.getUncompressed_page_size()) {
       throw new MalformedParquetException("dictionary page has num_values=" + entryCount);
     }
-    dictionaryBudget.reserveAtLeast(header.getUncompressed_page_size() + 9L * entryCount);
+    dictionaryBudget.reserveAtLeast(
+        switch (leaf.getDataType().getLayout()) {
+          case INT64 -> (1L + Long.BYTES) * entryCount;
+          case INT128 -> (1L + 2 * Long.BYTES) * entryCount;
+          case BYTES -> header.getUncompressed_page_size() + (1L + Integer.BYTES) * entryCount;
+        });
     pages.openPage(header);
     values.startPage(Encoding.PLAIN, entryCount);
     FlatVector entries = leaf.getDataType().createVector();
