@@ -89,7 +89,7 @@ final class CancelCommand implements Callable<Integer> {
         QueryClient client = target.createClient(0, null)) {
       client.openSession();
       for (int index = 0; index < warmupCount + cancellationCount; index++) {
- isWarm = index >= warmupCount;
+        isWarm = index >= warmupCount;
         QueryTemplate query = workload.queries().get(index % workload.queries().size());
         runTrial(
             client,
@@ -100,7 +100,9 @@ final class CancelCommand implements Callable<Integer> {
       }
     }
     releaseMicrosByLabel.forEach(CancelCommand::printPercentiles);
-    boolean isWithinLimit = releaseMicrosByLabel.values().stream().allMatch(micros -> micros.getMaxValue() * 1_000 <= LIMIT.toNanos());
+    boolean isWithinLimit =
+        releaseMicrosByLabel.values().stream()
+            .allMatch(micros -> micros.getMaxValue() * 1_000 <= LIMIT.toNanos());
     return releaseMicrosByLabel.containsKey(TOTAL_LABEL) && isWithinLimit ? 0 : 1;
   }
 
@@ -198,9 +200,13 @@ final class CancelCommand implements Callable<Integer> {
   private void recordRelease(String queryName, Method method, Duration releaseTime) {
     if (releaseTime.compareTo(TARGET) > 0) {
       System.out.printf(
-          "%sreleased after %d ms: %s, %s%n", isWarm ? "" : "warm-up: ", releaseTime.toMillis(), queryName, method);
+          "%sreleased after %d ms: %s, %s%n",
+          isWarm ? "" : "warm-up: ", releaseTime.toMillis(), queryName, method);
     }
-    List<String> labels = isWarm ? List.of("query " + queryName, "method " + method, TOTAL_LABEL) : List.of("warm-up");
+    List<String> labels =
+        isWarm
+            ? List.of("query " + queryName, "method " + method, TOTAL_LABEL)
+            : List.of("warm-up");
     for (String label : labels) {
       releaseMicrosByLabel
           .computeIfAbsent(label, _ -> new Histogram(3))

@@ -66,7 +66,10 @@ final class RetryPolicy {
         yield isFirst && budget.tryTakeTokens(1) ? 0 : NO_RETRY;
       }
       // Other queries may have taken the memory, which they cannot do to an attempt's minimum.
-      case OUT_OF_MEMORY -> placement.canRaiseMinimum(memoryFailureCount++, maxMemoryBytes) ? FIRST_BACKOFF_NANOS : NO_RETRY;
+      case OUT_OF_MEMORY ->
+          placement.canRaiseMinimum(memoryFailureCount++, maxMemoryBytes)
+              ? FIRST_BACKOFF_NANOS
+              : NO_RETRY;
       default -> NO_RETRY;
     };
   }
