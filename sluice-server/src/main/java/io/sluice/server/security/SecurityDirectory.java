@@ -3,6 +3,7 @@ package io.sluice.server.security;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.sluice.server.config.ConfigurationException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -65,6 +66,8 @@ public record SecurityDirectory(Path directory) {
         certificate.equals(getNodeCertificate()) ? getNodeKey() : directory.resolve("server.key");
     return buildContext(() ->
         SslContextBuilder.forServer(certificate.toFile(), key.toFile())
+            // The JDK keeps each client's state in the heap, and so within the memory cap.
+            .sslProvider(SslProvider.JDK)
             .protocols("TLSv1.3", "TLSv1.2"));
   }
 
@@ -102,7 +105,7 @@ public record SecurityDirectory(Path directory) {
 
   /**
    * Netty uses BoringSSL where its library loads. The JDK's handshake, before it is compiled, times
-   * out when hundreds of connections open at once (journal/scale.md).
+   * out when a worker opens hundreds of links at once (journal/scale.md).
    */
   private SslContext buildContext(Supplier<SslContextBuilder> builder) {
     try {

@@ -1,0 +1,41 @@
+# From 8 workers to 200 and 1,000
+
+## Problem
+
+Queries had run on at most eight workers on one machine. The target is 200 workers with 1.28 million live instances, and tests with 1,000 processes.
+
+All runs used 25 virtual machines for workers and 8 for coordinators and clients, each with 8 AMD EPYC cores and 32 GB, over TLS. Their network is a tunnel in user space:
+a round trip takes 2 ms, one TCP stream carries 44 MB/s, and the tunnel takes up to two cores of each machine. Hosts differ by up to a factor of 1.8. Each figure is from one run.
+[docs/sizing.md](../docs/sizing.md) has the final figures, and [placement.md](placement.md) the changes to placement.
+
+## What broke
+
+| Symptom | Cause | Change | Its effect |
+|---|---|---|---|
+| The first two heavy queries on 200 workers failed after 8 attempts each. | Each worker opened 199 links at once. The JDK's TLS handshake, not yet compiled, kept its network thread busy beyond the links' 8 s. | BoringSSL. | No link failed when a cold cluster started 4,000 queries of 64 workers each. |
+| When 4,000 stalled queries resumed, 1,676 failed on silent links. | The tunnel dropped packets in the burst. With TCP's exponential backoff, about four consecutive losses make 8 s. | `TCP_THIN_LINEAR_TIMEOUTS`, and `TCP_RTO_MAX_MS` of 1 s. | All 4,000 were correct. The two options were not measured apart. |
+| `heavy_company_usage` took 11 s and 500 s of CPU on 200 workers, against 3.6 s on 8. | Plans assumed 4 workers, and broadcast 5 million rows. | A fourth plan form, which assumes 64 and is used from 16 workers on. | WIDE |
+| A coordinator of 1,000 workers stopped answering for 8 minutes. | Thousands of link failure reports each recomputed the view, at a cost of links × excluded workers. I inferred this from the code and from the silent log; I took no stack dump. | At most two refreshes a tick, a selection with adjacency lists, and at most 4,096 recorded links. | STORM |
+| The same cluster held 206,000 links, and their heartbeats took 39% of each machine. | Each suspicion moved the windows of 256 workers, and links were never closed. | A node with more than 256 peers closes links that are idle for a minute. | IDLE |
+| 1,000 idle workers took 0.13 cores of a coordinator's network threads. | A heartbeat and a timer wake-up each second for each link. | The heartbeat period grows with the peers, up to 5 s. Timers share 8 instants a second. | The period alone: 0.06 to 0.10 cores. TIMERS |
+
+The 8-minute stall needed a harsh setting: 50,000 rows for each partition, so that heavy queries took 256 cold JVMs, ten on each machine.
+
+## Options not taken
+
+- **Session resumption instead of BoringSSL.** Each JVM has its own ticket key, so the first link to each peer would still need a full handshake.
+- **Opening all links in advance** makes the connections quadratic whatever the queries are.
+- **A longer link timeout** would have hidden both the handshakes and the backoff, and delayed every real failure.
+- **The cluster's size in the plan cache key** would plan every statement again when a worker joins, and a small query on a large cluster still uses few workers.
+- **Closing idle links everywhere.** The next wide query would pay the handshakes again, and a cluster of 200 keeps its 19,900 links for 2 to 3% of a core on each worker.
+- **Load reports from workers.** Each coordinator balances only its own attempts. With 8 coordinators that leaves about 12% of the workers' time idle at 6 queries in flight for each worker,
+  and 6% at 20. A report would be 25 ms old for queries of 2 ms, so I did not build it.
+
+## Wrong guesses and harness errors
+
+- `bench stall` lost 12% of its live instances on 200 workers. Its `LIMIT` had been pushed into the last parallel stage, which ended whenever buffers were large. A join in the final stage now blocks that.
+- 400 queries failed in the first run because the client shared a machine with workers, and its 4.8 GB of results congested their links.
+- When 500 clients connected to a cold coordinator, some handshakes timed out. I blamed the JDK's TLS again, but with BoringSSL on the client ports it happened as often, and a query cost no less CPU.
+  The load generator's 500 threads ran on the same machine and probably starved the coordinator. The client ports use the JDK, whose state is within the heap.
+- I expected the hot tenant to be the obstacle at 200 workers. Light throughput met its target in the first run that had windows chosen by load.
+- 2,400 clients on 1,000 cold workers got 7,000 queries/s after 70 s. The backlog spread the hot tenants to all workers, whose 1,000 compilers then shared 200 cores. Two minutes later the cluster served 75,000.
