@@ -59,7 +59,7 @@ Asking DuckDB for each answer under load would take the cores that the cluster n
 | Light queries of up to 16 s after a worker's restart | It got its full share while cold | [failover.md](failover.md) |
 | A heavy query used up its 8 attempts while two workers' packets were corrupted | Failed links were forgotten with a worker's session, which one of them lost 4 times in 16 s | They belong to the incarnation. In 30 further such faults, queries failed only when their own coordinator was the faulty node. |
 | 5 of 74 heavy queries failed with 53200 under `--max-query-memory`, instead of spilling | Slack in accounts used the part of the limit that is kept for spilling | Slack stays below it |
-| A worker lost 92% of its cache whenever it joined again | Source set ids include the modification time, which differed between two coordinators' copies of the files. Each told a new session to delete the other's sets. | See the end of this entry |
+| A worker lost 92% of its cache whenever it joined again | Source set ids include the modification time, which differed between two coordinators' copies of the files. Each told a new session to delete the other's sets. | The sweep waits for all coordinators, and spares what any of them lists or what is open |
 
 One frame failed its CRC-32C inside TLS, in a run where corrupted packets broke about 55 connections, with the JDK's TLS provider. It cost a retry.
 I found no cause.
