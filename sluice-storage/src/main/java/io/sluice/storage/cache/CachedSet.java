@@ -26,6 +26,10 @@ public final class CachedSet extends CacheItem {
   private final SourceData data;
   private final List<ColumnFamily> families;
   private final Consumer<CachedSet> onEviction;
+
+  /** By column; null while undecided. A decision never changes, so a race only repeats it. */
+  private final @Nullable Boolean[] referencedKeys;
+
   private final AtomicIntegerArray missCounts;
   private final AtomicIntegerArray streamHashes = new AtomicIntegerArray(RECENT_STREAM_COUNT);
 
@@ -36,6 +40,7 @@ public final class CachedSet extends CacheItem {
       Consumer<CachedSet> onEviction) {
     this.sourceSet = sourceSet;
     this.families = families;
+    this.referencedKeys = new Boolean[families.size()];
     this.data = data;
     this.onEviction = onEviction;
     this.missCounts = new AtomicIntegerArray(data.getIndex().getLayout().columns().size());
@@ -95,8 +100,14 @@ public final class CachedSet extends CacheItem {
     return families.get(columnIndex);
   }
 
+  /** Returns whether the column has been found to repeat in another table. Scans call this. */
   boolean isReferencedKey(int columnIndex) {
-    return getFamily(columnIndex).isReferencedKey(getIndex().getLayout());
+    Boolean isKey = referencedKeys[columnIndex];
+    if (isKey == null && getFamily(columnIndex).isReferenced()) {
+      isKey = getFamily(columnIndex).isReferencedKey(getIndex().getLayout());
+      referencedKeys[columnIndex] = isKey;
+    }
+    return isKey != null && isKey;
   }
 
   @Override

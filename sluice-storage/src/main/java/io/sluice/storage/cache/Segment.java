@@ -22,7 +22,8 @@ public final class Segment extends CacheItem {
 
   /**
    * The columns that were left without a dictionary before their family was known to be referenced.
-   * Once it is, they count as missing, so that the next scan rebuilds them. Replaced like columns.
+   * If another table refers to it, they count as missing, so that the next scan rebuilds them.
+   * Replaced like columns.
    */
   private volatile BitSet provisionalColumns = new BitSet(0);
 
@@ -63,7 +64,7 @@ public final class Segment extends CacheItem {
   boolean hasColumn(int columnIndex) {
     return columns[columnIndex] == null
         ? getRowCount() == 0
-        : !provisionalColumns.get(columnIndex) || !set.getFamily(columnIndex).isReferenced();
+        : !provisionalColumns.get(columnIndex) || !set.isReferencedKey(columnIndex);
   }
 
   SegmentKey getKey() {
