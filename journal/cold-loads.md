@@ -1,7 +1,7 @@
 # Time to warm up
 
-All figures are single runs on 4 cores of a shared machine (load average 5 to 50), with the load generator on the same cores. The
-problem is **not solved**: four one-thread workers still need over a minute to reach full speed.
+Unless stated otherwise, figures are single runs on 3 or 4 cores of a shared machine (load average 5 to 50). The problem is
+**partly solved**: several workers on few cores still need about a minute to reach full speed, most of it for compilation.
 
 ## Problem
 
@@ -36,16 +36,74 @@ These landed together and were measured only together:
 I expected load time to halve, and it fell by 19% to 29%. A single-threaded harness that loads one column at a time showed no gain
 (739 ns per row before and 809 after, on a machine whose noise exceeded that).
 
+## Second round: where the time goes
+
+I had taken decoding, at an assumed 200 ns a value, for the main cost. Profiles of the first minute on 3 cores and 50 million rows say otherwise:
+
+| Share of all CPU time | Loads (of which ZSTD) | C2 | C1 | Collector | Queries |
+|---|---|---|---|---|---|
+| One node | 30% (8%) | 22% | 4% | 15% | 18% |
+| Four workers | 23% (8%) | 46% | 4% | 8% | 8% |
+
+C2's time is spread over 770 methods; the largest has 6%, and all of storage a quarter. With four one-thread workers on 20 million rows, C2 took 81 and 87 s.
+It took 54 s with `MaxInlineLevel=5 FreqInlineSize=100 InlineSmallCode=800`, 74 s without loop optimizations, and 43 s with ten times higher thresholds, which delayed
+full speed. `MaxTenuringThreshold=1` and `CICompilerCount=2` changed nothing. See [jvm-options.md](jvm-options.md).
+
+### Cost of a load
+
+One thread loads the 14 columns of 20 million events, one column at a time, after a first round for the compiler. CPU nanoseconds per row, on a machine
+whose load moved them by 20% or more:
+
+| Files | Before | After | page_path before | After |
+|---|---|---|---|---|
+| Sorted | 479 | 396 | 207 | 136 |
+| Arrival order | 930, 813 | 565 | 454, 356 | 160 |
+
+The roofline is decompression, about 100 ns a row, plus an estimated 3 ns a value and 25 ns to intern page_path: 170 ns. Loads are 2.3 and 3.3 times above it.
+The rest is interning, zeroing of the staging arrays, and scattering rows to their segments, none above a quarter.
+
+| Change | Its own gain |
+|---|---|
+| Touch a batch's strings in a loop without branches before hashing them | Hashing with its cache misses fell from 23% to 9% of the arrival-order profile. |
+| No list of used entries for a column without dictionary pages | 7.5% to 3.9% of that profile. |
+| Order rows by their rank in a bitmap, not through a table or a sort | None: the cost is the random write, which remains. Kept because it replaces two algorithms. |
+| Rebuild a plain column only if *another* table refers to it | Six workers read 713 MB of 660 MB of files instead of 778 MB. The first load of each repeating column had run twice. |
+| Reuse page buffers across files | Allocation fell from 36% to 10% of a stream's profile, and decompression rose from 35% to 51%. |
+| Skip values without decoding them; touch 64-bit entries before hashing; size entry arrays at once | Not measured by themselves. |
+
+Before buffers were reused, a compiled stream of seven columns for one tenant took 64 to 110 ns a row, and DuckDB 61 on one thread.
+
+## Stream first, load afterwards
+
+A cold tenant query now streams, which prunes by time and uses all I/O threads, and its load follows in the background. Streams share no work, so with more than
+four cold scans a query waits for the load as before.
+
+**Wrong guess.** I expected one background thread to be harmless. During the 14 first runs, fills took 25% of the CPU samples and the streams 10%, and their
+collections paused the streams. Fills now wait until 32 scans have been cold or none has for 2 s. On the noisy machine the geometric mean did not move beyond the noise.
+
+Coordinators now spread a hot column to all workers and source sets. That is what loads new files and new workers ahead. I expected it to shorten the ramp on sorted files too, and it did not.
+
+A quiet machine, 4 cores for the engine, 50 million rows, G1, medians of three starts. "After" includes other changes of the same day, and neither the reuse of buffers nor reduced inlining.
+
+| Files | Build | First run of 14 light queries over DuckDB's, geometric mean | Slowest | Queries/s in six runs of 10 s |
+|---|---|---|---|---|
+| Sorted | Before | 1.8 | 0.8 s | 72, 4,513, 6,253, 6,347, 6,209, 5,935 |
+| | After | 1.9 | 0.8 s | 62, 3,750, 5,448, 5,963, 6,348, 5,968 |
+| Arrival order | Before | 5.5 | 6.4 s | 3, 118, 4,346, 6,002, 6,534, 6,645 |
+| | After | 2.3 | 0.7 s | 3, 2,488, 5,445, 5,748, 5,820, 6,578 |
+| 5,000 files | Before | 0.85 | 3.9 s | 3, 41, 4,222, 5,397, 6,177, 6,646 |
+| | After | 0.47 | 0.8 s | 2, 1,380, 3,411, 3,770, 4,044, 4,888 |
+| Sorted, four workers | Before | 3.1 | 1.2 s | 5, 42, 408, 1,705, 3,696, 4,831 |
+| | After | 2.8 | 1.9 s | 4, 40, 223, 1,008, 2,311, 3,865 |
+
+On 5,000 files two of the three starts climbed slowly, and the third reached 6,405. I did not find the cause; a repetition on 20 million rows showed no reads after the loads.
+Four workers got slower, probably because second owners now load too and streams are more code to compile. I did not separate the two.
+
 ## What remains
 
-- **Compilation.** Each of the four JVMs compiles the same code, about 16 s of CPU each. In one worker, about half of the compile time
-  was for storage and Parquet code, led by methods that inline the whole encoder. Thirteen `-XX:CompileCommand=dontinline` patterns
-  saved 15% of C2's time. They are not in use: the gain is within the noise, and they would silently decay as classes are renamed.
-- **Shared row groups.** Small tenants share row groups, and hash placement puts some of each row group's tenants on every worker. So N
-  workers decompress those N times. Decompression alone is 12% to 16% of a single node's load profile. The fix is for one worker to decode
-  a row group and ship slices to the owners, or for placement to follow tenant ranges.
-- **Long strings.** page_path takes a quarter to two fifths of all load time: it is decompressed, hashed, and matched against the shared
-  dictionary.
-- **Arrival order.** The query that triggers the load of a set waits for it. On 20 million rows in one file, on a freshly started node
-  with 4 threads, six of the 14 light queries took 1.1 to 6.6 s, against 45 to 254 ms for DuckDB on the same files. The other eight took
-  25 to 73 ms. All 18 queries gave DuckDB's answers. Streaming while the load runs in the background is the untried fix.
+- **The first query of a process** takes 0.7 to 0.9 s against DuckDB's 20 ms, and each new kind of operator adds 20 to 50 ms: classes, lambdas and the native ZSTD library
+  are loaded on first use. A node that ran sample queries before it reports ready would hide that. It is not built.
+- **Cold scans of all tenants load** what fits in memory, which costs more than streaming it. On a new node with 3 cores and 20 million rows, three heavy queries in a row took 9.6, 3.5
+  and 0.8 times DuckDB's time on sorted files. Streaming them first would make their second run the slow one.
+- **Shared row groups.** In sorted files, four workers each decompress most row groups of small tenants. That is at most the 8% above, so [slices](slices.md) are not used there.
+- **One thread for each set.** A set in arrival order is loaded by one thread, and under load its first queries wait 10 s or more.

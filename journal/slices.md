@@ -41,3 +41,12 @@ The first 16 KB of each footer read would have been six times the data for 50 wo
 
 A test on real processes found that new files were not loaded ahead. A column became hot at its third miss, but in arrival order the first load serves all tenants, so
 no third miss came.
+
+A new session's list of live sets at first deleted everything else at once. Two coordinators whose copies of the files differ in modification time have different
+set ids, so each deleted the other's segments. The sweep now waits for all coordinators' lists and spares open sets.
+
+## Faults
+
+Six workers started cold on 20 million rows under 8 clients. One was paused for 18 s, one killed and restarted, and one paused for 1 s, all while slices were in flight.
+No query failed, and all 178 distinct answers matched DuckDB's. With fewer than five workers left they stopped sharing, and read 6.7 times the data. The slowest
+query took 31 s, with C1 alone on overloaded cores; without faults the slowest cold query of such a cluster took 29 s.
