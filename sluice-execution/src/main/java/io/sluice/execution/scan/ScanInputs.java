@@ -8,6 +8,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The splits that one query attempt scans on this worker. Registered as a query service. */
 public final class ScanInputs {
+  /** Each reader of one tenant's rows sees most of its groups, so a further one must be worth it. */
+  private static final int TENANT_ROWS_PER_READER = 1 << 19;
+
   private final SegmentCache cache;
   private final List<List<Split>> splitsByScanId;
   private final int threadCount;
@@ -43,7 +46,18 @@ public final class ScanInputs {
    * sooner, and each would fill a partial aggregation of its own.
    */
   boolean tryAddReader(int scanId) {
-    return hasSplits(scanId) && readerCounts.getAndIncrement(scanId) < threadCount;
+    return hasSplits(scanId) && readerCounts.getAndIncrement(scanId) < getMaxReaderCount(scanId);
+  }
+
+  private int getMaxReaderCount(int scanId) {
+    long rowCount = 0;
+    for (Split split : getSplits(scanId)) {
+      if (split.tenant() == null) {
+        return threadCount;
+      }
+      rowCount += split.estimatedRowCount();
+    }
+    return Math.clamp(rowCount / TENANT_ROWS_PER_READER, 1, threadCount);
   }
 
   void addScannedRows(long rowCount) {
