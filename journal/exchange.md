@@ -37,7 +37,7 @@ that of the idle cluster. All results were then read correctly in about 5 s. doc
   instance, which stays on codes. The placer now keeps more of one tenant's rows on one instance.
 - **Shuffled joins on one worker** dominated four TPC-H queries. A third plan form lets the instances of a single worker share one table, with no exchange (hash-join.md).
 
-## Open
+## Later work
 
-Forcing 64 partitions on four workers lowers light throughput from about 3,300 to 322 and 385 queries/s, which is below DuckDB's 427. No profile of that case has been
-taken. Light queries beside heavy shuffles also miss their latency bound on four workers (isolation.md).
+Forcing 64 partitions on four workers lowered light throughput from about 3,300 to 322 and 385 queries/s; see [partitioned-light-queries.md](partitioned-light-queries.md).
+Light queries beside heavy shuffles are the subject of [isolation.md](isolation.md).

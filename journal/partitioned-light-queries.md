@@ -24,6 +24,12 @@ Four workers on 4 cores, 50 million rows. The first four changes were timed toge
 
 The last row changed the mix by less than the noise. Rows still cross a hash exchange to all 64 partitions wherever a query groups by keys. An aggregate without keys gathers.
 
+With 350,000 rows a query, as at 200 million rows, the three queries with joins are half of the CPU: an exchange drops the dictionaries, so the table of 430,000 users is hashed
+and its strings are interned, on every worker that probes it. Estimating the sampled time range for parallel plans, instead of a value between it and all rows, brought `channel_revenue`
+from 23 to 8 ms, and `segment_activity` from 41 to 31 ms where it dropped a runtime filter. The mix went from 15.4 to 13.4 ms. Exchanges that carry dictionaries were not built.
+
+A tenant's scan also gets only one reader for each 524,288 rows. That matters on workers with several threads, and was not timed by itself.
+
 Letting surplus scan instances wait for a turn, instead of finishing, was considered. It costs one more run each and a new kind of wait, and was not built.
 
 ## Fixed costs

@@ -211,10 +211,14 @@ public final class CardinalityEstimator {
           .getOutputs()
           .forEach(
               column -> domains.put(column, getDomain(column).limitDistinctCount(tenantRowCount)));
+      if (minTenantShare > 0) {
+        // The join order is fixed by now, and exchanges are chosen for the sampled time range.
+        return createEstimate(tenantRowCount).withRowCount(rowCount * share / meanShare);
+      }
       // The plan is cached for other tenants and time ranges. Assuming a share between the sampled
       // one and all rows keeps one narrow request from making a fact table the build input.
       return createEstimate(tenantRowCount)
-          .withRowCount(Math.sqrt(rowCount * share / meanShare * tenantRowCount));
+          .withRowCount(Math.sqrt(rowCount * tenantRowCount));
     }
     return input.withRowCount(rowCount);
   }
