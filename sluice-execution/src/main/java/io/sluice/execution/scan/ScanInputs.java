@@ -8,7 +8,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The splits that one query attempt scans on this worker. Registered as a query service. */
 public final class ScanInputs {
-  /** Each reader of one tenant's rows sees most of its groups, so a further one must be worth it. */
+  /**
+   * Each reader of one tenant's rows sees most of its groups, so a further one must be worth it.
+   */
   private static final int TENANT_ROWS_PER_READER = 1 << 19;
 
   private final SegmentCache cache;

@@ -217,8 +217,7 @@ public final class CardinalityEstimator {
       }
       // The plan is cached for other tenants and time ranges. Assuming a share between the sampled
       // one and all rows keeps one narrow request from making a fact table the build input.
-      return createEstimate(tenantRowCount)
-          .withRowCount(Math.sqrt(rowCount * tenantRowCount));
+      return createEstimate(tenantRowCount).withRowCount(Math.sqrt(rowCount * tenantRowCount));
     }
     return input.withRowCount(rowCount);
   }
