@@ -3,6 +3,7 @@ package io.sluice.server.postgres;
 import static io.sluice.server.postgres.MessageBody.createProtocolError;
 
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -105,7 +106,10 @@ final class StartupProtocol {
     connection.getWriter().socket().flushOutput();
     if (security != null) {
       Channel channel = connection.getChannel();
-      channel.pipeline().addFirst(security.tlsContext().newHandler(channel.alloc()));
+      SslHandler tls = security.tlsContext().newHandler(channel.alloc());
+      // The deadline for authentication covers the handshake.
+      tls.setHandshakeTimeoutMillis(0);
+      channel.pipeline().addFirst(tls);
     }
   }
 
