@@ -18,3 +18,8 @@ The split now uses the Vector API. It was not timed by itself, so the aim of 1 n
 With 8 groups, the split and the scattered additions were 24% of `segment_activity` (5.3 ms for 358,000 rows), or about 3.5 ns a row.
 
 `RandomAggregationTest` compares sums bit for bit with `BigDecimal`, over exponent ranges of up to 200, in one and in two steps.
+
+## Values that outgrow the window
+
+`corr(score, id)` over ascending `id` took 3.5 times DuckDB's time in one run. The first batch placed the window for squares below 2^22, and every later square went to the superaccumulator.
+The window now moves up when more than half of a batch lies above it, if there are no more groups than rows. A single outlier does not move it, because all other values would then fall below it.

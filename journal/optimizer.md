@@ -37,3 +37,34 @@ merged. With many groups the raw rows are partitioned by the keys, which needs o
 
 A sort under `LIMIT` first broke ties only by the columns that the enclosing query reads. Two references to one CTE could then keep
 different rows. It now keeps the subquery's whole select list as tie-breakers.
+
+## Aggregation below joins
+
+TPC-DS queries 4, 11, 22 and 74 and TPC-H query 10 group facts by up to seven strings of a dimension. In query 22, 77% of the profile hashed and compared those
+strings for 2.3 million rows, to form 9,000 groups. The facts are now grouped by the join key first. Milliseconds at scale factor 1, four threads on a loaded machine,
+best of three:
+
+| Query | DuckDB | Before | After |
+|---|---|---|---|
+| 4 | 162 | 405 | 232 |
+| 11 | 77 | 246 | 93 |
+| 22 | 54 | 163 | 29 |
+| 74 | 79 | 150 | 113 |
+
+Footers do not tell how much the lower aggregate reduces, so the rule applies only where even no reduction costs little beside the strings: two or more string keys
+with at least 32,768 combinations. Floating-point sums are excluded, because the result must not depend on estimates, and so are arguments that could fail on a row that the join drops.
+
+**What failed.** The first rule made query 24 six times slower, 486 against 77 ms. Its dimension closes a cycle, and without it the other relations joined to 4 million rows instead of 1,528.
+A dimension must now join exactly one of the lower relations, and keep a quarter of the rows.
+
+Caching each string's hash by dictionary code was the alternative. It was not built: the widest keys arrive without a dictionary, and the join would still copy them.
+
+## `LEFT JOIN ... IS NULL`
+
+The selectivity of `IS NULL` came from the column's own NULLs, of which a key has none. TPC-DS query 78 therefore built a table of 2.6 million rows to probe it with 365.
+Estimating the pair as an anti join: 651 to 132 ms.
+
+## Two aggregates under a join
+
+`heavy_attribution` joins groups by (session, user) with groups by user. Partitioning the former by user alone leaves each instance its own join table: the join's CPU time went
+from 325 to 269 ms at 50 million rows on four threads, which is within that machine's noise. The reason to keep it is what it removes: the serial copy into a shared table, and on several workers a broadcast.

@@ -9,6 +9,7 @@ import io.sluice.columnar.ValueOrder;
 import io.sluice.execution.sort.SortOrder;
 import io.sluice.execution.state.StateArena;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Copies of rows of any types. An element is the number of a chunk and of a row in it. */
@@ -21,6 +22,9 @@ final class RowElements implements ElementStore {
 
   /** The last chunk is a view of {@link #builder}. */
   private final List<Batch> chunks = new ArrayList<>();
+
+  /** For each chunk, the sort prefix of each row, which decides most comparisons. */
+  private long[][] prefixes = {{}};
 
   private long totalRowCount;
   private long totalBytes;
@@ -42,10 +46,13 @@ final class RowElements implements ElementStore {
     if (builder.getUsedBytes() >= CHUNK_BYTES) {
       chunks.set(chunks.size() - 1, builder.takeBatch());
       chunks.add(builder.viewBatch());
+      prefixes =
+          chunks.size() > prefixes.length ? Arrays.copyOf(prefixes, 2 * prefixes.length) : prefixes;
+      prefixes[chunks.size() - 1] = new long[0];
     }
     long firstElement = (long) (chunks.size() - 1) << 32 | builder.getRowCount();
     long retainedBytes = builder.getRetainedBytes();
-    builder.appendBatch(new Batch(rowCount, columns));
+    appendRows(new Batch(rowCount, columns), elements);
     long addedBytes = builder.getRetainedBytes() - retainedBytes;
     arena.reserveBytes(addedBytes);
     totalBytes += addedBytes;
@@ -57,7 +64,11 @@ final class RowElements implements ElementStore {
 
   @Override
   public int compareElements(long left, long right) {
-    return order.compareRows(getChunk(left), (int) left, getChunk(right), (int) right);
+    long leftPrefix = prefixes[(int) (left >>> 32)][(int) left];
+    long rightPrefix = prefixes[(int) (right >>> 32)][(int) right];
+    return leftPrefix != rightPrefix
+        ? Long.compare(leftPrefix, rightPrefix)
+        : order.compareRows(getChunk(left), (int) left, getChunk(right), (int) right);
   }
 
   @Override
@@ -92,11 +103,26 @@ final class RowElements implements ElementStore {
   public void loadSpilledRows(Batch rows, long[] elements) {
     long retainedBytes = builder.getRetainedBytes();
     builder.clear();
-    builder.appendBatch(rows);
+    appendRows(rows, elements);
     arena.reserveBytes(builder.getRetainedBytes() - retainedBytes);
     for (int row = 0; row < rows.getRowCount(); row++) {
       elements[row] = row;
     }
+  }
+
+  /** Adds {@code rows} to the last chunk. {@code buffer} has an element for each of them. */
+  private void appendRows(Batch rows, long[] buffer) {
+    int chunk = chunks.size() - 1;
+    int firstRow = builder.getRowCount();
+    int endRow = firstRow + rows.getRowCount();
+    if (endRow > prefixes[chunk].length) {
+      int length = Math.max(endRow, 2 * prefixes[chunk].length);
+      arena.reserveBytes((long) Long.BYTES * (length - prefixes[chunk].length));
+      prefixes[chunk] = Arrays.copyOf(prefixes[chunk], length);
+    }
+    order.computePrefixes(rows, buffer);
+    System.arraycopy(buffer, 0, prefixes[chunk], firstRow, rows.getRowCount());
+    builder.appendBatch(rows);
   }
 
   private Batch getChunk(long element) {

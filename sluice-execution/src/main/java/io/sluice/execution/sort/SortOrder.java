@@ -84,7 +84,7 @@ public final class SortOrder {
    * Writes one prefix for each row of {@code batch}. A row with a smaller prefix precedes a row
    * with a greater one; equal prefixes imply nothing.
    */
-  void computePrefixes(Batch batch, long[] prefixes) {
+  public void computePrefixes(Batch batch, long[] prefixes) {
     int rowCount = batch.getRowCount();
     if (keys.length == 0) {
       Arrays.fill(prefixes, 0, rowCount, 0);

@@ -249,7 +249,8 @@ final class Decorrelator {
   private LogicalPlan addUnknownTest(
       LogicalPlan left, LogicalPlan right, Expression condition, ColumnReference result) {
     Equality equality =
-        Equality.matchSides(condition, Plans.getOutputSet(left), Plans.getOutputSet(right));
+        Equality.matchSides(
+            replaceComparison(condition), Plans.getOutputSet(left), Plans.getOutputSet(right));
     if (equality == null || equality.nullsMatch()) {
       Expression isUnknown = createPredicate(FunctionNames.IS_NULL, condition);
       return joinSubquery(JoinType.MARK, left, right, isUnknown, result);
@@ -275,6 +276,23 @@ final class Decorrelator {
                 createPredicate(FunctionNames.IS_NULL, equality.left()),
                 createPredicate(FunctionNames.GREATER, rowCount, createBigint(0))));
     return Plans.addColumn(joinLateral(left, counts), result, hasUnknown);
+  }
+
+  /** Turns a comparison or its negation into the equality that is NULL for the same operands. */
+  private static Expression replaceComparison(Expression condition) {
+    if (!(condition instanceof Expression.Call call)) {
+      return condition;
+    }
+    return switch (call.name()) {
+      case FunctionNames.NOT -> replaceComparison(call.getArgument(0));
+      case FunctionNames.NOT_EQUAL,
+          FunctionNames.LESS,
+          FunctionNames.LESS_OR_EQUAL,
+          FunctionNames.GREATER,
+          FunctionNames.GREATER_OR_EQUAL ->
+          createPredicate(FunctionNames.EQUAL, call.getArgument(0), call.getArgument(1));
+      default -> condition;
+    };
   }
 
   /** Returns the columns of {@code left} that {@code right} reads. */
