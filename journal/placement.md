@@ -11,7 +11,7 @@ and a hot tenant must not overload its owner.
 |---|---|
 | Owner | Rendezvous hashing gives each placement key a first and a second owner. Adding or losing a worker moves only that worker's keys. |
 | Rows for each partition | 500,000 by default, and 8 times as many for a one-tenant query. |
-| Single instance | A query of at most 4 partitions. A one-tenant query of at most 16 partitions too, if its owner has no free thread. |
+| Single instance | A query of at most 4 partitions, except one over all tenants and more than one partition while a thread is free: that gets 4 times the partitions, on one worker. A one-tenant query of at most 16 partitions too, if its owner has no free thread. |
 | Fan-out | At most 256 workers and 1,024 partitions. A one-tenant query fills a worker's threads before it takes the next worker on the ring. |
 | Forced partitions | `sluice.partition_count` takes 8 workers, and more only if the rows need them. |
 | Window | A query runs on consecutive workers of the ring, from its key's first owner on. |

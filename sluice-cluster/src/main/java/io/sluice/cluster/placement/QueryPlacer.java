@@ -17,8 +17,14 @@ import org.jspecify.annotations.Nullable;
  * placing a single-worker query does not depend on the number of workers.
  */
 public final class QueryPlacer {
-  /** A query that would fill at most this many partitions always runs as one instance. */
+  /** A query that would fill at most this many partitions runs on one worker. */
   private static final int SINGLE_INSTANCE_PARTITIONS = 4;
+
+  /**
+   * While that worker has free threads, such a query over all tenants gets this many times the
+   * partitions. A row may cost 1 ns or 1 microsecond (journal/expression-evaluation.md).
+   */
+  private static final int IDLE_PARTITION_FACTOR = 4;
 
   /**
    * A partition of one tenant's query has this many times the rows. A single instance groups and
@@ -90,6 +96,21 @@ public final class QueryPlacer {
           forcedPartitionCount,
           chooseDistributedForm(query, workerCount),
           isInteractive,
+          randomBits);
+    }
+    if (query.tenant() == null
+        && isInteractive
+        && fullPartitionCount > 1
+        && threadCount > 1
+        && findFirstOwner(query, ring).hasFreeThread()) {
+      int partitionCount = (int) Math.min(IDLE_PARTITION_FACTOR * fullPartitionCount, threadCount);
+      return spreadQuery(
+          query,
+          view,
+          1,
+          partitionCount,
+          query.statement().getSingleWorkerForm(),
+          true,
           randomBits);
     }
     if (fullPartitionCount <= SINGLE_INSTANCE_PARTITIONS
