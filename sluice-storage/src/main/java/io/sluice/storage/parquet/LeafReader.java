@@ -33,7 +33,7 @@ final class LeafReader implements ColumnReader {
 
   private final FlatVector physicalValues;
   private final FlatVector expandedValues;
-  private final DictionaryVector encodedValues = new DictionaryVector();
+  private DictionaryVector encodedValues = new DictionaryVector();
 
   /** The chunk's dictionary. For an optional column its last entry is NULL. */
   private @Nullable Dictionary dictionary;
@@ -72,6 +72,10 @@ final class LeafReader implements ColumnReader {
   public void openRowGroup(RowGroup rowGroup) {
     ColumnChunk chunk = rowGroup.chunks()[leaf.leafIndex()];
     pages.openChunk(chunk);
+    if (dictionary != null) {
+      // Only one dictionary is reserved, and the vector would keep the previous one reachable.
+      encodedValues = new DictionaryVector();
+    }
     dictionary = null;
     pageValueCount = 0;
     chunkValueCount = chunk.valueCount();

@@ -40,9 +40,13 @@ final class SharedBudget implements MemoryBudget {
     }
   }
 
-  /** Releases everything. A read that is still running fails at its next reservation. */
-  synchronized void close() {
+  /** Makes a read that is still running fail at its next reservation. */
+  synchronized void refuseReservations() {
     isClosed = true;
+  }
+
+  /** Releases everything, once no read is running. */
+  synchronized void close() {
     if (account != null) {
       account.releaseAll();
       account = null;

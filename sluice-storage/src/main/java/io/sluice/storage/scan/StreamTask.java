@@ -32,12 +32,18 @@ final class StreamTask implements ColdTask {
     }
     RowGroupStream.Chunk chunk = stream.readChunk();
     if (chunk != null) {
-      long byteCount = chunk.getRetainedBytes();
-      budget.reserve(byteCount);
-      output.addRun(
-          new RowRun(chunk.columns(), chunk.rowCount(), null, () -> budget.release(byteCount)));
+      output.addRun(createRun(chunk, budget));
     }
     output.addTasks(List.of(this));
+  }
+
+  /**
+   * Static, because a run outlives its stream and must not keep that stream's buffers reachable.
+   */
+  private static RowRun createRun(RowGroupStream.Chunk chunk, MemoryBudget budget) {
+    long byteCount = chunk.getRetainedBytes();
+    budget.reserve(byteCount);
+    return new RowRun(chunk.columns(), chunk.rowCount(), null, () -> budget.release(byteCount));
   }
 
   @Override

@@ -171,13 +171,38 @@ public final class TableScan {
       discardedTasks = queuedTasks.isEmpty() ? List.of() : List.copyOf(queuedTasks);
       queuedTasks.clear();
       endedScan = tenantScan;
+      runningTaskCount++;
     }
-    streamBudget.close();
+    streamBudget.refuseReservations();
     if (endedScan != null) {
       endedScan.close();
     }
-    if (!discardedTasks.isEmpty()) {
-      ioExecutor.execute(taskGroup, () -> discardedTasks.forEach(ColdTask::discard));
+    if (discardedTasks.isEmpty()) {
+      endTask(null);
+    } else {
+      ioExecutor.execute(taskGroup, () -> discardTasks(discardedTasks));
+    }
+  }
+
+  private void discardTasks(List<ColdTask> tasks) {
+    try {
+      tasks.forEach(ColdTask::discard);
+    } finally {
+      endTask(null);
+    }
+  }
+
+  /**
+   * The buffers of a closed scan stay reserved until its last task, or the closing itself, ends.
+   */
+  private void endTask(@Nullable QueryException taskFailure) {
+    boolean isLast;
+    synchronized (this) {
+      isLast = --runningTaskCount == 0 && isClosed;
+      failure = failure != null || isClosed ? failure : taskFailure;
+    }
+    if (isLast) {
+      streamBudget.close();
     }
   }
 
@@ -302,10 +327,7 @@ public final class TableScan {
       taskFailure = QueryException.wrapFailure(throwable);
       task.discard();
     }
-    synchronized (this) {
-      runningTaskCount--;
-      failure = failure != null || isClosed ? failure : taskFailure;
-    }
+    endTask(taskFailure);
     resumeScan();
   }
 
