@@ -183,22 +183,30 @@ final class RandomScenario {
     QueryException error = submission.query().getError();
     if (error == null) {
       ScenarioQueries.assertCorrectResult(submission.sql(), submission.query());
-    } else if (!isExpected(error.getSqlState())) {
+    } else if (!isExpected(error.getSqlState(), submission.sql())) {
       throw new AssertionError(describeState(), error);
     }
   }
 
-  private boolean isExpected(SqlState state) {
+  private boolean isExpected(SqlState state, String sql) {
     return switch (state) {
       case QUERY_CANCELED -> fault == Fault.CANCELLATION;
-      // The batches of several instances with wide values, which cannot spill, exceed a small pool.
-      case OUT_OF_MEMORY ->
-          poolBytes == SMALL_POOL_BYTES
-              && submissions.stream().anyMatch(entry -> ScenarioQueries.hasWideValues(entry.sql()));
+      case OUT_OF_MEMORY -> mayRunOutOfMemory();
       case DISK_FULL -> fault == Fault.FULL_DISK;
       case DATA_CORRUPTED -> fault == Fault.CORRUPT_DISK;
+      // Each of these causes a retry, which may spill elsewhere and so permute unordered rows.
+      case SERIALIZATION_FAILURE ->
+          isNodeFault()
+              || (!ScenarioQueries.isOrdered(sql)
+                  && (fault == Fault.CORRUPT_DISK || mayRunOutOfMemory()));
       default -> state.isRetryable() && isNodeFault();
     };
+  }
+
+  /** The batches of several instances with wide values, which cannot spill, exceed a small pool. */
+  private boolean mayRunOutOfMemory() {
+    return poolBytes == SMALL_POOL_BYTES
+        && submissions.stream().anyMatch(entry -> ScenarioQueries.hasWideValues(entry.sql()));
   }
 
   private boolean isNodeFault() {

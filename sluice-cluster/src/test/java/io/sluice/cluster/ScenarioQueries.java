@@ -50,6 +50,10 @@ final class ScenarioQueries {
         .formatted(filter, TEMPLATES.get(random.nextInt(TEMPLATES.size())));
   }
 
+  static boolean isOrdered(String sql) {
+    return sql.matches(".* ORDER BY [^)]*");
+  }
+
   static boolean hasWideValues(String sql) {
     return sql.contains("repeat(");
   }
@@ -57,7 +61,7 @@ final class ScenarioQueries {
   static void assertCorrectResult(String sql, RecordedQuery query) {
     Reference reference = REFERENCES.computeIfAbsent(sql, ScenarioQueries::computeReference);
     assertThat(query.getChecksum()).as(sql).isEqualTo(reference.checksum());
-    if (sql.matches(".* ORDER BY [^)]*")) {
+    if (isOrdered(sql)) {
       assertThat(query.getRows()).as(sql).isEqualTo(reference.rows());
     }
   }
