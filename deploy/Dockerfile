@@ -6,7 +6,6 @@ RUN mkdir /opt/sluice && tar -xzf /tmp/sluice.tar.gz -C /opt/sluice --strip-comp
 
 FROM eclipse-temurin:25-jdk
 COPY --from=unpack /opt/sluice /opt/sluice
-RUN /opt/sluice/bin/sluice aot-cache
 RUN useradd --system --uid 10001 sluice && install -d -o sluice /var/lib/sluice
 USER 10001
 ENV SLUICE_STATE_DIRECTORY=/var/lib/sluice SLUICE_INTERNAL_PORT=7433

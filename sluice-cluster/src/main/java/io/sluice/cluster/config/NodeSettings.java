@@ -16,9 +16,4 @@ public record NodeSettings(
     TenantPolicy tenants,
     long rowsPerPartition) {
   public static final long DEFAULT_ROWS_PER_PARTITION = 500_000;
-
-  public static NodeSettings createDefault(String nodeId) {
-    return new NodeSettings(
-        nodeId, Set.of(), QueryLimits.DEFAULT, TenantPolicy.DEFAULT, DEFAULT_ROWS_PER_PARTITION);
-  }
 }

@@ -14,6 +14,11 @@ public record QueryNode(
     int position)
     implements QueryBody {
 
+  /** Returns the query that consists of {@code select} alone. */
+  public static QueryNode fromSelect(QueryBody.Select select) {
+    return new QueryNode(List.of(), select, List.of(), null, null, false, select.position());
+  }
+
   /** One item of a WITH clause; {@code recursive} tells whether the clause says RECURSIVE. */
   public record NamedQuery(
       String name, List<String> columnNames, QueryNode query, boolean recursive, int position) {}

@@ -61,9 +61,7 @@ final class QueryBinder {
   Relation bindBody(QueryBody body) {
     return switch (body) {
       case QueryNode query -> bindQuery(query);
-      case QueryBody.Select select ->
-          bindQuery(
-              new QueryNode(List.of(), select, List.of(), null, null, false, select.position()));
+      case QueryBody.Select select -> bindQuery(QueryNode.fromSelect(select));
       case QueryBody.Values values -> runAtPosition(values.position(), () -> bindValues(values));
       case QueryBody.SetOperation operation -> {
         List<Relation> operands = new ArrayList<>();

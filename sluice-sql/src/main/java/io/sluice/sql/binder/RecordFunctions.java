@@ -72,11 +72,7 @@ final class RecordFunctions {
             null,
             Map.of(),
             position);
-    return new TableNode.DerivedTable(
-        new QueryNode(List.of(), select, List.of(), null, null, false, position),
-        true,
-        alias,
-        position);
+    return new TableNode.DerivedTable(QueryNode.fromSelect(select), true, alias, position);
   }
 
   private static ExpressionNode createField(String name, TypeName type) {

@@ -289,7 +289,7 @@ final class QueryBuilder {
                 new ExpressionNode.FunctionCall("random", List.of(), position),
                 new Literal("100", true, Literal.SYNTHETIC, position)),
             position);
-    QueryBody select =
+    QueryBody.Select select =
         new QueryBody.Select(
             false,
             List.of(),
@@ -303,7 +303,7 @@ final class QueryBuilder {
             Map.of(),
             position);
     return new TableNode.DerivedTable(
-        new QueryNode(List.of(), select, List.of(), null, null, false, position),
+        QueryNode.fromSelect(select),
         false,
         alias != null ? alias : new TableNode.Alias(parts.getLast(), List.of()),
         position);
