@@ -26,6 +26,9 @@ final class AggregatePlanner {
   /** Up to this many rows, one partition can deduplicate the lists of all partial steps. */
   private static final double MAX_UNPARTITIONED_ROW_COUNT = 8_000_000;
 
+  /** The exchanged columns grow with the square of the DISTINCT argument lists. */
+  private static final int MAX_EXPANDED_LIST_COUNT = 4;
+
   private final StagePlanner planner;
   private final Aggregate aggregate;
   private final KeyColumns keyColumns;
@@ -71,7 +74,7 @@ final class AggregatePlanner {
         calls.stream()
             .filter(AggregateCall::distinct)
             .map(AggregateCall::arguments)
-            .collect(Collectors.toSet());
+            .collect(Collectors.toCollection(LinkedHashSet::new));
     boolean decomposable = calls.stream().allMatch(AggregateCatalog::isDecomposable);
     if (calls.stream().allMatch(AggregateCatalog::hasPartialState)
         && (distinctArguments.isEmpty() || !hasFewGroups() || hasFewRows())) {
@@ -92,6 +95,12 @@ final class AggregatePlanner {
       return addTwoSteps(
           stages.colocateRows(input, distinctColumns), AggregateStep.DISJOINT_PARTIAL);
     }
+    if (decomposable && keys.isEmpty() && isWorthExpanding(distinctArguments)) {
+      DistinctExpansion expansion =
+          new DistinctExpansion(List.copyOf(distinctArguments), planner.getAllocator());
+      calls.replaceAll(expansion::rewriteCall);
+      return addTwoSteps(expansion.partitionCopies(input, stages), AggregateStep.DISJOINT_PARTIAL);
+    }
     input = colocateGroups(input);
     return addResultStep(input, AggregateStep.SINGLE, resolveCalls(input));
   }
@@ -100,6 +109,18 @@ final class AggregatePlanner {
     return planner
         .getStages()
         .colocateRows(input, planner.getCopartitioning().selectPartitionKeys(aggregate, keys));
+  }
+
+  /** Few distinct values are counted faster by one instance than their copies are exchanged. */
+  private boolean isWorthExpanding(Set<List<Expression>> argumentLists) {
+    return argumentLists.size() > 1
+        && argumentLists.size() <= MAX_EXPANDED_LIST_COUNT
+        && argumentLists.stream()
+            .noneMatch(list -> list.stream().allMatch(Expressions::isRowIndependent))
+        && argumentLists.stream()
+            .anyMatch(list ->
+                planner.getEstimator().estimateGroupCount(aggregate.input(), list)
+                    >= MIN_GROUP_COUNT_TO_PARTITION);
   }
 
   private boolean hasFewGroups() {
