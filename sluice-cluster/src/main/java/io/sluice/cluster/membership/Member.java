@@ -221,6 +221,9 @@ public final class Member {
     sentBuckets = ownedBuckets != null ? ownedBuckets : sentBuckets;
     sendMessage(
         new ProbeMessage(
-            sessionId, state == State.JOINING, isChanged ? ownedBuckets : null, times));
+            sessionId,
+            state == State.JOINING ? joinTarget : null,
+            isChanged ? ownedBuckets : null,
+            times));
   }
 }

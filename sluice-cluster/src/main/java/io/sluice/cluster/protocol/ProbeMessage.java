@@ -3,6 +3,7 @@ package io.sluice.cluster.protocol;
 import io.netty.buffer.ByteBuf;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
+import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.storage.source.WireFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,12 +11,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Renews a session's lease and asks for a {@link StatusMessage}.
  *
- * @param opensSession whether the session is new, so that nothing was sent in it yet
+ * @param joinTarget the target of the {@link JoinMessage} if the probe opens the session, else null
  * @param ownedBuckets null if they are unchanged
  */
 public record ProbeMessage(
     long sessionId,
-    boolean opensSession,
+    @Nullable NodeAddress joinTarget,
     @Nullable OwnedBuckets ownedBuckets,
     List<RemoteCpu> remoteCpuTimes)
     implements Message {
@@ -32,7 +33,11 @@ public record ProbeMessage(
 
   @Override
   public void encode(ByteBuf output) {
-    output.writeLong(sessionId).writeBoolean(opensSession).writeBoolean(ownedBuckets != null);
+    output.writeLong(sessionId).writeBoolean(joinTarget != null);
+    if (joinTarget != null) {
+      joinTarget.encode(output);
+    }
+    output.writeBoolean(ownedBuckets != null);
     if (ownedBuckets != null) {
       ownedBuckets.encode(output);
     }
@@ -43,7 +48,7 @@ public record ProbeMessage(
   private static ProbeMessage decode(ByteBuf input) {
     return new ProbeMessage(
         input.readLong(),
-        input.readBoolean(),
+        input.readBoolean() ? NodeAddress.decode(input) : null,
         input.readBoolean() ? OwnedBuckets.decode(input) : null,
         WireFormat.readList(input, () -> new RemoteCpu(input.readLong(), input.readLong())));
   }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class CoordinatorSession {
   private final Transport transport;
   private final NodeAddress coordinator;
+  private final NodeAddress joinTarget;
   private final long sessionId;
   private final StartDecoder decoder = new StartDecoder();
   private final Map<Long, WorkerAttempt> attempts = new ConcurrentHashMap<>();
@@ -26,10 +27,16 @@ final class CoordinatorSession {
   private final AtomicInteger silentTickCount = new AtomicInteger();
   private volatile boolean isClosed;
 
-  CoordinatorSession(Transport transport, NodeAddress coordinator, long sessionId) {
+  CoordinatorSession(
+      Transport transport, NodeAddress coordinator, NodeAddress joinTarget, long sessionId) {
     this.transport = transport;
     this.coordinator = coordinator;
+    this.joinTarget = joinTarget;
     this.sessionId = sessionId;
+  }
+
+  NodeAddress getJoinTarget() {
+    return joinTarget;
   }
 
   long getSessionId() {

@@ -116,10 +116,12 @@ public final class SessionManager {
   private void handleProbe(NodeAddress coordinator, ProbeMessage probe) {
     CoordinatorSession session = sessions.get(coordinator);
     if (session == null || session.getSessionId() != probe.sessionId()) {
-      if (!probe.opensSession() || isClosed) {
+      NodeAddress joinTarget = probe.joinTarget();
+      if (joinTarget == null || isClosed) {
         return;
       }
-      session = new CoordinatorSession(runtime.transport(), coordinator, probe.sessionId());
+      session =
+          new CoordinatorSession(runtime.transport(), coordinator, joinTarget, probe.sessionId());
       CoordinatorSession previous = sessions.put(coordinator, session);
       if (previous != null) {
         previous.closeSession();
@@ -184,8 +186,14 @@ public final class SessionManager {
     runtime.coordinatorAddresses().get().forEach(this::joinCoordinator);
   }
 
+  /**
+   * Joins unless a session exists. On a link that the coordinator has dialed, the session has its
+   * advertised address, which may differ from {@code coordinator}.
+   */
   private void joinCoordinator(NodeAddress coordinator) {
-    if (!sessions.containsKey(coordinator)) {
+    if (!sessions.containsKey(coordinator)
+        && sessions.values().stream()
+            .noneMatch(session -> session.getJoinTarget().equals(coordinator))) {
       runtime.transport().send(coordinator, new JoinMessage(description, coordinator));
     }
   }
