@@ -49,4 +49,4 @@ set ids, so each deleted the other's segments. The sweep now waits for all coord
 
 Six workers started cold on 20 million rows under 8 clients. One was paused for 18 s, one killed and restarted, and one paused for 1 s, all while slices were in flight.
 No query failed, and all 178 distinct answers matched DuckDB's. With fewer than five workers left they stopped sharing, and read 6.7 times the data. The slowest
-query took 31 s, with C1 alone on overloaded cores; without faults the slowest cold query of such a cluster took 29 s.
+query took 31 s, with C1 alone on overloaded cores; without faults, on 3 cores, the slowest cold query took 29 s.
