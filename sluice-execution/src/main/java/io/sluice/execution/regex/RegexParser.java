@@ -225,14 +225,14 @@ final class RegexParser {
     return character -> character >= first && character <= last;
   }
 
-  private static IntPredicate getNamedClass(String name) {
+  private IntPredicate getNamedClass(String name) {
     return switch (name) {
       case "alpha" -> Character::isLetter;
       case "digit" -> character -> character >= '0' && character <= '9';
       case "alnum" -> getNamedClass("alpha").or(getNamedClass("digit"));
       case "word" -> Assertion::isWordCharacter;
-      case "upper" -> Character::isUpperCase;
-      case "lower" -> Character::isLowerCase;
+      case "upper" -> ignoresCase ? Character::isLetter : Character::isUpperCase;
+      case "lower" -> ignoresCase ? Character::isLetter : Character::isLowerCase;
       case "space" ->
           character -> (character >= '\t' && character <= '\r') || Character.isSpaceChar(character);
       case "blank" -> character -> character == ' ' || character == '\t';
