@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
 final class Link extends ByteToMessageDecoder {
   private static final Logger LOGGER = LoggerFactory.getLogger(Link.class);
 
+  /** A node that has just started is slow to accept the hundreds of links of a wide query. */
+  private static final int HANDSHAKE_TICK_LIMIT = 20;
+
   private static final int IDLE_TICK_LIMIT = 60;
   private static final int TICK_PHASE_COUNT = 8;
 
@@ -44,6 +47,7 @@ final class Link extends ByteToMessageDecoder {
   private long receivedMessageCount;
   private long lastMessageCount;
   private int idleTickCount;
+  private int handshakeTickCount;
 
   Link(NettyTransport transport, ScheduledExecutorService eventLoop, @Nullable NodeAddress peer) {
     this.transport = transport;
@@ -136,6 +140,12 @@ final class Link extends ByteToMessageDecoder {
     }
     NodeAddress advertisedAddress = WireFormat.readHandshake(body);
     handshakeReceived = true;
+    if (handshakeTickCount >= TransportConfig.MISSED_HEARTBEAT_LIMIT) {
+      LOGGER.info(
+          "The handshake with {} took heartbeat_interval_count={}",
+          advertisedAddress,
+          handshakeTickCount);
+    }
     if (peer == null) {
       peer = advertisedAddress;
       transport.addAcceptedLink(peer, this);
@@ -153,7 +163,9 @@ final class Link extends ByteToMessageDecoder {
   private void handleTick() {
     scheduleTick();
     boolean isDue = heartbeats.recordTick(writer.takeWrittenFlag(), transport.getPeerCount());
-    if (heartbeats.isPeerSilent()) {
+    if (!handshakeReceived && ++handshakeTickCount > HANDSHAKE_TICK_LIMIT) {
+      failLink("no handshake within heartbeat_interval_count=" + HANDSHAKE_TICK_LIMIT);
+    } else if (handshakeReceived && heartbeats.isPeerSilent()) {
       failLink("missed_heartbeat_count=" + heartbeats.getTimeoutTicks());
     } else if (isDue) {
       writer.writeControlFrame(

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -208,12 +209,13 @@ public final class NettyTransport implements Transport, AutoCloseable {
         configureSocket(channel);
         SslContext tls = peer == null ? config.serverTls() : config.clientTls();
         if (tls != null) {
-          channel
-              .pipeline()
-              .addLast(
-                  peer == null
-                      ? tls.newHandler(channel.alloc())
-                      : tls.newHandler(channel.alloc(), peer.host(), peer.port()));
+          SslHandler handler =
+              peer == null
+                  ? tls.newHandler(channel.alloc())
+                  : tls.newHandler(channel.alloc(), peer.host(), peer.port());
+          // The link's own timeout covers the handshake, and survives a pause of this process.
+          handler.setHandshakeTimeoutMillis(0);
+          channel.pipeline().addLast(handler);
         }
         Link link =
             dialedLink != null

@@ -104,11 +104,17 @@ class NettyTransportTest {
     Peer sender =
         startPeer(
             new TransportConfig("127.0.0.1", 0, "127.0.0.1", null, null, Duration.ofMillis(100)));
+    ByteBuf handshake = Unpooled.buffer();
+    WireFormat.writeHandshake(handshake, new NodeAddress("127.0.0.1", 1));
+    try (Socket socket = new Socket("127.0.0.1", sender.getAddress().port())) {
+      socket.getOutputStream().write(ByteBufUtil.getBytes(handshake));
+      assertThat(sender.failures().take()).contains("missed_heartbeat_count=8");
+    }
     try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
       sender
           .transport()
           .send(new NodeAddress("127.0.0.1", silent.getLocalPort()), new Numbered(1, 0));
-      assertThat(sender.failures().take()).containsAnyOf("missed_heartbeat_count=8", "timed out");
+      assertThat(sender.failures().take()).containsAnyOf("no handshake", "timed out");
     }
   }
 
