@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -104,8 +105,9 @@ public final class SchedulerComparison {
           };
       long startNanos = System.nanoTime();
       engine.createQuery("light", 0).apply(createWork(stepCount, onEnd)).wake();
-      finished.await();
-      latencies[count++] = endNanos.get() - startNanos;
+      // An engine that starves the query is charged the timeout.
+      boolean hasFinished = finished.await(SECOND_NANOS, TimeUnit.NANOSECONDS);
+      latencies[count++] = hasFinished ? endNanos.get() - startNanos : SECOND_NANOS;
     }
     return Arrays.copyOf(latencies, count);
   }
