@@ -26,8 +26,8 @@ One node hardly separates them, because a pause delays only the one request in f
 | ZGC | 7,674 | 5,845 | none listed | none listed |
 
 ZGC costs no measurable throughput: the engine's data is in primitive arrays, which have no barriers. It has no compressed pointers, so the AOT cache does not apply,
-and it needs free heap to run concurrently. Heaps under 2 GB therefore keep their collectors; that threshold was not tuned. An 8 GB node peaked at 8.7 GB resident,
-under its limit of 9.0 GB.
+and it needs free heap to run concurrently. Heaps under 2 GB therefore keep their collectors; that threshold was not tuned. An 8 GB node peaked at 8,678 MB resident,
+under its limit of 9,211 MB.
 
 ## Untouched pages
 

@@ -14,6 +14,8 @@ compiler arenas. A 4 GB node peaked at 4,335 MB (limit 4,705), and a 1 GB node a
 
 ## Collector
 
+Heaps from 2 GB have since moved to ZGC; see garbage-collector.md.
+
 Light mix, 20 million rows, 4 GB, two threads, 15 s after 40 s of warm-up:
 
 | Collector | Compute time per query | Pauses | Median, longest |

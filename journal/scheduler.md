@@ -21,14 +21,15 @@ nothing.
 | The same, 0.25 ms | 966,378 | 1,712 | 1% | 0.95 | 1.08 | 100% |
 | The same, 10 ms | 1,085,302 | 1,372 | 1% | 0.98 | 1.13 | 100% |
 | FIFO round robin, shared queue, 1 ms | 4,213,727 | 550 | 0% | 36.6 | 136 | 0% |
-| FIFO, a queue per thread with stealing (`ForkJoinPool`) | did not finish in 40 s | | | | | |
+| FIFO, a queue per thread with stealing (`ForkJoinPool`) | 2,010,657 | 137 | 0% | over 238 | over 2,505 | 0% |
 | Multilevel feedback, shares halving by level, 1 ms, no preemption | 1,293,732 | 533 | 0% | 1.01 | 2.95 | 99.7% |
 | Stride with decay per query, 1 ms, no preemption | 1,132,052 | 517 | 0% | 1.05 | 3.24 | 99.0% |
 | A platform thread per instance | 1,667 | 114,689 | 2% | 27.0 | 90.6 | 0% |
-| A virtual thread per instance, yielding each 1 ms | did not finish in 40 s | | | | | |
+| A virtual thread per instance, yielding each 1 ms | 561,783 | 2,585 | 0% | over 182 | over 734 | 0% |
 | Polled mailboxes, 100 us idle sleep | 2,781,052 | 842 | 89% | 43.7 | 204 | 0% |
 
-The two runs that did not finish both use a `ForkJoinPool`. The likely cause, not confirmed by a
+The two rows with lower bounds both use a `ForkJoinPool`. They first did not finish in 40 s, and were repeated
+on busier cores with a timeout of 1 s for each light query. The likely cause, not confirmed by a
 profile, is that its threads prefer their own queues, which yielding heavy tasks never leave empty.
 
 Feedback and stride are fine at the median, but their p99 is at the limit before any network or
