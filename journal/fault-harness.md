@@ -60,6 +60,10 @@ Asking DuckDB for each answer under load would take the cores that the cluster n
 | A heavy query used up its 8 attempts while two workers' packets were corrupted | Failed links were forgotten with a worker's session, which one of them lost 4 times in 16 s | They belong to the incarnation. In 30 further such faults, queries failed only when their own coordinator was the faulty node. |
 | 5 of 74 heavy queries failed with 53200 under `--max-query-memory`, instead of spilling | Slack in accounts used the part of the limit that is kept for spilling | Slack stays below it |
 | A worker lost 92% of its cache whenever it joined again | Source set ids include the modification time, which differed between two coordinators' copies of the files. Each told a new session to delete the other's sets. | The sweep waits for all coordinators, and spares what any of them lists or what is open |
+| On separate machines, 403 heavy queries failed after pauses of coordinators, with "it opened a new session" | A worker dials a coordinator's resolved address. After a pause the coordinator dialed first, under its advertised name. The worker did not recognize that session, and joined again every 250 ms. | The opening probe names the address that the worker dialed |
+
+The last one broke no checked promise, since each error was explicit and faults were always near. I found it by reading the errors' messages. The namespaces
+use addresses, not names, and so could not show it.
 
 One frame failed its CRC-32C inside TLS, in a run where corrupted packets broke about 55 connections, with the JDK's TLS provider. It cost a retry.
 I found no cause.
