@@ -33,6 +33,15 @@ public final class MemoryPool {
   /** Caches stop growing at this share of the capacity, so that light queries need not evict. */
   private static final double CACHE_LIMIT = 0.95;
 
+  /**
+   * The state of large queries and the caches beside it leave this share free, up to {@link
+   * #MAX_SPILL_HEADROOM_BYTES}. Entries that are being loaded or read cannot be evicted, so only
+   * this keeps room for the buffers of a spill.
+   */
+  private static final double SPILL_HEADROOM_SHARE = 0.1;
+
+  private static final long MAX_SPILL_HEADROOM_BYTES = 64 << 20;
+
   /** The most that {@link PinnedMemory} may hold. */
   private static final double PINNED_LIMIT = 0.5;
 
@@ -41,6 +50,7 @@ public final class MemoryPool {
 
   private final long capacityBytes;
   private final long largeQueryBytes;
+  private final long spillHeadroomBytes;
   private final List<EvictableCache> caches = new CopyOnWriteArrayList<>();
   private final PagePool pagePool;
 
@@ -66,6 +76,8 @@ public final class MemoryPool {
   public MemoryPool(long capacityBytes) {
     this.capacityBytes = capacityBytes;
     this.largeQueryBytes = computeShare(LARGE_QUERY_SHARE);
+    this.spillHeadroomBytes =
+        Math.min(computeShare(SPILL_HEADROOM_SHARE), MAX_SPILL_HEADROOM_BYTES);
     this.pagePool = new PagePool(new CacheMemory(this), capacityBytes / 8);
     caches.add(pagePool::evictPages);
   }
@@ -134,12 +146,13 @@ public final class MemoryPool {
         long targetBytes = queryBytes + bytes;
         withinLimit = targetBytes <= computeLimit(query, bytes, kind);
         excessBytes = targetBytes - computeQueryShare(SPILL_THRESHOLD);
+        boolean isLargeState =
+            kind == ReservationKind.SPILLABLE && query.getGrantedBytes() + bytes >= largeQueryBytes;
         mayEvictProtected =
-            kind != ReservationKind.SPILLABLE
-                || targetBytes <= computeQueryShare(GUARANTEED_QUERY_SHARE)
-                || query.getGrantedBytes() + bytes < largeQueryBytes;
+            !isLargeState || targetBytes <= computeQueryShare(GUARANTEED_QUERY_SHARE);
         if (withinLimit) {
-          missingBytes = targetBytes + cacheBytes - capacityBytes;
+          missingBytes =
+              targetBytes + cacheBytes - capacityBytes + (isLargeState ? spillHeadroomBytes : 0);
           if (missingBytes <= 0) {
             recordReservation(query, bytes);
           }
@@ -175,7 +188,9 @@ public final class MemoryPool {
   }
 
   synchronized boolean tryReserveCache(long bytes) {
-    if (queryBytes + cacheBytes + bytes > computeShare(CACHE_LIMIT)) {
+    long headroomBytes = largeQueries.isEmpty() ? 0 : spillHeadroomBytes;
+    if (queryBytes + cacheBytes + bytes
+        > Math.min(computeShare(CACHE_LIMIT), capacityBytes - headroomBytes)) {
       return false;
     }
     cacheBytes += bytes;

@@ -17,6 +17,18 @@ class MemoryPoolTest {
   private final MemoryPool pool = new MemoryPool(100 * MEBIBYTE);
 
   @Test
+  void stateLeavesHeadroomBesideACacheThatCannotEvict() {
+    MemoryPool smallPool = new MemoryPool(100 << 20);
+    CacheMemory loads = smallPool.registerCache((_, _) -> 0);
+    MemoryAccount state = smallPool.createQueryMemory().createAccount();
+    assertThat(loads.tryReserve(60 << 20)).isTrue();
+    while (state.tryReserve(1 << 16)) {}
+    while (loads.tryReserve(1 << 16)) {}
+
+    state.reserve(9 << 20);
+  }
+
+  @Test
   void spillableStateLeavesAQuarterOfTheQueryLimit() {
     long limitBytes = 40 << 20;
     QueryMemory query = new MemoryPool(1 << 30).tryAdmitQuery(0, limitBytes);
@@ -95,7 +107,7 @@ class MemoryPoolTest {
   @Test
   void largeQuerySpillsBeforeProtectedEntriesAreEvicted() {
     AtomicReference<CacheMemory> cache = new AtomicReference<>();
-    long protectedBytes = 55 * MEBIBYTE;
+    long protectedBytes = 45 * MEBIBYTE;
     cache.set(
         pool.registerCache((bytes, includeProtected) -> {
           long evictableBytes =
