@@ -92,3 +92,14 @@ five, with 2 threads on shared cores, so small differences are noise.
 | `props::jsonb ? 'ab'` | 1,008 ms | 39 ms | Skips the cast, and scans for the key |
 | `(props::jsonb)['n']` | 771 ms | 82 ms | Is fused like `->` |
 | `jsonb_each(props::jsonb)` | 3,368 ms | 2,623 ms | Compares ASCII keys without encoding them; still builds the canonical form |
+
+## Random queries
+
+About 1% had no oracle, because PostgreSQL refuses untyped literals in polymorphic calls and full joins
+without an equality. DuckDB's own errors then counted as mismatches: it rounds the default of `lead` to
+the value's scale. With typed literals, and an always-true equality that only PostgreSQL gets, 0.06% have none.
+
+Running the generator on each new commit found three more faults: an index error for
+`count(DISTINCT constant)` in a new key cache, a constant division by zero under `FILTER`, and
+`~* '[[:upper:]]'`, which in PostgreSQL matches letters without a case. The last one was old, and first
+showed after more than 150,000 queries, so a clean run of 100,000 does not prove the absence of such faults.
