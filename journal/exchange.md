@@ -26,7 +26,7 @@ to show that the tests then fail.
 ## Measurements
 
 With 1,000 queries of five 64-partition stages stalled on eight workers, no rows were scanned in 10 s, no worker used over 1.1% of a core, and the thread count was
-that of the idle cluster. All results were then read correctly in about 5 s. docs/performance.md has the table.
+that of the idle cluster. All results were then read correctly in about 5 s. [scale.md](scale.md) continues at 200 workers.
 
 ## What went wrong
 

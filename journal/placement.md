@@ -42,7 +42,8 @@ A looser bound would slow every scan to save rare moves.
 ## Forced partitions
 
 An exchange among W workers has W × W streams, and each ends with a message. With one of 64 partitions on each of 64 workers, that is 4,032 messages for an exchange of a few rows.
-Eight workers with eight partitions each need 56. [scale.md](scale.md) has the throughput of both.
+Eight workers with eight partitions each need 56. Even so, the network's packet rate limits such queries ([scale.md](scale.md)). The throughput with 64 workers was not measured;
+the stalled query, which does use 64, sends 22,200 messages.
 
 ## What went wrong
 

@@ -14,10 +14,13 @@ a round trip takes 2 ms, one TCP stream carries 44 MB/s, and the tunnel takes up
 |---|---|---|---|
 | The first two heavy queries on 200 workers failed after 8 attempts each. | Each worker opened 199 links at once. The JDK's TLS handshake, not yet compiled, kept its network thread busy beyond the links' 8 s. | BoringSSL. | No link failed when a cold cluster started 4,000 queries of 64 workers each. |
 | When 4,000 stalled queries resumed, 1,676 failed on silent links. | The tunnel dropped packets in the burst. With TCP's exponential backoff, about four consecutive losses make 8 s. | `TCP_THIN_LINEAR_TIMEOUTS`, and `TCP_RTO_MAX_MS` of 1 s. | All 4,000 were correct. The two options were not measured apart. |
-| `heavy_company_usage` took 11 s and 500 s of CPU on 200 workers, against 3.6 s on 8. | Plans assumed 4 workers, and broadcast 5 million rows. | A fourth plan form, which assumes 64 and is used from 16 workers on. | WIDE |
-| A coordinator of 1,000 workers stopped answering for 8 minutes. | Thousands of link failure reports each recomputed the view, at a cost of links × excluded workers. I inferred this from the code and from the silent log; I took no stack dump. | At most two refreshes a tick, a selection with adjacency lists, and at most 4,096 recorded links. | STORM |
-| The same cluster held 206,000 links, and their heartbeats took 39% of each machine. | Each suspicion moved the windows of 256 workers, and links were never closed. | A node with more than 256 peers closes links that are idle for a minute. | IDLE |
-| 1,000 idle workers took 0.13 cores of a coordinator's network threads. | A heartbeat and a timer wake-up each second for each link. | The heartbeat period grows with the peers, up to 5 s. Timers share 8 instants a second. | The period alone: 0.06 to 0.10 cores. TIMERS |
+| `heavy_company_usage` took 11 s and 500 s of CPU on 200 workers, against 3.6 s on 8. | Plans assumed 4 workers, and broadcast 5 million rows. | A fourth plan form, which assumes 64 and is used from 16 workers on. | 1.8 s and 48 s of CPU. This includes the next change and others' work on operators. |
+| Among 200 nodes a frame held 5 KB and cost three messages. | One 1 MB buffer is divided among all targets. | An exchange gets one share of the buffers for every 32 nodes. | `heavy_page_reach`, which has no join, went from 2.2 to 1.0 s; its code was warmer too. |
+| Light queries with 64 partitions were bound by packets, with compute threads 15% busy. | Each stream's acknowledgement was a packet. | It waits up to 10 ms for another message. | From 6,450 to 7,300 queries/s, together with others' changes. I had hoped for 1.4 times. |
+| After nodes moved to ZGC, 827 and 448 of 4,000 queries failed on a cold cluster. | ZGC cannot use the AOT cache, and handshakes took up to 11 s. | A handshake gets 20 s; an established link keeps 8 s. | None failed. |
+| A coordinator of 1,000 workers stopped answering for 8 minutes. | Thousands of link failure reports each recomputed the view, at a cost of links × excluded workers. I inferred this from the code and from the silent log; I took no stack dump. | At most two refreshes a tick, a selection with adjacency lists, and at most 4,096 recorded links. | The same setting on warmer workers ran without an error or a retry, so it did not repeat the burst of reports. Only a unit test covers that. |
+| The same cluster held 206,000 links, and their heartbeats took 39% of each machine. | Each suspicion moved the windows of 256 workers, and links were never closed. | A node with more than 256 peers closes links that are idle for a minute. | Tested on two transports, and not observed on the large cluster. |
+| 1,000 idle workers took 0.13 cores of a coordinator's network threads. | A heartbeat and a timer wake-up each second for each link. | The heartbeat period grows with the peers, up to 5 s. Timers share 8 instants a second. | The period alone: 0.06 to 0.10 cores. With shared timers: 0.05 to 0.06. |
 
 The 8-minute stall needed a harsh setting: 50,000 rows for each partition, so that heavy queries took 256 cold JVMs, ten on each machine.
 
@@ -37,5 +40,6 @@ The 8-minute stall needed a harsh setting: 50,000 rows for each partition, so th
 - 400 queries failed in the first run because the client shared a machine with workers, and its 4.8 GB of results congested their links.
 - When 500 clients connected to a cold coordinator, some handshakes timed out. I blamed the JDK's TLS again, but with BoringSSL on the client ports it happened as often, and a query cost no less CPU.
   The load generator's 500 threads ran on the same machine and probably starved the coordinator. The client ports use the JDK, whose state is within the heap.
+- For the failures under ZGC I first suspected a lock held by a starved idle-priority thread. A watcher showed that no network thread had been off its core for 2.5 s.
 - I expected the hot tenant to be the obstacle at 200 workers. Light throughput met its target in the first run that had windows chosen by load.
 - 2,400 clients on 1,000 cold workers got 7,000 queries/s after 70 s. The backlog spread the hot tenants to all workers, whose 1,000 compilers then shared 200 cores. Two minutes later the cluster served 75,000.
