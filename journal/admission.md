@@ -32,3 +32,12 @@ start only about 45 queries at a time, warm ones too, and it guarantees nothing,
 
 `bench cancel` cancels queries in nine states by five methods, and polls every node's metrics until they are zero. One round of polling takes about 8 ms, which the figures include.
 
+| Workers | Cancellations | p50 | p99 | Maximum |
+|---|---|---|---|---|
+| 256 MB, before slices, loaded cores | 48 | 41 ms | | 1,491 ms |
+| 256 MB, reserved cores | 315 | 19 ms | 161 ms | 194 ms |
+| 2 GB (ZGC) | 315 | 16 ms | 167 ms | 279 ms |
+| 2 GB, after 45 for warm-up | 270 | 19 ms | 120 ms | 309 ms |
+
+I expected the serial collector to be the whole tail, since each 256 MB worker made a full collection of 80 ms every 2.3 s. ZGC alone changed nothing.
+After a warm-up, all eight cancellations over 100 ms were of queries that spill. Deleting their files is the likely cause, but I did not profile it.

@@ -17,6 +17,7 @@ With the serial collector about 35 MB of the old generation is left beside a ful
 | The queue and plan cache had budgets beside the pool | On a node with both roles they add up to more than the heap | They are pinned in the pool |
 | Regular expression workspaces, Iceberg delete files, the block lists of spill files | Up to 16 MB for each call; unbounded; 40 bytes for each block | Reserved |
 | An account took an eighth more than it needed, also from the headroom | With `--max-query-memory 40MB`, 5 of 50 runs failed instead of spilling: two such steps pass from 30 to 38 MB | Slack stops at the spill line, and is 32 kB for required memory |
+| State could fill the pool beside cache entries that were being loaded or read | TPC-H q10 alone failed with 53200 while it held 89 MB: the spill got no buffers | State and caches leave a tenth of the pool, at most 64 MB. The TPC-H check then needed no retry. |
 
 Wrong guess: I first blamed the OutOfMemoryError on the Zstandard window, which I believed grew to 8 MB against 4 MB reserved. The dump showed 3.9 MB.
 
