@@ -115,3 +115,19 @@ The aim is still missed on 16 cores. No single cause is left; on four workers, e
 - The probe waits behind a heavy client in the load generator.
 
 Beside heavy queries the median is 1.15 to 1.3 times the idle one, probably from shared caches and hyperthreads, which leaves less room under the limit.
+
+Two further causes are known from the final checks, and not fixed:
+
+- A tenant's backlog waits at a low level but is admitted at once, and its queries advance in turns. With 1,000 queries of the largest tenant they held 3.4 GB, the pool
+  reached its cap and ZGC stalled allocations; in one run the other tenants' p99 was 5.7 s. The backlog should run oldest first, or wait in admission.
+- A cold cache loads at nice 10, now below the foreground threads. Open-loop runs in which heavy queries filled the pool had single light queries of 2 to 10 s. Eviction followed by such loads is the suspect.
+
+## Tenant policy on real processes
+
+Two coordinators and two workers, 20 million rows, clients on both coordinators:
+
+| Setting | Result |
+|---|---|
+| `--tenant-concurrency c=2`, six clients | Two queries ran and four waited |
+| `--tenant-memory d=100MB`, four heavy clients | A worker's queries held at most 89 MB in samples 0.4 s apart, with no error |
+| `--tenant-weight a=3`, one query of `a` against four of `b` | 11.4 against 5.8 CPU seconds: 2 to 1. The query had only as many instances as threads, so `a` often had none queued, and a tenant keeps no credit then. |
