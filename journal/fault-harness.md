@@ -50,6 +50,8 @@ Asking DuckDB for each answer under load would take the cores that the cluster n
   requests that had taken 4 ms. Ids now start from the clock; no limit changed.
 - 512 clients connected at once to two cold one-thread coordinators, and 230 connection attempts passed pgjdbc's 5 s timeout for TLS. Clients now connect in
   turn. A cold coordinator is still that slow under such a burst.
+- The checker counts any socket timeout as a hang. In a run of 72 faults on separate machines it reported two: pgjdbc gave up after 5 s, because a coordinator
+  lost power in the second in which they connected. That is the documented limit for clients and no hang. The rule is unchanged, and the run was not repeated.
 - The long query was timed once, cold, and then took a tenth of its target. It is timed twice.
 
 ## What the runs found
@@ -60,9 +62,10 @@ Asking DuckDB for each answer under load would take the cores that the cluster n
 | A heavy query used up its 8 attempts while two workers' packets were corrupted | Failed links were forgotten with a worker's session, which one of them lost 4 times in 16 s | They belong to the incarnation. In 30 further such faults, queries failed only when their own coordinator was the faulty node. |
 | 5 of 74 heavy queries failed with 53200 under `--max-query-memory`, instead of spilling | Slack in accounts used the part of the limit that is kept for spilling | Slack stays below it |
 | A worker lost 92% of its cache whenever it joined again | Source set ids include the modification time, which differed between two coordinators' copies of the files. Each told a new session to delete the other's sets. | The sweep waits for all coordinators, and spares what any of them lists or what is open |
-| On separate machines, 403 heavy queries failed after pauses of coordinators, with "it opened a new session" | A worker dials a coordinator's resolved address. After a pause the coordinator dialed first, under its advertised name. The worker did not recognize that session, and joined again every 250 ms. | The opening probe names the address that the worker dialed |
+| On separate machines, 403 heavy queries failed after pauses of coordinators, with "it opened a new session" | A worker dials a coordinator's resolved address. After a pause the coordinator dialed first, under its advertised name. The worker did not recognize that session, and joined again every 250 ms. | The opening probe names the address that the worker dialed. The same faults then ended 5 sessions that way, not over a thousand, and failed no query with that message. |
+| Two files lay in the spill directory of a worker with a slow disk, after several power losses | A spill file is unlinked right after its creation, and nothing removed one that a crash left in between. I did not inspect the two files, so this cause is inferred. | A worker deletes such files when it starts |
 
-The last one broke no checked promise, since each error was explicit and faults were always near. I found it by reading the errors' messages. The namespaces
+The rejoin loop broke no checked promise, since each error was explicit and faults were always near. I found it by reading the errors' messages. The namespaces
 use addresses, not names, and so could not show it.
 
 One frame failed its CRC-32C inside TLS, in a run where corrupted packets broke about 55 connections, with the JDK's TLS provider. It cost a retry.

@@ -15,7 +15,6 @@ import io.sluice.execution.spill.SpillSpace;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.DiskTemporaryStorage;
 import io.sluice.runtime.io.EventLoop;
-import io.sluice.runtime.io.TemporaryStorage;
 import io.sluice.runtime.io.ThreadPoolIoExecutor;
 import io.sluice.runtime.io.Timer;
 import io.sluice.runtime.memory.MemoryPool;
@@ -229,11 +228,12 @@ public final class ClusterNode implements AutoCloseable {
     new CacheAgent(runtime, cache, slices, backgroundExecutor).registerHandlers();
   }
 
-  private WorkerRuntime startWorkerRuntime(Storage storage, Timer timer) {
+  private WorkerRuntime startWorkerRuntime(Storage storage, Timer timer) throws IOException {
     ThreadPoolScheduler scheduler = new ThreadPoolScheduler(config.threadCount());
     closeActions.push(scheduler::close);
-    TemporaryStorage spillStorage =
+    DiskTemporaryStorage spillStorage =
         new DiskTemporaryStorage(config.stateDirectory().resolve("spill"));
+    spillStorage.deleteAbandonedFiles();
     return new WorkerRuntime(
         scheduler,
         ioExecutor,

@@ -4,16 +4,19 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /**
- * Temporary files in a directory. On POSIX systems they are unlinked at once: a crash leaves none.
+ * Temporary files in a directory. On POSIX systems they are unlinked right after their creation.
  */
 public final class DiskTemporaryStorage implements TemporaryStorage {
   /** Bounds the native buffer that the JDK keeps for each thread to copy heap arrays. */
   private static final int MAX_TRANSFER_BYTES = 256 << 10;
+
+  private static final String FILE_PREFIX = "spill-";
 
   private final Path directory;
 
@@ -21,9 +24,22 @@ public final class DiskTemporaryStorage implements TemporaryStorage {
     this.directory = directory;
   }
 
+  /**
+   * Deletes the files of an earlier process that crashed, or lost power, before their unlinking was
+   * durable.
+   */
+  public void deleteAbandonedFiles() throws IOException {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(Files.createDirectories(directory), FILE_PREFIX + "*")) {
+      for (Path file : files) {
+        Files.deleteIfExists(file);
+      }
+    }
+  }
+
   @Override
   public TemporaryFile createFile() throws IOException {
-    Path path = Files.createTempFile(Files.createDirectories(directory), "spill-", ".tmp");
+    Path path = Files.createTempFile(Files.createDirectories(directory), FILE_PREFIX, ".tmp");
     return new DiskFile(
         FileChannel.open(
             path,
