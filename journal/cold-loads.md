@@ -99,6 +99,18 @@ A quiet machine, 4 cores for the engine, 50 million rows, G1, medians of three s
 On 5,000 files two of the three starts climbed slowly, and the third reached 6,405. I did not find the cause; a repetition on 20 million rows showed no reads after the loads.
 Four workers got slower, probably because second owners now load too and streams are more code to compile. I did not separate the two.
 
+To separate the JVM's share, a node first served 30 s of load and then ran the 14 queries on copies of the tables under other names. With 20 million rows on 3 cores, the
+geometric mean was 0.87 on sorted files and 1.26 in arrival order, against 2.4 to 3.0 on a new process.
+
+## Light queries beside a cold scan of S3
+
+With 6.5 GB of files behind 30 ms and a 2 GB worker on 4 cores, 70.5% and 94.6% of cached light requests stayed within 3 times their idle latency, and 99.2% without the scan.
+Another cluster ran on the same cores: in 25 s of the second run they were 94% busy, and this worker used 50% of them. Of its 50 s of CPU time, I/O threads took 18 s, the
+virtual threads that fetch from S3 10 s, light queries 14 s and the heavy query's operators 2 s. So over 90% of a cold scan's CPU time is spent outside the idle scheduling
+class that protects light queries from heavy ones, and is not charged to the query. Moving it there is the untried fix.
+
+With G1 and 600 MB, the same test had 3 s of pauses in about 70 s, among them seven full collections of 0.1 s.
+
 ## What remains
 
 - **The first query of a process** takes 0.7 to 0.9 s against DuckDB's 20 ms, and each new kind of operator adds 20 to 50 ms: classes, lambdas and the native ZSTD library

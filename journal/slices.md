@@ -45,6 +45,21 @@ no third miss came.
 A new session's list of live sets at first deleted everything else at once. Two coordinators whose copies of the files differ in modification time have different
 set ids, so each deleted the other's segments. The sweep now waits for all coordinators' lists and spares open sets.
 
+## Larger data on 50 workers: not solved
+
+| Rows, `--memory` | Megabytes read after each run of 10 s | Files |
+|---|---|---|
+| 9 million, 160 MB | 201, 562, 661, 809, 908, 915, 915, 915 | 321 MB |
+| The same with C1 alone | 200, 328, 626, 645, 689 | 321 MB |
+| 20 million, 192 MB | 417, 699, 1,024, 1,070, 1,614, 2,680, 4,911, 5,760, 7,393 | 660 MB |
+
+The roofline is one read of the data. I infer two causes and have confirmed neither:
+
+- With 9 million rows the excess is spread over the workers (none read more than 32 MB), and the pools were about a third full. The first queries took over 30 s on these cores,
+  so slice requests probably reached their 10 s timeout in a live worker's queue, and the next worker decoded the same parts. The timeout should count from a worker's last reply.
+- With 20 million rows the reads grow with the query rate. The largest tenant's scratch memory for one set probably exceeds half of a 120 MB pool, so its load is refused and each of its
+  queries streams. Segments would have to be divided by time.
+
 ## Faults
 
 Six workers started cold on 20 million rows under 8 clients. One was paused for 18 s, one killed and restarted, and one paused for 1 s, all while slices were in flight.
