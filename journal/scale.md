@@ -43,3 +43,14 @@ The 8-minute stall needed a harsh setting: 50,000 rows for each partition, so th
 - For the failures under ZGC I first suspected a lock held by a starved idle-priority thread. A watcher showed that no network thread had been off its core for 2.5 s.
 - I expected the hot tenant to be the obstacle at 200 workers. Light throughput met its target in the first run that had windows chosen by load.
 - 2,400 clients on 1,000 cold workers got 7,000 queries/s after 70 s. The backlog spread the hot tenants to all workers, whose 1,000 compilers then shared 200 cores. Two minutes later the cluster served 75,000.
+
+## Light throughput, every run
+
+All have 20 clients for each worker, except the first of each size, which has 6.
+
+| Build | 8 workers, queries/s for each | 200 workers, queries/s for each |
+|---|---|---|
+| With G1 | 483 | 355, then 394 |
+| With ZGC | 326 to 592 on 8 machines; 407 on average | |
+| With less inlining | 536 and 433 | 323; a machine was lost during the run, and heavy queries had just used the caches |
+| Final | Not measured | 380 |
