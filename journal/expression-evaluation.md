@@ -39,7 +39,7 @@ for each function to gain on all of them. It does so only for trivial ones:
 | `split_part` | 45.3 | 44.2 |
 | JSON `->>` | 131 | 126 |
 
-The copies are in use. Their cost in warm-up time is not measured, and the gain may not justify them.
+The copies were removed: each is a class that the JIT compiles again, for a gain of 3 ns on a few functions. Their cost in warm-up time was not measured.
 
 ## Families beside DuckDB
 
@@ -63,7 +63,39 @@ All 39 queries matched. These were near or above 3 times DuckDB in the first run
 | `cast_timestamp_text` | 209 | 567 | 632 | Timestamps are parsed in place; no gain visible |
 | `aggregate_grouping_sets` | 113 | 432 | 383 | Not timed again after pre-aggregation was added |
 
-Small inputs were not timed.
+### Closing the gaps
+
+The workload then grew to 58 queries, and the new ones found four more gaps. One thread and 2 million rows again; DuckDB's own times varied by up to 2 times between runs.
+
+| Query | DuckDB | Before | After | Change |
+|---|---|---|---|---|
+| `arithmetic_double` | 83 | 135 | 50 | `round(double, n)` skips the conversion to 15 digits unless it is near a half |
+| `arithmetic_division` | 34 | 66 | 54 | A 64-bit quotient is a whole part and an estimated, corrected fraction |
+| `math` | 82 | 326 | 138 | `power`, 56% of the profile in `StrictMath`, uses one table of 128 powers of two and fused multiply-adds |
+| `aggregate_statistics` | 66 | 214 | 86 | [The window of exact sums moves](floating-point-sums.md); group totals also changed between the two runs |
+| `cast_to_text` | 243 | 421 | 254 | Date and time are one digit conversion each; 64 rows are copied at once |
+| `aggregate_mode` | 346 | 1,663 | 601 to 1,741 | Ordered aggregates compare a 64-bit prefix before the rows |
+| `subquery_quantified` | 62 | 411 | 154 | Whether `> ALL` is NULL comes from two counts, not from a nested loop |
+
+`Math.pow` would have been one line, but its bits differ between processor families, and a checksum must not. The table version is within 0.52 ulp in `PowerTest`.
+
+### Four threads
+
+On four threads, 14 or more of the queries took over 4 times DuckDB's time, with a geometric mean of 2.0. The kernels were not the cause: up to 2 million rows ran as one instance,
+which suits a row of 2 ns and not one of 500. A query over all tenants and more than 500,000 rows now takes the free threads of one worker. The first run after that had a mean of 1.36, with the JIT still compiling.
+An estimate of each plan's cost per row would also serve one-tenant queries, and is not built.
+
+Several `DISTINCT` aggregates without grouping keys still met in one instance (310 ms; DuckDB 88). Copying each row for each argument list lets one exchange partition them all: 183 ms, for twice the CPU time.
+With 50 and 100 distinct values the same plan took 97 ms against 52 in one instance, so it needs an estimate of 4,096 values.
+
+### What still misses
+
+- `window_values` and `window_totals` have a window without `PARTITION BY`, which one instance computes: 1.3 to 1.9 times DuckDB on one thread, and so 3.0 to 6.2 times on four. They need range-partitioned windows.
+- `unnest` starts a generator for each row, about 60 ns for three elements, where copying them would take 3. It was 1.2 to 3.8 times DuckDB in the runs on four threads after the JIT had finished.
+- `aggregate_mode` on one thread took 601 ms in a run of all queries and 1,606 and 1,741 ms as the first query of a new process. I did not find the reason. Each comparison still reads two prefixes at random addresses; sorting
+  pairs of prefix and row would make that sequential.
+- A node with one or two threads limits inlining to warm up sooner ([jvm-options.md](jvm-options.md)). Against one instance on a node with four threads, `arrays` took 1,798 ms instead of 711, `join_cross` 133 instead of 68,
+  and `arithmetic_division` 71 instead of 40, in one run each.
 
 ## Random queries
 

@@ -65,5 +65,3 @@ for 15.5 million groups, and the profile is dominated by string hashing and tabl
 ## Not tried
 
 - Codes as group ids, which would remove the gather.
-- For keys such as (session, user), a cache on the larger dictionary that verifies the other column. `heavy_attribution` hashes every row.
-- A partial step that never hashes, and emits a group again after each change of dictionary.

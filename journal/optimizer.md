@@ -40,7 +40,7 @@ different rows. It now keeps the subquery's whole select list as tie-breakers.
 
 ## Aggregation below joins
 
-TPC-DS queries 4, 11, 22 and 74 and TPC-H query 10 group facts by up to seven strings of a dimension. In query 22, 77% of the profile hashed and compared those
+TPC-DS queries 4, 11, 22 and 74 group facts by up to seven strings of a dimension. In query 22, 77% of the profile hashed and compared those
 strings for 2.3 million rows, to form 9,000 groups. The facts are now grouped by the join key first. Milliseconds at scale factor 1, four threads on a loaded machine,
 best of three:
 

@@ -53,5 +53,8 @@ of up to 4,096 bits per row, tested in separate passes (`hash-join.md`): 327 to 
 
 ## What remains
 
-Query 18 hashes 15 million ordered keys twice, in the partial and the final aggregation. Query 10 carries five strings through a join table and two aggregations, because
+Query 18 hashes 15 million ordered keys in its final aggregation. Query 10 carries five strings through a join table and two aggregations, because
 nothing says that the customer key determines them. Query 1 is bound by its decimal sums.
+
+In a later profile of query 10, half of the time was in its last join, mostly gathering and copying the customers' strings into a shared table, part of it under that table's lock. Eager aggregation ([optimizer.md](optimizer.md)) does not
+apply to it. Queries 10 and 18 are the ones that exceed twice DuckDB's time in single runs on a loaded machine.

@@ -1,0 +1,68 @@
+# Heavy dashboard queries: less hashing, and what remains
+
+## Problem
+
+Each of the four heavy queries should take half the time of the faster of DuckDB and ClickHouse. At 50 million rows on four cores of a loaded machine, in milliseconds:
+
+| Query | DuckDB | ClickHouse | Sluice before | After |
+|---|---|---|---|---|
+| `heavy_attribution` | 864 | 1,100 | 693 | 413 |
+| `heavy_company_usage` | 1,752 | 2,050 | 429 | 339 |
+| `heavy_export` | 967 | 1,385 | 486 | 365 |
+| `heavy_page_reach` | 4,196 | 2,885 | 1,496 | 933 |
+
+These are the best of three to nine runs, not taken alternately, at a load of 34 to 57 on 32 cores. "After" includes other changes to scans and accumulators. Here the client only steps through the export's rows.
+The first profiles put 53% of `heavy_attribution` and 38% of `heavy_page_reach` in the partial aggregation, which hashed keys that it would never see again.
+
+## Changes
+
+**Clustered keys.** A scan of all tenants visits one tenant at a time, and each has its own dictionaries. The partial step counts the rows that return to groups of earlier
+dictionaries. If they are rare, it emits its groups at each change, and so never hashes. A fixed rule would be wrong for a key such as `country`, which all tenants share.
+The same rule, by 65,536 new groups, covers sorted input; an earlier attempt at that alone had shown no gain ([tpch.md](tpch.md)).
+
+**Dependent keys.** (session, user) has too many combinations for an array, but the session determines the user. The table looks up the session's code and verifies the user.
+I first tried that only when the array of combinations was refused. Small tenants then cleared a million entries each, 4.6% of the profile, so it is now tried first.
+
+Together these two took the partial step from 1,678 to 1,091 ms of CPU in `heavy_attribution`. `heavy_page_reach` has one key, so its gain, 2,358 to 1,095 ms, is the first change's alone.
+
+**Smaller loops**, not timed separately: the keys of `max(text)` for each dictionary code, a branch-free removal of duplicates in sparser tables, and separate passes in the sort of `DISTINCT` lists.
+With the reordering above and the probe below, and a larger cap, CPU time went from 2,250 to 1,690 ms and from 4,840 to 3,570 ms.
+
+**Probing.** Nanoseconds for each row of random 64-bit keys in a standalone program, as the best times of two processes:
+
+| Probe | 32,768 keys, mostly hits | 262,144 keys, mostly hits | 1 million new keys | 4 million new keys |
+|---|---|---|---|---|
+| Prefetch of one slot, then a scalar loop (before) | 12.3 | 29.6 | 50.2 | 65.0 |
+| Vector of 8 slots | 9.1 | 41.9 | 50.4 | 58.9 |
+| Prefetch of two lines, then 8 slots | 9.0 | 41.5 | 51.8 | 57.8 |
+| Vector of 4 slots | 15.1 | 40.7 | 52.6 | 62.6 |
+| Prefetch of two lines, then 4 slots (kept) | 8.5 | 20.2 | 45.1 | 52.1 |
+
+**Wrong guess.** I expected the vector probe to be its own prefetch, and committed it after a query became faster for other reasons. Only the standalone program showed that it was slower on hits.
+
+**Short strings as two words.** The aggregation's share of `heavy_zone_latency` fell from 33% to 17%, and the query from 2,170 to 1,620 ms of CPU. Long keys cost 8 more bytes.
+
+[optimizer.md](optimizer.md) has the change to the plan of `heavy_attribution`.
+
+## On 16 cores
+
+[docs/performance.md](../docs/performance.md#heavy-queries) has the figures: 0.65, 0.53, 0.48 and 0.51 of the faster peer, so three queries miss the target. That run was not profiled. The ratios are worse than on four cores
+mostly because DuckDB scales better: with 4 times the rows and cores, its `heavy_company_usage` went from 1.75 to 1.37 s, and Sluice's from 0.34 to 0.73 s. The likely cause is the join table of 5 million users, whose rows are copied
+under one lock and whose slots are allocated by one thread. Sluice had also run each query only about five times, and its first run of three was the slowest.
+
+## Roofline
+
+`heavy_attribution` reads 132 million rows of 11 bytes, 1.5 GB, and writes and reads 16 million groups of about 60 bytes, 2 GB. At an assumed 50 GB/s for 16 cores that is 70 ms, a tenth of the measured time.
+Latency is the tighter bound: each group costs about four dependent cache misses (slot, join slot, key, payload), and a miss outside the L2 cache cost 20 to 40 ns even in batched loops. That is 80 to 160 ms on 16 cores.
+The profile on four cores is 36% partial aggregation (17 ns a row, in about ten passes), 29% final aggregation, 15% join, 8% exchange and 6% scan.
+
+| Query | Where the time is, on four cores |
+|---|---|
+| `heavy_company_usage` | 50% join, of which about a quarter builds the table; 24% partial and 13% final aggregation |
+| `heavy_page_reach` | 49% final aggregation of 6.6 million string keys; 19% partial; 14% exchange; 14% collector, which copies the pages that exceed the page pool's limit |
+| `heavy_export` | One instance formats all rows, at 0.3 microseconds each, and the client needs longer still |
+
+## Not built
+
+- Radix partitioning before the final aggregation. By the table above it would save about 35 ns a row, and buffering and permuting the rows would cost an estimated 30.
+- Row stores for each instance in a shared join build. This is the next step for `heavy_company_usage`.
