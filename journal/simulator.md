@@ -17,6 +17,7 @@ the unreserved buffers in [memory-cap.md](memory-cap.md).
 | 15 statements, 7 faults | 100,000 | 33 ms of one thread | None |
 | With 4 statements of 1.5 kB strings, so that more seeds spill | 1,500 | 79 ms, with compilation | 10, all 53200 in an 8 MB pool |
 | With one-way cuts, delay, coordinator crashes and damaged spill files | 37,500 | 59 ms | 1 |
+| The same with the corrected checker | 100,000 | About 60 ms | None |
 
 The ten are real: up to four queries with eight partitions hold more than 8 MB in batches and spill buffers alone. The smallest real pool is 30 MB. I kept
 the statements, because they exercise the release of a failed attempt, and the checker accepts 53200 only in those seeds.
