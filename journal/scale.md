@@ -53,4 +53,7 @@ All have 20 clients for each worker, except the first of each size, which has 6.
 | With G1 | 483 | 355, then 394 |
 | With ZGC | 326 to 592 on 8 machines; 407 on average | |
 | With less inlining | 536 and 433 | 323; a machine was lost during the run, and heavy queries had just used the caches |
-| Final | Not measured | 380 |
+| Final | 250 to 437 on 8 machines; 355 on average | 380 |
+
+The ratio is 107% on the final build, 67% in the disturbed run, and 97% against the mean of all 18 runs with 20 clients for each worker.
+I did not determine whether the fall of the 8-worker mean comes from the hosts or from the code.
