@@ -116,8 +116,10 @@ The aim is still missed on 16 cores. No single cause is left; on four workers, e
 
 Beside heavy queries the median is 1.15 to 1.3 times the idle one, probably from shared caches and hyperthreads, which leaves less room under the limit.
 
-Two further causes are known from the final checks, and not fixed:
+The final checks point to three further causes, none of them fixed:
 
+- With heavy queries charged to the light queries' own tenant, 93% and 74% were within 3x. Heavy queries at levels 5 and 6 count in the tenant's backlog, so 32 of them can demote its light
+  queries to level 6. That was not traced. The backlog should count only the foreground levels for a short query.
 - A tenant's backlog waits at a low level but is admitted at once, and its queries advance in turns. With 1,000 queries of the largest tenant they held 3.4 GB, the pool
   reached its cap and ZGC stalled allocations; in one run the other tenants' p99 was 5.7 s. The backlog should run oldest first, or wait in admission.
 - A cold cache loads at nice 10, now below the foreground threads. Open-loop runs in which heavy queries filled the pool had single light queries of 2 to 10 s. Eviction followed by such loads is the suspect.
