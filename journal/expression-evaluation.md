@@ -90,12 +90,13 @@ With 50 and 100 distinct values the same plan took 97 ms against 52 in one insta
 
 ### What still misses
 
-- `window_values` and `window_totals` have a window without `PARTITION BY`, which one instance computes: 1.3 to 1.9 times DuckDB on one thread, and so 3.0 to 6.2 times on four. They need range-partitioned windows.
+- `window_values` and `window_totals` have a window without `PARTITION BY`, which one instance computes: 1.3 to 2.3 times DuckDB on one thread, and up to 6.2 times on four. They need range-partitioned windows.
 - `unnest` starts a generator for each row, about 60 ns for three elements, where copying them would take 3. It was 1.2 to 3.8 times DuckDB in the runs on four threads after the JIT had finished.
-- `aggregate_mode` on one thread took 601 ms in a run of all queries and 1,606 and 1,741 ms as the first query of a new process. I did not find the reason. Each comparison still reads two prefixes at random addresses; sorting
+- `aggregate_mode` on one thread took 601 and 669 ms in two processes, and 1,379 to 1,741 ms in three others. I did not find the reason. Each comparison still reads two prefixes at random addresses; sorting
   pairs of prefix and row would make that sequential.
-- A node with one or two threads limits inlining to warm up sooner ([jvm-options.md](jvm-options.md)). Against one instance on a node with four threads, `arrays` took 1,798 ms instead of 711, `join_cross` 133 instead of 68,
-  and `arithmetic_division` 71 instead of 40, in one run each.
+
+**Wrong guess.** With `--threads 1`, `arrays` took 1,798 ms against 711 as one instance on four threads, and I blamed the reduced inlining of small nodes ([jvm-options.md](jvm-options.md)). Other processes had shared the cores.
+A repetition gave 990 against 893 ms, and a geometric mean over nine queries of 1.59 against 1.69 times DuckDB.
 
 ## Random queries
 
