@@ -52,6 +52,8 @@ Asking DuckDB for each answer under load would take the cores that the cluster n
   turn. A cold coordinator is still that slow under such a burst.
 - The checker counts any socket timeout as a hang. In a run of 72 faults on separate machines it reported two: pgjdbc gave up after 5 s, because a coordinator
   lost power in the second in which they connected. That is the documented limit for clients and no hang. The rule is unchanged, and the run was not repeated.
+- A 30-minute soak ended with a NumberFormatException for an empty string, and its history was lost. The launcher rewrote a pid file in place, which
+  an overlapping fault could read while it was empty. The file is now renamed into place.
 - The long query was timed once, cold, and then took a tenth of its target. It is timed twice.
 
 ## What the runs found

@@ -8,6 +8,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -101,7 +102,9 @@ public final class NodeProcess {
     // glibc otherwise creates up to eight arenas per core, each of which keeps freed memory.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
     Process process = builder.start();
-    Files.writeString(directory.resolve("pid"), process.pid() + "\n");
+    // A concurrent reader must not see an empty file.
+    Path partialFile = Files.writeString(directory.resolve("pid.partial"), process.pid() + "\n");
+    Files.move(partialFile, directory.resolve("pid"), StandardCopyOption.ATOMIC_MOVE);
     return process;
   }
 
