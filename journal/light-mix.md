@@ -51,3 +51,8 @@ The same queries ran on variants of the data with 38 million events.
 | UUID tenants and sessions, users as 36-character strings, microsecond times, doubles with all digits | 1.0 ms per query, with the same profile: operators see only codes. |
 | Users and sessions from integer sequences | 1.2 ms; `session_depth` took 6.1 ms instead of 1.8. A range below 2^26 had no dictionary, yet one tenant's ids are too sparse in it to index directly. In tables with tenants, columns named like identifiers now get dictionaries from a range of 2^16: 1.7 ms, and the mix 0.84. A limit of 2^20 for all columns missed this case, and would have slowed sums of measures. |
 | A billing schema, grouped by day in a time zone and by metric | Every row was hashed, because timestamps have a wide range. Truncation now declares its step, and the code cache divides by it: 2.3 to 1.3 ms. |
+
+## On 16 cores
+
+With these and all other changes of the same day, one node served 7,465, 8,023 and 8,442 queries/s beside DuckDB's 925 to 964. The earlier figures were 7,473 to 7,746 beside 990, on another host.
+The gain is thus about 7% in queries and 13% in the ratio, and the ranges overlap. The baseline commit served 1,717 in one run. Ten times DuckDB was not reached.

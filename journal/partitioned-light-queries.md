@@ -65,3 +65,16 @@ Five JVMs on 4 cores spend half of their first minute in C2, and 7% on queries. 
 | `-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000` | 19 s | 60 | 0% |
 
 The last line cost TPC-H at scale factor 1 between 6% and 21% more CPU in two noisy runs. [jvm-options.md](jvm-options.md) has the options in use.
+
+## On 16 cores
+
+Four workers with 200 million rows ran the mix twice in a row in each of three rounds. DuckDB served 925 to 964 queries/s.
+
+| Round | First run: queries/s, p50, slowest | Second run |
+|---|---|---|
+| 1 | 1,660, 25 ms, 2.3 s | 1,140, 4 ms, 12.1 s |
+| 2 | 1,169, 32 ms, 4.1 s | 1,336, 30 ms, 3.4 s |
+| 3 | 1,109, 31 ms, 3.8 s | 771, 5 ms, 12.1 s |
+
+The two runs with a query of 12.1 s are unexplained; their logs were not kept. A low median in a closed loop means that most clients were waiting. Queries above 34 ms of CPU
+run on idle-priority threads, which the other three workers can starve ([isolation.md](isolation.md)); that is a guess.
