@@ -1,5 +1,6 @@
 package io.sluice.execution.aggregate;
 
+import io.sluice.columnar.decimal.DecimalTypes;
 import static io.sluice.columnar.DataType.BIGINT;
 import static io.sluice.columnar.DataType.DOUBLE;
 import static io.sluice.columnar.DataType.MAX_DECIMAL_PRECISION;
@@ -22,10 +23,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The names, types and planning properties of the aggregate functions. */
 public final class AggregateCatalog {
+  /** Adds floating-point values, and returns the exact sum as a byte string. */
+  public static final String UNROUNDED_SUM = "unrounded_sum";
+
+  /** Adds results of {@link #UNROUNDED_SUM}, and rounds the total once. */
+  public static final String MERGED_SUM = "merged_sum";
+
   private AggregateCatalog() {}
 
   public static boolean isAggregate(String name) {
-    return AggregateFunction.findFunction(name) != null;
+    AggregateFunction function = AggregateFunction.findFunction(name);
+    return function != null && function.getFamily() != Family.SPLIT_SUM;
   }
 
   /** Returns whether the aggregate {@code name} requires WITHIN GROUP. */
@@ -78,7 +86,8 @@ public final class AggregateCatalog {
       case COUNT -> List.of(BIGINT);
       case EXTREMUM, BOOLEAN, BITWISE -> List.of(call.type());
       case SUM -> getSumStateTypes(call.arguments().getFirst().type());
-      case UNIVARIATE, BIVARIATE -> List.of(BIGINT, DataType.BYTEA);
+      case UNIVARIATE -> getVarianceStateTypes(call.arguments().getFirst().type());
+      case SPLIT_SUM, BIVARIATE -> List.of(BIGINT, DataType.BYTEA);
       case CARDINALITY, ORDERED_SET, COLLECTION -> List.of(DataType.BYTEA);
     };
   }
@@ -141,6 +150,12 @@ public final class AggregateCatalog {
         BIGINT);
   }
 
+  private static List<DataType> getVarianceStateTypes(DataType argument) {
+    return argument.isFloatingPoint()
+        ? List.of(BIGINT, DataType.BYTEA)
+        : Collections.nCopies(IntegerVarianceAccumulator.countStateColumns(argument), BIGINT);
+  }
+
   private static @Nullable AggregateSignature resolveUnary(
       AggregateFunction function, DataType argument) {
     DataType type = replaceUnknown(argument, TEXT);
@@ -156,7 +171,8 @@ public final class AggregateCatalog {
               ? createSignature(DataType.BOOLEAN, DataType.BOOLEAN)
               : null;
       case BITWISE -> type.isInteger() ? createSignature(type, type) : null;
-      case UNIVARIATE -> convertsToDouble(argument) ? createSignature(DOUBLE, DOUBLE) : null;
+      case SPLIT_SUM -> createSignature(function == AggregateFunction.MERGED_SUM ? DOUBLE : DataType.BYTEA, type);
+case UNIVARIATE -> resolveVariance(function, replaceUnknown(argument, DOUBLE));
       case COLLECTION ->
           switch (function) {
             case ARRAY_AGG -> createSignature(DataType.createArray(type), type);
@@ -170,16 +186,26 @@ public final class AggregateCatalog {
 
   private static @Nullable AggregateSignature resolveSum(boolean average, DataType type) {
     return switch (type.kind()) {
-      case SMALLINT, INTEGER -> createSignature(average ? DOUBLE : BIGINT, type);
-      case BIGINT -> createSignature(average ? DOUBLE : createWideDecimal(0), type);
+      case SMALLINT, INTEGER -> createSignature(average ? DecimalTypes.UNCONSTRAINED : BIGINT, type);
       case REAL -> createSignature(average ? DOUBLE : type, type);
       case DOUBLE, INTERVAL -> createSignature(type, type);
-      case DECIMAL ->
-          createSignature(
+      case BIGINT, DECIMAL -> createSignature(
               createWideDecimal(average ? Math.max(QUOTIENT_SCALE, type.scale()) : type.scale()),
               type);
       default -> null;
     };
+  }
+
+  private static @Nullable AggregateSignature resolveVariance(AggregateFunction function, DataType type) {
+    if (!type.isNumeric()) {
+      return null;
+    }
+    if (type.isFloatingPoint()) {
+      return createSignature(DOUBLE, DOUBLE);
+    }
+    DataType decimal = DecimalTypes.convertToDecimal(type);
+    DataType unit = function.isDeviation() ? decimal : DecimalTypes.getProductType(decimal, decimal);
+    return createSignature(createWideDecimal(Math.max(QUOTIENT_SCALE, unit.scale())), type);
   }
 
   private static @Nullable AggregateSignature resolveBinary(

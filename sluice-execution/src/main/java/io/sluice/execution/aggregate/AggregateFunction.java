@@ -11,6 +11,8 @@ enum AggregateFunction {
   APPROX_COUNT_DISTINCT(Family.CARDINALITY),
   SUM(Family.SUM),
   AVG(Family.SUM),
+  UNROUNDED_SUM(Family.SPLIT_SUM),
+  MERGED_SUM(Family.SPLIT_SUM),
   MIN(Family.EXTREMUM),
   MAX(Family.EXTREMUM),
   ANY_VALUE(Family.EXTREMUM),
@@ -53,6 +55,8 @@ enum AggregateFunction {
     COUNT,
     CARDINALITY,
     SUM,
+    /** The two levels of a floating-point sum that the optimizer has split. SQL cannot call them. */
+    SPLIT_SUM,
     EXTREMUM,
     BOOLEAN,
     BITWISE,
@@ -90,5 +94,15 @@ enum AggregateFunction {
 
   Family getFamily() {
     return family;
+  }
+
+  /** Returns whether this is the square root of a variance. */
+  boolean isDeviation() {
+    return this == STDDEV || this == STDDEV_POP || this == STDDEV_SAMP;
+  }
+
+  /** Returns the divisor of a variance's sum of squared deviations over {@code rowCount} rows. */
+  long getDegreesOfFreedom(long rowCount) {
+    return this == VAR_POP || this == STDDEV_POP ? rowCount : rowCount - 1;
   }
 }

@@ -86,7 +86,8 @@ public final class AggregateSpec {
               function == AggregateFunction.MAX || function == AggregateFunction.BOOL_OR,
               call.type());
       case BITWISE -> (_, arena) -> new BitwiseAccumulator(function, arena);
-      case UNIVARIATE, BIVARIATE -> (_, arena) -> new MomentAccumulator(function, arena);
+      case SPLIT_SUM -> (_, arena) -> new FloatSumAccumulator(false, call.type(), arena);
+      case UNIVARIATE, BIVARIATE -> getInputType(call).isFloatingPoint() ? (_, arena) -> new MomentAccumulator(function, arena) : (_, arena) -> new IntegerVarianceAccumulator(function, getInputType(call), call.type(), arena);
       case ORDERED_SET -> OrderedSetFunctions.createFactory(function, call);
       case COLLECTION -> CollectionFunctions.createFactory(function, call);
     };

@@ -45,8 +45,13 @@ abstract class FloatAccumulator extends Accumulator {
   @Override
   final void mergeStates(ColumnVector[] states, GroupAssignment groups) {
     counts.mergeStates(states, groups);
-    BytesVector encodedSums = (BytesVector) VectorRows.getValues(states[1]);
-    int[] indexes = VectorRows.getIndexes(states[1]);
+    addEncodedSums(states[1], groups);
+  }
+
+  /** Adds values that {@link #appendEncodedSums} wrote. */
+  final void addEncodedSums(ColumnVector column, GroupAssignment groups) {
+    BytesVector encodedSums = (BytesVector) VectorRows.getValues(column);
+    int[] indexes = VectorRows.getIndexes(column);
     int[] ids = groups.getGroupIds();
     for (int row = 0; row < groups.getRowCount(); row++) {
       int offset = encodedSums.getOffset(indexes[row]);
@@ -59,19 +64,22 @@ abstract class FloatAccumulator extends Accumulator {
   @Override
   final void appendStates(int startGroup, int count, FlatVector[] targets) {
     counts.appendStates(startGroup, count, targets);
-    BytesVector target = (BytesVector) targets[1];
     for (int group = startGroup; group < startGroup + count; group++) {
-      int byteCount = 0;
-      for (FloatSums sum : sums) {
-        byteCount += sum.getEncodedBytes(group);
-      }
-      byte[] data = target.reserveData(byteCount);
-      int offset = target.getDataLength();
-      for (FloatSums sum : sums) {
-        offset = sum.encodeSum(group, data, offset);
-      }
-      target.appendReserved(byteCount);
+      appendEncodedSums(group, (BytesVector) targets[1]);
     }
+  }
+
+  private void appendEncodedSums(int group, BytesVector target) {
+    int byteCount = 0;
+    for (FloatSums sum : sums) {
+      byteCount += sum.getEncodedBytes(group);
+    }
+    byte[] data = target.reserveData(byteCount);
+    int offset = target.getDataLength();
+    for (FloatSums sum : sums) {
+      offset = sum.encodeSum(group, data, offset);
+    }
+    target.appendReserved(byteCount);
   }
 
   @Override
@@ -80,6 +88,8 @@ abstract class FloatAccumulator extends Accumulator {
       long rowCount = counts.getCount(group);
       if (rowCount == 0) {
         target.appendNull();
+      } else if (target instanceof BytesVector unroundedSums) {
+        appendEncodedSums(group, unroundedSums);
       } else {
         appendResult(group, rowCount, (Int64Vector) target);
       }

@@ -1,12 +1,16 @@
 package io.sluice.execution.aggregate;
 
+import io.sluice.columnar.Layout;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.TypeKind;
 import io.sluice.execution.state.StateArena;
 
-/** {@code sum} and {@code avg} of floating-point values. The sum is exact until it is rounded. */
+/**
+ * {@code sum} and {@code avg} of floating-point values. The sum is exact until it is rounded. An
+ * input or a result that is a byte string is an {@link AggregateCatalog#UNROUNDED_SUM}.
+ */
 final class FloatSumAccumulator extends FloatAccumulator {
   private final boolean average;
   private final boolean singlePrecision;
@@ -20,7 +24,11 @@ final class FloatSumAccumulator extends FloatAccumulator {
   @Override
   void addRows(ColumnVector[] inputs, GroupAssignment groups) {
     counts.countRows(groups);
-    sums[0].addValues(decodeWords(inputs[0]), groups);
+    if (inputs[0].getLayout() == Layout.BYTES) {
+      addEncodedSums(inputs[0], groups);
+    } else {
+      sums[0].addValues(decodeWords(inputs[0]), groups);
+    }
   }
 
   @Override

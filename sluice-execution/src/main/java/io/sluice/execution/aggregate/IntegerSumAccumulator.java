@@ -47,8 +47,7 @@ final class IntegerSumAccumulator extends Accumulator {
       sums.addValues((Int64Vector) flattenVector(inputs[0]), groups);
     } else {
       Int128Vector wide = (Int128Vector) flattenVector(inputs[0]);
-      sums.addValues(wide.getLowWords(), groups);
-      sums.addHighWords(wide.getHighWords(), wide.getLowWords(), groups);
+      sums.addWideValues(wide.getHighWords(), wide.getLowWords(), groups);
     }
   }
 
@@ -68,7 +67,7 @@ final class IntegerSumAccumulator extends Accumulator {
   void appendResults(int startGroup, int count, FlatVector target) {
     int firstRow = target.extendRows(count);
     long[] words = sums.findPlainWords();
-    if (words != null && tryWritePlainResults(words, startGroup, count, target, firstRow)) {
+    if (words != null && !average && tryWritePlainResults(words, startGroup, count, target, firstRow)) {
       return;
     }
     for (int index = 0; index < count; index++) {
@@ -76,7 +75,7 @@ final class IntegerSumAccumulator extends Accumulator {
       if (sums.getCount(group) == 0) {
         target.setNull(firstRow + index);
       } else if (target instanceof Int64Vector longs) {
-        longs.getValues()[firstRow + index] = average ? computeMeanBits(group) : getLongSum(group);
+        longs.getValues()[firstRow + index] = getLongSum(group);
       } else {
         computeDecimal(group);
         result.storeRow(target, firstRow + index);
@@ -84,10 +83,10 @@ final class IntegerSumAccumulator extends Accumulator {
     }
   }
 
-  /** Handles results that need no decimal division, and returns false if one is NULL. */
+  /** Handles sums of 64 bits, and returns false if one is NULL. */
   private boolean tryWritePlainResults(
       long[] words, int startGroup, int count, FlatVector target, int firstRow) {
-    long emptySigns = average && target instanceof Int128Vector ? -1 : 0;
+    long emptySigns = 0;
     for (int index = 0; index < count; index++) {
       emptySigns |= words[2 * (startGroup + index) + 1] - 1;
     }
@@ -99,11 +98,7 @@ final class IntegerSumAccumulator extends Accumulator {
             ? wide.getLowWords()
             : ((Int64Vector) target).getValues();
     for (int index = 0; index < count; index++) {
-      long sum = words[2 * (startGroup + index)];
-      results[firstRow + index] =
-          average
-              ? Double.doubleToRawLongBits((double) sum / words[2 * (startGroup + index) + 1])
-              : sum;
+      results[firstRow + index] = words[2 * (startGroup + index)];
     }
     if (target instanceof Int128Vector wide) {
       long[] highWords = wide.getHighWords();
@@ -112,12 +107,6 @@ final class IntegerSumAccumulator extends Accumulator {
       }
     }
     return true;
-  }
-
-  private long computeMeanBits(int group) {
-    double sum =
-        sums.fitsInLong(group) ? (double) sums.getWord(group) : sums.getSum(group).doubleValue();
-    return Double.doubleToRawLongBits(sum / sums.getCount(group));
   }
 
   private long getLongSum(int group) {

@@ -90,8 +90,9 @@ final class IntegerSums {
     }
   }
 
-  /** Adds the carries of 128-bit values, whose low words went to {@link #addValues}. */
-  void addHighWords(long[] highWords, long[] lowWords, GroupAssignment groups) {
+  /** Adds 128-bit values. */
+  void addWideValues(long[] highWords, long[] lowWords, GroupAssignment groups) {
+    addValues(lowWords, groups);
     for (int row = 0, rowCount = groups.getRowCount(); row < rowCount; row++) {
       long carry = highWords[row] + (lowWords[row] >>> 63);
       if (carry != 0) {

@@ -64,17 +64,27 @@ final class AggregateSplit {
 
   /** Returns the value of {@code call} in terms of the upper aggregate's results. */
   private Expression splitCall(AggregateCall call) {
+    if (call.name().equals("sum")) {
+      return convertType(addSums(call), call.type());
+    }
     if (!call.name().equals("avg")) {
       return convertType(
           addCalls(call, call.name(), call.name().equals("count") ? "sum" : call.name()),
           call.type());
     }
-    Expression sum = addCalls(call, "sum", "sum");
+    Expression sum = addSums(call);
     Expression count = addCalls(call, "count", "sum");
     return call.type().isFloatingPoint()
         ? Expressions.createCall(
             "/", call.type(), convertType(sum, call.type()), convertType(count, call.type()))
         : Expressions.createCall("/", call.type(), sum, count);
+  }
+
+  /** The lower sums of floating-point values stay exact, so that the total is rounded once. */
+  private ColumnReference addSums(AggregateCall call) {
+    return call.type().isFloatingPoint()
+        ? addCalls(call, AggregateCatalog.UNROUNDED_SUM, AggregateCatalog.MERGED_SUM)
+        : addCalls(call, "sum", "sum");
   }
 
   private ColumnReference addCalls(AggregateCall call, String lowerName, String upperName) {
