@@ -1,6 +1,5 @@
 package io.sluice.execution.aggregate;
 
-import io.sluice.columnar.decimal.DecimalTypes;
 import static io.sluice.columnar.DataType.BIGINT;
 import static io.sluice.columnar.DataType.DOUBLE;
 import static io.sluice.columnar.DataType.MAX_DECIMAL_PRECISION;
@@ -10,6 +9,7 @@ import static io.sluice.columnar.decimal.DecimalTypes.QUOTIENT_SCALE;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.decimal.DecimalTypes;
 import io.sluice.execution.aggregate.AggregateFunction.Family;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression.ColumnReference;
@@ -171,8 +171,9 @@ public final class AggregateCatalog {
               ? createSignature(DataType.BOOLEAN, DataType.BOOLEAN)
               : null;
       case BITWISE -> type.isInteger() ? createSignature(type, type) : null;
-      case SPLIT_SUM -> createSignature(function == AggregateFunction.MERGED_SUM ? DOUBLE : DataType.BYTEA, type);
-case UNIVARIATE -> resolveVariance(function, replaceUnknown(argument, DOUBLE));
+      case SPLIT_SUM ->
+          createSignature(function == AggregateFunction.MERGED_SUM ? DOUBLE : DataType.BYTEA, type);
+      case UNIVARIATE -> resolveVariance(function, replaceUnknown(argument, DOUBLE));
       case COLLECTION ->
           switch (function) {
             case ARRAY_AGG -> createSignature(DataType.createArray(type), type);
@@ -186,17 +187,20 @@ case UNIVARIATE -> resolveVariance(function, replaceUnknown(argument, DOUBLE));
 
   private static @Nullable AggregateSignature resolveSum(boolean average, DataType type) {
     return switch (type.kind()) {
-      case SMALLINT, INTEGER -> createSignature(average ? DecimalTypes.UNCONSTRAINED : BIGINT, type);
+      case SMALLINT, INTEGER ->
+          createSignature(average ? DecimalTypes.UNCONSTRAINED : BIGINT, type);
       case REAL -> createSignature(average ? DOUBLE : type, type);
       case DOUBLE, INTERVAL -> createSignature(type, type);
-      case BIGINT, DECIMAL -> createSignature(
+      case BIGINT, DECIMAL ->
+          createSignature(
               createWideDecimal(average ? Math.max(QUOTIENT_SCALE, type.scale()) : type.scale()),
               type);
       default -> null;
     };
   }
 
-  private static @Nullable AggregateSignature resolveVariance(AggregateFunction function, DataType type) {
+  private static @Nullable AggregateSignature resolveVariance(
+      AggregateFunction function, DataType type) {
     if (!type.isNumeric()) {
       return null;
     }
@@ -204,7 +208,8 @@ case UNIVARIATE -> resolveVariance(function, replaceUnknown(argument, DOUBLE));
       return createSignature(DOUBLE, DOUBLE);
     }
     DataType decimal = DecimalTypes.convertToDecimal(type);
-    DataType unit = function.isDeviation() ? decimal : DecimalTypes.getProductType(decimal, decimal);
+    DataType unit =
+        function.isDeviation() ? decimal : DecimalTypes.getProductType(decimal, decimal);
     return createSignature(createWideDecimal(Math.max(QUOTIENT_SCALE, unit.scale())), type);
   }
 

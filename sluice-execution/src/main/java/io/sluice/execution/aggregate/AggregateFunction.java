@@ -55,7 +55,9 @@ enum AggregateFunction {
     COUNT,
     CARDINALITY,
     SUM,
-    /** The two levels of a floating-point sum that the optimizer has split. SQL cannot call them. */
+    /**
+     * The two levels of a floating-point sum that the optimizer has split. SQL cannot call them.
+     */
     SPLIT_SUM,
     EXTREMUM,
     BOOLEAN,

@@ -87,7 +87,11 @@ public final class AggregateSpec {
               call.type());
       case BITWISE -> (_, arena) -> new BitwiseAccumulator(function, arena);
       case SPLIT_SUM -> (_, arena) -> new FloatSumAccumulator(false, call.type(), arena);
-      case UNIVARIATE, BIVARIATE -> getInputType(call).isFloatingPoint() ? (_, arena) -> new MomentAccumulator(function, arena) : (_, arena) -> new IntegerVarianceAccumulator(function, getInputType(call), call.type(), arena);
+      case UNIVARIATE, BIVARIATE ->
+          getInputType(call).isFloatingPoint()
+              ? (_, arena) -> new MomentAccumulator(function, arena)
+              : (_, arena) ->
+                  new IntegerVarianceAccumulator(function, getInputType(call), call.type(), arena);
       case ORDERED_SET -> OrderedSetFunctions.createFactory(function, call);
       case COLLECTION -> CollectionFunctions.createFactory(function, call);
     };

@@ -1,9 +1,9 @@
 package io.sluice.execution.aggregate;
 
-import io.sluice.columnar.Layout;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Layout;
 import io.sluice.columnar.TypeKind;
 import io.sluice.execution.state.StateArena;
 

@@ -67,7 +67,9 @@ final class IntegerSumAccumulator extends Accumulator {
   void appendResults(int startGroup, int count, FlatVector target) {
     int firstRow = target.extendRows(count);
     long[] words = sums.findPlainWords();
-    if (words != null && !average && tryWritePlainResults(words, startGroup, count, target, firstRow)) {
+    if (words != null
+        && !average
+        && tryWritePlainResults(words, startGroup, count, target, firstRow)) {
       return;
     }
     for (int index = 0; index < count; index++) {

@@ -1,23 +1,24 @@
 package io.sluice.execution.aggregate;
 
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
-import java.math.BigDecimal;
-import java.util.Arrays;
+import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.decimal.MutableInt128;
-import java.math.RoundingMode;
-import io.sluice.columnar.ColumnVector;
-import io.sluice.columnar.FlatVector;
-import java.math.BigInteger;
-import io.sluice.columnar.DataType;
 import io.sluice.execution.state.StateArena;
-import io.sluice.columnar.Int64Vector;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.Arrays;
+
 /**
  * Variance and standard deviation of integers and decimals, exact until one final rounding.
  *
  * <p>A 128-bit value is {@code high * 2^64 + low} with signed halves, so its square is {@code low^2
- * + high * low * 2^65 + high^2 * 2^128}. Each product has its own sum. A 64-bit value needs only the
- * first.
+ * + high * low * 2^65 + high^2 * 2^128}. Each product has its own sum. A 64-bit value needs only
+ * the first.
  */
 final class IntegerVarianceAccumulator extends Accumulator {
   private static final int[] PRODUCT_SHIFTS = {0, 65, 128};

@@ -71,7 +71,8 @@ final class MomentAccumulator extends FloatAccumulator {
       case REGR_SXY -> appendComoment(group, X, Y, 1, target);
       case COVAR_POP -> appendComoment(group, X, Y, rowCount, target);
       case COVAR_SAMP -> appendComoment(group, X, Y, rowCount - 1, target);
-      case VARIANCE, VAR_POP, VAR_SAMP, STDDEV, STDDEV_POP, STDDEV_SAMP -> appendComoment(group, Y, Y, function.getDegreesOfFreedom(rowCount), target);
+      case VARIANCE, VAR_POP, VAR_SAMP, STDDEV, STDDEV_POP, STDDEV_SAMP ->
+          appendComoment(group, Y, Y, function.getDegreesOfFreedom(rowCount), target);
       default -> appendRegression(group, target);
     }
   }
@@ -100,8 +101,7 @@ final class MomentAccumulator extends FloatAccumulator {
       Dyadic scale =
           Dyadic.fromLong(counts.getCount(group), 0).multiply(Dyadic.fromLong(divisor, 0));
       double result = checkFinite(computeScaledComoment(group, left, right).divideToDouble(scale));
-      target.appendDouble(
-          function.isDeviation() ? Math.sqrt(result) : result);
+      target.appendDouble(function.isDeviation() ? Math.sqrt(result) : result);
     }
   }
 
