@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       VerifyCommand.class,
       FuzzCommand.class,
       RunCommand.class,
+      LiveCommand.class,
       SlowdownCommand.class,
       DashboardCommand.class,
       StallCommand.class,

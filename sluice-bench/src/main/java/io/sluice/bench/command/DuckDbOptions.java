@@ -17,4 +17,10 @@ final class DuckDbOptions {
   DuckDb.Limits createLimits() {
     return new DuckDb.Limits(threadCount, memoryLimit, temporarySizeLimit);
   }
+
+  /** Returns the limits of untimed work, which uses all cores. */
+  DuckDb.Limits createParallelLimits() {
+    return new DuckDb.Limits(
+        Runtime.getRuntime().availableProcessors(), memoryLimit, temporarySizeLimit);
+  }
 }

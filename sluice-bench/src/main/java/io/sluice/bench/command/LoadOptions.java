@@ -1,6 +1,7 @@
 package io.sluice.bench.command;
 
 import io.sluice.bench.duckdb.DuckDb;
+import io.sluice.bench.load.AnswerChecker;
 import io.sluice.bench.load.AnswerLog;
 import io.sluice.bench.load.MeasurementWindow;
 import io.sluice.bench.oracle.Oracle;
@@ -39,8 +40,17 @@ final class LoadOptions {
   @Option(names = "--no-check", description = "Do not check answers against DuckDB.")
   boolean checkDisabled;
 
+  /** Creates a checker from a database that has the tables of the data directory. */
+  interface CheckerFactory {
+    AnswerChecker createChecker(DuckDb database) throws SQLException;
+  }
+
   AnswerLog createAnswerLog() throws IOException {
-    return new AnswerLog(!checkDisabled);
+    return createAnswerLog(1);
+  }
+
+  AnswerLog createAnswerLog(double recordedShare) throws IOException {
+    return new AnswerLog(checkDisabled ? 0 : recordedShare);
   }
 
   /** Returns the user of a heavy client, or null for the user of the light clients. */
@@ -55,6 +65,12 @@ final class LoadOptions {
   /** Prints the errors and the outcome of the check, and returns the exit status. */
   int checkAnswers(AnswerLog answers, TargetOptions target)
       throws IOException, SQLException, InterruptedException, ExecutionException {
+    return checkAnswers(
+        answers, target, database -> answer -> answer.findDifference(new Oracle(database)));
+  }
+
+  int checkAnswers(AnswerLog answers, TargetOptions target, CheckerFactory checkers)
+      throws IOException, SQLException, InterruptedException, ExecutionException {
     long errorCount = answers.printErrors();
     if (checkDisabled) {
       IO.println("check: disabled; no answer was compared with DuckDB");
@@ -64,16 +80,16 @@ final class LoadOptions {
     int checkedCount = Math.min(checkLimit, answerCount);
     boolean useSortedTables =
         checkedCount >= SORTED_TABLES_ANSWER_COUNT || Files.exists(target.getDuckDbFile());
-    int threadCount = Runtime.getRuntime().availableProcessors();
-    var limits =
-        new DuckDb.Limits(threadCount, target.duckDb.memoryLimit, target.duckDb.temporarySizeLimit);
+    DuckDb.Limits limits = target.duckDb.createParallelLimits();
     try (DuckDb database =
         useSortedTables
             ? target.openSortedTables(limits)
             : DuckDb.openParquetViews(target.dataDirectory, limits)) {
+      AnswerChecker checker = checkers.createChecker(database);
       int wrongCount =
           answers.countWrongAnswers(
-              new Oracle(database), checkedCount, threadCount, target.workload.seed);
+              checker, checkedCount, limits.threadCount(), target.workload.seed);
+      checker.printSummary();
       IO.println(
           "check: %d wrong among %s%d of %d distinct answers"
               .formatted(

@@ -82,8 +82,11 @@ final class TargetOptions {
 
   /** Opens the target. The caller closes it before it opens the same DuckDB file again. */
   Target openTarget() throws IOException, SQLException {
-    DuckDb embedded =
-        urls.contains(Target.EMBEDDED_DUCKDB_URL) ? openSortedTables(duckDb.createLimits()) : null;
+    return createTarget(
+        urls.contains(Target.EMBEDDED_DUCKDB_URL) ? openSortedTables(duckDb.createLimits()) : null);
+  }
+
+  Target createTarget(@Nullable DuckDb embedded) throws IOException {
     return new Target(
         urls,
         embedded,

@@ -60,6 +60,7 @@ public final class DemoCommand implements Callable<Integer> {
             "--data=" + dataDirectory,
             "--workers=3",
             "--memory=1GB",
+            "--refresh-interval=1s",
             "--java-options=" + chooseJavaOptions(),
             "--pg-port=" + choosePort(NodeOptions.DEFAULT_PG_PORT),
             "--http-port=" + choosePort(NodeOptions.DEFAULT_HTTP_PORT))) {
@@ -100,13 +101,14 @@ public final class DemoCommand implements Callable<Integer> {
       return false;
     }
 
-    printStep(4, "Running four dashboard clients beside one that sends heavy queries");
+    printStep(4, "Running four dashboard clients and a heavy one, while files arrive every second");
     try (LoadProgress _ =
         new LoadProgress(cluster.getHttpUrl(), (WARMUP_FACTOR + 1) * loadSeconds)) {
       if (!runBenchmark(
-          "run",
+          "live",
           cluster,
           dataDirectory,
+          "--rows-per-second=1000",
           "--clients=4",
           "--heavy-clients=1",
           "--warmup=" + WARMUP_FACTOR * loadSeconds,

@@ -55,6 +55,10 @@ public final class DuckDb implements AutoCloseable {
     return new DuckDb("", false, limits);
   }
 
+  public static DuckDb openWritable(Path file, Limits limits) throws SQLException {
+    return new DuckDb(file.toString(), false, limits);
+  }
+
   /** Opens a database with one view per subdirectory of {@code dataDirectory}. */
   public static DuckDb openParquetViews(Path dataDirectory, Limits limits)
       throws IOException, SQLException {
@@ -162,6 +166,10 @@ public final class DuckDb implements AutoCloseable {
 
   public static String quoteLiteral(String text) {
     return "'" + text.replace("'", "''") + "'";
+  }
+
+  public String getCatalogName() throws SQLException {
+    return rootConnection.getCatalog();
   }
 
   /** Runs statements in order on one connection, with DuckDB's own semantics. */

@@ -1,7 +1,6 @@
 package io.sluice.bench.load;
 
 import io.sluice.bench.client.QueryClient;
-import io.sluice.bench.oracle.Oracle;
 import io.sluice.bench.result.QueryResult;
 import io.sluice.bench.workload.Request;
 import java.io.IOException;
@@ -22,6 +21,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
@@ -39,21 +39,22 @@ public final class AnswerLog implements AutoCloseable {
   private static final int MAX_PRINTED_MISMATCHES = 10;
   private static final long ERROR_BACKOFF_NANOS = 1_000_000;
 
-  private record AnswerKey(String queryName, int bindingIndex, long orderedDigest) {}
+  private record AnswerKey(String queryName, Map<String, String> binding, long orderedDigest) {}
 
   /** {@code byteCount} is -1 if the rows are not in the file. */
-  private record Answer(Request request, QueryResult summary, long fileOffset, int byteCount) {}
+  private record StoredAnswer(Answer summary, long fileOffset, int byteCount) {}
 
   private record ErrorGroup(String firstMessage, LongAdder count) {}
 
-  private final boolean recordsAnswers;
+  private final double recordedShare;
   private final FileChannel file;
   private final AtomicLong fileSize = new AtomicLong();
-  private final Map<AnswerKey, Answer> answers = new ConcurrentHashMap<>();
+  private final Map<AnswerKey, StoredAnswer> answers = new ConcurrentHashMap<>();
   private final Map<String, ErrorGroup> errors = new ConcurrentHashMap<>();
 
-  public AnswerLog(boolean recordsAnswers) throws IOException {
-    this.recordsAnswers = recordsAnswers;
+  /** Creates a log that records each answer with probability {@code recordedShare}. */
+  public AnswerLog(double recordedShare) throws IOException {
+    this.recordedShare = recordedShare;
     file =
         FileChannel.open(
             Files.createTempFile("sluice-answers", null),
@@ -70,9 +71,11 @@ public final class AnswerLog implements AutoCloseable {
   /** Like the other overload, but a failure is no error if {@code isCancelled} is true by then. */
   OptionalLong executeRequest(QueryClient client, Request request, BooleanSupplier isCancelled)
       throws IOException {
+    boolean isRecorded = ThreadLocalRandom.current().nextDouble() < recordedShare;
+    long sendNanos = System.nanoTime();
     QueryResult result;
     try {
-      result = client.executeQuery(request.renderSql(), recordsAnswers ? MAX_RETAINED_BYTES : 0);
+      result = client.executeQuery(request.renderSql(), isRecorded ? MAX_RETAINED_BYTES : 0);
     } catch (SQLException exception) {
       if (isCancelled.getAsBoolean()) {
         return OptionalLong.empty();
@@ -87,14 +90,16 @@ public final class AnswerLog implements AutoCloseable {
       return OptionalLong.empty();
     }
     long finishNanos = System.nanoTime();
-    if (recordsAnswers) {
-      recordAnswer(request, result);
+    if (isRecorded) {
+      recordAnswer(new Answer(request, result, sendNanos, finishNanos));
     }
     return OptionalLong.of(finishNanos);
   }
 
-  private void recordAnswer(Request request, QueryResult result) throws IOException {
-    var key = new AnswerKey(request.query().name(), request.bindingIndex(), result.orderedDigest());
+  private void recordAnswer(Answer answer) throws IOException {
+    Request request = answer.request();
+    QueryResult result = answer.result();
+    var key = new AnswerKey(request.query().name(), request.binding(), result.orderedDigest());
     if (answers.containsKey(key)) {
       return;
     }
@@ -107,8 +112,7 @@ public final class AnswerLog implements AutoCloseable {
       }
     }
     answers.put(
-        key,
-        new Answer(request, result.replaceRows(null), offset, rows == null ? -1 : rows.length));
+        key, new StoredAnswer(answer.replaceRows(null), offset, rows == null ? -1 : rows.length));
   }
 
   public int getDistinctCount() {
@@ -128,24 +132,24 @@ public final class AnswerLog implements AutoCloseable {
   /**
    * Checks a random sample of {@code sampleSize} distinct answers, and prints the first mismatches.
    */
-  public int countWrongAnswers(Oracle oracle, int sampleSize, int threadCount, long seed)
+  public int countWrongAnswers(AnswerChecker checker, int sampleSize, int threadCount, long seed)
       throws InterruptedException, ExecutionException {
-    List<Answer> shuffled = new ArrayList<>(answers.values());
+    List<StoredAnswer> shuffled = new ArrayList<>(answers.values());
     Collections.shuffle(shuffled, new SplittableRandom(seed));
     int wrongCount = 0;
     // Heavy queries run one at a time, because together they could exceed DuckDB's memory limit.
     try (ExecutorService lightExecutor = Executors.newFixedThreadPool(threadCount);
         ExecutorService heavyExecutor = Executors.newSingleThreadExecutor()) {
       List<Future<@Nullable String>> checks = new ArrayList<>();
-      for (Answer answer : shuffled.subList(0, sampleSize)) {
+      for (StoredAnswer answer : shuffled.subList(0, sampleSize)) {
         checks.add(
-            (answer.request().query().heavy() ? heavyExecutor : lightExecutor)
-                .submit(() -> findDifference(oracle, answer)));
+            (answer.summary().request().query().heavy() ? heavyExecutor : lightExecutor)
+                .submit(() -> checker.findDifference(readAnswer(answer))));
       }
       for (int index = 0; index < sampleSize; index++) {
         String difference = checks.get(index).get();
         if (difference != null && ++wrongCount <= MAX_PRINTED_MISMATCHES) {
-          Request request = shuffled.get(index).request();
+          Request request = shuffled.get(index).summary().request();
           IO.println(
               "MISMATCH %s %s: %s"
                   .formatted(request.query().name(), request.binding(), difference));
@@ -155,8 +159,7 @@ public final class AnswerLog implements AutoCloseable {
     return wrongCount;
   }
 
-  private @Nullable String findDifference(Oracle oracle, Answer answer)
-      throws IOException, SQLException {
+  private Answer readAnswer(StoredAnswer answer) throws IOException {
     byte[] rows = null;
     if (answer.byteCount() >= 0) {
       rows = new byte[answer.byteCount()];
@@ -167,9 +170,7 @@ public final class AnswerLog implements AutoCloseable {
         }
       }
     }
-    return oracle
-        .computeExpected(answer.request().renderSql(), rows == null ? 0 : Integer.MAX_VALUE)
-        .findDifference(answer.summary().replaceRows(rows));
+    return answer.summary().replaceRows(rows);
   }
 
   @Override

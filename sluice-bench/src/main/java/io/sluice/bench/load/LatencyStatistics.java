@@ -1,20 +1,31 @@
 package io.sluice.bench.load;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
 /** Latencies of the successful requests of one query class. Thread-safe. */
 public final class LatencyStatistics {
+  private static final long INTERVAL_NANOS = 5_000_000_000L;
+
+  /** The requests that ended in each whole interval of the window. */
+  private final List<Histogram> nanosByInterval;
+
   private final Map<String, Histogram> nanosByQuery = new ConcurrentHashMap<>();
   private final long startNanos;
   private final AtomicLong elapsedNanos;
 
   LatencyStatistics(MeasurementWindow window) {
     startNanos = window.startNanos();
+    nanosByInterval =
+        Stream.<Histogram>generate(() -> new ConcurrentHistogram(2))
+            .limit((window.endNanos() - startNanos) / INTERVAL_NANOS)
+            .toList();
     elapsedNanos = new AtomicLong(window.endNanos() - startNanos);
   }
 
@@ -23,6 +34,10 @@ public final class LatencyStatistics {
     nanosByQuery
         .computeIfAbsent(queryName, _ -> new ConcurrentHistogram(3))
         .recordValue(finishNanos - sendNanos);
+    int intervalIndex = (int) ((finishNanos - startNanos) / INTERVAL_NANOS);
+    if (intervalIndex < nanosByInterval.size()) {
+      nanosByInterval.get(intervalIndex).recordValue(finishNanos - sendNanos);
+    }
     if (finishNanos - startNanos > elapsedNanos.get()) {
       elapsedNanos.accumulateAndGet(finishNanos - startNanos, Math::max);
     }
@@ -38,6 +53,28 @@ public final class LatencyStatistics {
                         nanos.getTotalCount(),
                         nanos.getMean() / 1e6,
                         formatPercentiles(nanos))));
+  }
+
+  /** Prints the extremes of the 5 s intervals, after each one's figures if {@code printsEach}. */
+  public void printIntervals(boolean printsEach) {
+    double minRate = Double.POSITIVE_INFINITY;
+    long maxP99Nanos = 0;
+    for (int index = 0; index < nanosByInterval.size(); index++) {
+      Histogram nanos = nanosByInterval.get(index);
+      double rate = nanos.getTotalCount() * 1e9 / INTERVAL_NANOS;
+      minRate = Math.min(minRate, rate);
+      maxP99Nanos = Math.max(maxP99Nanos, nanos.getValueAtPercentile(99));
+      if (printsEach) {
+        IO.println(
+            "%5.0f s %9.1f queries/s  %s"
+                .formatted(index * (INTERVAL_NANOS / 1e9), rate, formatPercentiles(nanos)));
+      }
+    }
+    if (maxP99Nanos > 0) {
+      IO.println(
+          "5 s intervals: lowest rate %.1f, highest p99 %.3f ms"
+              .formatted(minRate, maxP99Nanos / 1e6));
+    }
   }
 
   /** Prints the throughput per {@code unitSeconds} and the latency percentiles, if any exist. */

@@ -15,6 +15,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +51,10 @@ public final class LoadGenerator implements AutoCloseable {
    * scheduled in {@code window} is sent and timed from its scheduled send, however late it is.
    */
   public LatencyStatistics startLightClients(
-      int clientCount, double queriesPerSecond, MeasurementWindow window) {
+      int clientCount,
+      double queriesPerSecond,
+      MeasurementWindow window,
+      Function<RandomGenerator, Request> requests) {
     var statistics = new LatencyStatistics(window);
     ArrivalSchedule schedule =
         queriesPerSecond > 0 ? new ArrivalSchedule(queriesPerSecond, seedSource.split()) : null;
@@ -61,7 +65,7 @@ public final class LoadGenerator implements AutoCloseable {
           executor.submit(() -> {
             try (client) {
               while (true) {
-                Request request = workload.drawLightRequest(random);
+                Request request = requests.apply(random);
                 long sendNanos =
                     schedule == null ? System.nanoTime() : schedule.claimArrivalNanos();
                 if (!window.isBeforeEnd(sendNanos)) {
@@ -123,7 +127,7 @@ public final class LoadGenerator implements AutoCloseable {
     return statistics;
   }
 
-  static void waitUntil(long deadlineNanos) {
+  public static void waitUntil(long deadlineNanos) {
     for (long remaining = deadlineNanos - System.nanoTime();
         remaining > 0;
         remaining = deadlineNanos - System.nanoTime()) {

@@ -15,9 +15,20 @@ import java.util.List;
 /** Computes expected results with DuckDB, set to PostgreSQL's semantics. Thread-safe. */
 public final class Oracle {
   private final DuckDb database;
+  private final String setupSql;
 
   public Oracle(DuckDb database) {
+    this(database, "");
+  }
+
+  private Oracle(DuckDb database, String setupSql) {
     this.database = database;
+    this.setupSql = setupSql;
+  }
+
+  /** Returns an oracle that first runs the statements {@code sql} on each query's connection. */
+  public Oracle addSetup(String sql) {
+    return new Oracle(database, setupSql + sql);
   }
 
   /**
@@ -26,6 +37,11 @@ public final class Oracle {
    */
   public ExpectedResult computeExpected(String sql, int maxRetainedBytes) throws SQLException {
     try (Connection connection = database.openPostgresCompatibleConnection()) {
+      if (!setupSql.isEmpty()) {
+        try (Statement statement = connection.createStatement()) {
+          statement.execute(setupSql);
+        }
+      }
       List<String> columnNames = new ArrayList<>();
       List<ValueComparison> comparisons = new ArrayList<>();
       try (PreparedStatement statement = connection.prepareStatement(sql)) {

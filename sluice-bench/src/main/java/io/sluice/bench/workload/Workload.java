@@ -45,7 +45,8 @@ public record Workload(List<QueryTemplate> queries, List<Map<String, String>> bi
     return new Workload(definition.queries(), bindings);
   }
 
-  private static List<Map<String, String>> queryBindings(
+  /** Returns the rows of {@code sql} over the tables of {@code dataDirectory}, as text. */
+  public static List<Map<String, String>> queryBindings(
       String sql, Path dataDirectory, DuckDb.Limits limits) throws IOException, SQLException {
     List<Map<String, String>> bindings = new ArrayList<>();
     try (DuckDb database = DuckDb.openParquetViews(dataDirectory, limits);

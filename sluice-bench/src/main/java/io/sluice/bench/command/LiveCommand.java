@@ -1,0 +1,133 @@
+package io.sluice.bench.command;
+
+import io.sluice.bench.client.Target;
+import io.sluice.bench.duckdb.DuckDb;
+import io.sluice.bench.live.Arrivals;
+import io.sluice.bench.live.DirectoryTables;
+import io.sluice.bench.live.DuckDbTables;
+import io.sluice.bench.live.LiveTables;
+import io.sluice.bench.live.PresentRequests;
+import io.sluice.bench.live.StateChecker;
+import io.sluice.bench.live.TableHistory;
+import io.sluice.bench.load.AnswerLog;
+import io.sluice.bench.load.LoadGenerator;
+import io.sluice.bench.workload.Request;
+import io.sluice.bench.workload.Workload;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Measures throughput and latency while files arrive. */
+@Command(
+    name = "live",
+    description =
+        "Like run, while files arrive in --data each second. They are removed afterwards.")
+final class LiveCommand implements Callable<Integer> {
+  private static final double PRESENT_REQUEST_SHARE = 0.8;
+
+  @Mixin final TargetOptions options = new TargetOptions();
+  @Mixin final ClientOptions clients = new ClientOptions();
+
+  @Option(
+      names = "--rows-per-second",
+      description = "Events that arrive each second. The standard is 2,500 for each engine core.")
+  int rowsPerSecond = 10_000;
+
+  @Option(
+      names = "--at-rest",
+      description = "Add the files of the run's first half before it starts, and none later.")
+  boolean isAtRest;
+
+  @Option(
+      names = "--freshness",
+      description = "Seconds after which an answer must include a file: refresh interval plus 2.")
+  int freshnessSeconds = 7;
+
+  @Option(
+      names = "--record-share",
+      description = "Share of the answers that are recorded for the check.")
+  double recordedShare = 1;
+
+  private final TableHistory history = new TableHistory();
+
+  @Override
+  public Integer call() throws Exception {
+    try (AnswerLog answers = clients.load.createAnswerLog(recordedShare)) {
+      try (LiveTables tables = openTables();
+          Target target =
+              options.createTarget(tables instanceof DuckDbTables own ? own.getDatabase() : null)) {
+        runLoad(tables, target, answers);
+      }
+      return clients.load.checkAnswers(answers, options, this::createChecker);
+    }
+  }
+
+  private LiveTables openTables() throws IOException, SQLException {
+    var directory = new DirectoryTables(options.dataDirectory);
+    if (!options.urls.contains(Target.EMBEDDED_DUCKDB_URL)) {
+      return directory;
+    }
+    options.openSortedTables(options.duckDb.createLimits()).close();
+    return new DuckDbTables(options.getDuckDbFile(), options.duckDb.createLimits());
+  }
+
+  private void runLoad(LiveTables tables, Target target, AnswerLog answers) throws Exception {
+    Workload workload = options.loadWorkload();
+    int secondCount =
+        (int) (clients.load.warmupSeconds + clients.load.durationSeconds / (isAtRest ? 2 : 1));
+    Arrivals arrivals =
+        Arrivals.generateFiles(
+            options.workload.findDirectory(),
+            options.dataDirectory,
+            options.workload.seed,
+            rowsPerSecond,
+            secondCount,
+            options.duckDb.createParallelLimits());
+    try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      long startNanos = System.nanoTime();
+      Future<?> publication =
+          executor.submit(() -> {
+            for (int second = 0; second < secondCount; second++) {
+              if (!isAtRest) {
+                LoadGenerator.waitUntil(startNanos + TimeUnit.SECONDS.toNanos(second + 1L));
+              }
+              tables.addFiles(arrivals.getFiles(second), history);
+            }
+            return null;
+          });
+      if (isAtRest) {
+        publication.get();
+        Thread.sleep(Duration.ofSeconds(freshnessSeconds));
+      }
+      clients.runClients(
+          workload,
+          target,
+          answers,
+          options.workload.seed,
+          random -> {
+            Request request = workload.drawLightRequest(random);
+            long presentSecond =
+                isAtRest
+                    ? secondCount
+                    : TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos);
+            return random.nextDouble() < PRESENT_REQUEST_SHARE
+                ? PresentRequests.shiftRequest(
+                    request, arrivals.startTime().plusSeconds(presentSecond))
+                : request;
+          });
+      publication.get();
+    }
+  }
+
+  private StateChecker createChecker(DuckDb database) throws SQLException {
+    return new StateChecker(database, history, Duration.ofSeconds(freshnessSeconds));
+  }
+}
