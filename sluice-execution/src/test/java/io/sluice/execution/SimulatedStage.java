@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.text.FormatSettings;
 import io.sluice.execution.operator.Driver;
 import io.sluice.execution.operator.InstanceId;
 import io.sluice.execution.operator.Operator;
@@ -23,7 +24,6 @@ import io.sluice.runtime.simulation.SimulatedNode;
 import io.sluice.runtime.simulation.Simulation;
 import io.sluice.runtime.transport.NodeAddress;
 import java.time.Duration;
-import java.time.ZoneOffset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -59,7 +59,8 @@ public final class SimulatedStage {
     TaskGroup group = node.getScheduler().createGroup("tenant");
     spillSpace = new SpillSpace(node.getDisk(), node.getIoExecutor(), Long.MAX_VALUE);
     spillContext = spillSpace.createContext(memory, group, Long.MAX_VALUE);
-    query = new QueryContext(List.of(), ZoneOffset.UTC, memory, group, node.getIoExecutor());
+    query =
+        new QueryContext(List.of(), FormatSettings.DEFAULT, memory, group, node.getIoExecutor());
     query.registerService(SpillContext.class, spillContext);
   }
 

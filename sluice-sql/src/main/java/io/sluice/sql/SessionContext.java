@@ -1,5 +1,6 @@
 package io.sluice.sql;
 
+import io.sluice.columnar.text.FormatSettings;
 import java.time.ZoneId;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,11 @@ public interface SessionContext {
   boolean tenantBound();
 
   ZoneId timeZone();
+
+  default FormatSettings formatSettings() {
+    int extraFloatDigits = Integer.parseInt(settings().getOrDefault("extra_float_digits", "1"));
+    return new FormatSettings(timeZone(), Math.min(extraFloatDigits, 1));
+  }
 
   /** Returns the value of {@code pg_backend_pid()}. */
   int processId();

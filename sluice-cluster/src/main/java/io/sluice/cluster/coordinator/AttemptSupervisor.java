@@ -154,7 +154,7 @@ final class AttemptSupervisor {
         attempt.getAttemptId(),
         placement.form().plan(),
         query.parameters(),
-        query.request().session().timeZone(),
+        query.request().session().formatSettings(),
         query.tenant(),
         workers,
         placement.partitionCount(),

@@ -174,7 +174,7 @@ final class QueryExecution implements QueryHandle {
     SessionState session = request.session();
     CachedQuery plan = statement.plan();
     PrunedQuery pruned =
-        plan.pruneScans(planRequest.snapshot(), statement.parameters(), session.timeZone());
+        plan.pruneScans(planRequest.snapshot(), statement.parameters(), session.formatSettings());
     String tenant = session.tenant() != null ? session.tenant() : pruned.tenant();
     return new PreparedQuery(
         request,
@@ -226,7 +226,7 @@ final class QueryExecution implements QueryHandle {
     BatchBuilder rows = new BatchBuilder(types);
     lines.forEach(line -> rows.appendValues(List.of(Value.fromText(line))));
     ResultChunk chunk =
-        new ResultEncoder(types, request.format(), request.session().timeZone())
+        new ResultEncoder(types, request.format(), request.session().formatSettings())
             .encodeBatch(rows.viewBatch());
     if (endQuery(null)) {
       listener.onEnd(chunk, chunk.rowCount(), chunk.checksum());

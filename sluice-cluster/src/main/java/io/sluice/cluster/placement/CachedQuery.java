@@ -2,6 +2,7 @@ package io.sluice.cluster.placement;
 
 import io.sluice.columnar.Column;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.text.FormatSettings;
 import io.sluice.columnar.text.TextFormatter;
 import io.sluice.execution.scan.ScanConstraints;
 import io.sluice.plan.PlanNode;
@@ -11,7 +12,6 @@ import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.source.ColumnConstraint;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -78,7 +78,8 @@ public final class CachedQuery {
   }
 
   /** Selects the splits of {@code snapshot} that one execution reads. */
-  public PrunedQuery pruneScans(CatalogSnapshot snapshot, List<Value> parameters, ZoneId timeZone) {
+  public PrunedQuery pruneScans(
+      CatalogSnapshot snapshot, List<Value> parameters, FormatSettings formatSettings) {
     List<List<Split>> splitsByScan = new ArrayList<>(scans.size());
     String tenant = null;
     long rowCount = 0;
@@ -86,9 +87,10 @@ public final class CachedQuery {
     for (TableScan scan : scans) {
       TableSnapshot table =
           Objects.requireNonNull(snapshot.findTable(scan.tableName), scan.tableName);
-      List<ColumnConstraint> constraints = scan.constraints.bindConstraints(parameters, timeZone);
+      List<ColumnConstraint> constraints =
+          scan.constraints.bindConstraints(parameters, formatSettings);
       if (tenant == null) {
-        tenant = findTenant(table, constraints, timeZone);
+        tenant = findTenant(table, constraints, formatSettings);
       }
       List<Split> splits = table.selectSplits(constraints);
       splitsByScan.add(splits);
@@ -111,7 +113,7 @@ public final class CachedQuery {
   }
 
   private static @Nullable String findTenant(
-      TableSnapshot table, List<ColumnConstraint> constraints, ZoneId timeZone) {
+      TableSnapshot table, List<ColumnConstraint> constraints, FormatSettings formatSettings) {
     if (table.getTenantColumnIndex() < 0) {
       return null;
     }
@@ -121,7 +123,7 @@ public final class CachedQuery {
           && constraint.getOperands().getRowCount() == 1
           && constraint.getColumn().name().equals(tenantColumn.name())) {
         return TextFormatter.formatValue(
-            tenantColumn.type(), constraint.getOperands().getValue(0), timeZone);
+            tenantColumn.type(), constraint.getOperands().getValue(0), formatSettings.timeZone());
       }
     }
     return null;

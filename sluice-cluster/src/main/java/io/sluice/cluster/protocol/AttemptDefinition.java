@@ -1,8 +1,8 @@
 package io.sluice.cluster.protocol;
 
 import io.sluice.columnar.Value;
+import io.sluice.columnar.text.FormatSettings;
 import io.sluice.runtime.transport.NodeAddress;
-import java.time.ZoneId;
 import java.util.List;
 
 /**
@@ -17,7 +17,7 @@ public record AttemptDefinition(
     long attemptId,
     SharedPlan plan,
     List<Value> parameters,
-    ZoneId timeZone,
+    FormatSettings formatSettings,
     String tenant,
     List<NodeAddress> workers,
     int partitionCount,

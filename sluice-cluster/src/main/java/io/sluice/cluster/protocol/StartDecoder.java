@@ -3,6 +3,7 @@ package io.sluice.cluster.protocol;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.text.FormatSettings;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.source.SourceSet;
@@ -35,7 +36,11 @@ public final class StartDecoder {
         readEntry(
             input, SharedPlan.class, content -> new SharedPlan(WireFormat.readBytes(content))),
         WireFormat.readList(input, () -> WireFormat.readValue(input)),
-        readEntry(input, ZoneId.class, content -> ZoneId.of(WireFormat.readText(content))),
+        readEntry(
+            input,
+            FormatSettings.class,
+            content ->
+                new FormatSettings(ZoneId.of(WireFormat.readText(content)), content.readByte())),
         WireFormat.readText(input),
         WireFormat.readList(input, () -> readEntry(input, NodeAddress.class, NodeAddress::decode)),
         input.readInt(),

@@ -67,8 +67,9 @@ public final class StartEncoder {
     }
     WireFormat.writeList(
         output, attempt.parameters(), value -> WireFormat.writeValue(output, value));
-    if (writeReference(output, attempt.timeZone(), 0)) {
-      WireFormat.writeText(output, attempt.timeZone().getId());
+    if (writeReference(output, attempt.formatSettings(), 0)) {
+      WireFormat.writeText(output, attempt.formatSettings().timeZone().getId());
+      output.writeByte(attempt.formatSettings().extraFloatDigits());
     }
     WireFormat.writeText(output, attempt.tenant());
     output.writeInt(attempt.workers().size());

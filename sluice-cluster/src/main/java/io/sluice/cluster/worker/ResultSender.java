@@ -48,7 +48,7 @@ final class ResultSender {
 
   ResultEncoder createEncoder() {
     CompiledPlan plan = Objects.requireNonNull(attempt.plan().findCompiledPlan());
-    return new ResultEncoder(plan.resultTypes(), result.format(), attempt.timeZone());
+    return new ResultEncoder(plan.resultTypes(), result.format(), attempt.formatSettings());
   }
 
   void grantCredit(long newChunkCredit) {

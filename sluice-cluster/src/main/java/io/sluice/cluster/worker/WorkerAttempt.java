@@ -207,7 +207,11 @@ final class WorkerAttempt implements InstanceListener {
     WorkerRuntime services = worker.getServices();
     QueryContext query =
         new QueryContext(
-            attempt.parameters(), attempt.timeZone(), memory, taskGroup, services.ioExecutor());
+            attempt.parameters(),
+            attempt.formatSettings(),
+            memory,
+            taskGroup,
+            services.ioExecutor());
     query.registerService(ScanInputs.class, scanInputs);
     long maxSpillBytes = worker.getSettings().limits().maxSpillBytes();
     query.registerService(

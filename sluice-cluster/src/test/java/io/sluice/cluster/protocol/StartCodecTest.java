@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.text.FormatSettings;
 import io.sluice.plan.Distribution;
 import io.sluice.plan.Expression;
 import io.sluice.plan.PlanNode;
@@ -58,7 +59,7 @@ class StartCodecTest {
             2,
             plan,
             List.of(Value.fromLong(3)),
-            ZoneId.of("Asia/Tokyo"),
+            new FormatSettings(ZoneId.of("Asia/Tokyo"), -2),
             "tenant",
             workers,
             4,
@@ -75,7 +76,7 @@ class StartCodecTest {
     Assignment decoded = StartMessage.TYPE.decoder().apply(buffer).readAssignment(decoder);
     assertThat(decoded.attempt().plan().getPlan()).isEqualTo(PLAN);
     assertThat(decoded.attempt().workers()).isEqualTo(workers);
-    assertThat(decoded.attempt().timeZone()).isEqualTo(attempt.timeZone());
+    assertThat(decoded.attempt().formatSettings()).isEqualTo(attempt.formatSettings());
     assertThat(decoded.splits().getFirst()).usingRecursiveComparison().isEqualTo(splits);
     return byteCount;
   }

@@ -21,9 +21,9 @@ final class ArrayText {
   private final FlatVector elements;
   private final TextBuffer elementText = new TextBuffer();
 
-  ArrayText(DataType elementType, ZoneId zone) {
+  ArrayText(DataType elementType, FormatSettings settings) {
     this.elementType = elementType;
-    this.elementFormatter = TextFormatter.create(elementType, zone);
+    this.elementFormatter = TextFormatter.create(elementType, settings);
     this.elements = elementType.createVector();
   }
 

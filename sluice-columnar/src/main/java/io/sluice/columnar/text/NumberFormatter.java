@@ -5,6 +5,7 @@ import io.sluice.columnar.decimal.Decimals;
 import io.sluice.columnar.decimal.MutableInt128;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.math.RoundingMode;
 
 /** Formats decimals, and floating-point numbers with the shortest digits that identify them. */
 final class NumberFormatter {
@@ -16,27 +17,25 @@ final class NumberFormatter {
   private final StringBuilder javaText = new StringBuilder();
   private final MutableInt128 magnitude = new MutableInt128();
 
+  private final int extraFloatDigits;
+
+  NumberFormatter(int extraFloatDigits) {
+    this.extraFloatDigits = extraFloatDigits;
+  }
+
   void appendDouble(double value, TextBuffer target) {
-    if (value != 0 && Math.abs(value) < 1e15 && value == Math.rint(value)) {
+    if (extraFloatDigits >= 0
+        && value != 0
+        && Math.abs(value) < 1e15
+        && value == Math.rint(value)) {
       target.appendLong((long) value);
-      return;
-    }
-    javaText.setLength(0);
-    // Java writes at least two digits, although one can identify a subnormal number.
-    boolean subnormal = value != 0 && Math.abs(value) < Double.MIN_NORMAL;
-    String oneDigit = subnormal ? new BigDecimal(value, new MathContext(1)).toString() : "";
-    if (subnormal && Double.parseDouble(oneDigit) == value) {
-      javaText.append(oneDigit);
     } else {
-      javaText.append(value);
+      appendFloatingPoint(value, false, target);
     }
-    appendJavaText(value, DOUBLE_PLAIN_DIGITS, target);
   }
 
   void appendReal(double value, TextBuffer target) {
-    javaText.setLength(0);
-    javaText.append((float) value);
-    appendJavaText(value, REAL_PLAIN_DIGITS, target);
+    appendFloatingPoint(value, true, target);
   }
 
   void appendDecimal(long high, long low, int scale, TextBuffer target) {
@@ -64,6 +63,50 @@ final class NumberFormatter {
     long lastDigits = magnitude.divideMagnitude(Decimals.getPowerOfTen(WORD_DIGITS));
     appendMagnitude(minDigitCount - WORD_DIGITS, target);
     target.appendPadded(lastDigits, WORD_DIGITS);
+  }
+
+  private void appendFloatingPoint(double value, boolean real, TextBuffer target) {
+    int plainDigitCount = real ? REAL_PLAIN_DIGITS : DOUBLE_PLAIN_DIGITS;
+    double magnitude = Math.abs(value);
+    javaText.setLength(0);
+    if (value == 0 || !Double.isFinite(value)) {
+      javaText.append(value);
+    } else if (extraFloatDigits <= 0) {
+      plainDigitCount = Math.max(plainDigitCount + extraFloatDigits, 1);
+      javaText.append(
+          new BigDecimal(value, new MathContext(plainDigitCount, RoundingMode.HALF_EVEN)));
+    } else if (magnitude >= (real ? 0x1p24 : 0x1p53)
+        || magnitude < (real ? Float.MIN_NORMAL : Double.MIN_NORMAL)) {
+      javaText.append(value < 0 ? "-" : "").append(findShortestDecimal(magnitude, real));
+    } else if (real) {
+      javaText.append((float) value);
+    } else {
+      javaText.append(value);
+    }
+    appendJavaText(value, plainDigitCount, target);
+  }
+
+  /**
+   * Corrects Java's digits, which differ from PostgreSQL's in two cases: they may be the midpoint
+   * between two large numbers, and a subnormal number gets two where one suffices.
+   */
+  private static BigDecimal findShortestDecimal(double magnitude, boolean real) {
+    BigDecimal exact = new BigDecimal(magnitude);
+    BigDecimal gapBelow =
+        new BigDecimal(
+            magnitude - (real ? Math.nextDown((float) magnitude) : Math.nextDown(magnitude)));
+    BigDecimal gapAbove = new BigDecimal(real ? Math.ulp((float) magnitude) : Math.ulp(magnitude));
+    BigDecimal candidate =
+        new BigDecimal(real ? Float.toString((float) magnitude) : Double.toString(magnitude))
+            .stripTrailingZeros();
+    candidate = candidate.precision() == 2 ? exact.round(new MathContext(1)) : candidate;
+    for (int digitCount = candidate.precision() + 1; ; digitCount++) {
+      BigDecimal error = candidate.subtract(exact);
+      if (error.add(error).abs().compareTo(error.signum() < 0 ? gapBelow : gapAbove) < 0) {
+        return candidate;
+      }
+      candidate = exact.round(new MathContext(digitCount, RoundingMode.HALF_EVEN));
+    }
   }
 
   /** Rewrites Java's digits in the notation of C's {@code %g}. */

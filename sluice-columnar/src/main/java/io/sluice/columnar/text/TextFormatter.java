@@ -16,26 +16,31 @@ import org.jspecify.annotations.Nullable;
 /** Writes the values of one type in PostgreSQL's text form. Not thread-safe. */
 public final class TextFormatter {
   private final DataType type;
-  private final ZoneId zone;
+  private final FormatSettings settings;
   private @Nullable ZoneConverter zoneConverter;
   private @Nullable NumberFormatter numberFormatter;
   private @Nullable ArrayText arrayText;
 
-  private TextFormatter(DataType type, ZoneId zone) {
+  private TextFormatter(DataType type, FormatSettings settings) {
     this.type = type;
-    this.zone = zone;
+    this.settings = settings;
   }
 
-  public static TextFormatter create(DataType type, ZoneId zone) {
-    return new TextFormatter(type, zone);
+  public static TextFormatter create(DataType type, FormatSettings settings) {
+    return new TextFormatter(type, settings);
+  }
+
+  /** Formats one non-NULL value with the default settings in {@code zone}. */
+  public static String formatValue(DataType type, Value value, ZoneId zone) {
+    return create(type, FormatSettings.DEFAULT.withTimeZone(zone)).formatValue(value);
   }
 
   /** Formats one non-NULL value. This allocates, so it is not for loops over rows. */
-  public static String formatValue(DataType type, Value value, ZoneId zone) {
+  public String formatValue(Value value) {
     FlatVector vector = type.createVector();
     vector.appendValue(value);
     TextBuffer buffer = new TextBuffer();
-    create(type, zone).appendValue(vector, 0, buffer);
+    appendValue(vector, 0, buffer);
     return buffer.toString();
   }
 
@@ -101,7 +106,7 @@ public final class TextFormatter {
       }
       case ARRAY -> {
         if (arrayText == null) {
-          arrayText = new ArrayText(type.getElementType(), zone);
+          arrayText = new ArrayText(type.getElementType(), settings);
         }
         arrayText.appendArray(data, offset, target);
       }
@@ -116,14 +121,14 @@ public final class TextFormatter {
 
   private NumberFormatter getNumberFormatter() {
     if (numberFormatter == null) {
-      numberFormatter = new NumberFormatter();
+      numberFormatter = new NumberFormatter(settings.extraFloatDigits());
     }
     return numberFormatter;
   }
 
   private ZoneConverter getZoneConverter() {
     if (zoneConverter == null) {
-      zoneConverter = new ZoneConverter(zone);
+      zoneConverter = new ZoneConverter(settings.timeZone());
     }
     return zoneConverter;
   }

@@ -4,6 +4,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.zone.ZoneRulesProvider;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -50,6 +51,11 @@ public final class TimeZones {
   }
 
   private TimeZones() {}
+
+  /** Returns the version of the JDK's time zone database, such as {@code 2026a}. */
+  public static String getRulesVersion() {
+    return ZoneRulesProvider.getVersions("UTC").lastKey();
+  }
 
   /**
    * Resolves an abbreviation, a region, or a POSIX offset, in any letter case. POSIX offsets count

@@ -73,7 +73,7 @@ public final class AggregateSpec {
   }
 
   static Value evaluateConstant(Expression expression, QueryContext query) {
-    return ConstantEvaluator.evaluate(expression, query.getParameters(), query.getTimeZone());
+    return ConstantEvaluator.evaluate(expression, query.getParameters(), query.getFormatSettings());
   }
 
   private static AccumulatorFactory createFactory(AggregateFunction function, AggregateCall call) {

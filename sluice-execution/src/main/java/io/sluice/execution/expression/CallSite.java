@@ -40,7 +40,7 @@ final class CallSite {
         strict,
         resultType,
         context.createBuffer(resultType),
-        context.getTimeZone(),
+        context.getFormatSettings(),
         context);
   }
 

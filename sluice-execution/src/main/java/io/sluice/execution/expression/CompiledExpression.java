@@ -2,12 +2,12 @@ package io.sluice.execution.expression;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.text.FormatSettings;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.state.StateArena;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Constant;
 import io.sluice.plan.Expression.Parameter;
-import java.time.ZoneId;
 import java.util.List;
 
 /** What can be derived from an expression alone. Immutable, and shared by all executions. */
@@ -52,12 +52,12 @@ public final class CompiledExpression {
   }
 
   /** Returns the value of an expression that reads no column. */
-  public Value evaluateConstant(List<Value> parameters, ZoneId timeZone) {
+  public Value evaluateConstant(List<Value> parameters, FormatSettings formatSettings) {
     return switch (source) {
       case Constant constant -> constant.value();
       case Parameter parameter -> parameters.get(parameter.index());
       default ->
-          createEvaluator(new EvaluationContext(parameters, timeZone))
+          createEvaluator(new EvaluationContext(parameters, formatSettings))
               .evaluateOperand(ScalarEvaluator.ONE_ROW)
               .getValue(0);
     };

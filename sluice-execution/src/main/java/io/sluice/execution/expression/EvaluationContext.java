@@ -5,11 +5,11 @@ import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.text.FormatSettings;
 import io.sluice.execution.function.CallBudget;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -30,7 +30,7 @@ public final class EvaluationContext implements CallBudget {
   private static final int MAX_SLICE_BYTES = 2 * Batch.TARGET_BYTE_COUNT;
 
   private final List<Value> parameters;
-  private final ZoneId timeZone;
+  private final FormatSettings formatSettings;
   private final LongConsumer reserver;
   private final @Nullable AdaptiveRowLimit rowLimit;
   private final List<FlatVector> buffers = new ArrayList<>();
@@ -38,29 +38,29 @@ public final class EvaluationContext implements CallBudget {
   private long reservedBytes;
 
   /** Creates a context for constants, which reserves nothing. */
-  EvaluationContext(List<Value> parameters, ZoneId timeZone) {
-    this(parameters, timeZone, _ -> {}, null);
+  EvaluationContext(List<Value> parameters, FormatSettings formatSettings) {
+    this(parameters, formatSettings, _ -> {}, null);
   }
 
   /** Creates a context that passes each increase of its memory to {@code reserver}. */
   EvaluationContext(QueryContext query, LongConsumer reserver) {
-    this(query.getParameters(), query.getTimeZone(), reserver, null);
+    this(query.getParameters(), query.getFormatSettings(), reserver, null);
   }
 
   private EvaluationContext(
       List<Value> parameters,
-      ZoneId timeZone,
+      FormatSettings formatSettings,
       LongConsumer reserver,
       @Nullable AdaptiveRowLimit rowLimit) {
     this.parameters = parameters;
-    this.timeZone = timeZone;
+    this.formatSettings = formatSettings;
     this.reserver = reserver;
     this.rowLimit = rowLimit;
   }
 
   static EvaluationContext createSliced(QueryContext query, LongConsumer reserver) {
     return new EvaluationContext(
-        query.getParameters(), query.getTimeZone(), reserver, new AdaptiveRowLimit());
+        query.getParameters(), query.getFormatSettings(), reserver, new AdaptiveRowLimit());
   }
 
   @Override
@@ -118,8 +118,8 @@ public final class EvaluationContext implements CallBudget {
     return parameters.get(index);
   }
 
-  ZoneId getTimeZone() {
-    return timeZone;
+  FormatSettings getFormatSettings() {
+    return formatSettings;
   }
 
   private boolean asksForFewerRows(QueryException exception) {

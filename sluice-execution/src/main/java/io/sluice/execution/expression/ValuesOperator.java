@@ -40,7 +40,7 @@ final class ValuesOperator implements Operator {
         && builder.getUsedBytes() < Batch.TARGET_BYTE_COUNT) {
       values.clear();
       for (CompiledExpression expression : rows.get(nextRow++)) {
-        values.add(expression.evaluateConstant(query.getParameters(), query.getTimeZone()));
+        values.add(expression.evaluateConstant(query.getParameters(), query.getFormatSettings()));
       }
       builder.appendValues(values);
     }

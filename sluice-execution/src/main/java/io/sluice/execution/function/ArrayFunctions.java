@@ -324,7 +324,7 @@ final class ArrayFunctions {
     }
     FlatVector elements = row.getElements(0);
     TextFormatter formatter =
-        TextFormatter.create(row.getType(0).getElementType(), row.getCall().getZone());
+        TextFormatter.create(row.getType(0).getElementType(), row.getCall().getFormatSettings());
     TextBuffer buffer = row.startBuffer();
     boolean separates = false;
     for (int index = 0; index < elements.getRowCount(); index++) {

@@ -17,7 +17,7 @@ final class FormattingKernel implements Kernel {
   @Override
   public FlatVector computeRows(Invocation call) {
     if (formatter == null) {
-      formatter = TextFormatter.create(call.getType(0), call.getZone());
+      formatter = TextFormatter.create(call.getType(0), call.getFormatSettings());
     }
     FlatVector source = call.getColumn(0);
     FlatVector result = call.startAppendedResult();

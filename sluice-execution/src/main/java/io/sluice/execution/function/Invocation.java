@@ -3,6 +3,7 @@ package io.sluice.execution.function;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.text.FormatSettings;
 import io.sluice.columnar.time.ZoneConverter;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -31,7 +32,7 @@ public final class Invocation {
   private final DataType resultType;
   private final boolean[] scalars;
   private final boolean strict;
-  private final ZoneId zone;
+  private final FormatSettings formatSettings;
   private final CallBudget budget;
   private final FlatVector result;
   private final FlatVector[] arguments;
@@ -49,7 +50,7 @@ public final class Invocation {
       boolean strict,
       DataType resultType,
       FlatVector result,
-      ZoneId zone,
+      FormatSettings formatSettings,
       CallBudget budget) {
     this.budget = budget;
     this.argumentTypes = argumentTypes;
@@ -57,7 +58,7 @@ public final class Invocation {
     this.strict = strict;
     this.resultType = resultType;
     this.result = result;
-    this.zone = zone;
+    this.formatSettings = formatSettings;
     this.arguments = new FlatVector[scalars.length];
   }
 
@@ -150,13 +151,17 @@ public final class Invocation {
     return Bounds.findBounds(arguments[index]);
   }
 
+  FormatSettings getFormatSettings() {
+    return formatSettings;
+  }
+
   ZoneId getZone() {
-    return zone;
+    return formatSettings.timeZone();
   }
 
   ZoneConverter getZoneConverter() {
     if (zoneConverter == null) {
-      zoneConverter = new ZoneConverter(zone);
+      zoneConverter = new ZoneConverter(getZone());
     }
     return zoneConverter;
   }

@@ -7,12 +7,12 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.text.FormatSettings;
 import io.sluice.columnar.text.JsonTree;
 import io.sluice.columnar.text.TextBuffer;
 import io.sluice.columnar.text.TextFormatter;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import java.time.ZoneId;
 import java.util.List;
 
 /** Functions that convert SQL values to JSON. */
@@ -35,7 +35,11 @@ final class JsonConstruction {
   private static void convertValue(Row row) {
     TextBuffer buffer = row.startBuffer();
     appendValue(
-        row.getType(0), row.getVector(0), row.getPosition(0), row.getCall().getZone(), buffer);
+        row.getType(0),
+        row.getVector(0),
+        row.getPosition(0),
+        row.getCall().getFormatSettings(),
+        buffer);
     returnDocument(row, buffer);
   }
 
@@ -62,7 +66,7 @@ final class JsonConstruction {
           row.getType(index),
           row.getVector(index),
           row.getPosition(index),
-          row.getCall().getZone(),
+          row.getCall().getFormatSettings(),
           buffer);
       buffer.appendText(addsQuotes ? "\"" : "");
     }
@@ -79,7 +83,7 @@ final class JsonConstruction {
   }
 
   private static void appendValue(
-      DataType type, FlatVector vector, int position, ZoneId zone, TextBuffer target) {
+      DataType type, FlatVector vector, int position, FormatSettings settings, TextBuffer target) {
     if (vector.isNull(position)) {
       target.appendText("null");
       return;
@@ -93,18 +97,19 @@ final class JsonConstruction {
         target.appendByte('[');
         for (int index = 0; index < elements.getRowCount(); index++) {
           target.appendText(index == 0 ? "" : ",");
-          appendValue(type.getElementType(), elements, index, zone, target);
+          appendValue(type.getElementType(), elements, index, settings, target);
         }
         target.appendByte(']');
       }
       case SMALLINT, INTEGER, BIGINT, DECIMAL, JSON, JSONB ->
-          TextFormatter.create(type, zone).appendValue(vector, position, target);
-      default -> appendScalar(type, vector.getValue(position), zone, target);
+          TextFormatter.create(type, settings).appendValue(vector, position, target);
+      default -> appendScalar(type, vector.getValue(position), settings, target);
     }
   }
 
-  private static void appendScalar(DataType type, Value value, ZoneId zone, TextBuffer target) {
-    String text = TextFormatter.formatValue(type, value, zone);
+  private static void appendScalar(
+      DataType type, Value value, FormatSettings settings, TextBuffer target) {
+    String text = TextFormatter.create(type, settings).formatValue(value);
     if (type.isFloatingPoint() && Double.isFinite(value.toDouble())) {
       target.appendText(text);
     } else if (type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ) {

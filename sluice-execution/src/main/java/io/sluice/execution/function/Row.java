@@ -200,7 +200,7 @@ public final class Row {
   void formatArgument(int index, TextBuffer target) {
     TextFormatter formatter = formatters[index];
     if (formatter == null) {
-      formatter = TextFormatter.create(getType(index), call.getZone());
+      formatter = TextFormatter.create(getType(index), call.getFormatSettings());
       formatters[index] = formatter;
     }
     formatter.appendValue(arguments[index], getPosition(index), target);
@@ -353,7 +353,7 @@ public final class Row {
             true,
             resultType,
             resultType.createVector(),
-            call.getZone(),
+            call.getFormatSettings(),
             CallBudget.NESTED);
     elementCall.startBatch(elements.getRowCount());
     elementCall.setArgument(0, elements);

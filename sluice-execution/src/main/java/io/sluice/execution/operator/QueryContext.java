@@ -1,10 +1,10 @@
 package io.sluice.execution.operator;
 
 import io.sluice.columnar.Value;
+import io.sluice.columnar.text.FormatSettings;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.runtime.scheduler.TaskGroup;
-import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 /** What the instances of one query attempt on one node share. Thread-safe. */
 public final class QueryContext {
   private final List<Value> parameters;
-  private final ZoneId timeZone;
+  private final FormatSettings formatSettings;
   private final QueryMemory memory;
   private final TaskGroup taskGroup;
   private final IoExecutor ioExecutor;
@@ -21,12 +21,12 @@ public final class QueryContext {
 
   public QueryContext(
       List<Value> parameters,
-      ZoneId timeZone,
+      FormatSettings formatSettings,
       QueryMemory memory,
       TaskGroup taskGroup,
       IoExecutor ioExecutor) {
     this.parameters = parameters;
-    this.timeZone = timeZone;
+    this.formatSettings = formatSettings;
     this.memory = memory;
     this.taskGroup = taskGroup;
     this.ioExecutor = ioExecutor;
@@ -37,8 +37,8 @@ public final class QueryContext {
     return parameters;
   }
 
-  public ZoneId getTimeZone() {
-    return timeZone;
+  public FormatSettings getFormatSettings() {
+    return formatSettings;
   }
 
   public QueryMemory getMemory() {

@@ -7,9 +7,9 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.text.FormatSettings;
 import io.sluice.columnar.text.TextBuffer;
 import io.sluice.columnar.text.TextFormatter;
-import java.time.ZoneId;
 import java.util.List;
 
 /**
@@ -43,7 +43,7 @@ public final class ResultEncoder {
   private int rowCount;
   private long checksum;
 
-  public ResultEncoder(List<DataType> types, ResultFormat format, ZoneId timeZone) {
+  public ResultEncoder(List<DataType> types, ResultFormat format, FormatSettings formatSettings) {
     this.types = types.toArray(new DataType[0]);
     this.format = format;
     this.isTextFormat =
@@ -52,7 +52,7 @@ public final class ResultEncoder {
     this.values = new FlatVector[this.types.length];
     this.codes = new int[this.types.length][];
     for (int column = 0; column < formatters.length; column++) {
-      formatters[column] = TextFormatter.create(this.types[column], timeZone);
+      formatters[column] = TextFormatter.create(this.types[column], formatSettings);
     }
   }
 

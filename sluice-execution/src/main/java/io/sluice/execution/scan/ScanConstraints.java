@@ -2,12 +2,12 @@ package io.sluice.execution.scan;
 
 import io.sluice.columnar.Column;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.text.FormatSettings;
 import io.sluice.execution.expression.CompiledExpression;
 import io.sluice.execution.expression.ExpressionCompiler;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.ScanPredicate;
 import io.sluice.storage.source.ColumnConstraint;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -35,12 +35,13 @@ public final class ScanConstraints {
   }
 
   /** Evaluates the operands for one execution. */
-  public List<ColumnConstraint> bindConstraints(List<Value> parameters, ZoneId zone) {
+  public List<ColumnConstraint> bindConstraints(
+      List<Value> parameters, FormatSettings formatSettings) {
     List<ColumnConstraint> constraints = new ArrayList<>(predicates.size());
     for (CompiledPredicate predicate : predicates) {
       List<Value> values = new ArrayList<>(predicate.operands().size());
       for (CompiledExpression operand : predicate.operands()) {
-        values.add(operand.evaluateConstant(parameters, zone));
+        values.add(operand.evaluateConstant(parameters, formatSettings));
       }
       constraints.add(new ColumnConstraint(predicate.column(), predicate.comparison(), values));
     }

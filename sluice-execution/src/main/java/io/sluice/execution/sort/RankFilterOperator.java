@@ -74,7 +74,9 @@ public final class RankFilterOperator implements Operator {
       }
       QueryContext query = context.getQuery();
       return new RankFilterOperator(
-          definition, limit.evaluateConstant(query.getParameters(), query.getTimeZone()), context);
+          definition,
+          limit.evaluateConstant(query.getParameters(), query.getFormatSettings()),
+          context);
     };
   }
 

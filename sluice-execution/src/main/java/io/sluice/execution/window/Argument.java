@@ -20,7 +20,7 @@ final class Argument {
       columnIndex = -1;
       constant = expression.type().createVector();
       constant.appendValue(
-          ConstantEvaluator.evaluate(expression, query.getParameters(), query.getTimeZone()));
+          ConstantEvaluator.evaluate(expression, query.getParameters(), query.getFormatSettings()));
     }
   }
 

@@ -166,7 +166,8 @@ final class FrameEdge {
   }
 
   private long evaluateOffset(Expression offset, QueryContext query) {
-    Value value = ConstantEvaluator.evaluate(offset, query.getParameters(), query.getTimeZone());
+    Value value =
+        ConstantEvaluator.evaluate(offset, query.getParameters(), query.getFormatSettings());
     if (value.isNull()) {
       throw createNullOffsetError();
     }

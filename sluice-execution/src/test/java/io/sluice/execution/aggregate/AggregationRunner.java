@@ -6,6 +6,7 @@ import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.text.FormatSettings;
 import io.sluice.execution.StageCompiler;
 import io.sluice.execution.operator.BatchListSource;
 import io.sluice.execution.operator.Driver;
@@ -26,7 +27,6 @@ import io.sluice.runtime.simulation.SimulatedNode;
 import io.sluice.runtime.simulation.Simulation;
 import io.sluice.runtime.transport.NodeAddress;
 import java.time.Duration;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -117,7 +117,7 @@ final class AggregationRunner {
     SpillSpace space = new SpillSpace(node.getDisk(), node.getIoExecutor(), Long.MAX_VALUE);
     SpillContext spill = space.createContext(memory, group, Long.MAX_VALUE);
     QueryContext query =
-        new QueryContext(List.of(), ZoneOffset.UTC, memory, group, node.getIoExecutor());
+        new QueryContext(List.of(), FormatSettings.DEFAULT, memory, group, node.getIoExecutor());
     query.registerService(SpillContext.class, spill);
     List<Optional<QueryException>> outcomes = new ArrayList<>();
     new Driver(

@@ -3,6 +3,7 @@ package io.sluice.execution.exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.text.FormatSettings;
 import io.sluice.execution.StageCompiler;
 import io.sluice.execution.operator.Driver;
 import io.sluice.execution.operator.InstanceId;
@@ -22,7 +23,6 @@ import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.runtime.scheduler.TaskGroup;
 import io.sluice.runtime.scheduler.WaitReason;
 import io.sluice.runtime.scheduler.Waker;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -109,7 +109,8 @@ final class SimulatedAttempt {
     QueryMemory memory = worker.pool().createQueryMemory();
     TaskGroup group = worker.node().getScheduler().createGroup("tenant");
     QueryContext query =
-        new QueryContext(List.of(), ZoneOffset.UTC, memory, group, worker.node().getIoExecutor());
+        new QueryContext(
+            List.of(), FormatSettings.DEFAULT, memory, group, worker.node().getIoExecutor());
     query.registerService(
         SpillContext.class, worker.spillSpace().createContext(memory, group, Long.MAX_VALUE));
     QueryExchanges exchanges =

@@ -14,6 +14,7 @@ import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
 import io.sluice.columnar.decimal.Decimals;
+import io.sluice.columnar.text.FormatSettings;
 import io.sluice.columnar.text.TextParser;
 import io.sluice.execution.function.FunctionCatalog;
 import io.sluice.execution.function.ResolvedFunction;
@@ -44,7 +45,8 @@ import org.junit.jupiter.api.Test;
  * random batches in all of those forms, whose NULL rows hold arbitrary values.
  */
 class EvaluatorTest {
-  private static final ZoneId ZONE = ZoneId.of("Europe/Berlin");
+  private static final FormatSettings SETTINGS =
+      FormatSettings.DEFAULT.withTimeZone(ZoneId.of("Europe/Berlin"));
   private static final List<DataType> EXACT_TYPES =
       List.of(
           DataType.INTEGER,
@@ -174,7 +176,7 @@ class EvaluatorTest {
                 "like",
                 text,
                 resolveCall("left", text, createConstant(DataType.INTEGER, "50000"))))) {
-      assertThatThrownBy(() -> ConstantEvaluator.evaluate(costly, List.of(), ZONE))
+      assertThatThrownBy(() -> ConstantEvaluator.evaluate(costly, List.of(), SETTINGS))
           .isInstanceOfSatisfying(
               QueryException.class,
               exception ->
@@ -361,7 +363,7 @@ class EvaluatorTest {
   }
 
   private static Evaluator createEvaluator(CompiledExpression compiled) {
-    return compiled.createEvaluator(new EvaluationContext(List.of(), ZONE));
+    return compiled.createEvaluator(new EvaluationContext(List.of(), SETTINGS));
   }
 
   private static Expression resolveCall(String name, Expression... arguments) {
@@ -388,6 +390,6 @@ class EvaluatorTest {
   }
 
   private static Expression createConstant(DataType type, String text) {
-    return new Constant(TextParser.parseValue(type, text, ZONE), type);
+    return new Constant(TextParser.parseValue(type, text, SETTINGS.timeZone()), type);
   }
 }

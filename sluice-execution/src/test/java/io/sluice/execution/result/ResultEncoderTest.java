@@ -13,7 +13,7 @@ import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
-import java.time.ZoneOffset;
+import io.sluice.columnar.text.FormatSettings;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HexFormat;
@@ -27,7 +27,8 @@ class ResultEncoderTest {
   private static ResultChunk encodeRow(ResultFormat format, List<DataType> types, Value... row) {
     BatchBuilder builder = new BatchBuilder(types);
     builder.appendValues(List.of(row));
-    return new ResultEncoder(types, format, ZoneOffset.UTC).encodeBatch(builder.viewBatch());
+    return new ResultEncoder(types, format, FormatSettings.DEFAULT)
+        .encodeBatch(builder.viewBatch());
   }
 
   private static String formatHex(ResultChunk chunk) {
@@ -77,7 +78,8 @@ class ResultEncoderTest {
     int[] codes = vector.resetRows(new Dictionary(entries, true), 2);
     codes[0] = 1;
     codes[1] = 0;
-    var encoder = new ResultEncoder(List.of(DataType.TEXT), ResultFormat.JSON, ZoneOffset.UTC);
+    var encoder =
+        new ResultEncoder(List.of(DataType.TEXT), ResultFormat.JSON, FormatSettings.DEFAULT);
     assertThat(formatText(encoder.encodeBatch(new Batch(2, new ColumnVector[] {vector}))))
         .isEqualTo("[null],[\"first\"]");
   }
@@ -89,7 +91,7 @@ class ResultEncoderTest {
 
   private static List<String> encodeNumbers(int batchRowCount) {
     List<DataType> types = List.of(DataType.BIGINT);
-    var encoder = new ResultEncoder(types, ResultFormat.POSTGRES_TEXT, ZoneOffset.UTC);
+    var encoder = new ResultEncoder(types, ResultFormat.POSTGRES_TEXT, FormatSettings.DEFAULT);
     List<String> chunks = new ArrayList<>();
     for (int start = 0; start < 14_000; start += batchRowCount) {
       BatchBuilder builder = new BatchBuilder(types);

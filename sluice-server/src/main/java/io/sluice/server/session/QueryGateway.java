@@ -102,7 +102,7 @@ public final class QueryGateway {
                       Value.fromText(Setting.findSetting(name).name()), Value.fromText(value))));
     }
     ResultChunk chunk =
-        new ResultEncoder(types, format, state.timeZone()).encodeBatch(rows.viewBatch());
+        new ResultEncoder(types, format, state.formatSettings()).encodeBatch(rows.viewBatch());
     ResultStream stream = new ResultStream(eventLoop, () -> {}, readTimeout, (_, _, _) -> {});
     stream.onSchema(columns);
     stream.onEnd(chunk, chunk.rowCount(), chunk.checksum());

@@ -1,5 +1,6 @@
 package io.sluice.server.session;
 
+import io.sluice.columnar.time.TimeZones;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.server.config.Durations;
@@ -55,6 +56,7 @@ public record Setting(
     define(TENANT, "", value -> value);
     define(STATEMENT_TIMEOUT, "0", Setting::normalizeDuration);
     define("TimeZone", "UTC", TimeZoneSetting::normalizeName);
+    define("extra_float_digits", "1", acceptInteger(-15, 3));
     define("application_name", "", value -> value);
     define(
         CLIENT_MIN_MESSAGES,
@@ -79,7 +81,7 @@ public record Setting(
         text -> acceptOneOf("on").apply(normalizeBoolean(text)));
 
     // Settings that clients commonly send and that have no effect.
-    define("extra_float_digits", "1", acceptInteger(-15, 3));
+
     define("search_path", "\"$user\", public", value -> value);
     define("role", "none", acceptOneOf("none"));
     define("work_mem", "4MB", value -> value);
@@ -99,6 +101,7 @@ public record Setting(
     define("max_identifier_length", "63", null);
     define("max_index_keys", "32", null);
     define("default_table_access_method", "parquet", null);
+    define("sluice.tzdata_version", TimeZones.getRulesVersion(), null);
     define("lc_collate", "C", null);
     define("lc_ctype", "C.UTF-8", null);
   }
@@ -212,7 +215,7 @@ public record Setting(
 
   private static String normalizeDateStyle(String text) {
     List<String> words = List.of(text.toUpperCase(Locale.ROOT).split("[, ]+"));
-    if (!Set.of("ISO", "MDY", "US", "YMD").containsAll(words)) {
+    if (!Set.of("ISO", "MDY", "US").containsAll(words)) {
       throw new IllegalArgumentException("expected ISO, MDY");
     }
     return "ISO, MDY";

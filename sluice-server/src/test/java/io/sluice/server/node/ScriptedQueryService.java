@@ -113,7 +113,8 @@ public final class ScriptedQueryService implements QueryService, NodeMonitor {
         List<Column> columns = resolveColumns(request.sql(), request.parameterTypes());
         listener.onSchema(columns);
         List<DataType> types = columns.stream().map(Column::type).toList();
-        var encoder = new ResultEncoder(types, request.format(), request.session().timeZone());
+        var encoder =
+            new ResultEncoder(types, request.format(), request.session().formatSettings());
         String[] words = request.sql().strip().split("[ ()]");
         switch (words[1]) {
           case "rows" -> sendNumbers(encoder, Integer.parseInt(words[2]));

@@ -56,7 +56,7 @@ public record ExecutionInputs(
       case ParameterSource.SessionValue.SETTING_VALUES -> encodeTexts(session.settings().values());
       case ParameterSource.Setting(Expression name, boolean optional) ->
           readSetting(
-              ConstantEvaluator.evaluate(name, earlierValues, session.timeZone()), optional);
+              ConstantEvaluator.evaluate(name, earlierValues, session.formatSettings()), optional);
     };
   }
 

@@ -4,6 +4,7 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.PostgresType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.text.FormatSettings;
 import io.sluice.columnar.text.TextParser;
 import io.sluice.execution.expression.ConstantEvaluator;
 import io.sluice.plan.Expression;
@@ -162,7 +163,7 @@ final class ParameterTable {
             });
     return constant instanceof Constant(Value value, _)
         ? value
-        : ConstantEvaluator.evaluate(constant, List.of(), ZoneOffset.UTC);
+        : ConstantEvaluator.evaluate(constant, List.of(), FormatSettings.DEFAULT);
   }
 
   List<ParameterSource> getSources() {

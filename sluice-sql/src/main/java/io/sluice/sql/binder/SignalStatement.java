@@ -2,6 +2,7 @@ package io.sluice.sql.binder;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.text.FormatSettings;
 import io.sluice.execution.expression.ConstantEvaluator;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
@@ -15,7 +16,6 @@ import io.sluice.sql.ast.ExpressionNode.OperatorCall;
 import io.sluice.sql.ast.QueryBody.Select;
 import io.sluice.sql.ast.QueryNode;
 import io.sluice.sql.ast.TableNode.NamedTable;
-import java.time.ZoneOffset;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,7 @@ public record SignalStatement(Expression processId, boolean terminate) {
 
   /** Returns the signal of one execution, or null if its process id is NULL. */
   public @Nullable BackendSignal evaluateSignal(List<Value> parameters) {
-    Value value = ConstantEvaluator.evaluate(processId, parameters, ZoneOffset.UTC);
+    Value value = ConstantEvaluator.evaluate(processId, parameters, FormatSettings.DEFAULT);
     return value.isNull() ? null : new BackendSignal((int) value.toLong(), terminate);
   }
 

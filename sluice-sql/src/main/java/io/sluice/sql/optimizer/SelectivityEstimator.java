@@ -3,6 +3,7 @@ package io.sluice.sql.optimizer;
 import static io.sluice.plan.Expressions.splitConjuncts;
 
 import io.sluice.columnar.Value;
+import io.sluice.columnar.text.FormatSettings;
 import io.sluice.execution.expression.ConstantEvaluator;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
@@ -10,7 +11,6 @@ import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
 import io.sluice.runtime.error.QueryException;
-import java.time.ZoneOffset;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,7 +101,8 @@ final class SelectivityEstimator {
     Expression operand = test.operands().getFirst();
     try {
       return ColumnDomain.convertToNumber(
-          operand.type(), ConstantEvaluator.evaluate(operand, sampleParameters, ZoneOffset.UTC));
+          operand.type(),
+          ConstantEvaluator.evaluate(operand, sampleParameters, FormatSettings.DEFAULT));
     } catch (QueryException _) {
       // The plan serves other parameter values too. Execution reports the error for these.
       return Double.NaN;
