@@ -1,8 +1,35 @@
 package io.sluice.storage.catalog;
 
-/** The tables of a data location. Thread-safe. */
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The tables of a data location. The default methods suit tables that never change. Thread-safe.
+ */
 @FunctionalInterface
 public interface Catalog {
-  /** Returns the latest snapshot without blocking. A query and its retries use one snapshot. */
+  /** Returns the latest snapshot without blocking. An attempt of a query uses one snapshot. */
   CatalogSnapshot getSnapshot();
+
+  /** Returns false from a pause of the process until the tables have been refreshed. */
+  default boolean isFresh() {
+    return true;
+  }
+
+  /**
+   * Returns the snapshot after a refresh of {@code tableNames} that starts after this call.
+   * Concurrent calls share a refresh. The future completes within a few seconds and never fails: a
+   * table whose refresh fails or takes longer keeps its previous state.
+   *
+   * @param tableNames empty to wait only until {@link #isFresh}
+   */
+  default CompletableFuture<CatalogSnapshot> refreshTables(Collection<String> tableNames) {
+    return CompletableFuture.completedFuture(getSnapshot());
+  }
+
+  /** Returns the status of each table that is refreshed, by name. */
+  default Map<String, TableStatus> getTableStatuses() {
+    return Map.of();
+  }
 }
