@@ -7,12 +7,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of a client's session that planning reads. Implementations are immutable records. */
 public interface SessionContext {
+  /** The tenant after a rollback has undone its assignment. It matches no rows and no queries. */
+  String UNDETERMINED_TENANT = "";
+
   String user();
 
   /** Returns the only tenant whose rows the session may see, or null for all. */
   @Nullable String tenant();
 
-  /** Returns whether the user is bound to its tenant, which hides tables that are not shared. */
+  /** Returns whether the user is bound to its tenant and cannot change it. */
   boolean tenantBound();
 
   ZoneId timeZone();

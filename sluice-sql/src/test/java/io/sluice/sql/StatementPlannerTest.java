@@ -127,7 +127,8 @@ class StatementPlannerTest {
   @Test
   void hidesUnsharedTablesFromBoundUsers() {
     Session bound = new Session("7", true);
-    planStatement("TABLE secrets", new Session("7", false));
+    assertThatThrownBy(() -> planStatement("TABLE secrets", new Session("7", false)))
+        .hasMessageContaining("--shared-tables");
     planStatement("TABLE countries", bound);
     assertThatThrownBy(() -> planStatement("TABLE secrets", bound))
         .hasMessage("relation \"secrets\" does not exist");

@@ -28,8 +28,7 @@ public record SessionState(
     Map<String, String> settings)
     implements SessionContext {
 
-  /** Returns whether this session may see and cancel work of a session with {@code ownerTenant}. */
-  public boolean mayAccessTenant(@Nullable String ownerTenant) {
-    return tenant == null || tenant.equals(ownerTenant);
+  public AccessScope getScope() {
+    return tenant == null ? AccessScope.UNRESTRICTED : new AccessScope(tenant, tenantBound);
   }
 }

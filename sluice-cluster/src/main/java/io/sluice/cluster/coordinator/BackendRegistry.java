@@ -39,7 +39,7 @@ final class BackendRegistry {
   boolean applySignal(Signal signal) {
     Backend backend = backends.get((int) signal.targetId());
     if (backend == null
-        || !signal.mayAffectTenant(backend.getSessionState().tenant())
+        || !signal.requester().includesScope(backend.getSessionState().getScope())
         || (signal.secretKey() != null && !backend.matchesSecretKey(signal.secretKey()))) {
       return false;
     }

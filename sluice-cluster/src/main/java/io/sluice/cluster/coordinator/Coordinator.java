@@ -1,5 +1,6 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.cluster.api.AccessScope;
 import io.sluice.cluster.api.Backend;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.NodeSnapshot;
@@ -191,7 +192,7 @@ public final class Coordinator implements QueryService {
     return sequenceId == null
         ? CompletableFuture.completedFuture(false)
         : signals.routeSignal(
-            new Signal(Signal.Kind.CANCEL_QUERY, sequenceId, requester.tenant(), null));
+            new Signal(Signal.Kind.CANCEL_QUERY, sequenceId, requester.getScope(), null));
   }
 
   @Override
@@ -206,7 +207,7 @@ public final class Coordinator implements QueryService {
 
   @Override
   public void cancelBackend(int processId, byte[] secretKey) {
-    signals.routeSignal(new Signal(Signal.Kind.CANCEL_BACKEND, processId, null, secretKey));
+    signals.routeSignal(new Signal(Signal.Kind.CANCEL_BACKEND, processId, AccessScope.UNRESTRICTED, secretKey));
   }
 
   @Override

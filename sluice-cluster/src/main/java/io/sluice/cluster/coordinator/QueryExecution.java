@@ -209,7 +209,7 @@ final class QueryExecution implements QueryHandle {
         signal.terminate() ? Signal.Kind.TERMINATE_BACKEND : Signal.Kind.CANCEL_BACKEND;
     var _ =
         signals
-            .routeSignal(new Signal(kind, signal.processId(), request.session().tenant(), null))
+            .routeSignal(new Signal(kind, signal.processId(), request.session().getScope(), null))
             .thenAccept(wasApplied ->
                 mailbox.submitAction(() -> startAttempts(query.withSignalOutcome(wasApplied))));
   }

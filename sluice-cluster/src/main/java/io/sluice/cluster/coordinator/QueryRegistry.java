@@ -112,7 +112,7 @@ final class QueryRegistry {
     recentQueries.collectRecords(records);
     notableQueries.collectRecords(records);
     return records.values().stream()
-        .filter(record -> requester.mayAccessTenant(record.getSession().tenant()))
+        .filter(record -> requester.getScope().includesScope(record.getSession().getScope()))
         .toList();
   }
 

@@ -80,7 +80,7 @@ final class SignalRouter {
       return context.backends().applySignal(signal);
     }
     QueryExecution execution = context.queries().findExecution(signal.targetId());
-    if (execution == null || !signal.mayAffectTenant(execution.getRecord().getSession().tenant())) {
+    if (execution == null || !signal.requester().includesScope(execution.getRecord().getSession().getScope())) {
       return false;
     }
     execution.cancelQuery(

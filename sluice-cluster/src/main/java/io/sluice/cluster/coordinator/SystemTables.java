@@ -48,9 +48,7 @@ final class SystemTables {
             case "system.tables" ->
                 VirtualTables.createBatches(
                     name,
-                    session.tenantBound()
-                        ? List.of()
-                        : request.snapshot().listTables().stream()
+                    session.tenant() != null ? List.of() : request.snapshot().listTables().stream()
                             .map(SystemTables::createRow)
                             .toList());
             case "system.queries" ->
@@ -160,7 +158,7 @@ final class SystemTables {
         .forEach((processId, backend) -> {
           SessionState session = backend.getSessionState();
           String sql = backend.getRunningSql();
-          if (requester.mayAccessTenant(session.tenant())) {
+          if (requester.getScope().includesScope(session.getScope())) {
             rows.add(
                 Map.of(
                     "pid", processId,

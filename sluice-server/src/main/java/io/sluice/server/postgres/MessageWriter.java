@@ -19,6 +19,9 @@ record MessageWriter(SocketWriter socket) {
   static final char PORTAL_SUSPENDED = 's';
   static final char EMPTY_QUERY_RESPONSE = 'I';
 
+  /** The message of the error that makes drivers prepare a statement again. */
+  static final String CHANGED_RESULT_MESSAGE = "cached plan must not change result type";
+
   private static final int MAX_ERROR_MESSAGE_LENGTH = 4096;
   private static final byte[] END_MARKER_PREFIX =
       "SNOTICE\0VNOTICE\0C00000\0Mend of result: query_id=".getBytes(StandardCharsets.US_ASCII);
@@ -119,6 +122,10 @@ record MessageWriter(SocketWriter socket) {
             : "M" + message);
     if (position > 0) {
       writeString("P" + position);
+    }
+    if (message.equals(CHANGED_RESULT_MESSAGE)) {
+      // pgjdbc and asyncpg recognize the error by the PostgreSQL routine that raises it.
+      writeString("RRevalidateCachedQuery");
     }
     socket.getBuffer().writeByte(0);
     endMessage(start);

@@ -148,6 +148,12 @@ final class PortalExecutor {
 
   /** Returns the portal's rows, after starting its statement in {@code format} if necessary. */
   private RowSender openRows(Portal portal, ResultFormat format) {
+    String tenant = session.getSessionState().tenant();
+    if (tenant != null && !tenant.equals(portal.getState().tenant())) {
+      throw new QueryException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "the cursor or portal was opened with another value of sluice.tenant");
+    }
     RowSender rows = portal.getRows();
     if (rows != null) {
       return rows;

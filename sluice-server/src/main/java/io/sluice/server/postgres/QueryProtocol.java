@@ -103,16 +103,21 @@ final class QueryProtocol {
     if (statements.isEmpty()) {
       session.writer.writeEmptyMessage(MessageWriter.EMPTY_QUERY_RESPONSE);
     }
-    return new SimpleQuery(text, statements.iterator());
+    return new SimpleQuery(text, statements);
   }
 
   /** Runs the statements of one Query message in order, each in the unnamed portal. */
   private final class SimpleQuery implements Operation {
     private final String text;
-    private final Iterator<Statement> statements;
+    private final List<Statement> statements;
+    private int nextIndex;
+
+    /** The index of the first statement from {@code nextIndex} on that is not a SET. */
+    private int settingsEndIndex;
+
     private Operation current = COMPLETED;
 
-    SimpleQuery(String text, Iterator<Statement> statements) {
+    SimpleQuery(String text, List<Statement> statements) {
       this.text = text;
       this.statements = statements;
     }
@@ -121,7 +126,7 @@ final class QueryProtocol {
     public boolean advance() {
       while (current.advance()) {
         current = COMPLETED;
-        if (!statements.hasNext()) {
+        if (nextIndex == statements.size()) {
           finishCycle();
           return true;
         } else if (!session.writer.socket().checkCapacity()) {
@@ -129,14 +134,25 @@ final class QueryProtocol {
         }
         Portal portal =
             new Portal(
-                PreparedStatement.createSimple(statements.next(), text),
+                PreparedStatement.createSimple(statements.get(nextIndex++), text),
                 List.of(),
                 ResultFormat.POSTGRES_TEXT,
                 session.getSessionState());
         session.objects.addPortal("", portal);
+        session.transaction.setQueryPending(findPendingQuery());
         current = executor.executePortal(portal, Long.MAX_VALUE, true);
       }
       return false;
+    }
+
+    private boolean findPendingQuery() {
+      settingsEndIndex = Math.max(settingsEndIndex, nextIndex);
+      while (settingsEndIndex < statements.size()
+          && statements.get(settingsEndIndex) instanceof Statement.SetSetting) {
+        settingsEndIndex++;
+      }
+      return settingsEndIndex < statements.size()
+          && statements.get(settingsEndIndex) instanceof Statement.QueryText;
     }
   }
 }

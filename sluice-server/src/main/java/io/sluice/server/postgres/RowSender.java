@@ -35,7 +35,7 @@ final class RowSender {
   private boolean isDescriptionPending;
 
   /**
-   * @param source the query's place in the client's text, to which error positions refer
+   * @param source the query's offset in the client's text, to which error positions refer
    * @param expectedColumns the columns that the client was told, if any
    */
   RowSender(
@@ -133,7 +133,7 @@ final class RowSender {
     if (!isSame) {
       QueryException error =
           new QueryException(
-              SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
+              SqlState.FEATURE_NOT_SUPPORTED, MessageWriter.CHANGED_RESULT_MESSAGE);
       chunkRowCount = 0;
       stream.cancelQuery(error);
       throw error;

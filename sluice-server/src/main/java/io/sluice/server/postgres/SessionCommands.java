@@ -50,6 +50,9 @@ record SessionCommands(Session session) {
   }
 
   private void changeSetting(String key, @Nullable String value, boolean isLocal) {
+    if (isLocal && key.equals(Setting.TENANT) && !session.transaction.acceptsLocalTenant()) {
+      session.transaction.requireBlock("SET LOCAL " + key);
+    }
     SessionSettings settings = session.transaction.getSettings();
     session.transaction.setSettings(
         settings.withValue(key, value, isLocal || key.startsWith("transaction_")));

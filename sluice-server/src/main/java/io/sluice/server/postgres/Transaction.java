@@ -31,6 +31,7 @@ final class Transaction {
   private final List<Savepoint> savepoints = new ArrayList<>();
   private Status status = Status.IDLE;
   private SessionSettings committedSettings;
+  private boolean isQueryPending;
 
   /** Other threads read it for {@code pg_stat_activity} and tenant checks. */
   private volatile SessionSettings settings;
@@ -52,6 +53,16 @@ final class Transaction {
     this.settings = settings;
   }
 
+  /** Declares whether a query follows in the implicit transaction of a simple query. */
+  void setQueryPending(boolean isQueryPending) {
+    this.isQueryPending = isQueryPending;
+  }
+
+  /** Returns whether a local setting that is assigned now can still apply to a query. */
+  boolean acceptsLocalTenant() {
+    return status != Status.IDLE || isQueryPending;
+  }
+
   void beginBlock() {
     status = Status.IN_BLOCK;
   }
@@ -61,9 +72,9 @@ final class Transaction {
   }
 
   void endTransaction(boolean isCommit) {
-    if (isCommit) {
-      committedSettings = settings.withoutLocalValues();
-    }
+    SessionSettings remaining = settings.withoutLocalValues();
+    committedSettings = isCommit ? remaining : remaining.rollBackTo(committedSettings);
+    isQueryPending = false;
     if (settings != committedSettings) {
       settings = committedSettings;
     }
@@ -89,7 +100,7 @@ final class Transaction {
   void rollBackToSavepoint(String name) {
     requireBlock("ROLLBACK TO SAVEPOINT");
     int index = findSavepoint(name);
-    settings = savepoints.get(index).settings();
+    settings = settings.rollBackTo(savepoints.get(index).settings());
     savepoints.subList(index + 1, savepoints.size()).clear();
     status = Status.IN_BLOCK;
   }

@@ -1,5 +1,6 @@
 package io.sluice.server.session;
 
+import io.sluice.sql.SessionContext;
 import io.sluice.cluster.api.SessionState;
 import io.sluice.columnar.time.TimeZones;
 import io.sluice.runtime.error.QueryException;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SessionSettings {
   private static final int MAX_SETTING_COUNT = 128;
+
+  /** The key of a value that is present while a rollback has left the tenant undetermined. */
+  private static final String TENANT_UNDETERMINED = "sluice.tenant_undetermined";
 
   private final User user;
   private final Map<String, String> startupValues;
@@ -42,7 +46,9 @@ public final class SessionSettings {
     this.state =
         new SessionState(
             user.name(),
-            tenant.isEmpty() ? null : tenant,
+            values.containsKey(TENANT_UNDETERMINED)
+                ? SessionContext.UNDETERMINED_TENANT
+                : tenant.isEmpty() ? null : tenant,
             user.tenant() != null,
             TimeZones.parseZone(getValue(values, Setting.TIME_ZONE)),
             Integer.parseInt(getValue(values, Setting.PARTITION_COUNT)),
@@ -57,6 +63,13 @@ public final class SessionSettings {
     values.put(Setting.SESSION_AUTHORIZATION, user.name());
     values.put(Setting.TENANT, Objects.requireNonNullElse(user.tenant(), ""));
     options.forEach((name, value) -> putValue(values, user, name.toLowerCase(Locale.ROOT), value));
+    options.forEach((name, value) -> {
+      if (name.equalsIgnoreCase(Setting.TENANT) && !value.equals(values.get(Setting.TENANT))) {
+        throw new QueryException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "%s is set to both \"%s\" and \"%s\"".formatted(Setting.TENANT, value, values.get(Setting.TENANT)));
+      }
+    });
     Map<String, String> frozenValues = Map.copyOf(values);
     return new SessionSettings(user, 0, frozenValues, frozenValues, frozenValues);
   }
@@ -72,11 +85,10 @@ public final class SessionSettings {
    * @param isLocal whether the change ends with the transaction
    */
   public SessionSettings withValue(String key, @Nullable String value, boolean isLocal) {
-    String newValue = value == null ? startupValues.getOrDefault(key, "") : value;
-    Map<String, String> values = copyWithValue(state.settings(), key, newValue);
+    Map<String, String> values = copyWithValue(state.settings(), key, value);
     Map<String, String> newSessionValues = sessionValues;
     if (!isLocal) {
-      newSessionValues = hasLocalValues() ? copyWithValue(sessionValues, key, newValue) : values;
+      newSessionValues = hasLocalValues() ? copyWithValue(sessionValues, key, value) : values;
     }
     return new SessionSettings(user, state.processId(), startupValues, newSessionValues, values);
   }
@@ -91,6 +103,39 @@ public final class SessionSettings {
     return hasLocalValues()
         ? new SessionSettings(user, state.processId(), startupValues, sessionValues, sessionValues)
         : this;
+  }
+
+  /**
+   * Returns the settings after a rollback to {@code earlier}. If that undoes the assignment of a
+   * tenant, the client may still rely on it, so the tenant becomes undetermined instead of
+   * reverting to another tenant or to all.
+   */
+  public SessionSettings rollBackTo(SessionSettings earlier) {
+    if (earlier == this) {
+      return this;
+    }
+    Map<String, String> restored = restoreValues(sessionValues, earlier.sessionValues);
+    return new SessionSettings(
+        user,
+        state.processId(),
+        startupValues,
+        restored,
+        hasLocalValues() || earlier.hasLocalValues()
+            ? restoreValues(state.settings(), earlier.state.settings())
+            : restored);
+  }
+
+  private static Map<String, String> restoreValues(
+      Map<String, String> current, Map<String, String> earlier) {
+    String tenant = getValue(current, Setting.TENANT);
+    if (!current.containsKey(TENANT_UNDETERMINED)
+        && (tenant.isEmpty() || tenant.equals(earlier.get(Setting.TENANT)))) {
+      return earlier;
+    }
+    Map<String, String> restored = new HashMap<>(earlier);
+    restored.put(Setting.TENANT, "");
+    restored.put(TENANT_UNDETERMINED, "on");
+    return Map.copyOf(restored);
   }
 
   public User getUser() {
@@ -118,19 +163,25 @@ public final class SessionSettings {
     return sessionValues != state.settings();
   }
 
-  private Map<String, String> copyWithValue(Map<String, String> values, String key, String value) {
-    Map<String, String> copy = new HashMap<>(values);
-    putValue(copy, user, key, value);
+  private Map<String, String> copyWithValue(Map<String, String> values, String key, @Nullable String value) { Map<String, String> copy = new HashMap<>(values);
+    if (key.equals(Setting.TENANT)) {
+      copy.remove(TENANT_UNDETERMINED);
+    }
+    if (value == null && key.equals(Setting.TENANT)) {
+      copy.put(key, getValue(startupValues, key));
+    } else {
+      putValue(copy, user, key, value == null ? startupValues.getOrDefault(key, "") : value);
+    }
     return Map.copyOf(copy);
   }
 
   private static void putValue(Map<String, String> values, User user, String key, String text) {
-    String value = Setting.findSetting(key).normalizeValue(text);
-    if (key.equals(Setting.TENANT) && user.tenant() != null && !user.tenant().equals(value)) {
+    if (key.equals(Setting.TENANT) && user.tenant() != null && !user.tenant().equals(text)) {
       throw new QueryException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "user \"%s\" is bound to a tenant and cannot change %s".formatted(user.name(), key));
     }
+    String value = Setting.findSetting(key).normalizeValue(text);
     values.put(key, value);
     if (key.startsWith("default_transaction_")) {
       values.put(key.substring("default_".length()), value);

@@ -53,7 +53,7 @@ public record Setting(
 
   static {
     define(PARTITION_COUNT, "0", acceptInteger(0, MAX_PARTITION_COUNT));
-    define(TENANT, "", value -> value);
+    define(TENANT, "", Setting::acceptTenant);
     define(STATEMENT_TIMEOUT, "0", Setting::normalizeDuration);
     define("TimeZone", "UTC", TimeZoneSetting::normalizeName);
     define("extra_float_digits", "1", acceptInteger(-15, 3));
@@ -177,6 +177,14 @@ public record Setting(
       throw QueryException.createUnsupported("isolation level " + level);
     }
     return level;
+  }
+
+  /** An application's missing tenant must not become access to all tenants. */
+  private static String acceptTenant(String text) {
+    if (text.isEmpty()) {
+      throw new IllegalArgumentException("expected a tenant; RESET removes the restriction");
+    }
+    return text;
   }
 
   private static UnaryOperator<String> acceptInteger(int minimum, int maximum) {

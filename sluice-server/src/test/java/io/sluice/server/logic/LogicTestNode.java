@@ -34,6 +34,7 @@ final class LogicTestNode implements AutoCloseable {
     options.common.dataLocation = dataDirectory.toString();
     options.stateDirectory = temporaryDirectory.resolve("state");
     options.common.rowsPerPartition = rowsPerPartition;
+    options.common.sharedTables = List.of("cities");
     options.pgPort = 0;
     options.httpPort = 0;
     options.internalPort = 0;

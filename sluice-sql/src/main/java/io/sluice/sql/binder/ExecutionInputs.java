@@ -1,5 +1,6 @@
 package io.sluice.sql.binder;
 
+import io.sluice.sql.catalog.TenantValues;
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
@@ -47,7 +48,7 @@ public record ExecutionInputs(
           parseLiteral(literals.get(index), type);
       case ParameterSource.PlaceholderValue(int index, _) -> placeholders.get(index);
       case ParameterSource.Tenant(DataType type) ->
-          TextParser.parseValue(type, Objects.requireNonNull(session.tenant()), session.timeZone());
+          TenantValues.parseTenant(type, Objects.requireNonNull(session.tenant()));
       case ParameterSource.SessionValue.NOW -> Value.fromLong(nowMicros);
       case ParameterSource.SessionValue.USER -> Value.fromText(session.user());
       case ParameterSource.SessionValue.PROCESS_ID -> Value.fromLong(session.processId());

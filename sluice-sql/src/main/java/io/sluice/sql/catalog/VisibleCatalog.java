@@ -1,5 +1,7 @@
 package io.sluice.sql.catalog;
 
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.columnar.PostgresType;
 import io.sluice.sql.parser.Identifiers;
 import io.sluice.storage.catalog.CatalogSnapshot;
@@ -34,14 +36,16 @@ public final class VisibleCatalog {
   private static final long FIRST_USER_OID = 16_384;
 
   private final CatalogSnapshot snapshot;
+  private final TenantRestriction restriction;
   private final Map<String, CatalogTable> dataTables = new TreeMap<>();
 
   public VisibleCatalog(
       CatalogSnapshot snapshot, TenantRestriction restriction, Set<String> sharedTables) {
     this.snapshot = snapshot;
+    this.restriction = restriction;
     for (TableSnapshot table : snapshot.listTables()) {
       int tenantColumnIndex = table.getTenantColumnIndex();
-      if (restriction != TenantRestriction.ROWS_AND_TABLES
+      if (restriction == TenantRestriction.NONE
           || tenantColumnIndex >= 0
           || sharedTables.contains(table.getName())) {
         dataTables.put(
@@ -144,6 +148,12 @@ public final class VisibleCatalog {
       // Fails with the cause if none of the table's files gives it a schema.
       snapshot.findTable(name);
       return table;
+    }
+    if (restriction == TenantRestriction.ROWS && snapshot.findTable(name) != null) {
+      throw new QueryException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "sluice.tenant is set, but table \"%s\" has no tenant column and is not in --shared-tables"
+              .formatted(name));
     }
     List<CatalogTable> matches =
         dataTables.values().stream()

@@ -1,0 +1,48 @@
+package io.sluice.server.postgres;
+
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import io.sluice.server.node.TestNode;
+import static io.sluice.server.node.TestNode.runStatement;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.sql.Connection;
+import org.junit.jupiter.api.Timeout;
+
+/** What a session observes when a table's files change. */
+@Timeout(120)
+class ChangingTableTest {
+  private static final String ROW_COUNT = "SELECT count(*) FROM events";
+
+  @TempDir private Path directory;
+  @AutoClose private TestNode node;
+  @AutoClose private Connection connection;
+
+  @BeforeEach
+  void startNode() throws Exception {
+    TestNode.writeFile(directory, "events/1.parquet", "SELECT 1 AS id");
+    node = new TestNode(directory, _ -> {});
+    connection = node.openConnection("prepareThreshold=1");
+  }
+
+  @Test
+  void preparesAgainAfterNewColumn() throws Exception {
+    try (var statement = connection.prepareStatement("SELECT * FROM events")) {
+      assertThat(statement.executeQuery().getMetaData().getColumnCount()).isEqualTo(1);
+      appendRow(2, "SELECT 2 AS id, 'a' AS label");
+      assertThat(statement.executeQuery().getMetaData().getColumnCount()).isEqualTo(2);
+    }
+  }
+
+  /** Adds a file with one row, and waits until the table has {@code rowCount} rows. */
+  private void appendRow(int rowCount, String query) throws Exception {
+    TestNode.writeFile(directory, "events/" + rowCount + ".parquet", query);
+    try (Connection observer = node.openConnection("")) {
+      while (Integer.parseInt(runStatement(observer, ROW_COUNT)) != rowCount) {
+        Thread.sleep(20);
+      }
+    }
+  }
+}
