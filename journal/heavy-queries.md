@@ -46,7 +46,7 @@ With the reordering above and the probe below, and a larger cap, CPU time went f
 
 ## On 16 cores
 
-[docs/performance.md](../docs/performance.md#heavy-queries) has the figures: 0.65, 0.53, 0.48 and 0.51 of the faster peer, so three queries miss the target. That run was not profiled. The ratios are worse than on four cores
+[first-release-measurements.md](first-release-measurements.md#heavy-queries) has the figures: 0.65, 0.53, 0.48 and 0.51 of the faster peer, so three queries miss the target. That run was not profiled. The ratios are worse than on four cores
 mostly because DuckDB scales better: with 4 times the rows and cores, its `heavy_company_usage` went from 1.75 to 1.37 s, and Sluice's from 0.34 to 0.73 s. The likely cause is the join table of 5 million users, whose rows are copied
 under one lock and whose slots are allocated by one thread. Sluice had also run each query only about five times, and its first run of three was the slowest.
 

@@ -103,10 +103,14 @@ class SecureClusterTest {
       service.createStatement().execute("SET sluice.tenant = 1");
       String processId = queryValues(service, "SELECT pg_backend_pid()").getFirst();
       for (Connection bound : List.of(local, remote)) {
-        assertThat(queryValues(bound, "SELECT pg_terminate_backend(" + processId + ")")).containsExactly("f");
-        assertThat(queryValues(bound, "SELECT pg_cancel_backend(" + processId + ")")).containsExactly("f");
-        assertThat(queryValues(bound, "SELECT usename FROM pg_stat_activity")).containsOnly("first");
-        assertThat(queryValues(bound, "SELECT user_name FROM system.queries")).containsOnly("first");
+        assertThat(queryValues(bound, "SELECT pg_terminate_backend(" + processId + ")"))
+            .containsExactly("f");
+        assertThat(queryValues(bound, "SELECT pg_cancel_backend(" + processId + ")"))
+            .containsExactly("f");
+        assertThat(queryValues(bound, "SELECT usename FROM pg_stat_activity"))
+            .containsOnly("first");
+        assertThat(queryValues(bound, "SELECT user_name FROM system.queries"))
+            .containsOnly("first");
       }
       assertThat(queryValues(service, "SELECT 1")).containsExactly("1");
     }

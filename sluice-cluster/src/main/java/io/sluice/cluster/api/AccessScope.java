@@ -1,7 +1,8 @@
 package io.sluice.cluster.api;
 
-import org.jspecify.annotations.Nullable;
 import io.sluice.sql.SessionContext;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Determines whose queries and connections a session may see and stop.
  *

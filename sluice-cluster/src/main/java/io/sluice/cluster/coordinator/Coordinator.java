@@ -207,7 +207,8 @@ public final class Coordinator implements QueryService {
 
   @Override
   public void cancelBackend(int processId, byte[] secretKey) {
-    signals.routeSignal(new Signal(Signal.Kind.CANCEL_BACKEND, processId, AccessScope.UNRESTRICTED, secretKey));
+    signals.routeSignal(
+        new Signal(Signal.Kind.CANCEL_BACKEND, processId, AccessScope.UNRESTRICTED, secretKey));
   }
 
   @Override

@@ -80,7 +80,8 @@ final class SignalRouter {
       return context.backends().applySignal(signal);
     }
     QueryExecution execution = context.queries().findExecution(signal.targetId());
-    if (execution == null || !signal.requester().includesScope(execution.getRecord().getSession().getScope())) {
+    if (execution == null
+        || !signal.requester().includesScope(execution.getRecord().getSession().getScope())) {
       return false;
     }
     execution.cancelQuery(

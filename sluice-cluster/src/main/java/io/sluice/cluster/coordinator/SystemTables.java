@@ -48,7 +48,9 @@ final class SystemTables {
             case "system.tables" ->
                 VirtualTables.createBatches(
                     name,
-                    session.tenant() != null ? List.of() : request.snapshot().listTables().stream()
+                    session.tenant() != null
+                        ? List.of()
+                        : request.snapshot().listTables().stream()
                             .map(SystemTables::createRow)
                             .toList());
             case "system.queries" ->

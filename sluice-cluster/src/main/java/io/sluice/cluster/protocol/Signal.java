@@ -1,7 +1,7 @@
 package io.sluice.cluster.protocol;
 
-import io.sluice.cluster.api.AccessScope;
 import io.netty.buffer.ByteBuf;
+import io.sluice.cluster.api.AccessScope;
 import io.sluice.storage.source.WireFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param requester limits the work that may be stopped
  * @param secretKey if not null, the key that the backend must have
  */
-public record Signal(
-    Kind kind, long targetId, AccessScope requester, byte @Nullable [] secretKey) {
+public record Signal(Kind kind, long targetId, AccessScope requester, byte @Nullable [] secretKey) {
   /** What a signal does. */
   public enum Kind {
     CANCEL_QUERY,
@@ -21,13 +20,12 @@ public record Signal(
     TERMINATE_BACKEND
   }
 
-  
-
   static Signal decode(ByteBuf input) {
     return new Signal(
         Kind.values()[input.readByte()],
         input.readLong(),
-        new AccessScope(input.readBoolean() ? WireFormat.readText(input) : null, input.readBoolean()),
+        new AccessScope(
+            input.readBoolean() ? WireFormat.readText(input) : null, input.readBoolean()),
         input.readBoolean() ? WireFormat.readBytes(input) : null);
   }
 

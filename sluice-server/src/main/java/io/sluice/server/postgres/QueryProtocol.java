@@ -4,7 +4,6 @@ import io.sluice.execution.result.ResultFormat;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.sql.ast.Statement;
 import io.sluice.sql.parser.SqlParsing;
-import java.util.Iterator;
 import java.util.List;
 
 /** Dispatches the messages of an authenticated session, and recovers from their errors. */

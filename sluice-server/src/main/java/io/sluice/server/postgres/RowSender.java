@@ -132,8 +132,7 @@ final class RowSender {
     }
     if (!isSame) {
       QueryException error =
-          new QueryException(
-              SqlState.FEATURE_NOT_SUPPORTED, MessageWriter.CHANGED_RESULT_MESSAGE);
+          new QueryException(SqlState.FEATURE_NOT_SUPPORTED, MessageWriter.CHANGED_RESULT_MESSAGE);
       chunkRowCount = 0;
       stream.cancelQuery(error);
       throw error;

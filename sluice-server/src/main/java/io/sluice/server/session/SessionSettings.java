@@ -1,12 +1,12 @@
 package io.sluice.server.session;
 
-import io.sluice.sql.SessionContext;
 import io.sluice.cluster.api.SessionState;
 import io.sluice.columnar.time.TimeZones;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.server.config.Durations;
 import io.sluice.server.security.User;
+import io.sluice.sql.SessionContext;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -67,7 +67,8 @@ public final class SessionSettings {
       if (name.equalsIgnoreCase(Setting.TENANT) && !value.equals(values.get(Setting.TENANT))) {
         throw new QueryException(
             SqlState.INVALID_PARAMETER_VALUE,
-            "%s is set to both \"%s\" and \"%s\"".formatted(Setting.TENANT, value, values.get(Setting.TENANT)));
+            "%s is set to both \"%s\" and \"%s\""
+                .formatted(Setting.TENANT, value, values.get(Setting.TENANT)));
       }
     });
     Map<String, String> frozenValues = Map.copyOf(values);
@@ -163,7 +164,9 @@ public final class SessionSettings {
     return sessionValues != state.settings();
   }
 
-  private Map<String, String> copyWithValue(Map<String, String> values, String key, @Nullable String value) { Map<String, String> copy = new HashMap<>(values);
+  private Map<String, String> copyWithValue(
+      Map<String, String> values, String key, @Nullable String value) {
+    Map<String, String> copy = new HashMap<>(values);
     if (key.equals(Setting.TENANT)) {
       copy.remove(TENANT_UNDETERMINED);
     }

@@ -1,16 +1,16 @@
 package io.sluice.server.node;
 
 import io.sluice.server.config.ByteSize;
-import java.util.function.Consumer;
-import java.sql.DriverManager;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
 import io.sluice.server.config.NodeOptions;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.function.Consumer;
 
 /** A node with both roles in this process, on Parquet files that a test writes. */
 public final class TestNode implements AutoCloseable {
@@ -31,8 +31,11 @@ public final class TestNode implements AutoCloseable {
     node = SluiceNode.startNode(options);
   }
 
-  /** Writes the result of DuckDB's {@code query} atomically to {@code path} in the data directory. */
-  public static void writeFile(Path directory, String path, String query) throws IOException, SQLException {
+  /**
+   * Writes the result of DuckDB's {@code query} atomically to {@code path} in the data directory.
+   */
+  public static void writeFile(Path directory, String path, String query)
+      throws IOException, SQLException {
     Path temporaryFile = directory.resolve("written.parquet");
     try (Connection duckDb = DriverManager.getConnection("jdbc:duckdb:")) {
       duckDb.createStatement().execute("COPY (%s) TO '%s'".formatted(query, temporaryFile));
@@ -60,7 +63,8 @@ public final class TestNode implements AutoCloseable {
   /** Connects with pgjdbc; {@code urlParameters} is empty or has the form {@code a=1&b=2}. */
   public Connection openConnection(String urlParameters) throws SQLException {
     return DriverManager.getConnection(
-        "jdbc:postgresql://127.0.0.1:%d/sluice?user=sluice&%s".formatted(getPorts().getPgPort(), urlParameters));
+        "jdbc:postgresql://127.0.0.1:%d/sluice?user=sluice&%s"
+            .formatted(getPorts().getPgPort(), urlParameters));
   }
 
   public ClientPorts getPorts() {

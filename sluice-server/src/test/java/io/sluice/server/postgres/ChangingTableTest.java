@@ -1,15 +1,16 @@
 package io.sluice.server.postgres;
 
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.sluice.server.node.TestNode;
 import static io.sluice.server.node.TestNode.runStatement;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.server.node.TestNode;
+import java.nio.file.Path;
 import java.sql.Connection;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What a session observes when a table's files change. */
 @Timeout(120)

@@ -1,25 +1,26 @@
 package io.sluice.server.session;
 
-import java.util.ArrayList;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.net.http.HttpClient;
-import java.util.List;
-import java.util.Objects;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.sql.SQLException;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.sluice.server.node.TestNode;
 import static io.sluice.server.node.TestNode.runStatement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sluice.server.node.TestNode;
+import java.net.URI;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.sql.Connection;
-import java.net.URI;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each way of setting a tenant gives that tenant's rows or an error. */
 class TenantSessionTest {
@@ -31,7 +32,8 @@ class TenantSessionTest {
 
   @BeforeAll
   static void startNode() throws Exception {
-    TestNode.writeFile(directory, "events/a.parquet", "SELECT range AS tenant_id FROM range(7, 10)");
+    TestNode.writeFile(
+        directory, "events/a.parquet", "SELECT range AS tenant_id FROM range(7, 10)");
     TestNode.writeFile(directory, "renamed/a.parquet", "SELECT 8 AS customer_id");
     TestNode.writeFile(directory, "countries/a.parquet", "SELECT 'NO' AS code");
     TestNode.writeFile(directory, "decimals/a.parquet", "SELECT 7::decimal(9, 0) AS tenant_id");
@@ -44,34 +46,38 @@ class TenantSessionTest {
    * {@code expected} has the value or SQLSTATE of each message that returns one.
    */
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-      SET sluice.tenant = 7, READ, RESET sluice.tenant, READ | 7, 7 8 9
-      SET sluice.tenant = 7, DISCARD ALL, READ | 7 8 9
-      SET sluice.tenant = 7, SET sluice.tenant = '', READ | 22023, 7
-      SET LOCAL sluice.tenant = 7 | 25P01
-      SET LOCAL sluice.tenant = 7; SET jit = off | 25P01
-      SET LOCAL sluice.tenant = 7; COMMIT; READ | 25P01
-      SET LOCAL sluice.tenant = 7; SET jit = off; READ | 7
-      BEGIN, SET LOCAL sluice.tenant = 7, READ, ROLLBACK, READ | 7, 7 8 9
-      BEGIN, SET sluice.tenant = 7, COMMIT, BEGIN, ROLLBACK, READ | 7
-      BEGIN, SET sluice.tenant = 7, ROLLBACK, READ, SELECT 1, RESET ALL, READ | 55000, 1, 7 8 9
-      SET sluice.tenant = 8, BEGIN, SET sluice.tenant = 7, SELECT x, COMMIT, READ | 42703, 55000
-      SET sluice.tenant = 7; SELECT x, READ, SET sluice.tenant = 7, READ | 42703, 55000, 7
-      SET sluice.tenant = 7; SELECT x, SELECT count(*) FROM system.queries, TABLE renamed | 42703, 0, 42501
-      BEGIN, SAVEPOINT s, SET LOCAL sluice.tenant = 7, ROLLBACK TO s, READ, ROLLBACK, READ | 55000, 7 8 9
-      BEGIN, SAVEPOINT s, SET sluice.tenant = 7, ROLLBACK TO s, ROLLBACK TO s, ROLLBACK, READ | 55000
-      BEGIN, SET LOCAL sluice.tenant = 7, SAVEPOINT s, SELECT x, ROLLBACK TO s, READ | 42703, 7
-      SET sluice.tenant = 7, BEGIN, RESET sluice.tenant, ROLLBACK, READ | 7
-      SET sluice.tenant = 7, DECLARE c CURSOR WITH HOLD FOR READ, SET sluice.tenant = 8, FETCH c | 42501
-      BEGIN, DECLARE c CURSOR FOR READ, SET LOCAL sluice.tenant = 8, FETCH c | 42501
-      SET sluice.tenant = 007, READ, TABLE texts | 22023, 007
-      SET sluice.tenant = ' 7', READ | 22023
-      SET sluice.tenant = '+7', READ | 22023
-      SET sluice.tenant = 7.4, TABLE decimals, READ | 22023, 22P02
-      TABLE renamed, SET sluice.tenant = 7, TABLE renamed, TABLE countries | 8, 42501, NO
-      SET sluice.tenant = 7, SELECT count(*) FROM system.tables | 0
-      SET sluice.tenant_id = 7 | 42704
-      """)
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SET sluice.tenant = 7, READ, RESET sluice.tenant, READ | 7, 7 8 9
+          SET sluice.tenant = 7, DISCARD ALL, READ | 7 8 9
+          SET sluice.tenant = 7, SET sluice.tenant = '', READ | 22023, 7
+          SET LOCAL sluice.tenant = 7 | 25P01
+          SET LOCAL sluice.tenant = 7; SET jit = off | 25P01
+          SET LOCAL sluice.tenant = 7; COMMIT; READ | 25P01
+          SET LOCAL sluice.tenant = 7; SET jit = off; READ | 7
+          BEGIN, SET LOCAL sluice.tenant = 7, READ, ROLLBACK, READ | 7, 7 8 9
+          BEGIN, SET sluice.tenant = 7, COMMIT, BEGIN, ROLLBACK, READ | 7
+          BEGIN, SET sluice.tenant = 7, ROLLBACK, READ, SELECT 1, RESET ALL, READ | 55000, 1, 7 8 9
+          SET sluice.tenant = 8, BEGIN, SET sluice.tenant = 7, SELECT x, COMMIT, READ | 42703, 55000
+          SET sluice.tenant = 7; SELECT x, READ, SET sluice.tenant = 7, READ | 42703, 55000, 7
+          SET sluice.tenant = 7; SELECT x, SELECT count(*) FROM system.queries, TABLE renamed | 42703, 0, 42501
+          BEGIN, SAVEPOINT s, SET LOCAL sluice.tenant = 7, ROLLBACK TO s, READ, ROLLBACK, READ | 55000, 7 8 9
+          BEGIN, SAVEPOINT s, SET sluice.tenant = 7, ROLLBACK TO s, ROLLBACK TO s, ROLLBACK, READ | 55000
+          BEGIN, SET LOCAL sluice.tenant = 7, SAVEPOINT s, SELECT x, ROLLBACK TO s, READ | 42703, 7
+          SET sluice.tenant = 7, BEGIN, RESET sluice.tenant, ROLLBACK, READ | 7
+          SET sluice.tenant = 7, DECLARE c CURSOR WITH HOLD FOR READ, SET sluice.tenant = 8, FETCH c | 42501
+          BEGIN, DECLARE c CURSOR FOR READ, SET LOCAL sluice.tenant = 8, FETCH c | 42501
+          SET sluice.tenant = 007, READ, TABLE texts | 22023, 007
+          SET sluice.tenant = ' 7', READ | 22023
+          SET sluice.tenant = '+7', READ | 22023
+          SET sluice.tenant = 7.4, TABLE decimals, READ | 22023, 22P02
+          TABLE renamed, SET sluice.tenant = 7, TABLE renamed, TABLE countries | 8, 42501, NO
+          SET sluice.tenant = 7, SELECT count(*) FROM system.tables | 0
+          SET sluice.tenant_id = 7 | 42704
+          """)
   void returnsOwnRowsOrError(String script, String expected) throws SQLException {
     List<String> outcomes = new ArrayList<>();
     try (Connection connection = node.openConnection("preferQueryMode=simple")) {
@@ -107,19 +113,24 @@ class TenantSessionTest {
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
-      "sluice.tenant": 7 | [["7"]]
-      "sluice.tenant": "" | 22023
-      "sluice.tenant": null | 08P01
-      "sluice.tenant": "07" | 22023
-      "sluice.tenant": 7, "SLUICE.TENANT": 8 | 22023
-      """)
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "sluice.tenant": 7 | [["7"]]
+          "sluice.tenant": "" | 22023
+          "sluice.tenant": null | 08P01
+          "sluice.tenant": "07" | 22023
+          "sluice.tenant": 7, "SLUICE.TENANT": 8 | 22023
+          """)
   void returnsOwnRowsOrErrorOverHttp(String settings, String expected) throws Exception {
     String body = "{\"sql\": \"%s\", \"settings\": {%s}}".formatted(VISIBLE_TENANTS, settings);
     URI uri = URI.create("http://127.0.0.1:" + node.getPorts().getHttpPort() + "/v1/query");
     try (HttpClient client = HttpClient.newHttpClient()) {
-      HttpRequest request = HttpRequest.newBuilder(uri).POST(HttpRequest.BodyPublishers.ofString(body)).build();
-      assertThat(client.send(request, HttpResponse.BodyHandlers.ofString()).body()).contains(expected);
+      HttpRequest request =
+          HttpRequest.newBuilder(uri).POST(HttpRequest.BodyPublishers.ofString(body)).build();
+      assertThat(client.send(request, HttpResponse.BodyHandlers.ofString()).body())
+          .contains(expected);
     }
   }
 }

@@ -1,14 +1,15 @@
 package io.sluice.sql.catalog;
 
 import io.sluice.columnar.DataType;
-import io.sluice.runtime.error.QueryException;
-import io.sluice.sql.SessionContext;
-import io.sluice.runtime.error.SqlState;
-import io.sluice.columnar.text.TextFormatter;
-import io.sluice.columnar.text.TextParser;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.text.TextFormatter;
+import io.sluice.columnar.text.TextParser;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.SessionContext;
 import java.time.ZoneOffset;
+
 /** Converts a session's tenant to the type of a table's tenant column. */
 public final class TenantValues {
   private TenantValues() {}

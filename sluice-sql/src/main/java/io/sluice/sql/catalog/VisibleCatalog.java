@@ -1,8 +1,8 @@
 package io.sluice.sql.catalog;
 
+import io.sluice.columnar.PostgresType;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import io.sluice.columnar.PostgresType;
 import io.sluice.sql.parser.Identifiers;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.TableSnapshot;
