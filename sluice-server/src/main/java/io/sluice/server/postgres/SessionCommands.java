@@ -50,12 +50,15 @@ record SessionCommands(Session session) {
   }
 
   private void changeSetting(String key, @Nullable String value, boolean isLocal) {
+    SessionSettings settings =
+        session
+            .transaction
+            .getSettings()
+            .withValue(key, value, isLocal || key.startsWith("transaction_"));
     if (isLocal && key.equals(Setting.TENANT) && !session.transaction.acceptsLocalTenant()) {
       session.transaction.requireBlock("SET LOCAL " + key);
     }
-    SessionSettings settings = session.transaction.getSettings();
-    session.transaction.setSettings(
-        settings.withValue(key, value, isLocal || key.startsWith("transaction_")));
+    session.transaction.setSettings(settings);
   }
 
   private String resetSetting(@Nullable String key) {
