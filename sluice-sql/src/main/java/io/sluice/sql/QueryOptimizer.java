@@ -26,9 +26,14 @@ public final class QueryOptimizer {
    * @param sampleParameters the values of one execution, by which selectivities are estimated
    */
   public static OptimizedQuery planQuery(
-      BoundQuery query, CatalogSnapshot catalog, List<Value> sampleParameters) {
+      BoundQuery query,
+      CatalogSnapshot catalog,
+      List<Value> sampleParameters,
+      PlannerSettings settings) {
     CardinalityEstimator estimator = new CardinalityEstimator(catalog, sampleParameters);
-    LogicalPlan root = LogicalOptimizer.optimizePlan(query.root(), query.allocator(), estimator);
+    LogicalPlan root =
+        new LogicalOptimizer(query.allocator(), estimator, settings.appliesRewrites())
+            .optimizeQuery(query);
     QueryPlan singleStagePlan = planStages(query, root, estimator, PlanScale.SINGLE_INSTANCE);
     // Only large tenants get parallel plans, and their tables are too large to broadcast.
     CardinalityEstimator parallelEstimator = estimator.assumeLargeTenant();

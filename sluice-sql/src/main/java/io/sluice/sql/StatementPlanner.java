@@ -158,7 +158,11 @@ public final class StatementPlanner<P> {
     CachedPlan<P> plan =
         new CachedPlan<>(
             planCompiler.apply(
-                QueryOptimizer.planQuery(bound.query(), request.snapshot(), sampleParameters)),
+                QueryOptimizer.planQuery(
+                    bound.query(),
+                    request.snapshot(),
+                    sampleParameters,
+                    PlannerSettings.readSettings(request.session()))),
             parsed.explainMode(),
             parsed.explainMode() == ExplainMode.NONE ? bound.signal() : null,
             bound.parameterSources());
@@ -215,7 +219,8 @@ public final class StatementPlanner<P> {
         shape.key(),
         List.copyOf(placeholderTypes),
         snapshot.getSchemaVersion(),
-        TenantRestriction.findRestriction(session));
+        TenantRestriction.findRestriction(session),
+        PlannerSettings.readSettings(session).appliesRewrites());
   }
 
   private static int estimateBytes(String sql, int expressionCount) {

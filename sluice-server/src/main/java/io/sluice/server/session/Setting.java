@@ -4,6 +4,7 @@ import io.sluice.columnar.time.TimeZones;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.server.config.Durations;
+import io.sluice.sql.PlannerSettings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -53,6 +54,7 @@ public record Setting(
 
   static {
     define(PARTITION_COUNT, "0", acceptInteger(0, MAX_PARTITION_COUNT));
+    define(PlannerSettings.REWRITES, "on", Setting::normalizeBoolean);
     define(TENANT, "", Setting::acceptTenant);
     define(STATEMENT_TIMEOUT, "0", Setting::normalizeDuration);
     define("TimeZone", "UTC", TimeZoneSetting::normalizeName);

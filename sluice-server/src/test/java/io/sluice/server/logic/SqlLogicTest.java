@@ -52,30 +52,32 @@ class SqlLogicTest {
           tests.add(
               DynamicTest.dynamicTest(
                   file.getFileName() + " partition_count=" + partitionCount,
-                  () -> runFile(node, file, partitionCount)));
+                  () -> runFile(node, file, "sluice.partition_count = " + partitionCount)));
         }
         tests.add(
             DynamicTest.dynamicTest(
                 file.getFileName() + " rows_per_partition=1",
-                () -> runFile(parallelNode, file, 0)));
+                () -> runFile(parallelNode, file, "sluice.partition_count = 0")));
+        tests.add(
+            DynamicTest.dynamicTest(
+                file.getFileName() + " optimizer_rewrites=off",
+                () -> runFile(node, file, "sluice.optimizer_rewrites = off")));
       }
     }
     return tests;
   }
 
-  private static void runFile(LogicTestNode target, Path file, int partitionCount)
+  private static void runFile(LogicTestNode target, Path file, String setting)
       throws IOException, SQLException {
     try (Connection connection = target.openConnection("simple");
         Statement statement = connection.createStatement()) {
-      statement.execute(
-          "SET TimeZone = 'UTC'; SET statement_timeout = '60s'; SET sluice.partition_count = "
-              + partitionCount);
+      statement.execute("SET TimeZone = 'UTC'; SET statement_timeout = '60s'; SET " + setting);
       List<String> mismatches =
           LogicRecord.parseFile(file).stream()
               .flatMap(record -> record.findMismatch(connection).stream())
               .toList();
       assertThat(mismatches)
-          .withFailMessage("partition_count=%d%n%s", partitionCount, String.join("\n", mismatches))
+          .withFailMessage("%s%n%s", setting, String.join("\n", mismatches))
           .isEmpty();
     }
   }

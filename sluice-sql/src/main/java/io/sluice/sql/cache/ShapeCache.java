@@ -24,7 +24,8 @@ public final class ShapeCache<V> {
       String shapeKey,
       List<DataType> placeholderTypes,
       long schemaVersion,
-      TenantRestriction restriction) {}
+      TenantRestriction restriction,
+      boolean appliesRewrites) {}
 
   /**
    * A value for the statements of one shape that repeat {@code pinnedLiterals}.

@@ -1,26 +1,41 @@
 package io.sluice.sql.optimizer;
 
+import io.sluice.sql.logical.BoundQuery;
 import io.sluice.sql.logical.ColumnAllocator;
 import io.sluice.sql.logical.LogicalPlan;
 
 /** Applies the logical rewrites in order. */
 public final class LogicalOptimizer {
-  private LogicalOptimizer() {}
+  private final ColumnAllocator allocator;
+  private final CardinalityEstimator estimator;
+  private final boolean appliesRewrites;
 
-  /** Returns an equivalent plan without dependent joins, whose joins build their right input. */
-  public static LogicalPlan optimizePlan(
-      LogicalPlan plan, ColumnAllocator allocator, CardinalityEstimator estimator) {
-    LogicalPlan optimized = GroupingSetReduction.reduceGroupingSets(plan, allocator);
-    optimized = new Decorrelator(allocator).decorrelatePlan(optimized);
-    optimized = PredicatePushdown.pushPredicates(optimized);
-    optimized =
-        SubplanSharing.shareSubplans(
-            optimized, source -> optimizeJoins(source, allocator, estimator));
-    return optimizeJoins(optimized, allocator, estimator);
+  /** Without {@code appliesRewrites}, only the steps that the result depends on run. */
+  public LogicalOptimizer(
+      ColumnAllocator allocator, CardinalityEstimator estimator, boolean appliesRewrites) {
+    this.allocator = allocator;
+    this.estimator = estimator;
+    this.appliesRewrites = appliesRewrites;
   }
 
-  private static LogicalPlan optimizeJoins(
-      LogicalPlan plan, ColumnAllocator allocator, CardinalityEstimator estimator) {
+  /** Returns an equivalent plan without dependent joins, whose joins build their right input. */
+  public LogicalPlan optimizeQuery(BoundQuery query) {
+    LogicalPlan plan = query.root();
+    if (appliesRewrites) {
+      plan = GroupingSetReduction.reduceGroupingSets(plan, allocator);
+    }
+    return optimizeDecorrelated(new Decorrelator(allocator).decorrelatePlan(plan));
+  }
+
+  private LogicalPlan optimizeDecorrelated(LogicalPlan plan) {
+    if (!appliesRewrites) {
+      return plan;
+    }
+    return optimizeJoins(
+        SubplanSharing.shareSubplans(PredicatePushdown.pushPredicates(plan), this::optimizeJoins));
+  }
+
+  private LogicalPlan optimizeJoins(LogicalPlan plan) {
     JoinOrderer orderer = new JoinOrderer(estimator);
     LogicalPlan optimized = orderer.placeSemiJoins(plan);
     optimized = EagerAggregation.aggregateEagerly(optimized, allocator, estimator);
