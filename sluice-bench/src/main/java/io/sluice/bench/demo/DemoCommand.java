@@ -22,6 +22,7 @@ public final class DemoCommand implements Callable<Integer> {
   /** The JVMs of a new cluster compile their code during the first seconds of load. */
   private static final int WARMUP_FACTOR = 4;
 
+  private static final int FRESHNESS_SECONDS = 4;
   private static final int MIN_CORE_COUNT_FOR_FULL_COMPILATION = 8;
 
   private static final String SAMPLE_QUERY =
@@ -45,7 +46,7 @@ public final class DemoCommand implements Callable<Integer> {
   double loadSeconds = 5;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     Path dataDirectory = directory.resolve("demo-data-" + rowCount);
     printStep(1, "Generating %,d events of 3,000 tenants in %s".formatted(rowCount, dataDirectory));
     if (!generateData(dataDirectory)) {
@@ -93,7 +94,8 @@ public final class DemoCommand implements Callable<Integer> {
     return true;
   }
 
-  private boolean runQueries(ManagedCluster cluster, Path dataDirectory) {
+  private boolean runQueries(ManagedCluster cluster, Path dataDirectory)
+      throws InterruptedException {
     printStep(3, "Finding the largest tenants");
     IO.println(SAMPLE_QUERY + "\n");
     String portOption = "--http-port=" + cluster.getFirstCoordinator().httpPort();
@@ -109,6 +111,7 @@ public final class DemoCommand implements Callable<Integer> {
           cluster,
           dataDirectory,
           "--rows-per-second=1000",
+          "--freshness=" + FRESHNESS_SECONDS,
           "--clients=4",
           "--heavy-clients=1",
           "--warmup=" + WARMUP_FACTOR * loadSeconds,
@@ -118,6 +121,8 @@ public final class DemoCommand implements Callable<Integer> {
       }
     }
 
+    // The files that arrived have been removed, which the cluster has yet to see.
+    Thread.sleep(FRESHNESS_SECONDS * 1000L);
     printStep(5, "Comparing each query with DuckDB on the same files, summed over five tenants");
     return runBenchmark("verify", cluster, dataDirectory, "--bindings=5");
   }
