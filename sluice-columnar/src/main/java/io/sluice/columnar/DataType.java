@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param precision total digits of a DECIMAL, otherwise 0
  * @param scale fractional digits of a DECIMAL, otherwise 0
  * @param element the element type of an ARRAY, otherwise null
- */
-public record DataType(TypeKind kind, int precision, int scale, @Nullable DataType element) {
+ * @param padding the width to which text output is padded: of a DECIMAL, the fractional digits that it always shows; of TEXT, the length of {@code character(n)}, or -1 for {@code bpchar}, whose values are stored without trailing spaces; otherwise 0
+*/ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataType element, int padding) {
   public static final int MAX_DECIMAL_PRECISION = 38;
   public static final int MAX_INT64_DECIMAL_PRECISION = 18;
 
@@ -32,7 +32,9 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
   public static final DataType JSONB = new DataType(TypeKind.JSONB, 0, 0, null);
   public static final DataType UNKNOWN = new DataType(TypeKind.UNKNOWN, 0, 0, null);
 
-  public static DataType createDecimal(int precision, int scale) {
+  public DataType(TypeKind kind, int precision, int scale, @Nullable DataType element) { this(kind, precision, scale, element, scale); }
+
+public static DataType createDecimal(int precision, int scale) {
     if (precision < 1 || precision > MAX_DECIMAL_PRECISION || scale < 0 || scale > precision) {
       throw new IllegalArgumentException(
           "invalid decimal type: precision=%d, scale=%d".formatted(precision, scale));
@@ -44,7 +46,15 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
     return new DataType(TypeKind.ARRAY, 0, 0, element);
   }
 
-  public Layout getLayout() {
+  public DataType withPadding(int width) { return new DataType(kind, precision, scale, element, width); }
+
+/** Returns whether this is a decimal whose text does not always show all digits of its scale. */
+public boolean omitsTrailingZeros() { return kind == TypeKind.DECIMAL && padding < scale; }
+
+/** Returns whether this is {@code character(n)} or {@code bpchar}. */
+public boolean isBlankPadded() { return kind == TypeKind.TEXT && padding != 0; }
+
+public Layout getLayout() {
     return precision > MAX_INT64_DECIMAL_PRECISION ? Layout.INT128 : kind.getLayout();
   }
 
@@ -94,7 +104,8 @@ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataTy
   public String toString() {
     return switch (kind) {
       case DECIMAL -> "numeric(" + precision + "," + scale + ")";
-      case ARRAY -> element + "[]";
+      case TEXT -> isBlankPadded() ? "character" : "text";
+case ARRAY -> element + "[]";
       default -> kind.getSqlName();
     };
   }

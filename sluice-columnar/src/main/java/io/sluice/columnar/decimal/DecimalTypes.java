@@ -14,7 +14,10 @@ public final class DecimalTypes {
   public static final DataType UNCONSTRAINED =
       DataType.createDecimal(DataType.MAX_DECIMAL_PRECISION, QUOTIENT_SCALE);
 
-  private DecimalTypes() {}
+  /** The type of a number that was converted from text or a double, which shows no trailing zeros. */
+public static final DataType UNPADDED = UNCONSTRAINED.withPadding(0);
+
+private DecimalTypes() {}
 
   /** Returns the narrowest decimal type that holds an integer or decimal {@code type}. */
   public static DataType convertToDecimal(DataType type) {
@@ -23,7 +26,7 @@ public final class DecimalTypes {
       case INTEGER -> DataType.createDecimal(10, 0);
       case BIGINT -> DataType.createDecimal(19, 0);
       case DECIMAL -> type;
-      default -> UNCONSTRAINED;
+      default -> UNPADDED;
     };
   }
 
@@ -31,20 +34,18 @@ public final class DecimalTypes {
     return type.precision() - type.scale();
   }
 
-  public static DataType getCommonType(DataType left, DataType right) {
-    return createType(
-        Math.max(getIntegerDigits(left), getIntegerDigits(right)),
-        Math.max(left.scale(), right.scale()));
+public static DataType getCommonType(DataType left, DataType right) {
+ DataType type = createType(Math.max(getIntegerDigits(left), getIntegerDigits(right)), Math.max(left.scale(), right.scale()));
+ return type.withPadding(Math.max(left.padding(), right.padding()));
   }
 
   public static DataType getSumType(DataType left, DataType right) {
     DataType common = getCommonType(left, right);
-    return createType(getIntegerDigits(common) + 1, common.scale());
+    return createType(getIntegerDigits(common) + 1, common.scale()).withPadding(common.padding());
   }
 
   public static DataType getProductType(DataType left, DataType right) {
-    return createReducedType(
-        getIntegerDigits(left) + getIntegerDigits(right), left.scale() + right.scale());
+    DataType type = createReducedType(getIntegerDigits(left) + getIntegerDigits(right), left.scale() + right.scale()); return type.withPadding(Math.min(left.padding() + right.padding(), type.scale()));
   }
 
   public static DataType getQuotientType(DataType dividend, DataType divisor) {

@@ -48,21 +48,6 @@ final class ArrayText {
     target.appendByte('}');
   }
 
-  static Value parseArray(DataType type, String text, ZoneId zone) {
-    String body = text.strip();
-    if (!body.startsWith("{") || !body.endsWith("}")) {
-      throw createMalformedError(text);
-    }
-    List<Value> values = new ArrayList<>();
-    int end = body.length() - 1;
-    int start = body.substring(1, end).isBlank() ? end + 1 : 1;
-    while (start <= end) {
-      int delimiter = findDelimiter(body, start, end);
-      values.add(parseElement(type, body.substring(start, delimiter).strip(), text, zone));
-      start = delimiter + 1;
-    }
-    return ArrayCodec.encodeArray(type.getElementType(), values);
-  }
 
   private void appendElement(byte[] bytes, int length, TextBuffer target) {
     boolean quoted =
@@ -84,57 +69,6 @@ final class ArrayText {
     target.appendByte('"');
   }
 
-  /** Returns the index of the comma that ends the element at {@code start}, or {@code end}. */
-  private static int findDelimiter(String text, int start, int end) {
-    int depth = 0;
-    boolean quoted = false;
-    int index = start;
-    for (; index < end && depth >= 0; index++) {
-      char character = text.charAt(index);
-      if (character == '\\') {
-        index++;
-      } else if (character == '"') {
-        quoted = !quoted;
-      } else if (!quoted && character == ',' && depth == 0) {
-        return index;
-      } else if (!quoted) {
-        depth += character == '{' ? 1 : character == '}' ? -1 : 0;
-      }
-    }
-    if (quoted || depth != 0 || index > end) {
-      throw createMalformedError(text);
-    }
-    return end;
-  }
 
-  private static Value parseElement(DataType type, String element, String text, ZoneId zone) {
-    DataType elementType = type.getElementType();
-    if (element.isEmpty()) {
-      throw createMalformedError(text);
-    }
-    if (element.equalsIgnoreCase("null")) {
-      return Values.NULL;
-    }
-    if (element.startsWith("{")) {
-      if (elementType.kind() != TypeKind.ARRAY) {
-        throw QueryException.createUnsupported("multidimensional literal of type " + type);
-      }
-      return parseArray(elementType, element, zone);
-    }
-    StringBuilder unquoted = new StringBuilder();
-    for (int index = 0; index < element.length(); index++) {
-      char character = element.charAt(index);
-      if (character == '\\' && index + 1 < element.length()) {
-        unquoted.append(element.charAt(++index));
-      } else if (character != '"') {
-        unquoted.append(character);
-      }
-    }
-    return TextParser.parseValue(elementType, unquoted.toString(), zone);
-  }
 
-  private static QueryException createMalformedError(String text) {
-    return new QueryException(
-        SqlState.INVALID_TEXT_REPRESENTATION, "malformed array literal: \"" + text + "\"");
-  }
 }

@@ -1,5 +1,7 @@
 package io.sluice.columnar.text;
 
+import java.util.EnumSet;
+import java.util.Set;
 import io.sluice.columnar.Intervals;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.time.Dates;
@@ -19,8 +21,8 @@ final class IntervalParser {
   private static final String NUMBER = "[+-]?(?:\\d+\\.?\\d*|\\.\\d+)";
   private static final Pattern FIELD =
       Pattern.compile(
-          "\\s*(?:(?<sign>[+-]?)(?:(?<hours>\\d+):(?<minutes>\\d+)(?::(?<seconds>\\d+\\.?\\d*))?"
-              + "|(?<years>\\d+)-(?<months>\\d+))"
+          "\\s*(?:(?<sign>[+-]?)(?:(?<time>\\d+(?::\\d+){1,2}(?:\\.\\d*)?)"
+              + "|(?<years>\\d+)-(?<months>\\d++)(?![-.]))"
               + "|(?<number>"
               + NUMBER
               + ")\\s*(?!ago)(?<unit>[a-z]*)|(?<ago>ago$))[\\s,]*");
@@ -29,7 +31,7 @@ final class IntervalParser {
   private static final Pattern DETACHED_SIGN = Pattern.compile("([+-])\\s+");
 
   private final String text;
-  private long months;
+  private final Set<TimeField> units = EnumSet.noneOf(TimeField.class); private long months;
   private long days;
   private long micros;
 
@@ -50,10 +52,7 @@ final class IntervalParser {
       return new Value.Int128(
           Intervals.packHighWord(Math.toIntExact(parser.months), Math.toIntExact(parser.days)),
           parser.micros);
-    } catch (ArithmeticException _) {
-      throw new QueryException(
-          SqlState.DATETIME_FIELD_OVERFLOW, "interval field value out of range: \"" + text + "\"");
-    }
+    } catch (ArithmeticException _) { throw parser.createRangeError(); }
   }
 
   private void readFields(String fields) {
@@ -66,14 +65,14 @@ final class IntervalParser {
         micros = Math.negateExact(micros);
       } else if (matcher.group("number") != null) {
         TimeField unit = findUnit(matcher.group("unit"), fields.substring(matcher.end()));
-        addAmount(new BigDecimal(matcher.group("number")), unit);
-      } else {
-        addGroup(matcher, "years", TimeField.YEAR);
-        addGroup(matcher, "months", TimeField.MONTH);
-        addGroup(matcher, "hours", TimeField.HOUR);
-        addGroup(matcher, "minutes", TimeField.MINUTE);
-        addGroup(matcher, "seconds", TimeField.SECOND);
-      }
+        BigDecimal amount = new BigDecimal(matcher.group("number"));
+ addField(amount, unit);
+ if (unit == TimeField.SECOND && amount.stripTrailingZeros().scale() > 0) { excludeFractionFields(); }
+} else if (matcher.group("time") != null) { addTime(matcher.group("sign"), matcher.group("time"));
+} else {
+ addField(new BigDecimal(matcher.group("sign") + matcher.group("years")), TimeField.YEAR);
+ addBoundedField(matcher.group("sign") + matcher.group("months"), TimeField.MONTH, 12);
+}
     }
   }
 
@@ -100,12 +99,28 @@ final class IntervalParser {
     }
   }
 
-  private void addGroup(Matcher matcher, String group, TimeField unit) {
-    String digits = matcher.group(group);
-    if (digits != null) {
-      addAmount(new BigDecimal(matcher.group("sign") + digits), unit);
-    }
-  }
+/** Two fields are hours and minutes, or with a fraction minutes and seconds. */
+private void addTime(String sign, String time) {
+ boolean complete = time.indexOf(':') != time.lastIndexOf(':');
+ String[] fields = (complete ? time : time.contains(".") ? "0:" + time : time + ":0").split(":", -1);
+ addField(new BigDecimal(sign + fields[0]), TimeField.HOUR);
+ addBoundedField(sign + fields[1], TimeField.MINUTE, 60);
+ addBoundedField(sign + fields[2], TimeField.SECOND, 61);
+ excludeFractionFields();
+}
+
+private void excludeFractionFields() { requireSyntax(units.add(TimeField.MILLISECOND) && units.add(TimeField.MICROSECOND)); }
+
+private void addBoundedField(String number, TimeField unit, int limit) {
+ BigDecimal amount = new BigDecimal(number);
+ if (amount.abs().compareTo(BigDecimal.valueOf(limit)) >= 0) { throw createRangeError(); }
+ addField(amount, unit);
+}
+
+/** A unit may occur once. */
+private void addField(BigDecimal amount, @Nullable TimeField unit) { requireSyntax(unit != null && units.add(unit)); addAmount(amount, unit); }
+
+private QueryException createRangeError() { return new QueryException(SqlState.DATETIME_FIELD_OVERFLOW, "interval field value out of range: \"" + text + "\""); }
 
   /** Adds the whole part in its own unit, and carries the fraction into the next smaller one. */
   private void addAmount(BigDecimal amount, @Nullable TimeField unit) {

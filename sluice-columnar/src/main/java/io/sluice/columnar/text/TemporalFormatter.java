@@ -4,7 +4,7 @@ import io.sluice.columnar.Intervals;
 import io.sluice.columnar.time.Dates;
 
 /** Formats dates, times, timestamps and intervals. */
-public final class TemporalFormatter {
+final class TemporalFormatter {
   private TemporalFormatter() {}
 
   static void appendDate(long epochDay, TextBuffer target) {
@@ -17,15 +17,15 @@ public final class TemporalFormatter {
 
   static void appendZonedTimestamp(long instant, long offset, TextBuffer target) {
     int year = appendTimestampDigits(instant + offset, target);
-    appendOffset(offset, false, target);
+    appendOffset(offset, target);
     appendEra(year, target);
   }
 
-  /** Appends a UTC offset, with minutes if they are not zero or {@code forceMinutes} is set. */
-  public static void appendOffset(long offsetMicros, boolean forceMinutes, TextBuffer target) {
+  /** Appends a UTC offset, with minutes if they are not zero. */
+  private static void appendOffset(long offsetMicros, TextBuffer target) {
     int seconds = (int) (Math.abs(offsetMicros) / Dates.MICROS_PER_SECOND);
     target.appendTwoDigits(offsetMicros < 0 ? '-' : '+', seconds / 3600);
-    if (forceMinutes || seconds % 3600 != 0) {
+    if ( seconds % 3600 != 0) {
       target.appendTwoDigits(':', seconds / 60 % 60);
     }
     if (seconds % 60 != 0) {

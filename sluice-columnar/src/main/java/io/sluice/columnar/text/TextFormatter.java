@@ -61,7 +61,7 @@ public final class TextFormatter {
       case BOOLEAN -> target.appendByte(value != 0 ? 't' : 'f');
       case REAL -> getNumberFormatter().appendReal(Double.longBitsToDouble(value), target);
       case DOUBLE -> getNumberFormatter().appendDouble(Double.longBitsToDouble(value), target);
-      case DECIMAL -> getNumberFormatter().appendDecimal(value >> 63, value, type.scale(), target);
+      case DECIMAL -> appendDecimal(value >> 63, value, target);
       case DATE, TIMESTAMP, TIMESTAMPTZ -> appendDateOrTimestamp(value, target);
       case TIME -> TemporalFormatter.appendTime(value, target);
       default -> target.appendLong(value);
@@ -91,7 +91,7 @@ public final class TextFormatter {
         appendUuidGroup(low >>> 48, 4, target);
         appendUuidGroup(low, 12, target);
       }
-      default -> getNumberFormatter().appendDecimal(high, low, type.scale(), target);
+      default -> appendDecimal(high, low, target);
     }
   }
 
@@ -110,11 +110,17 @@ public final class TextFormatter {
         }
         arrayText.appendArray(data, offset, target);
       }
-      default -> target.appendBytes(data, offset, length);
+      default -> { target.appendBytes(data, offset, length);
+ if (type.padding() > 0) { target.appendText(" ".repeat(Math.max(type.padding() - Utf8.countCharacters(data, offset, offset + length), 0))); } }
     }
   }
 
-  private static void appendUuidGroup(long bits, int digitCount, TextBuffer target) {
+  private void appendDecimal(long high, long low, TextBuffer target) {
+ getNumberFormatter().appendDecimal(high, low, type.scale(), target);
+ for (int scale = type.scale(); scale > type.padding() && target.getBytes()[target.getLength() - 1] == '0'; scale--) { target.setLength(target.getLength() - (scale == 1 ? ".0" : "0").length()); }
+}
+
+private static void appendUuidGroup(long bits, int digitCount, TextBuffer target) {
     target.appendByte('-');
     target.appendHex(bits, digitCount);
   }

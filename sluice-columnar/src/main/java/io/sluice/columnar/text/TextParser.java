@@ -1,5 +1,6 @@
 package io.sluice.columnar.text;
 
+import java.time.ZoneOffset;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
@@ -30,7 +31,7 @@ public final class TextParser {
    */
   public static Value parseValue(DataType type, String text, ZoneId zone) {
     return switch (type.kind()) {
-      case TEXT, UNKNOWN -> Value.fromText(text);
+      case TEXT, UNKNOWN -> Value.fromText(type.isBlankPadded() ? removePadding(text) : text);
       case BOOLEAN -> Value.fromBoolean(parseBoolean(text));
       case SMALLINT, INTEGER, BIGINT -> Value.fromLong(parseInteger(type, text));
       case REAL, DOUBLE -> Value.fromDouble(parseFloatingPoint(type, text));
@@ -46,7 +47,7 @@ public final class TextParser {
         yield value;
       }
       case JSONB -> Value.fromText(JsonTree.formatJsonb(JsonTree.parseJson(text)));
-      case ARRAY -> ArrayText.parseArray(type, text, zone);
+      case ARRAY -> ArrayParser.parseArray(type, text, zone);
     };
   }
 
@@ -72,7 +73,9 @@ public final class TextParser {
         "invalid input syntax for type %s: \"%s\"".formatted(type, text));
   }
 
-  private static boolean parseBoolean(String text) {
+  private static String removePadding(String text) { int end = text.length(); while (end > 0 && text.charAt(end - 1) == ' ') { end--; } return text.substring(0, end); }
+
+private static boolean parseBoolean(String text) {
     String word = text.strip().toLowerCase(Locale.ROOT);
     if (!word.isEmpty()) {
       if ("true".startsWith(word) || "yes".startsWith(word) || word.matches("on|1")) {
@@ -138,7 +141,13 @@ public final class TextParser {
     return text.length() <= MAX_NUMBER_LENGTH;
   }
 
-  static boolean isDigit(int character) {
+  /** Parses an ISO 8601 offset from UTC, such as {@code +02} or {@code -05:30}. */
+public static ZoneOffset parseOffset(String text) { return TimestampParser.parseOffset(text); }
+
+/** Returns whether {@code character} is whitespace in the C locale. */
+public static boolean isSpace(int character) { return character == ' ' || (character >= '\t' && character <= '\r'); }
+
+public static boolean isDigit(int character) {
     return character >= '0' && character <= '9';
   }
 

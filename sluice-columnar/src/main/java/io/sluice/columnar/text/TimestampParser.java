@@ -1,5 +1,6 @@
 package io.sluice.columnar.text;
 
+import io.sluice.columnar.time.ZoneAbbreviations;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.time.Dates;
@@ -25,19 +26,24 @@ final class TimestampParser {
   private static final int MAX_OFFSET_HOURS = 15;
 
   private final DataType type;
-  private final String text;
+  private final String text; private final ZoneId sessionZone;
   private int position;
   private int year = ABSENT;
   private int month = ABSENT;
   private int day = ABSENT;
   private long timeOfDay = ABSENT;
   private boolean beforeCommonEra;
-  private @Nullable ZoneId explicitZone;
+  private boolean shortYear; private boolean namedMonth; private boolean hasMeridiem; private @Nullable ZoneOffset offset; private @Nullable String zoneName;
 
-  private TimestampParser(DataType type, String text) {
-    this.type = type;
-    this.text = text;
-  }
+private TimestampParser(DataType type, String text, ZoneId sessionZone) { this.sessionZone = sessionZone; this.type = type; this.text = text; }
+
+static ZoneOffset parseOffset(String text) {
+ TimestampParser parser = new TimestampParser(DataType.TIMESTAMPTZ, text, ZoneOffset.UTC);
+ parser.requireSyntax(text.startsWith("+") || text.startsWith("-"));
+ ZoneOffset offset = parser.readOffset();
+ parser.requireSyntax(parser.position == text.length());
+ return offset;
+}
 
   static long parseTemporal(DataType type, String text, ZoneId sessionZone) {
     int infinitySign =
@@ -49,9 +55,9 @@ final class TimestampParser {
     if (infinitySign != 0 && type.isDateOrTimestamp()) {
       return Dates.createInfinity(type.kind(), infinitySign);
     }
-    TimestampParser parser = new TimestampParser(type, text);
+    TimestampParser parser = new TimestampParser(type, text, sessionZone);
     parser.readFields();
-    return parser.computeValue(sessionZone);
+    return parser.computeValue();
   }
 
   private void readFields() {
@@ -61,32 +67,30 @@ final class TimestampParser {
         readNumericField();
       } else if (Character.isWhitespace(character) || character == ',') {
         position++;
-      } else if (character == '-' && month != ABSENT && year == ABSENT) {
+      } else if (character == '-' && (year == ABSENT || month == ABSENT || day == ABSENT) && timeOfDay == ABSENT && position > 0 && Character.isLetterOrDigit(text.charAt(position - 1))) {
         position++;
-      } else if (character == '+' || character == '-') {
-        readOffset();
-      } else {
+      } else if (character == '+' || character == '-') { requireSyntax(offset == null && zoneName == null); offset = readOffset(); } else {
         readWord();
       }
     }
   }
 
-  private long computeValue(ZoneId sessionZone) {
+  private long computeValue() {
     if (type.kind() == TypeKind.TIME) {
       requireSyntax(timeOfDay != ABSENT);
       return timeOfDay;
     }
     requireSyntax(year != ABSENT && month != ABSENT && day != ABSENT);
-    requireRange(year > 0);
+    if (shortYear && !beforeCommonEra) { year += year < 70 ? 2000 : 1900; }
+requireRange(year > 0);
     long epochDay = Dates.createDate(beforeCommonEra ? 1L - year : year, month, day);
     if (type.kind() == TypeKind.DATE) {
       return epochDay;
     }
     long localTime = epochDay * Dates.MICROS_PER_DAY + Math.max(timeOfDay, 0);
-    return type.kind() == TypeKind.TIMESTAMP
-        ? localTime
-        : new ZoneConverter(explicitZone != null ? explicitZone : sessionZone)
-            .convertToInstant(localTime);
+    if (type.kind() == TypeKind.TIMESTAMP) { return Dates.checkTimestamp(localTime); }
+ZoneConverter zone = zoneName != null ? TimeZones.parseConverter(zoneName, sessionZone) : new ZoneConverter(offset != null ? offset : sessionZone);
+return Dates.checkTimestamp(zone.convertToInstant(localTime));
   }
 
   private void readNumericField() {
@@ -100,18 +104,20 @@ final class TimestampParser {
         && (separator == '-' || separator == '/' || separator == '.')
         && TextParser.isDigit(peekCharacter(1))) {
       readDate(number, digitCount, separator);
-    } else if (digitCount == 8 && year == ABSENT) {
-      setDate(number / 10_000, number / 100 % 100, number % 100);
-    } else if (digitCount == 6 && (day != ABSENT || type.kind() == TypeKind.TIME)) {
-      setTime(number / 10_000, number / 100 % 100, number % 100);
-    } else if (digitCount <= 2 && day == ABSENT) {
-      day = number;
-      position += separator == '-' ? 1 : 0;
-    } else {
-      requireSyntax(year == ABSENT);
-      year = expandYear(number, digitCount);
-    }
-  }
+    } else if ((digitCount == 6 || digitCount == 4) && ((day != ABSENT && year != ABSENT) || type.kind() == TypeKind.TIME)) {
+ int digits = digitCount == 4 ? 100 * number : number;
+ setTime(digits / 10_000, digits / 100 % 100, digits % 100);
+} else if (digitCount >= 6) {
+ setDate(number / 10_000, number / 100 % 100, number % 100); shortYear = digitCount == 6;
+} else { assignDateField(number, digitCount); } }
+
+/** Gives a separate number to the next field in the order month, day, year, unless it is long. */
+private void assignDateField(int number, int digitCount) {
+ if (digitCount > 2 || day != ABSENT) {
+  requireSyntax(year == ABSENT && (month == ABSENT || namedMonth || day != ABSENT));
+  year = number; shortYear = digitCount <= 2;
+ } else if (month == ABSENT) { month = number; } else { day = number; }
+}
 
   private void readDate(int first, int firstDigitCount, char separator) {
     position++;
@@ -122,18 +128,17 @@ final class TimestampParser {
     if (firstDigitCount > 2) {
       setDate(first, second, third);
     } else {
-      setDate(expandYear(third, position - start), first, second);
+      setDate(third, first, second); shortYear = position - start <= 2;
     }
   }
 
-  private void readTime(int hour) {
-    position++;
-    int minute = readNumber();
-    setTime(hour, minute, skipCharacter(':') ? readNumber() : 0);
+  /** Two fields are hours and minutes, or with a fraction minutes and seconds. */
+private void readTime(int leading) { position++; int trailing = readNumber();
+    if (peekCharacter() == '.') { setTime(0, leading, trailing); } else { setTime(leading, trailing, skipCharacter(':') ? readNumber() : 0); }
   }
 
   private void setDate(int year, int month, int day) {
-    this.year = year;
+    requireSyntax(this.year == ABSENT && this.month == ABSENT); this.year = year;
     this.month = month;
     this.day = day;
   }
@@ -141,20 +146,17 @@ final class TimestampParser {
   /** Sets the time of day, adding the fraction of a second that follows, if any. */
   private void setTime(int hour, int minute, int second) {
     requireSyntax(timeOfDay == ABSENT);
-    long fraction = 0;
-    if (skipCharacter('.')) {
-      for (long weight = 100_000_000; TextParser.isDigit(peekCharacter()); weight /= 10) {
-        fraction += weight * (text.charAt(position++) - '0');
-      }
-    }
-    requireRange(hour <= 24 && minute < 60 && second <= 60);
+    int start = position;
+if (skipCharacter('.')) { while (TextParser.isDigit(peekCharacter())) { position++; } }
+double fraction = position - start > 1 ? Double.parseDouble(text.substring(start, position)) : 0;
+requireRange(hour <= 24 && minute < 60 && second <= 60);
     timeOfDay =
         (3600L * hour + 60L * minute + second) * Dates.MICROS_PER_SECOND
-            + (long) Math.rint(fraction / 1000.0);
+            + (long) Math.rint(fraction * Dates.MICROS_PER_SECOND);
     requireRange(timeOfDay <= Dates.MICROS_PER_DAY);
   }
 
-  private void readOffset() {
+  private ZoneOffset readOffset() {
     int sign = text.charAt(position++) == '-' ? -1 : 1;
 
     int start = position;
@@ -169,7 +171,7 @@ final class TimestampParser {
       seconds = skipCharacter(':') ? readNumber() : 0;
     }
     requireRange(hours <= MAX_OFFSET_HOURS && minutes < 60 && seconds < 60);
-    explicitZone = ZoneOffset.ofTotalSeconds(sign * (3600 * hours + 60 * minutes + seconds));
+    return ZoneOffset.ofTotalSeconds(sign * (3600 * hours + 60 * minutes + seconds));
   }
 
   private void readWord() {
@@ -182,13 +184,12 @@ final class TimestampParser {
       case "t", "ad", "at" -> {}
       case "bc" -> beforeCommonEra = true;
       case "am", "pm" -> {
-        long halfDay = Dates.MICROS_PER_DAY / 2;
+        requireSyntax(!hasMeridiem); hasMeridiem = true; long halfDay = Dates.MICROS_PER_DAY / 2;
         requireRange(timeOfDay != ABSENT && timeOfDay < halfDay + Dates.MICROS_PER_HOUR);
         timeOfDay = timeOfDay % halfDay + (word.equals("pm") ? halfDay : 0);
       }
       case "epoch" -> {
-        setDate(1970, 1, 1);
-        explicitZone = ZoneOffset.UTC;
+        requireSyntax(text.strip().length() == word.length()); setDate(1970, 1, 1); offset = ZoneOffset.UTC;
       }
       case "now", "today", "tomorrow", "yesterday" ->
           throw QueryException.createUnsupported("%s value \"%s\"".formatted(type, text));
@@ -201,8 +202,9 @@ final class TimestampParser {
       String prefix = word.toUpperCase(Locale.ROOT);
       for (Month candidate : Month.values()) {
         if (candidate.name().startsWith(prefix)) {
-          month = candidate.getValue();
-          position += peekCharacter() == '-' ? 1 : 0;
+          requireSyntax(!namedMonth && day == ABSENT);
+// A number before the name was the day.
+day = month; month = candidate.getValue(); namedMonth = true;
           return;
         }
       }
@@ -213,8 +215,9 @@ final class TimestampParser {
     while (position < text.length() && !Character.isWhitespace(peekCharacter())) {
       position++;
     }
-    explicitZone = TimeZones.findZone(text.substring(start, position));
-    requireSyntax(explicitZone != null);
+    requireSyntax(offset == null && zoneName == null);
+zoneName = text.substring(start, position);
+requireSyntax(TimeZones.findZone(zoneName) != null || ZoneAbbreviations.findConverter(zoneName, sessionZone) != null);
   }
 
   private int readNumber() {
@@ -228,9 +231,6 @@ final class TimestampParser {
     return number;
   }
 
-  private static int expandYear(int year, int digitCount) {
-    return digitCount > 2 ? year : year + (year < 70 ? 2000 : 1900);
-  }
 
   private boolean skipCharacter(char expected) {
     boolean found = peekCharacter() == expected;

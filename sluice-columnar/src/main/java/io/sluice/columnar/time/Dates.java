@@ -1,5 +1,6 @@
 package io.sluice.columnar.time;
 
+import io.sluice.columnar.decimal.Decimals;
 import io.sluice.columnar.Intervals;
 import io.sluice.columnar.TypeKind;
 import io.sluice.runtime.error.QueryException;
@@ -19,7 +20,10 @@ public final class Dates {
   /** The Julian day number of 1970-01-01. */
   public static final int EPOCH_JULIAN_DAY = 2_440_588;
 
-  public static final int MAX_YEAR = 294_000;
+  /** The timestamp of 2000-01-01, from which PostgreSQL counts. */
+public static final long POSTGRES_EPOCH = 10_957 * MICROS_PER_DAY;
+
+public static final int MAX_YEAR = 294_000;
 
   /** 4714-11-24 BC, as in PostgreSQL. */
   public static final long MIN_DAY = -EPOCH_JULIAN_DAY;
@@ -140,7 +144,18 @@ public final class Dates {
     return sign * (kind == TypeKind.DATE ? Integer.MAX_VALUE : Long.MAX_VALUE);
   }
 
-  public static long checkDate(long epochDay) {
+  /** Rounds to {@code digitCount} fractional digits of a second, with halves away from zero. */
+public static long roundMicros(long micros, int digitCount) {
+ long unit = Decimals.getPowerOfTen(Math.max(6 - digitCount, 0));
+ return Decimals.divideRounded(micros, unit) * unit;
+}
+
+/** Like {@link #roundMicros}, with halves away from PostgreSQL's epoch. */
+public static long roundTimestamp(long timestamp, int digitCount) {
+ return checkTimestamp(roundMicros(timestamp - POSTGRES_EPOCH, digitCount) + POSTGRES_EPOCH);
+}
+
+public static long checkDate(long epochDay) {
     if (epochDay < MIN_DAY || epochDay > MAX_DAY) {
       throw createRangeError("date");
     }

@@ -18,30 +18,8 @@ public final class TimeZones {
   private static final Pattern POSIX_OFFSET =
       Pattern.compile("(?:[a-z]{3,}|<[^>]*>)?([+-]?)(\\d{1,2})(?::(\\d\\d)(?::(\\d\\d))?)?");
 
-  private static final Map<String, ZoneId> ABBREVIATIONS = new HashMap<>();
-
-  static {
-    addAbbreviations(0, "z zulu utc ut uct gmt wet");
-    addAbbreviations(60, "cet bst met west wat");
-    addAbbreviations(120, "cest eet mest ist sast");
-    addAbbreviations(180, "eest msk eat");
-    addAbbreviations(480, "hkt sgt awst");
-    addAbbreviations(540, "jst kst");
-    addAbbreviations(570, "acst");
-    addAbbreviations(600, "aest");
-    addAbbreviations(660, "aedt");
-    addAbbreviations(720, "nzst");
-    addAbbreviations(780, "nzdt");
-    addAbbreviations(-180, "adt brt");
-    addAbbreviations(-210, "nst");
-    addAbbreviations(-240, "edt ast");
-    addAbbreviations(-300, "est cdt");
-    addAbbreviations(-360, "cst mdt");
-    addAbbreviations(-420, "mst pdt");
-    addAbbreviations(-480, "pst akdt");
-    addAbbreviations(-540, "akst");
-    addAbbreviations(-600, "hst");
-  }
+  /** The links of the time zone database that the JDK omits. */
+private static final Map<String, String> LINKS = Map.of("est", "America/Panama", "mst", "America/Phoenix", "hst", "Pacific/Honolulu", "roc", "Asia/Taipei");
 
   /** Loaded on the first use of a region name. */
   private static final class Regions {
@@ -58,7 +36,7 @@ public final class TimeZones {
   }
 
   /**
-   * Resolves an abbreviation, a region, or a POSIX offset, in any letter case. POSIX offsets count
+   * Resolves a region, an abbreviation, or a POSIX offset, in any letter case. POSIX offsets count
    * westward, so {@code UTC+3} and {@code +03:00} are three hours behind UTC.
    *
    * @throws QueryException with SQLSTATE 22023 for any other name
@@ -75,17 +53,11 @@ public final class TimeZones {
   /** Returns the zone that {@link #parseZone} would, or null. */
   public static @Nullable ZoneId findZone(String name) {
     String key = name.toLowerCase(Locale.ROOT);
-    ZoneId abbreviated = ABBREVIATIONS.get(key);
-    if (abbreviated != null) {
-      return abbreviated;
-    }
-    String region = Regions.BY_LOWERCASE_NAME.get(key);
-    if (region != null) {
-      return ZoneId.of(region);
-    }
-    Matcher matcher = POSIX_OFFSET.matcher(key);
-    if (!matcher.matches()) {
-      return null;
+    if (key.equals("utc")) { return ZoneOffset.UTC; }
+String region = LINKS.getOrDefault(key, Regions.BY_LOWERCASE_NAME.get(key));
+if (region != null) { return ZoneId.of(region); }
+Matcher matcher = POSIX_OFFSET.matcher(key);
+    if (!matcher.matches()) { return ZoneAbbreviations.findDefaultOffset(key);
     }
     int seconds = 0;
     for (int group = 2; group <= 4; group++) {
@@ -97,9 +69,10 @@ public final class TimeZones {
         : ZoneOffset.ofTotalSeconds(matcher.group(1).equals("-") ? seconds : -seconds);
   }
 
-  private static void addAbbreviations(int offsetMinutes, String names) {
-    for (String name : names.split(" ")) {
-      ABBREVIATIONS.put(name, ZoneOffset.ofTotalSeconds(60 * offsetMinutes));
-    }
-  }
+
+/** Resolves a zone in a value or an argument, where an abbreviation precedes a region. */
+public static ZoneConverter parseConverter(String name, ZoneId sessionZone) {
+ ZoneConverter abbreviated =  ZoneAbbreviations.findConverter(name, sessionZone);
+ return abbreviated != null ? abbreviated : new ZoneConverter(parseZone(name));
+}
 }

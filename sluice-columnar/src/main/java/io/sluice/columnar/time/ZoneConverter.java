@@ -23,19 +23,18 @@ public final class ZoneConverter {
     }
   }
 
-  private final ZoneId zone;
+  /** Whether the rules are those of an abbreviation, whose offset is the one at the instant. */
+private final boolean abbreviated;
+
+
   private final ZoneRules rules;
   private Period period = new Period(0, 0, 0);
   private @Nullable Period @Nullable [] slots;
 
-  public ZoneConverter(ZoneId zone) {
-    this.zone = zone;
-    this.rules = zone.getRules();
-  }
+public ZoneConverter(ZoneId zone) { this(zone.getRules(), false); }
 
-  public ZoneId getZone() {
-    return zone;
-  }
+ZoneConverter(ZoneRules rules, boolean abbreviated) { this.rules = rules; this.abbreviated = abbreviated; }
+
 
   public boolean isFixedOffset() {
     return rules.isFixedOffset();
@@ -64,7 +63,7 @@ public final class ZoneConverter {
       return localTime - offsetBefore;
     }
     long instantAfter = localTime - getOffset(transition);
-    return instantAfter >= transition ? instantAfter : localTime - offsetBefore;
+    return instantAfter >= transition || (abbreviated && localTime - offsetBefore >= transition) ? instantAfter : localTime - offsetBefore;
   }
 
   private Period findPeriod(long instant) {

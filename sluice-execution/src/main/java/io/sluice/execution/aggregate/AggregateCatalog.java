@@ -193,7 +193,7 @@ public final class AggregateCatalog {
       case DOUBLE, INTERVAL -> createSignature(type, type);
       case BIGINT, DECIMAL ->
           createSignature(
-              createWideDecimal(average ? Math.max(QUOTIENT_SCALE, type.scale()) : type.scale()),
+              average ? createWideDecimal(Math.max(QUOTIENT_SCALE, type.scale())) : createWideDecimal(type.scale()).withPadding(type.padding()),
               type);
       default -> null;
     };

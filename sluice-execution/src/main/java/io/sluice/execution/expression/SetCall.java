@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
 /** One set-returning call of a {@link TableFunctionOperator}, with its output column. */
 final class SetCall {
   /** The compiled call. */
-  record Factory(CallSite site, SetFunction function, DataType type) {
+  record Factory(CallSite site, Implementation.SetReturning implementation, DataType type) {
     static Factory compileCall(Call call) {
       FunctionCatalog.Binding binding = FunctionCatalog.bindCall(call);
       List<CompiledExpression> arguments =
           ExpressionCompiler.compileAll(ExpressionCompiler.convertArguments(call, binding));
       return new Factory(
           new CallSite(arguments, binding.argumentTypes(), call.type(), true),
-          ((Implementation.SetReturning) binding.implementation()).function(),
+          (Implementation.SetReturning) binding.implementation(),
           call.type());
     }
   }
@@ -51,7 +51,7 @@ final class SetCall {
   void startRow(int rowIndex) {
     Row row = invocation.getRow();
     row.moveTo(rowIndex);
-    generator = row.hasNullArgument() ? null : factory.function().createGenerator(row);
+    generator = factory.implementation().strict() && row.hasNullArgument() ? null : factory.implementation().function().createGenerator(row);
   }
 
   /** Appends values for the current input row up to {@code maxRowCount} output rows. */

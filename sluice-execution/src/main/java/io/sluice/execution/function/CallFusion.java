@@ -42,7 +42,8 @@ public final class CallFusion {
       return new Call(RoundingFunctions.FLOOR_QUOTIENT, inner.arguments(), call.type());
     }
     if (call.name().equals("subscript") && inner.type().kind() == TypeKind.JSONB) {
-      return fuseCall(new Call("->", call.arguments(), call.type()));
+      Expression path = Expressions.createCall("array", PATH_TYPE, call.getArgument(1));
+return fuseCall(new Call("#>", List.of(inner, path), call.type()));
     }
     if (TESTING_OPERATORS.contains(call.name())
         && inner.name().equals(FunctionNames.CAST)
@@ -68,7 +69,8 @@ public final class CallFusion {
           document.type().equals(DataType.TEXT) ? document : cast,
           call.getArgument(1));
     }
-    if (!document.type().equals(DataType.TEXT) && !document.type().equals(DataType.JSON)) {
+    // Only jsonb has an element in a scalar.
+if (call.getArgument(1).type().isInteger() || (!document.type().equals(DataType.TEXT) && !document.type().equals(DataType.JSON))) {
       return call;
     }
     Expression part =

@@ -37,7 +37,7 @@ final class Casts {
     }
     if (target.kind() == TypeKind.TEXT) {
       return switch (source.kind()) {
-        case UNKNOWN, JSON, JSONB -> IDENTITY;
+        case TEXT, UNKNOWN, JSON, JSONB -> IDENTITY;
         case BOOLEAN ->
             createRowCast(row -> row.returnText(row.getLong(0) != 0 ? "true" : "false"));
         default ->

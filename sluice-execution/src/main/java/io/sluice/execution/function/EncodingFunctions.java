@@ -145,9 +145,9 @@ final class EncodingFunctions {
     byte[] bytes = row.getValue(0).toBytes();
     switch (row.getText(1).toLowerCase(Locale.ROOT)) {
       case "hex" -> row.returnText(HexFormat.of().formatHex(bytes));
-      case "base64" ->
-          row.returnBytes(
-              Base64.getMimeEncoder(BASE64_LINE_LENGTH, new byte[] {'\n'}).encode(bytes));
+      case "base64" -> {
+ boolean fillsLastLine = bytes.length > 0 && bytes.length % (BASE64_LINE_LENGTH / 4 * 3) == 0;
+ row.returnText(Base64.getMimeEncoder(BASE64_LINE_LENGTH, new byte[] {'\n'}).encodeToString(bytes) + (fillsLastLine ? "\n" : "")); }
       case "escape" -> {
         StringBuilder text = new StringBuilder();
         for (byte value : bytes) {

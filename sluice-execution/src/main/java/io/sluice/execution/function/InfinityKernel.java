@@ -52,7 +52,7 @@ final class InfinityKernel implements Kernel {
   }
 
   /** Replaces an argument with a finite copy, and marks its infinite rows in {@code signs}. */
-  private static void replaceInfinities(Invocation call, int index, byte[] signs) {
+  private void replaceInfinities(Invocation call, int index, byte[] signs) {
     TypeKind kind = call.getType(index).kind();
     Int64Vector source = (Int64Vector) call.getVector(index);
     Int64Vector finite = copyRows(source);
@@ -60,7 +60,8 @@ final class InfinityKernel implements Kernel {
       int position = row & call.getRowMask(index);
       int sign = Dates.getInfinitySign(kind, source.getLong(position));
       if (sign != 0) {
-        finite.getValues()[position] = 0;
+if (name.equals("date_bin") && index == 2 && !source.isNull(position)) { throw Dates.createRangeError("origin"); }
+finite.getValues()[position] = 0;
         signs[row] = (byte) sign;
       }
     }

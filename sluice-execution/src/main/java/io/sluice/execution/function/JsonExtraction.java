@@ -26,7 +26,7 @@ final class JsonExtraction implements Kernel, RowFunction {
     ARGUMENTS
   }
 
-  private static final Pattern ARRAY_INDEX = Pattern.compile("[+-]?\\d{1,9}");
+  private static final Pattern ARRAY_INDEX = Pattern.compile("\\s*[+-]?0*\\d{1,9}");
 
   /** A longer path is followed row by row, which bounds the memory of its templates. */
   private static final int MAX_KEY_COUNT = 8;
@@ -63,8 +63,8 @@ final class JsonExtraction implements Kernel, RowFunction {
           "%s_extract_path_text(%s, text...) text".formatted(part, source),
           PathKind.ARGUMENTS);
     }
-    addFunction(registry, "subscript(jsonb, text) jsonb", PathKind.KEY);
-    addFunction(registry, "subscript(jsonb, int4) jsonb", PathKind.INDEX);
+    addFunction(registry, "subscript(jsonb, text) jsonb", PathKind.ARGUMENTS);
+    
   }
 
   private static void addFunction(Registry registry, String signature, PathKind pathKind) {
@@ -104,7 +104,10 @@ final class JsonExtraction implements Kernel, RowFunction {
     end = row.getEnd(0);
     switch (pathKind) {
       case KEY -> selectMember(data, row.getValue(1).toBytes());
-      case INDEX -> selectElement(data, row.getLong(1));
+      case INDEX -> {
+// A jsonb scalar counts as an array of itself.
+boolean selectsScalar = row.getType(0).kind() == TypeKind.JSONB && data[start] != '{' && data[start] != '[' && (row.getLong(1) == 0 || row.getLong(1) == -1);
+if (!selectsScalar) { selectElement(data, row.getLong(1)); } }
       case ARRAY -> followPath(data, (BytesVector) row.getElements(1));
       case ARGUMENTS -> {
         for (int index = 1; index < row.getArgumentCount() && start >= 0; index++) {
@@ -150,7 +153,7 @@ final class JsonExtraction implements Kernel, RowFunction {
     if (steps.isNull(position)) {
       start = -1;
     } else if (container == '[' && ARRAY_INDEX.matcher(steps.getText(position)).matches()) {
-      selectElement(data, Integer.parseInt(steps.getText(position)));
+      selectElement(data, Integer.parseInt(steps.getText(position).strip()));
     } else {
       selectMember(data, steps.getValue(position).toBytes());
     }

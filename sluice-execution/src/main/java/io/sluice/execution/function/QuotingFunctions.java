@@ -1,5 +1,6 @@
 package io.sluice.execution.function;
 
+import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.text.TextBuffer;
 import io.sluice.runtime.error.QueryException;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** {@code format}, and the functions that quote and parse SQL identifiers and literals. */
 final class QuotingFunctions {
   private static final Pattern PLAIN_IDENTIFIER = Pattern.compile("[a-z_][a-z0-9_]*");
-  private static final Pattern NAME_PART =
-      Pattern.compile("\\s*(?:\"((?:[^\"]++|\"\")++)\"|([\\p{L}_][\\p{L}\\d_$]*+))\\s*(\\.?)");
+  private static final Pattern ASCII_UPPERCASE = Pattern.compile("[A-Z]+"); private static final Pattern NAME_PART =
+      Pattern.compile("\\s*(?:\"((?:[^\"]++|\"\")++)\"|([a-zA-Z_\\P{ASCII}][\\w$\\P{ASCII}]*+))\\s*(\\.?)");
   private static final Pattern FORMAT_SPECIFIER =
       Pattern.compile("%(?:(\\d{1,6})\\$)?(-?)(\\d{0,6})(.?)", Pattern.DOTALL);
 
@@ -34,8 +35,10 @@ final class QuotingFunctions {
           numeric offset on only or order out outer overlaps overlay placing position precision
           primary real references returning right row select session_user setof similar smallint
           some substring symmetric system_user table tablesample then time timestamp to trailing
-          treat trim true union unique user using values varchar variadic verbose when where window
-          with\
+          treat trim true union unique user using values varchar variadic verbose when where window with
+          json_array json_arrayagg json_exists json_object json_objectagg json_query json_scalar
+          json_serialize json_table json_value merge_action xmlattributes xmlconcat xmlelement
+          xmlexists xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable\
           """
               .split("\\s"));
 
@@ -45,9 +48,9 @@ final class QuotingFunctions {
     registry.addRowFunction(
         "quote_ident(text) text", row -> row.returnText(quoteIdentifier(row.getText(0))));
     registry.addRowFunction(
-        "quote_literal(any) text", row -> row.returnText(quoteLiteral(formatArgument(row, 0))));
+        "quote_literal(any) text", row -> row.returnText(quoteLiteral(castArgument(row))));
     registry.addNonStrictFunction(
-        "quote_nullable(any) text", row -> row.returnText(quoteLiteral(formatArgument(row, 0))));
+        "quote_nullable(any) text", row -> row.returnText(quoteLiteral(castArgument(row))));
     registry.addRowFunction("parse_ident(text, bool?) text[]", QuotingFunctions::parseIdentifier);
     registry.addNonStrictFunction("format(text) text", QuotingFunctions::formatText);
     registry.addNonStrictFunction("format(text, any...) text", QuotingFunctions::formatText);
@@ -65,7 +68,10 @@ final class QuotingFunctions {
         : (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
   }
 
-  private static @Nullable String formatArgument(Row row, int index) {
+  /** Returns the cast of the only argument to text, which for a boolean is not its output form. */
+private static @Nullable String castArgument(Row row) { return row.getType(0).kind() == TypeKind.BOOLEAN && !row.isNull(0) ? Boolean.toString(row.getLong(0) != 0) : formatArgument(row, 0); }
+
+private static @Nullable String formatArgument(Row row, int index) {
     if (row.isNull(index)) {
       return null;
     }
@@ -83,7 +89,7 @@ final class QuotingFunctions {
       parts.appendText(
           quoted != null
               ? quoted.replace("\"\"", "\"")
-              : matcher.group(2).toLowerCase(Locale.ROOT));
+              : ASCII_UPPERCASE.matcher(matcher.group(2)).replaceAll(letters -> letters.group().toLowerCase(Locale.ROOT)));
       if (matcher.group(3).isEmpty()) {
         if (matcher.end() < text.length() && row.getInt(1, 1) != 0) {
           break;

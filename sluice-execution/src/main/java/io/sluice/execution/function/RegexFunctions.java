@@ -77,6 +77,11 @@ final class RegexFunctions {
   }
 
   private static Regex getRegex(Row row, int flagsIndex) {
+ Regex regex = getRepeatableRegex(row, flagsIndex);
+ if (regex.isGlobal()) { throw new QueryException(SqlState.INVALID_PARAMETER_VALUE, "the option \"g\" applies only to regexp_matches and regexp_replace"); }
+ return regex; }
+
+private static Regex getRepeatableRegex(Row row, int flagsIndex) {
     return row.getPrepared(
         1,
         flagsIndex,
@@ -115,13 +120,9 @@ final class RegexFunctions {
 
   private static int readOption(Row row, int index, String name, int minimum, int defaultValue) {
     int value = row.getInt(index, defaultValue);
-    if (value < minimum) {
-      throw new QueryException(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "invalid value for parameter \"%s\": %d".formatted(name, value));
-    }
-    return value;
-  }
+    if (value < minimum) { throw createOptionError(name, value); } return value; }
+
+private static QueryException createOptionError(String name, int value) { return new QueryException(SqlState.INVALID_PARAMETER_VALUE, "invalid value for parameter \"%s\": %d".formatted(name, value)); }
 
   /** Returns the group that an optional argument selects, or -1 if the match does not have it. */
   private static int findGroup(Row row, Regex regex, int index) {
@@ -148,6 +149,7 @@ final class RegexFunctions {
     Regex regex = getRegex(row, 5);
     int group = findGroup(row, regex, 6);
     boolean findsEnd = readOption(row, 4, "endoption", 0, 0) > 0;
+if (row.getInt(4, 0) > 1) { throw createOptionError("endoption", row.getInt(4)); }
     row.returnLong(
         group < 0
             ? 0
@@ -194,8 +196,7 @@ final class RegexFunctions {
     }
   }
 
-  private static SetFunction.Generator generateMatches(Row row) {
-    Regex regex = getRegex(row, 2);
+  private static SetFunction.Generator generateMatches(Row row) { Regex regex = getRepeatableRegex(row, 2);
     return new SetFunction.Generator() {
       private boolean found = findFirstMatch(row, regex);
 
@@ -211,14 +212,12 @@ final class RegexFunctions {
     };
   }
 
-  private static void replaceMatches(Row row) {
-    Regex regex = getRegex(row, 3);
+  private static void replaceMatches(Row row) { Regex regex = getRepeatableRegex(row, 3);
     replaceFromMatch(row, regex, findFirstMatch(row, regex), regex.isGlobal());
   }
 
   /** Replaces the match that argument 4 numbers, or all of them if it is 0. */
-  private static void replaceOccurrences(Row row) {
-    Regex regex = getRegex(row, 5);
+  private static void replaceOccurrences(Row row) { Regex regex = getRepeatableRegex(row, 5);
     int ordinal = readOption(row, 4, "n", 0, 1);
     replaceFromMatch(row, regex, findOccurrence(row, regex, 3, ordinal), ordinal == 0);
   }

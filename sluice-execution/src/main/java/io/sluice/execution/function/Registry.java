@@ -42,7 +42,7 @@ final class Registry {
   }
 
   void addSetFunction(String signature, SetFunction function) {
-    addOverload(signature, null, new Implementation.SetReturning(function));
+    addOverload(signature, null, new Implementation.SetReturning(function, true));
   }
 
   void addOverload(String signature, @Nullable ResultTyper typer, Implementation implementation) {

@@ -34,8 +34,7 @@ final class RoundingFunctions {
   }
 
   /**
-   * PostgreSQL cannot round a double to digits. Here averages of integers are doubles where it has
-   * numerics, so that overload exists and returns the numeric that PostgreSQL would.
+   * PostgreSQL cannot round a double to digits. Here that overload converts it to numeric.
    */
   private static void addFunctions(
       Registry registry, String names, RoundingMode mode, boolean takesDigits) {

@@ -23,7 +23,7 @@ final class SeriesFunctions {
     registry.addOverload(
         "generate_series(numeric, numeric, numeric?) numeric",
         (types, _) -> TypeCoercion.findCommonType("generate_series", types),
-        new Implementation.SetReturning(SeriesFunctions::generateDecimals));
+        new Implementation.SetReturning(SeriesFunctions::generateDecimals, true));
   }
 
   /**

@@ -4,7 +4,7 @@ import io.sluice.columnar.FlatVector;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** A function that returns any number of values for one row of non-NULL arguments. */
+/** A function that returns any number of values for one row of arguments. */
 @FunctionalInterface
 public interface SetFunction {
   /** Reads the arguments in {@code row}. The generator is valid until the row moves. */

@@ -1,5 +1,6 @@
 package io.sluice.execution.function;
 
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
@@ -120,7 +121,7 @@ final class StringFunctions {
         row.appendArgument(0, buffer);
       }
       TypeKind kind = row.getType(index).kind();
-      if (kind == TypeKind.TEXT || row.getCall().getResultType().kind() == TypeKind.BYTEA) {
+      if (row.getType(index).equals(DataType.TEXT) || row.getCall().getResultType().kind() == TypeKind.BYTEA) {
         row.appendArgument(index, buffer);
       } else if (casts && kind == TypeKind.BOOLEAN) {
         buffer.appendText(row.getLong(index) != 0 ? "true" : "false");

@@ -1,5 +1,8 @@
 package io.sluice.execution.function;
 
+import java.math.BigDecimal;
+import io.sluice.columnar.Layout;
+import java.math.MathContext;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
@@ -46,7 +49,7 @@ final class TimeExtraction implements Kernel {
   @Override
   public FlatVector computeRows(Invocation call) {
     DataType type = call.getType(1);
-    if (!call.isScalar(0) || type.kind() == TypeKind.INTERVAL) {
+    if (!call.isScalar(0) || type.kind() == TypeKind.INTERVAL || call.getResultType().getLayout() != Layout.INT64 || getField(call.getRow()) == TimeField.JULIAN) {
       return RowKernel.applyFunction(call, TimeExtraction::extractRow);
     }
     TimeField field = getField(call.getRow());
@@ -70,11 +73,9 @@ final class TimeExtraction implements Kernel {
   private static DataType getResultType(
       List<DataType> types, IntFunction<@Nullable Value> literals) {
     Value name = literals.apply(0);
-    if (name == null || name.isNull()) {
-      return EPOCH_TYPE;
-    }
+    if (name == null || name.isNull()) { return DecimalTypes.UNPADDED; }
     TimeField field = TimeField.parseField(name.toText());
-    int scale = getScale(field, types.get(1));
+    int scale = getScale(field, types.get(1)); if (field == TimeField.JULIAN && scale > 0) { return DecimalTypes.UNCONSTRAINED; }
     return DecimalTypes.createType(
         field == TimeField.EPOCH ? 12 : types.get(1).kind() == TypeKind.INTERVAL ? 10 : 9, scale);
   }
@@ -113,7 +114,7 @@ final class TimeExtraction implements Kernel {
       return;
     }
     ZoneConverter zone = kind == TypeKind.TIMESTAMPTZ ? call.getZoneConverter() : null;
-    boolean dependsOnDay = isDateField(field) && field != TimeField.JULIAN;
+    boolean dependsOnDay = isDateField(field);
     for (int row = 0; row < count; row++) {
       if (!result.isNull(row)) {
         long offset = zone == null ? 0 : zone.getOffset(source[row]);
@@ -144,8 +145,7 @@ final class TimeExtraction implements Kernel {
     Invocation call = row.getCall();
     TimeField field = getField(row);
     DataType type = row.getType(1);
-    checkField(field, call);
-    long value =
+    checkField(field, call); if (field == TimeField.JULIAN) { extractJulianDate(row); return; } long value =
         switch (type.kind()) {
           case INTERVAL -> extractIntervalField(field, row.getHighWord(1), row.getLowWord(1));
           case TIMESTAMPTZ ->
@@ -166,7 +166,13 @@ final class TimeExtraction implements Kernel {
     }
   }
 
-  private static boolean isDateField(TimeField field) {
+  private static void extractJulianDate(Row row) {
+ long local = TemporalCasts.getLocalTime(row, 1);
+ BigDecimal days = BigDecimal.valueOf(local).divide(BigDecimal.valueOf(Dates.MICROS_PER_DAY), MathContext.DECIMAL128).add(BigDecimal.valueOf(Dates.EPOCH_JULIAN_DAY));
+ if (row.getCall().getResultType().isFloatingPoint()) { row.returnDouble(days.doubleValue()); } else { row.returnDecimal(days); }
+}
+
+private static boolean isDateField(TimeField field) {
     return switch (field) {
       case MICROSECOND, MILLISECOND, SECOND, MINUTE, HOUR, EPOCH -> false;
       default -> !isZoneField(field);
@@ -207,10 +213,7 @@ final class TimeExtraction implements Kernel {
       case MINUTE -> timeOfDay / Dates.MICROS_PER_MINUTE % 60;
       case HOUR -> timeOfDay / Dates.MICROS_PER_HOUR;
       case EPOCH -> date ? local / Dates.MICROS_PER_SECOND : value;
-      case JULIAN ->
-          date
-              ? value + Dates.EPOCH_JULIAN_DAY
-              : Math.floorDiv(local, 86_400) + Dates.EPOCH_JULIAN_DAY * Dates.MICROS_PER_SECOND;
+      
       case TIMEZONE -> offset / Dates.MICROS_PER_SECOND;
       case TIMEZONE_HOUR -> offset / Dates.MICROS_PER_HOUR;
       case TIMEZONE_MINUTE -> offset / Dates.MICROS_PER_MINUTE % 60;

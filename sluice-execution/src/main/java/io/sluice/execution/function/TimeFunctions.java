@@ -1,5 +1,6 @@
 package io.sluice.execution.function;
 
+import io.sluice.columnar.text.TextParser;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
@@ -69,11 +70,7 @@ final class TimeFunctions {
         row -> row.returnLong(createTimestamp(row)));
     registry.addRowFunction(
         "make_timestamptz(int4, int4, int4, int4, int4, float8, text?) timestamptz",
-        row -> {
-          ZoneConverter zone =
-              row.getArgumentCount() > 6 ? getZone(row, 6) : row.getCall().getZoneConverter();
-          row.returnLong(zone.convertToInstant(createTimestamp(row)));
-        });
+        TimeFunctions::createInstant);
     registry.addRowFunction("isfinite(interval) bool", row -> row.returnBoolean(true));
     registry.addRowFunction(
         "isfinite(timestamptz) bool",
@@ -94,7 +91,7 @@ final class TimeFunctions {
           index,
           index,
           ZoneConverter.class,
-          current -> new ZoneConverter(TimeZones.parseZone(current.getText(index))));
+          current -> TimeZones.parseConverter(current.getText(index), current.getCall().getZone()));
     }
     long seconds = row.getLowWord(index) / Dates.MICROS_PER_SECOND;
     if (row.getHighWord(index) != 0 || Math.abs(seconds) > ZoneOffset.MAX.getTotalSeconds()) {
@@ -241,13 +238,14 @@ final class TimeFunctions {
         });
   }
 
-  private static void convertEpoch(Row row) {
-    double micros = Math.rint(row.getDouble(0) * Dates.MICROS_PER_SECOND);
-    if (Double.isNaN(micros)) {
-      throw Dates.createRangeError("timestamp");
-    }
-    row.returnLong(Dates.checkTimestamp((long) micros));
-  }
+/** Rounds relative to PostgreSQL's epoch, which decides the last microsecond. */
+private static void convertEpoch(Row row) {
+ double seconds = row.getDouble(0);
+ double micros = Math.rint((seconds - (double) Dates.POSTGRES_EPOCH / Dates.MICROS_PER_SECOND) * Dates.MICROS_PER_SECOND);
+ if (Double.isInfinite(seconds)) { row.returnLong(Dates.createInfinity(TypeKind.TIMESTAMPTZ, seconds > 0 ? 1 : -1));
+ } else if (Math.abs(micros) < (double) Dates.MAX_TIMESTAMP) { row.returnLong(Dates.checkTimestamp((long) micros + Dates.POSTGRES_EPOCH));
+ } else { throw Dates.createRangeError("timestamp"); }
+}
 
   private static long createDate(Row row) {
     long year = row.getLong(0);
@@ -293,4 +291,14 @@ final class TimeFunctions {
         value ->
             addInterval(value, Intervals.getMonths(high), Intervals.getDays(high), micros, zone));
   }
+
+/** Unlike in other functions, a numeric zone is an ISO 8601 offset, which counts eastward. */
+private static void createInstant(Row row) {
+ ZoneConverter zone = row.getCall().getZoneConverter();
+ if (row.getArgumentCount() > 6) {
+  boolean numeric = row.getLength(6) > 0 && "+-0123456789".indexOf(row.getData(6)[row.getStart(6)]) >= 0;
+  zone = numeric ? new ZoneConverter(TextParser.parseOffset(row.getText(6))) : getZone(row, 6);
+ }
+ row.returnLong(Dates.checkTimestamp(zone.convertToInstant(createTimestamp(row))));
+}
 }

@@ -1,5 +1,6 @@
 package io.sluice.execution.function;
 
+import io.sluice.columnar.text.TextParser;
 import java.time.DayOfWeek;
 import java.time.Month;
 import java.util.ArrayList;
@@ -13,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 record TimeTemplate(List<Item> items) {
   static final List<String> MONTH_NAMES = listNames(Month.values());
 
-  /** From Monday. */
+  static final List<String> ROMAN_MONTHS = List.of("I II III IV V VI VII VIII IX X XI XII".split(" "));
+
+/** From Monday. */
   static final List<String> DAY_NAMES = listNames(DayOfWeek.values());
 
   /**
@@ -38,7 +41,7 @@ record TimeTemplate(List<Item> items) {
     AM(0),
     PM(0),
     AD(0),
-    BC(0),
+    BC(0), A_M("A.M.", 0), P_M("P.M.", 0), A_D("A.D.", 0), B_C("B.C.", 0), FX(0), Y_YYY("Y,YYY", 3),
     YYYY(4),
     YYY(3),
     YY(2),
@@ -69,11 +72,13 @@ record TimeTemplate(List<Item> items) {
     TZ(0),
     OF(0);
 
-    private final int digitCount;
+    private final String spelling; private final int digitCount;
 
-    Keyword(int digitCount) {
-      this.digitCount = digitCount;
-    }
+Keyword(int digitCount) { this.spelling = name(); this.digitCount = digitCount; }
+
+Keyword(String spelling, int digitCount) { this.spelling = spelling; this.digitCount = digitCount; }
+
+String getSpelling() { return spelling; }
 
     /** Returns the width to which a number is padded, or 0 if the pattern is not a number. */
     int getDigitCount() {
@@ -92,57 +97,45 @@ record TimeTemplate(List<Item> items) {
    * @param text as written, which determines the letter case of a name
    * @param padded false after the prefix FM
    * @param ordinalSuffix {@code th}, {@code TH} or empty
-   */
-  record Item(@Nullable Keyword keyword, String text, boolean padded, String ordinalSuffix) {}
+   * @param separator whether literal text is unquoted whitespace or punctuation
+*/ record Item(@Nullable Keyword keyword, String text, boolean padded, String ordinalSuffix, boolean separator) {
+ boolean startsWithDigit() { return keyword != null ? keyword.getDigitCount() > 0 : TextParser.isDigit(text.charAt(0)); } }
 
   static TimeTemplate getTemplate(Row row) {
     return row.getPrepared(1, 1, TimeTemplate.class, current -> parseTemplate(current.getText(1)));
   }
 
-  private static TimeTemplate parseTemplate(String template) {
-    List<Item> items = new ArrayList<>();
-    boolean padded = true;
-    boolean quoted = false;
-    for (int position = 0; position < template.length(); ) {
-      Keyword keyword = quoted ? null : findKeyword(template, position);
-      if (template.charAt(position) == '"') {
-        quoted = !quoted;
-        position++;
-      } else if (!quoted && keyword == null && isModifier(template, position)) {
-        padded &= template.regionMatches(true, position, "FX", 0, 2);
-        position += 2;
-      } else if (keyword != null) {
-        int end = position + keyword.name().length();
-        boolean ordinal =
-            keyword.getDigitCount() > 0
-                && (template.startsWith("th", end) || template.startsWith("TH", end));
-        items.add(
-            new Item(
-                keyword,
-                template.substring(position, end),
-                padded,
-                ordinal ? template.substring(end, end + 2) : ""));
-        position = end + (ordinal ? 2 : 0);
-        padded = true;
-      } else {
-        position += template.startsWith("\\\"", position) ? 1 : 0;
-        int end = template.offsetByCodePoints(position, 1);
-        items.add(new Item(null, template.substring(position, end), true, ""));
-        position = end;
-        padded = true;
-      }
-    }
-    return new TimeTemplate(List.copyOf(items));
-  }
+static boolean isSeparator(char character) {
+ return TextParser.isSpace(character) || (character > ' ' && character <= '~' && !Character.isLetterOrDigit(character)); }
 
-  private static boolean isModifier(String template, int position) {
-    return Stream.of("FM", "fm", "TM", "tm", "FX", "fx")
-        .anyMatch(prefix -> template.startsWith(prefix, position));
+private static TimeTemplate parseTemplate(String template) {
+ TemplateText.checkLength(template);
+ List<Item> items = new ArrayList<>();
+ for (int position = 0; position < template.length(); ) {
+  String prefix = findModifier(template, position, "FM", "fm", "TM", "tm");
+  position += prefix.length();
+  Keyword keyword = findKeyword(template, position);
+  if (keyword != null) {
+   int end = position + keyword.getSpelling().length();
+   String suffix = findModifier(template, end, "TH", "th", "SP");
+   boolean padded = keyword == Keyword.MONTH || keyword == Keyword.DAY ? prefix.isEmpty() : !prefix.equalsIgnoreCase("FM");
+   items.add(new Item(keyword, template.substring(position, end), padded, suffix.equals("SP") ? "" : suffix, false));
+   position = end + suffix.length();
+  } else if (position < template.length()) {
+   boolean separator = template.charAt(position) != '"' && isSeparator(template.charAt(position));
+   position = TemplateText.readLiteral(template, position, text -> items.add(new Item(null, text, true, "", separator)));
   }
+ }
+ return new TimeTemplate(List.copyOf(items));
+}
+
+/** Returns the first of {@code modifiers} that is at {@code position}, or an empty string. */
+private static String findModifier(String template, int position, String... modifiers) {
+ return Stream.of(modifiers).filter(modifier -> template.startsWith(modifier, position)).findFirst().orElse(""); }
 
   private static @Nullable Keyword findKeyword(String template, int position) {
     for (Keyword keyword : Keyword.values()) {
-      String name = keyword.name();
+      String name = keyword.getSpelling();
       boolean mayBeCapitalized =
           keyword.compareTo(Keyword.MONTH) >= 0
               && keyword.compareTo(Keyword.DY) <= 0

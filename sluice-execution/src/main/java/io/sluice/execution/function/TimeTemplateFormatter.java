@@ -1,5 +1,8 @@
 package io.sluice.execution.function;
 
+import java.util.EnumSet;
+import java.util.Set;
+import io.sluice.columnar.time.ZoneAbbreviations;
 import io.sluice.columnar.Intervals;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.decimal.Decimals;
@@ -21,9 +24,10 @@ import java.util.Locale;
 /** {@code to_char} for timestamps and intervals. */
 final class TimeTemplateFormatter implements RowFunction {
   private static final int NAME_WIDTH = 9;
-  private static final List<String> ROMAN_MONTHS =
-      List.of("I II III IV V VI VII VIII IX X XI XII".split(" "));
-  private static final DateTimeFormatter ZONE_NAME = DateTimeFormatter.ofPattern("zzz", Locale.US);
+
+/** The fields whose padded width includes a minus sign. */
+private static final Set<Keyword> SIGN_IN_WIDTH = EnumSet.of(Keyword.DD, Keyword.DDD, Keyword.WW, Keyword.Y_YYY);
+  
 
   private boolean interval;
   private long epochDay;
@@ -83,20 +87,18 @@ final class TimeTemplateFormatter implements RowFunction {
     day = Dates.getDayOfMonth(civilDate);
   }
 
-  private void appendNumber(Item item, Keyword keyword, TextBuffer target) {
-    long value = getNumber(keyword);
-    if (value < 0) {
-      target.appendByte('-');
-    }
-    long magnitude = Math.abs(value);
-    target.appendPadded(
-        magnitude, item.padded() || keyword.isFraction() ? keyword.getDigitCount() : 1);
-    if (!item.ordinalSuffix().isEmpty()) {
-      int lastDigit = magnitude / 10 % 10 == 1 || magnitude % 10 > 3 ? 0 : (int) (magnitude % 10);
-      target.appendText(
-          applyCase(List.of("th", "st", "nd", "rd").get(lastDigit), item.ordinalSuffix()));
-    }
-  }
+private void appendNumber(Item item, Keyword keyword, TextBuffer target) {
+ if (keyword == Keyword.Q && month == 0) { return; }
+ long value = getNumber(keyword);
+ if (keyword == Keyword.Y_YYY) { target.appendLong(getNumber(Keyword.YYYY) / 1_000); target.appendByte(','); }
+ int width = item.padded() || keyword.isFraction() || keyword == Keyword.Y_YYY || keyword == Keyword.TZM ? keyword.getDigitCount() : 1;
+ if (value < 0) {
+  target.appendByte('-');
+  width -= keyword.isFraction() || SIGN_IN_WIDTH.contains(keyword) ? 1 : 0;
+ }
+ target.appendPadded(Math.abs(value), width);
+ if (!item.ordinalSuffix().isEmpty() && keyword != Keyword.TZM) { target.appendText(TemplateText.getOrdinalSuffix(Math.abs(value), item.ordinalSuffix())); }
+}
 
   private long getNumber(Keyword keyword) {
     long hour = time / Dates.MICROS_PER_HOUR;
@@ -111,12 +113,12 @@ final class TimeTemplateFormatter implements RowFunction {
       case MS, US, FF1, FF2, FF3, FF4, FF5, FF6 ->
           time % Dates.MICROS_PER_SECOND * modulus / Dates.MICROS_PER_SECOND;
       case YYYY -> eraYear;
-      case YYY, YY, Y -> eraYear % modulus;
+      case Y_YYY, YYY, YY, Y -> eraYear % modulus;
       case MM -> month;
       case DD -> day;
       case W -> (day - 1) / 7 + 1;
-      case Q -> (month + 2) / 3;
-      case TZM -> Math.abs(offset) / Dates.MICROS_PER_MINUTE % 60;
+      case Q -> (month - 1) / 3 + 1;
+      case TZM -> Math.abs(getOffset()) / Dates.MICROS_PER_MINUTE % 60;
       case DDD ->
           interval
               ? (12L * year + month) * Intervals.DAYS_PER_MONTH + day
@@ -129,33 +131,39 @@ final class TimeTemplateFormatter implements RowFunction {
       case IDDD -> 7 * (getNumber(Keyword.IW) - 1) + getNumber(Keyword.ID);
       case D -> getDateField(TimeField.DAY_OF_WEEK) + 1L;
       case CC -> getDateField(TimeField.CENTURY);
-      default -> epochDay + Dates.EPOCH_JULIAN_DAY;
+      default -> { requireTimestamp(); yield epochDay + Dates.EPOCH_JULIAN_DAY; }
     };
   }
 
-  private int getDateField(TimeField field) {
-    if (interval) {
+  private int getDateField(TimeField field) { requireTimestamp(); return TimeExtraction.extractDateField(field, epochDay); }
+
+private long getOffset() { requireTimestamp(); return offset; }
+
+private void requireTimestamp() { if (interval) {
       throw new QueryException(
           SqlState.INVALID_DATETIME_FORMAT,
-          "invalid format specification for an interval value: it has no calendar date");
-    }
-    return TimeExtraction.extractDateField(field, epochDay);
+          "invalid format specification for an interval value: it has no date or time zone"); }
   }
 
   private void appendName(Row row, Item item, Keyword keyword, TextBuffer target) {
-    if (keyword == Keyword.OF) {
-      TemporalFormatter.appendOffset(offset, false, target);
+    if (keyword == Keyword.FX) { return; }
+if (keyword == Keyword.OF) {
+      long minutes = Math.abs(getOffset()) / Dates.MICROS_PER_MINUTE;
+target.appendByte(offset < 0 ? '-' : '+'); target.appendPadded(minutes / 60, item.padded() ? 2 : 1);
+if (minutes % 60 != 0) { target.appendTwoDigits(':', (int) (minutes % 60)); }
       return;
     }
     String name =
         switch (keyword) {
           case AM, PM -> time % Dates.MICROS_PER_DAY < Dates.MICROS_PER_DAY / 2 ? "AM" : "PM";
-          case AD, BC -> getDateField(TimeField.YEAR) > 0 ? "AD" : "BC";
+          case A_M, P_M -> time % Dates.MICROS_PER_DAY < Dates.MICROS_PER_DAY / 2 ? "A.M." : "P.M.";
+case A_D, B_C -> getDateField(TimeField.YEAR) > 0 ? "A.D." : "B.C.";
+case AD, BC -> getDateField(TimeField.YEAR) > 0 ? "AD" : "BC";
           case MONTH, MON -> TimeTemplate.MONTH_NAMES.get(getDateField(TimeField.MONTH) - 1);
           case DAY, DY -> TimeTemplate.DAY_NAMES.get(getDateField(TimeField.ISO_DAY_OF_WEEK) - 1);
-          case RM -> ROMAN_MONTHS.get(getDateField(TimeField.MONTH) - 1);
+          case RM -> TimeTemplate.ROMAN_MONTHS.get(getDateField(TimeField.MONTH) - 1);
           case TZH ->
-              "%s%02d".formatted(offset < 0 ? "-" : "+", Math.abs(offset) / Dates.MICROS_PER_HOUR);
+              "%s%02d".formatted(offset < 0 ? "-" : "+", Math.abs(getOffset()) / Dates.MICROS_PER_HOUR);
           default -> getZoneName(row);
         };
     boolean abbreviated = keyword == Keyword.MON || keyword == Keyword.DY;
@@ -169,13 +177,13 @@ final class TimeTemplateFormatter implements RowFunction {
     }
   }
 
-  private static String getZoneName(Row row) {
+  private String getZoneName(Row row) { requireTimestamp();
     if (row.getType(0).kind() != TypeKind.TIMESTAMPTZ) {
       return "";
     }
     ZoneId zone = row.getCall().getZone();
     Instant instant = Instant.ofEpochSecond(Math.floorDiv(row.getLong(0), Dates.MICROS_PER_SECOND));
-    return zone.equals(ZoneOffset.UTC) ? "UTC" : ZONE_NAME.format(instant.atZone(zone));
+    return ZoneAbbreviations.getAbbreviation(zone, instant);
   }
 
   /** Converts {@code name} to the case of {@code pattern}, unless that is mixed. */

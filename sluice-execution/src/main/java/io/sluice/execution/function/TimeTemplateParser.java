@@ -1,130 +1,100 @@
 package io.sluice.execution.function;
 
-import io.sluice.columnar.decimal.Decimals;
-import io.sluice.columnar.time.Dates;
-import io.sluice.columnar.time.ZoneConverter;
-import io.sluice.execution.function.TimeTemplate.Item;
-import io.sluice.execution.function.TimeTemplate.Keyword;
+import java.util.List;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import java.util.List;
+import io.sluice.columnar.text.TextParser;
+import io.sluice.columnar.time.ZoneAbbreviations;
+import io.sluice.columnar.time.ZoneConverter;
+import java.time.ZoneId;
+import io.sluice.execution.function.TimeTemplate.Item;
+import io.sluice.execution.function.TimeTemplate.Keyword;
 
 /** {@code to_timestamp} and {@code to_date} with a template. An instance parses one value. */
 final class TimeTemplateParser {
-  private static final int MAX_DIGIT_COUNT = 9;
+  private static final int MAX_ABBREVIATION_LENGTH = 10;
 
   private final String text;
+  private final ZoneId sessionZone;
+  private final TimeTemplateFields fields;
   private int position;
-  private int year;
-  private int month = 1;
-  private int day = 1;
-  private int dayOfYear;
-  private int isoWeek;
-  private int isoDayOfWeek = 1;
-  private int hour;
-  private long micros;
-  private boolean twelveHourClock;
-  private boolean afternoon;
-  private boolean beforeCommonEra;
 
-  /** 0 if the text has no offset. */
-  private int offsetSign;
+  /** The whitespace characters that were skipped beyond those that the template has. */
+  private int surplusSpaceCount;
 
-  private long offset;
+  /** Whether FX has turned off the skipping of whitespace. */
+  private boolean exact;
 
   private TimeTemplateParser(Row row) {
     text = row.getText(0);
-    List<Item> items = TimeTemplate.getTemplate(row).items();
-    for (int index = 0; index < items.size() && position < text.length(); index++) {
-      Item item = items.get(index);
-      Keyword keyword = item.keyword();
-      Keyword next = index + 1 < items.size() ? items.get(index + 1).keyword() : null;
-      if (keyword == null) {
-        boolean separator = !Character.isLetterOrDigit(item.text().charAt(0));
-        boolean keepsSign =
-            (next == Keyword.TZH || next == Keyword.OF) && "+-".indexOf(text.charAt(position)) >= 0;
-        position +=
-            keepsSign || (separator && Character.isLetterOrDigit(text.charAt(position))) ? 0 : 1;
-        continue;
-      }
-      while (position < text.length() && Character.isWhitespace(text.charAt(position))) {
-        position++;
-      }
-      if (keyword.getDigitCount() == 0) {
-        readName(keyword);
-      } else {
-        readNumericField(keyword, item.padded() && next != null && next.getDigitCount() > 0);
-        position += item.ordinalSuffix().length();
-      }
-    }
+    sessionZone = row.getCall().getZone();
+    fields = new TimeTemplateFields(text);
   }
 
   static void registerFunctions(Registry registry) {
-    registry.addRowFunction(
-        "to_date(text, text) date",
-        row -> row.returnLong(new TimeTemplateParser(row).computeDate()));
-    registry.addRowFunction(
-        "to_timestamp(text, text) timestamptz",
-        row ->
-            row.returnLong(
-                new TimeTemplateParser(row).computeInstant(row.getCall().getZoneConverter())));
+    registry.addRowFunction("to_date(text, text) date", row -> row.returnLong(parseRow(row).computeDate()));
+    registry.addRowFunction("to_timestamp(text, text) timestamptz", row -> row.returnLong(parseRow(row).computeInstant(row.getCall().getZoneConverter())));
   }
 
-  private long computeDate() {
-    long astronomicalYear = beforeCommonEra ? 1L - year : year;
-    if (isoWeek > 0) {
-      long fourthOfJanuary = Dates.createDate(astronomicalYear, 1, 4);
-      return fourthOfJanuary
-          - Dates.getIsoDayOfWeek(fourthOfJanuary)
-          + 7L * (isoWeek - 1)
-          + isoDayOfWeek;
-    }
-    return dayOfYear > 0
-        ? Dates.createDate(astronomicalYear, 1, 1) + dayOfYear - 1
-        : Dates.createDate(astronomicalYear, month, day);
+  private static TimeTemplateFields parseRow(Row row) {
+    return new TimeTemplateParser(row).readItems(TimeTemplate.getTemplate(row).items());
   }
 
-  private long computeInstant(ZoneConverter zone) {
-    if (twelveHourClock && (hour < 1 || hour > 12)) {
-      throw new QueryException(
-          SqlState.INVALID_DATETIME_FORMAT,
-          "hour \"" + hour + "\" is invalid for the 12-hour clock");
+  private TimeTemplateFields readItems(List<Item> items) {
+    for (int index = 0; index < items.size() && position < text.length(); index++) {
+      Item item = items.get(index);
+      Keyword keyword = item.keyword();
+      exact |= keyword == Keyword.FX;
+      if (!exact && (keyword != null || index == 0)) { surplusSpaceCount += skipWhitespace(); }
+      if (keyword == null) { skipLiteral(item); continue; }
+      fields.selectCalendar(keyword);
+      boolean fixedWidth = item.padded() && item.ordinalSuffix().isEmpty() && index + 1 < items.size() && items.get(index + 1).startsWithDigit();
+if (keyword.getDigitCount() == 0) { readName(keyword, fixedWidth); } else { readNumericField(keyword, fixedWidth);
+        position = Math.min(position + item.ordinalSuffix().length(), text.length());
+      }
+      surplusSpaceCount = exact ? 0 : skipWhitespace();
     }
-    long hourOfDay = twelveHourClock ? hour % 12 + (afternoon ? 12 : 0) : hour;
-    long local = computeDate() * Dates.MICROS_PER_DAY + hourOfDay * Dates.MICROS_PER_HOUR + micros;
-    return offsetSign == 0 ? zone.convertToInstant(local) : local - offsetSign * offset;
+    return fields;
+  }
+
+  /** A separator matches any one separator or none, and other text matches any character. */
+  private void skipLiteral(Item item) {
+    if (!exact && (item.separator() ? !TimeTemplate.isSeparator(peekCharacter()) : surplusSpaceCount > 0)) {
+      surplusSpaceCount--;
+    } else if (position < text.length()) { position = text.offsetByCodePoints(position, 1); }
   }
 
   /** A field directly before another number has its padded width; any other takes all digits. */
   private void readNumericField(Keyword keyword, boolean fixedWidth) {
+    if (keyword == Keyword.Y_YYY) { readGroupedYear(); return; }
     int start = position;
-    int value =
-        readNumber(
-            keyword,
-            fixedWidth || keyword.isFraction() ? keyword.getDigitCount() : MAX_DIGIT_COUNT);
+    int width = keyword == Keyword.SSSS || keyword == Keyword.SSSSS ? keyword.name().length() : keyword.getDigitCount();
+    int value = readNumber(keyword, fixedWidth ? width : text.length());
+    int length = position - start;
+    if (fixedWidth && length < width) { throw createSyntaxError(keyword); }
     switch (keyword) {
-      case YYYY, IYYY -> year = value;
-      case YYY, YY, Y, IYY, IY, I ->
-          year = position - start >= 4 ? value : value + getImpliedCentury(value);
-      case MM -> month = Math.max(value, 1);
-      case DD -> day = Math.max(value, 1);
-      case DDD -> dayOfYear = checkRange(value, 366);
-      case WW -> dayOfYear = 7 * (checkRange(value, 53) - 1) + 1;
-      case IW -> isoWeek = checkRange(value, 53);
-      case ID -> isoDayOfWeek = checkRange(value, 7);
-      case HH24, HH12, HH -> {
-        hour = checkRange(value, 23);
-        twelveHourClock |= keyword != Keyword.HH24;
+      case YYYY, IYYY -> fields.setYear(value, width);
+      case YYY, YY, Y, IYY, IY, I -> fields.setYear(length >= 4 ? value : value + getImpliedCentury(value), width);
+      case IDDD -> fields.setField(Keyword.DDD, value);
+      case IW -> fields.setField(Keyword.WW, value);
+      case ID -> fields.setField(Keyword.D, value >= 7 ? 1 : value + 1);
+      case HH12, HH -> { fields.setField(Keyword.HH24, value); fields.useTwelveHourClock(); }
+      case SSSSS -> fields.setField(Keyword.SSSS, value);
+      case MS -> fields.setField(keyword, value * Math.powExact(10, Math.max(3 - length, 0)));
+      case US, FF1, FF2, FF3, FF4, FF5, FF6 -> {
+        fields.setField(Keyword.US, value * Math.powExact(10, Math.max(6 - length, 0)));
+        fields.limitPrecision(width);
       }
-      case MI -> micros += checkRange(value, 59) * Dates.MICROS_PER_MINUTE;
-      case SS -> micros += checkRange(value, 59) * Dates.MICROS_PER_SECOND;
-      case SSSS, SSSSS -> micros += checkRange(value, 86_399) * Dates.MICROS_PER_SECOND;
-      case MS, US, FF1, FF2, FF3, FF4, FF5, FF6 ->
-          micros += value * Decimals.getPowerOfTen(6 - (position - start));
-      case TZM -> offset += checkRange(value, 59) * Dates.MICROS_PER_MINUTE;
-      case D, Q -> {}
-      default -> throw createUnsupportedError(keyword);
+      case Q -> {}
+      default -> fields.setField(keyword, value);
     }
+  }
+
+  private void readGroupedYear() {
+    int thousands = readNumber(Keyword.Y_YYY, 4);
+    if (peekCharacter() != ',') { throw createSyntaxError(Keyword.Y_YYY); }
+    position++;
+    fields.setYear(1_000 * thousands + readNumber(Keyword.Y_YYY, 3), 4);
   }
 
   /** A short year means the one nearest to 2020. */
@@ -132,65 +102,68 @@ final class TimeTemplateParser {
     return shortYear < 70 ? 2000 : shortYear < 100 ? 1900 : shortYear < 520 ? 2000 : 1000;
   }
 
-  private void readName(Keyword keyword) {
+  private void readName(Keyword keyword, boolean fixedWidth) {
     switch (keyword) {
-      case AM, PM -> {
-        afternoon = readChoice(keyword, List.of("AM", "PM")) == 1;
-        twelveHourClock = true;
+      case AM, PM, A_M, P_M -> {
+        boolean dotted = keyword == Keyword.A_M || keyword == Keyword.P_M;
+        fields.setField(Keyword.PM, readChoice(keyword, dotted ? List.of("A.M.", "P.M.") : List.of("AM", "PM")));
+        fields.useTwelveHourClock();
       }
-      case AD, BC -> beforeCommonEra = readChoice(keyword, List.of("AD", "BC")) == 1;
-      case MONTH, MON -> month = readChoice(keyword, TimeTemplate.MONTH_NAMES) + 1;
-      case DAY, DY -> readChoice(keyword, TimeTemplate.DAY_NAMES);
-      case TZH, OF -> {
-        offsetSign = text.startsWith("-", position) ? -1 : 1;
-        position += offsetSign < 0 || text.startsWith("+", position) ? 1 : 0;
-        offset = checkRange(readNumber(keyword, 2), 15) * Dates.MICROS_PER_HOUR;
-        if (keyword == Keyword.OF && text.startsWith(":", position)) {
-          position++;
-          readNumericField(Keyword.TZM, true);
-        }
-      }
-      default -> throw createUnsupportedError(keyword);
+      case AD, BC -> fields.setField(Keyword.BC, readChoice(keyword, List.of("AD", "BC")));
+      case A_D, B_C -> fields.setField(Keyword.BC, readChoice(keyword, List.of("A.D.", "B.C.")));
+      case MONTH, MON -> fields.setField(Keyword.MM, readChoice(keyword, TimeTemplate.MONTH_NAMES) + 1);
+      case RM -> fields.setField(Keyword.MM, 12 - readChoice(keyword, TimeTemplate.ROMAN_MONTHS.reversed()));
+      case DAY, DY -> fields.setField(Keyword.D, (readChoice(keyword, TimeTemplate.DAY_NAMES) + 1) % 7 + 1);
+      case TZ -> readZone(fixedWidth);
+      case TZH, OF -> readOffset(keyword, fixedWidth);
+      default -> {}
+    }
+  }
+
+  private void readZone(boolean fixedWidth) {
+    for (int end = Math.min(position + MAX_ABBREVIATION_LENGTH, text.length()); end > position && Character.isLetter(peekCharacter()); end--) {
+      ZoneConverter zone = ZoneAbbreviations.findConverter(text.substring(position, end), sessionZone);
+      if (zone != null) { fields.setZone(zone); position = end; return; }
+    }
+    readOffset(Keyword.TZ, fixedWidth);
+  }
+
+  /** A minus that a separator has consumed is the sign if the text has more separators than the template. */
+  private void readOffset(Keyword keyword, boolean fixedWidth) {
+    boolean negative = "+- ".indexOf(peekCharacter()) >= 0 ? text.charAt(position++) == '-' : surplusSpaceCount > 0 && text.charAt(position - 1) == '-';
+    fields.setOffsetSign(negative ? -1 : 1);
+    fields.setField(Keyword.TZH, readNumber(keyword, fixedWidth ? 2 : text.length()));
+    if (keyword != Keyword.TZH && peekCharacter() == ':') { position++;
+      fields.setField(Keyword.TZM, readNumber(keyword, fixedWidth ? 2 : text.length()));
     }
   }
 
   private int readChoice(Keyword keyword, List<String> names) {
     for (int index = 0; index < names.size(); index++) {
       int length = keyword == Keyword.MON || keyword == Keyword.DY ? 3 : names.get(index).length();
-      if (text.regionMatches(true, position, names.get(index), 0, length)) {
-        position += length;
-        return index;
-      }
+      if (text.regionMatches(true, position, names.get(index), 0, length)) { position += length; return index; }
     }
     throw createSyntaxError(keyword);
   }
 
-  private int readNumber(Keyword keyword, int maxDigitCount) {
+  /** Reads an integer of at most {@code maxLength} characters, which includes its sign. */
+  private int readNumber(Keyword keyword, int maxLength) {
+    skipWhitespace();
     int start = position;
-    int end = Math.min(text.length(), start + maxDigitCount);
-    while (position < end && text.charAt(position) >= '0' && text.charAt(position) <= '9') {
-      position++;
-    }
-    if (position == start) {
-      throw createSyntaxError(keyword);
-    }
-    return Integer.parseInt(text, start, position, 10);
+    position += peekCharacter() == '-' || peekCharacter() == '+' ? 1 : 0;
+    while (position - start < maxLength && TextParser.isDigit(peekCharacter())) { position++; }
+    try { return Integer.parseInt(text, start, position, 10); } catch (NumberFormatException _) { position = start; throw createSyntaxError(keyword); }
   }
 
-  private int checkRange(int value, int maxValue) {
-    if (value > maxValue) {
-      throw Dates.createRangeError("date/time field value %d in \"%s\"".formatted(value, text));
-    }
-    return value;
+  private int skipWhitespace() {
+    int start = position;
+    while (TextParser.isSpace(peekCharacter())) { position++; }
+    return position - start;
   }
+
+  private char peekCharacter() { return position < text.length() ? text.charAt(position) : '\0'; }
 
   private QueryException createSyntaxError(Keyword keyword) {
-    return new QueryException(
-        SqlState.INVALID_DATETIME_FORMAT,
-        "invalid value \"%s\" for \"%s\"".formatted(text.substring(position), keyword));
-  }
-
-  private static QueryException createUnsupportedError(Keyword keyword) {
-    return QueryException.createUnsupported("template pattern " + keyword + " for input");
+    return new QueryException(SqlState.INVALID_DATETIME_FORMAT, "invalid value \"%.20s\" for \"%s\"".formatted(text.substring(position), keyword.getSpelling()));
   }
 }

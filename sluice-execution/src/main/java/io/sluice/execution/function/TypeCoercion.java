@@ -77,7 +77,8 @@ public final class TypeCoercion {
       DataType element = mergeTypes(first.getElementType(), second.getElementType());
       return element == null ? null : DataType.createArray(element);
     }
-    DataType wider =
+    if (first.kind() == TypeKind.TEXT && second.kind() == TypeKind.TEXT) { return first.equals(second) ? first : DataType.TEXT; }
+DataType wider =
         canCastImplicitly(first, second) ? second : canCastImplicitly(second, first) ? first : null;
     return wider != null
             && wider.kind() == TypeKind.DECIMAL
@@ -90,15 +91,14 @@ public final class TypeCoercion {
 
   /**
    * Adjusts the common type of compared values. Integers of different widths need no conversion,
-   * real meets other numbers as double precision, and an unknown literal keeps its digits.
+   * real meets one other number as double precision, and an unknown literal keeps its digits.
    */
   static List<DataType> getComparedTypes(List<DataType> arguments, List<DataType> converted) {
     DataType common = converted.getFirst();
     if (arguments.size() == 2 && arguments.stream().allMatch(DataType::isInteger)) {
       return arguments;
     }
-    if (common.kind() == TypeKind.REAL
-        && arguments.stream().anyMatch(type -> type.isNumeric() && !type.equals(common))) {
+    if (common.kind() == TypeKind.REAL && arguments.size() == 2 && arguments.stream().anyMatch(type -> type.isNumeric() && !type.equals(common))) {
       return Collections.nCopies(arguments.size(), DataType.DOUBLE);
     }
     if (common.kind() == TypeKind.DECIMAL && arguments.contains(DataType.UNKNOWN)) {

@@ -1,5 +1,7 @@
 package io.sluice.execution.result;
 
+import io.sluice.columnar.text.FormatSettings;
+import io.sluice.columnar.text.TextFormatter;
 import static io.sluice.execution.result.BigEndian.appendInt;
 import static io.sluice.execution.result.BigEndian.appendLong;
 import static io.sluice.execution.result.BigEndian.appendShort;
@@ -44,7 +46,8 @@ public final class BinaryFormatter {
       case Int128Vector words -> appendInt128(type, words, row, target);
       case BytesVector arrays when type.kind() == TypeKind.ARRAY ->
           appendArray(type.getElementType(), arrays, row, target);
-      case BytesVector strings -> {
+      case BytesVector strings when type.isBlankPadded() -> TextFormatter.create(type, FormatSettings.DEFAULT).appendValue(strings, row, target);
+case BytesVector strings -> {
         if (type.kind() == TypeKind.JSONB) {
           target.appendByte(JSONB_VERSION);
         }
@@ -116,7 +119,7 @@ public final class BinaryFormatter {
     appendShort(target, groupCount);
     appendShort(target, weight);
     appendShort(target, isNegative ? NUMERIC_NEGATIVE_SIGN : 0);
-    appendShort(target, type.scale());
+    appendShort(target, end == start ? type.padding() : Math.max(end - pointIndex, type.padding()));
     for (int group = 0; group < groupCount; group++, groupStart += NUMERIC_GROUP_DIGITS) {
       int value = 0;
       for (int index = groupStart; index < groupStart + NUMERIC_GROUP_DIGITS; index++) {

@@ -25,7 +25,7 @@ final class BindContext {
   private final ParameterTable parameters;
   private final TypeResolver types;
   private final NestedValues nestedValues;
-  private final NumericResults numericResults = new NumericResults();
+  
   private final ColumnAllocator allocator = new ColumnAllocator();
   private final Set<Integer> volatileWithPositions = new HashSet<>();
   private int volatileCallCount;
@@ -35,7 +35,7 @@ final class BindContext {
   BindContext(VisibleCatalog catalog, ParameterTable parameters) {
     this.catalog = catalog;
     this.parameters = parameters;
-    this.types = new TypeResolver(parameters);
+    this.types = new TypeResolver(parameters, this::copyExpression);
     this.nestedValues = new NestedValues(types);
   }
 
@@ -55,9 +55,6 @@ final class BindContext {
     return nestedValues;
   }
 
-  NumericResults getNumericResults() {
-    return numericResults;
-  }
 
   ColumnAllocator getAllocator() {
     return allocator;
@@ -72,7 +69,7 @@ final class BindContext {
   ColumnReference allocateColumn(Expression source) {
     ColumnReference column = allocateColumn(source.type());
     nestedValues.copyType(source, column);
-    numericResults.copyType(source, column);
+    
     return column;
   }
 

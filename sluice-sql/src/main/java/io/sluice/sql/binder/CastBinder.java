@@ -1,5 +1,7 @@
 package io.sluice.sql.binder;
 
+import java.util.Objects;
+import io.sluice.execution.function.TypeModifiers;
 import static io.sluice.sql.binder.BindErrors.createError;
 
 import io.sluice.columnar.ArrayCodec;
@@ -26,6 +28,9 @@ import java.util.List;
 final class CastBinder {
   private static final int MAX_REAL_PRECISION_BITS = 24;
   private static final int MICROSECOND_DIGIT_COUNT = 6;
+
+/** Bounds the spaces that the output of a batch adds. */
+private static final int MAX_PADDED_LENGTH = 4_096;
 
   private final ExpressionBinder binder;
   private final TypeResolver types;
@@ -67,23 +72,38 @@ final class CastBinder {
       operand = types.assignDecimalType(operand);
     }
     DataType source = operand.type();
-    DataType type =
-        resolveType(
-            name, baseType, source.kind() == TypeKind.ARRAY ? source.getElementType() : source);
-    if (name.array()) {
-      type = DataType.createArray(type);
-    }
+    DataType type = name.array() ? resolveArrayType(name, baseType, source) : resolveType(name, baseType, source);
     if (!TypeResolver.isUntyped(operand) && !TypeCoercion.canCastExplicitly(source, type)) {
       throw new QueryException(
           SqlState.CANNOT_COERCE, "cannot cast type %s to %s".formatted(source, type));
     }
-    if (type.isInteger() && binder.getContext().getNumericResults().isNumericDouble(operand)) {
-      operand = types.roundAsNumeric(operand);
-    }
-    Expression result =
-        type.kind() == TypeKind.UNKNOWN ? operand : types.convertType(operand, type);
-    return name.array() ? result : applyModifier(result, name, baseType);
-  }
+    if (name.array()) { return applyArrayModifier(types.convertType(operand, type), name, baseType); }
+return convertScalar(operand, type, name, baseType); }
+
+private Expression convertScalar(Expression operand, DataType type, TypeName name, PostgresType baseType) {
+ DataType source = operand.type();
+ if ((baseType == PostgresType.CHAR || baseType == PostgresType.OID) && source.isInteger() && source.kind() != TypeKind.BIGINT) {
+  return types.resolveCall(baseType == PostgresType.OID ? TypeModifiers.TO_OID : TypeModifiers.TO_BYTE, operand);
+ }
+ if (baseType == PostgresType.NAME && source.kind() == TypeKind.BOOLEAN) { return types.resolveCall("left", types.convertType(operand, type), TypeResolver.createInteger(1)); }
+ Expression value = type.kind() == TypeKind.TEXT ? types.getDecimalScales().formatValue(operand) : operand;
+ Expression result = type.kind() == TypeKind.UNKNOWN ? value : types.convertType(value, type);
+ if (source.kind() == TypeKind.TEXT && type.omitsTrailingZeros()) { types.getDecimalScales().recordParsing(operand, result); }
+ return applyModifier(result, name, baseType);
+}
+
+/** The result has the dimensions of {@code source}, however many the type name shows. */
+private static DataType resolveArrayType(TypeName name, PostgresType baseType, DataType source) {
+ DataType element = Objects.requireNonNullElse(source.element(), source);
+ return DataType.createArray(element.kind() == TypeKind.ARRAY ? resolveArrayType(name, baseType, element) : resolveType(name, baseType, element));
+}
+
+private Expression applyArrayModifier(Expression array, TypeName name, PostgresType baseType) {
+ if ((!name.modifiers().isEmpty() && !baseType.getDataType().isNumeric()) || name.name().equals("character")) {
+  throw BindErrors.createUnsupported("a length or precision for the elements of type " + name.name() + "[]", name.position());
+ }
+ return baseType == PostgresType.NAME ? types.resolveCall(TypeModifiers.TO_NAME, array) : array;
+}
 
   /** A cast of an array constructor gives its type to the elements. */
   private Expression bindArray(ArrayConstructor array, TypeName name, PostgresType baseType) {
@@ -130,27 +150,20 @@ final class CastBinder {
 
   private Expression applyModifier(Expression value, TypeName name, PostgresType baseType) {
     if (name.modifiers().isEmpty()) {
-      boolean singleCharacter = name.name().equals("char") || name.name().equals("character");
-      return singleCharacter
-          ? types.resolveCall("left", value, TypeResolver.createInteger(1))
-          : value;
+      return switch (baseType) {
+ case BPCHAR -> padText(value, name.name().equals("bpchar") ? -1 : 1);
+ case CHAR -> types.resolveCall(TypeModifiers.TO_BYTE, value);
+ case NAME -> types.resolveCall(TypeModifiers.TO_NAME, value);
+ default -> value; };
     }
     int modifier = name.modifiers().getFirst();
-    return switch (baseType) {
-      case NUMERIC, FLOAT8 -> value;
-      case VARCHAR, BPCHAR, CHAR ->
-          types.resolveCall("left", value, TypeResolver.createInteger(modifier));
-      case TIMESTAMP, TIMESTAMPTZ -> roundTimestamp(types, value, modifier);
-      case TIME ->
-          types.convertType(
-              roundTimestamp(
-                  types,
-                  types.resolveCall("+", new Constant(Value.fromLong(0), DataType.DATE), value),
-                  modifier),
-              DataType.TIME);
-      case INTERVAL ->
-          throw QueryException.createUnsupported("a precision for type " + name.name());
-      default ->
+    if (value.type().kind() == TypeKind.TEXT && (modifier < 1 || (baseType == PostgresType.BPCHAR && modifier > MAX_PADDED_LENGTH))) {
+ throw createError(SqlState.INVALID_PARAMETER_VALUE, name.position(), "length=%d must be at least 1, and for type character at most %d", modifier, MAX_PADDED_LENGTH); }
+return switch (baseType) { case NUMERIC, FLOAT8 -> value;
+      case VARCHAR -> types.resolveCall("left", value, TypeResolver.createInteger(modifier));
+case BPCHAR -> padText(value, modifier);
+case TIMESTAMP, TIMESTAMPTZ, TIME, INTERVAL -> roundTimestamp(types, value, modifier);
+default ->
           throw createError(
               SqlState.SYNTAX_ERROR,
               name.position(),
@@ -164,17 +177,11 @@ final class CastBinder {
     if (digitCount >= MICROSECOND_DIGIT_COUNT) {
       return timestamp;
     }
-    long strideMicros = Math.powExact(10L, MICROSECOND_DIGIT_COUNT - (int) digitCount);
-    return types.resolveCall(
-        "date_bin",
-        createInterval(strideMicros),
-        types.resolveCall("+", timestamp, createInterval(strideMicros / 2)),
-        new Constant(Value.fromLong(0), timestamp.type()));
+    return types.resolveCall(TypeModifiers.ROUND_SECONDS, timestamp, TypeResolver.createInteger((int) digitCount));
   }
 
-  private static Expression createInterval(long micros) {
-    return new Constant(
-        TextParser.parseValue(DataType.INTERVAL, micros + " microseconds", ZoneOffset.UTC),
-        DataType.INTERVAL);
-  }
+/** Converts text to {@code character(length)}, or to {@code bpchar} if {@code length} is -1. */
+private Expression padText(Expression text, int length) {
+ Expression prefix = length < 0 ? text : types.resolveCall("left", text, TypeResolver.createInteger(length));
+ return types.convertType(types.resolveCall("rtrim", prefix), DataType.TEXT.withPadding(length)); }
 }

@@ -1,5 +1,6 @@
 package io.sluice.sql.binder;
 
+import io.sluice.columnar.TypeKind;
 import static io.sluice.sql.binder.BindErrors.runAtPosition;
 
 import io.sluice.columnar.DataType;
@@ -198,7 +199,7 @@ final class ExpressionBinder {
     Expression index = bindExpression(subscript.index());
     return context.getNestedValues().isObject(operand)
         ? context.getNestedValues().selectEntry(operand, index, context.getParameters())
-        : types.resolveCall("subscript", operand, index);
+        : types.resolveCall("subscript", operand, operand.type().kind() == TypeKind.JSONB && index.type().isInteger() ? types.convertType(index, DataType.TEXT) : index);
   }
 
   private Expression bindLogical(Logical logical) {
@@ -237,18 +238,15 @@ final class ExpressionBinder {
             ? Expressions.createNull(DataType.UNKNOWN)
             : remainder.bindExpression(node.otherwise()));
     List<Expression> unified = types.unifyTypes("CASE", results);
-    List<Expression> arguments = new ArrayList<>();
-    for (int index = 0; index < conditions.size(); index++) {
-      arguments.add(conditions.get(index));
-      arguments.add(unified.get(index));
-    }
-    arguments.add(unified.getLast());
-    return context
-        .getNumericResults()
-        .convertResult(
-            FunctionNames.CASE,
-            results,
-            new Call(FunctionNames.CASE, arguments, unified.getLast().type()));
+    
+    Call call = new Call(FunctionNames.CASE, interleaveBranches(conditions, unified), unified.getLast().type());
+types.getDecimalScales().recordCall(interleaveBranches(conditions, results), call);
+return call; }
+
+private static List<Expression> interleaveBranches(List<Expression> conditions, List<Expression> results) {
+List<Expression> branches = new ArrayList<>();
+for (int index = 0; index < conditions.size(); index++) { branches.add(conditions.get(index)); branches.add(results.get(index)); }
+branches.add(results.getLast()); return branches;
   }
 
   private Expression bindArray(ArrayConstructor array) {

@@ -125,17 +125,13 @@ final class FunctionBinder {
         && binder.getClause().allowsSetReturningCalls()) {
       return TableFunctions.bindExpandedArray(block, arguments.getFirst());
     }
-    if (name.equals("round")
-        && arguments.size() == 1
-        && context.getNumericResults().isNumericDouble(arguments.getFirst())) {
-      return types.roundAsNumeric(arguments.getFirst());
-    }
+    if (name.equals("nullif") && arguments.size() == 2) { return types.resolveNullif(arguments.getFirst(), arguments.getLast()); }
     Call call = types.resolveCall(name, arguments);
     if (Expressions.isVolatile(call)) {
       context.countVolatileCall();
     }
     if (!FunctionCatalog.isSetReturning(name)) {
-      return context.getNumericResults().convertResult(name, arguments, call);
+      return call;
     }
     requireClause(
         binder.getClause().allowsSetReturningCalls(),
@@ -170,7 +166,7 @@ final class FunctionBinder {
                 modifiers.withinGroup()
                     ? order.stream().map(item -> item.expression().type()).toList()
                     : List.of());
-    List<Expression> unconverted = arguments;
+    
     arguments = types.convertAll(arguments, signature.argumentTypes());
     if (modifiers.withinGroup()) {
       if (!arguments.stream().allMatch(Expressions::isRowIndependent)) {
@@ -195,11 +191,7 @@ final class FunctionBinder {
           SqlState.INVALID_COLUMN_REFERENCE,
           "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
     }
-    return context
-        .getNumericResults()
-        .convertResult(
-            call.name(),
-            unconverted,
+    return 
             block
                 .grouping()
                 .addCall(
@@ -209,7 +201,7 @@ final class FunctionBinder {
                         modifiers.distinct(),
                         filter,
                         order,
-                        signature.resultType())));
+                        signature.resultType()));
   }
 
   /** Returns the fields of a row in {@code count}, or nothing if the call has other arguments. */

@@ -136,8 +136,8 @@ final class PredicateBinder {
           types.convertType(
               array, DataType.createArray(findElementType(types.resolveUntyped(left).type())));
     }
-    if (array instanceof Call call
-        && call.name().equals("array")
+    if (left.type().kind() == TypeKind.REAL && !DataType.REAL.equals(array.type().element())) { left = types.convertType(left, DataType.DOUBLE); }
+if (array instanceof Call call && call.name().equals("array")
         && array.type().getElementType().kind() != TypeKind.ARRAY) {
       return combineComparisons(left, symbol, quantified.all(), call.arguments());
     }
@@ -187,7 +187,9 @@ final class PredicateBinder {
 
   private Expression combineComparisons(
       Expression operand, String symbol, boolean all, List<Expression> values) {
-    if (values.size() > 1 && symbol.equals(all ? FunctionNames.NOT_EQUAL : FunctionNames.EQUAL)) {
+    // PostgreSQL finds a common type only for the constants of a list, which matters if it is real.
+boolean comparesPairwise = Stream.concat(Stream.of(operand), values.stream()).anyMatch(value -> value.type().kind() == TypeKind.REAL) && !values.stream().allMatch(Expressions::isRowIndependent);
+if (values.size() > 1 && !comparesPairwise && symbol.equals(all ? FunctionNames.NOT_EQUAL : FunctionNames.EQUAL)) {
       Expression in =
           types.resolveCall(
               FunctionNames.IN, Stream.concat(Stream.of(operand), values.stream()).toList());
@@ -284,12 +286,7 @@ final class PredicateBinder {
     if (symbol.startsWith("!~~")) {
       return negatePredicate(applyOperator(symbol.substring(1), operands));
     }
-    return context
-        .getNumericResults()
-        .convertResult(
-            symbol,
-            operands,
-            types.resolveCall(PATTERN_FUNCTIONS.getOrDefault(symbol, symbol), operands));
+    return types.resolveCall(PATTERN_FUNCTIONS.getOrDefault(symbol, symbol), operands);
   }
 
   /** The elements of an untyped array must not be rounded to the scale of the operand. */

@@ -1,5 +1,7 @@
 package io.sluice.sql.binder;
 
+import io.sluice.columnar.decimal.DecimalTypes;
+import java.util.function.UnaryOperator;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
@@ -21,9 +23,11 @@ import java.util.List;
 final class TypeResolver {
   private final ParameterTable parameters;
 
-  TypeResolver(ParameterTable parameters) {
-    this.parameters = parameters;
-  }
+  private final DecimalScales decimalScales;
+
+TypeResolver(ParameterTable parameters, UnaryOperator<Expression> copier) { this.parameters = parameters; this.decimalScales = new DecimalScales(this, copier); }
+
+DecimalScales getDecimalScales() { return decimalScales; }
 
   static boolean isUntyped(Expression expression) {
     return expression.type().kind() == TypeKind.UNKNOWN;
@@ -42,17 +46,17 @@ final class TypeResolver {
   }
 
   /** Resolves a scalar or set-returning function or an operator. */
-  Call resolveCall(String name, List<Expression> arguments) {
+  Call resolveCall(String name, List<Expression> operands) { List<Expression> arguments = new ArgumentAdapter(this).adaptArguments(name, operands);
     ResolvedFunction function =
         FunctionCatalog.resolveCall(
             name,
             Expressions.getTypes(arguments),
             index -> parameters.readConstant(arguments.get(index)));
     List<Expression> typed = assignDecimalTypes(arguments, function.argumentTypes());
-    return typed.equals(arguments)
-        ? new Call(
-            function.name(), convertAll(arguments, function.argumentTypes()), function.resultType())
-        : resolveCall(name, typed);
+    if (!typed.equals(arguments)) { return resolveCall(name, typed); }
+Call call = new Call(function.name(), convertAll(arguments, function.argumentTypes()), function.resultType());
+decimalScales.recordCall(arguments, call);
+return call;
   }
 
   /**
@@ -62,17 +66,25 @@ final class TypeResolver {
     return resolveCall("subscript", values, resolveCall("array_position", keys, key));
   }
 
-  /** Rounds a double to a whole number with halves away from zero, not to even. */
-  Expression roundAsNumeric(Expression value) {
-    return resolveCall("round", value, createInteger(0));
-  }
 
-  /** Returns the common type of the branches of {@code construct}, such as CASE. */
+  /** Compares as {@code =} does. The result has the type of {@code value} unless that operator converts it. */
+Expression resolveNullif(Expression value, Expression excluded) {
+ DataType type = value.type(); DataType other = excluded.type();
+ boolean widens = type.isNumeric() && other.isNumeric() && (type.kind() == TypeKind.REAL) != (other.kind() == TypeKind.REAL);
+ Call call = resolveCall("nullif", widens ? convertType(value, DataType.DOUBLE) : value, excluded);
+ boolean keepsType = type.isFloatingPoint() || type.isDateOrTimestamp() || (type.isInteger() && other.isInteger()) || (type.kind() == TypeKind.DECIMAL && !other.isFloatingPoint());
+ return keepsType ? convertType(call, type) : call;
+}
+
+/** Returns the common type of the branches of {@code construct}, such as CASE. */
   DataType findCommonType(String construct, List<Expression> branches) {
     DataType type = TypeCoercion.findCommonType(construct, Expressions.getTypes(branches));
     List<Expression> typed =
         assignDecimalTypes(branches, Collections.nCopies(branches.size(), type));
-    return typed.equals(branches) ? type : findCommonType(construct, typed);
+    if (!typed.equals(branches)) { return findCommonType(construct, typed); }
+// Constants such as 1.5 and 2.25 keep their own digits in text, unless those end in a zero.
+return type.kind() == TypeKind.DECIMAL && branches.stream().allMatch(Expressions::isRowIndependent)
+ ? type.withPadding(branches.stream().filter(branch -> !isUntyped(branch)).mapToInt(branch -> branch.type().padding()).min().orElseThrow()) : type;
   }
 
   /** Converts the branches of {@code construct} to their common type. */
@@ -137,8 +149,8 @@ final class TypeResolver {
     List<Expression> typed = new ArrayList<>(expressions);
     for (int index = 0; index < typed.size(); index++) {
       if (isUntyped(typed.get(index)) && types.get(index).kind() == TypeKind.DECIMAL) {
-        typed.set(index, assignDecimalType(typed.get(index)));
-      }
+        typed.set(index, assignDecimalType(typed.get(index))); } else if (isUntyped(typed.get(index)) && types.get(index).element() instanceof DataType element && element.kind() == TypeKind.DECIMAL) {
+ typed.set(index, convertType(typed.get(index), DataType.createArray(DecimalTypes.UNPADDED))); }
     }
     return typed;
   }

@@ -101,14 +101,10 @@ final class WindowCalls {
             window.partitionBy().stream().map(binder::bindTyped).toList(),
             order,
             order.isEmpty() && positional);
-    return context
-        .getNumericResults()
-        .convertResult(
-            call.name(),
-            arguments,
+    return 
             calls
                 .computeIfAbsent(partitioning, _ -> new LinkedHashMap<>())
-                .computeIfAbsent(bound, _ -> context.allocateColumn(bound.type())));
+                .computeIfAbsent(bound, _ -> context.allocateColumn(bound.type()));
   }
 
   /** Adds the windows. One without ORDER BY numbers its rows in {@code inputOrder}. */

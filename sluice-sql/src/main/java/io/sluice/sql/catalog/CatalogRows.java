@@ -1,5 +1,6 @@
 package io.sluice.sql.catalog;
 
+import io.sluice.columnar.time.ZoneAbbreviations;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.PostgresType;
 import io.sluice.columnar.TypeKind;
@@ -146,7 +147,7 @@ public final class CatalogRows {
         "name",
         name,
         "abbrev",
-        DateTimeFormatter.ofPattern("zzz", Locale.US).format(time),
+        ZoneAbbreviations.getAbbreviation(time.getZone(), now),
         "utc_offset",
         time.getOffset().getTotalSeconds() + " seconds",
         "is_dst",

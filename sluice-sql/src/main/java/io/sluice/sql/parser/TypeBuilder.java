@@ -1,5 +1,6 @@
 package io.sluice.sql.parser;
 
+import io.sluice.sql.parser.grammar.SqlParser;
 import static io.sluice.sql.parser.QueryBuilder.createUnsupported;
 import static io.sluice.sql.parser.QueryBuilder.findPosition;
 
@@ -59,8 +60,9 @@ final class TypeBuilder {
     if (context.qualifiedName() != null) {
       name = ExpressionBuilder.buildSystemName(context.qualifiedName());
       if (context.VARYING() != null) {
-        name = Set.of("char", "character").contains(name) ? "varchar" : name + " varying";
-      }
+        name = Set.of("char", "character").contains(name) ? "varchar" : name + " varying"; } else if (name.equals("char") && context.qualifiedName().getChildCount() == 1 && context.getStart().getType() == SqlParser.IDENTIFIER) {
+// Only in quotes or with a schema is this the single-byte type.
+name = "character"; }
     } else {
       name =
           context.DOUBLE() != null

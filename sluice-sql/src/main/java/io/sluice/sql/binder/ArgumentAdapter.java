@@ -1,0 +1,42 @@
+package io.sluice.sql.binder;
+
+import java.util.ArrayList;
+import io.sluice.columnar.DataType;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import java.util.List;
+import java.util.Set;
+import io.sluice.columnar.TypeKind;
+/** Converts the arguments of which a function sees another form than the stored one. */
+final class ArgumentAdapter {
+  /** The functions that see the elements of all dimensions of an array. */
+  private static final Set<String> ELEMENT_FUNCTIONS = Set.of("unnest", "cardinality", "array_to_string", "@>", "<@", "&&");
+
+  /** The functions that see the padding of a first argument of type {@code character(n)}. */
+  private static final Set<String> PADDING_FUNCTIONS = Set.of(FunctionNames.LIKE, "ilike", "similar_to", "~", "~*", "!~", "!~*", "octet_length");
+
+  private static final Set<String> TEXT_FUNCTIONS = Set.of("||", "concat", "concat_ws", "format", "quote_literal", "quote_nullable");
+
+  private final TypeResolver types;
+
+  ArgumentAdapter(TypeResolver types) { this.types = types; }
+
+  List<Expression> adaptArguments(String name, List<Expression> arguments) {
+    boolean quantified = name.startsWith("any ") || name.startsWith("all ");
+    String operator = quantified ? name.substring("any ".length()) : name;
+    boolean formats = TEXT_FUNCTIONS.contains(name) && arguments.stream().noneMatch(argument -> argument.type().kind() == TypeKind.ARRAY);
+    List<Expression> adapted = new ArrayList<>(arguments);
+    if (formats) { adapted.replaceAll(types.getDecimalScales()::formatValue); }
+    if (quantified || ELEMENT_FUNCTIONS.contains(name)) { adapted.replaceAll(this::flattenArray); }
+    if (PADDING_FUNCTIONS.contains(operator) && !arguments.isEmpty() && arguments.getFirst().type().isBlankPadded()) {
+      adapted.set(0, types.resolveCall("concat", arguments.getFirst()));
+    }
+    return adapted;
+  }
+
+  private Expression flattenArray(Expression value) {
+    DataType element = value.type().element();
+    return element != null && element.kind() == TypeKind.ARRAY ? flattenArray(Expressions.createCall("array.flatten", element, value)) : value;
+  }
+}
