@@ -9,8 +9,12 @@ import org.jspecify.annotations.Nullable;
  * @param precision total digits of a DECIMAL, otherwise 0
  * @param scale fractional digits of a DECIMAL, otherwise 0
  * @param element the element type of an ARRAY, otherwise null
- * @param padding the width to which text output is padded: of a DECIMAL, the fractional digits that it always shows; of TEXT, the length of {@code character(n)}, or -1 for {@code bpchar}, whose values are stored without trailing spaces; otherwise 0
-*/ public record DataType(TypeKind kind, int precision, int scale, @Nullable DataType element, int padding) {
+ * @param padding the width to which text output is padded: of a DECIMAL, the fractional digits that
+ *     it always shows; of TEXT, the length of {@code character(n)}, or -1 for {@code bpchar}, whose
+ *     values are stored without trailing spaces; otherwise 0
+ */
+public record DataType(
+    TypeKind kind, int precision, int scale, @Nullable DataType element, int padding) {
   public static final int MAX_DECIMAL_PRECISION = 38;
   public static final int MAX_INT64_DECIMAL_PRECISION = 18;
 
@@ -32,9 +36,11 @@ import org.jspecify.annotations.Nullable;
   public static final DataType JSONB = new DataType(TypeKind.JSONB, 0, 0, null);
   public static final DataType UNKNOWN = new DataType(TypeKind.UNKNOWN, 0, 0, null);
 
-  public DataType(TypeKind kind, int precision, int scale, @Nullable DataType element) { this(kind, precision, scale, element, scale); }
+  public DataType(TypeKind kind, int precision, int scale, @Nullable DataType element) {
+    this(kind, precision, scale, element, scale);
+  }
 
-public static DataType createDecimal(int precision, int scale) {
+  public static DataType createDecimal(int precision, int scale) {
     if (precision < 1 || precision > MAX_DECIMAL_PRECISION || scale < 0 || scale > precision) {
       throw new IllegalArgumentException(
           "invalid decimal type: precision=%d, scale=%d".formatted(precision, scale));
@@ -46,15 +52,21 @@ public static DataType createDecimal(int precision, int scale) {
     return new DataType(TypeKind.ARRAY, 0, 0, element);
   }
 
-  public DataType withPadding(int width) { return new DataType(kind, precision, scale, element, width); }
+  public DataType withPadding(int width) {
+    return new DataType(kind, precision, scale, element, width);
+  }
 
-/** Returns whether this is a decimal whose text does not always show all digits of its scale. */
-public boolean omitsTrailingZeros() { return kind == TypeKind.DECIMAL && padding < scale; }
+  /** Returns whether this is a decimal whose text does not always show all digits of its scale. */
+  public boolean omitsTrailingZeros() {
+    return kind == TypeKind.DECIMAL && padding < scale;
+  }
 
-/** Returns whether this is {@code character(n)} or {@code bpchar}. */
-public boolean isBlankPadded() { return kind == TypeKind.TEXT && padding != 0; }
+  /** Returns whether this is {@code character(n)} or {@code bpchar}. */
+  public boolean isBlankPadded() {
+    return kind == TypeKind.TEXT && padding != 0;
+  }
 
-public Layout getLayout() {
+  public Layout getLayout() {
     return precision > MAX_INT64_DECIMAL_PRECISION ? Layout.INT128 : kind.getLayout();
   }
 
@@ -105,7 +117,7 @@ public Layout getLayout() {
     return switch (kind) {
       case DECIMAL -> "numeric(" + precision + "," + scale + ")";
       case TEXT -> isBlankPadded() ? "character" : "text";
-case ARRAY -> element + "[]";
+      case ARRAY -> element + "[]";
       default -> kind.getSqlName();
     };
   }

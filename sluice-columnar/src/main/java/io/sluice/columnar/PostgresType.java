@@ -26,7 +26,12 @@ public enum PostgresType {
   TIMESTAMPTZ(1184, 1185, 8, 'D', DataType.TIMESTAMPTZ),
   INTERVAL(1186, 1187, 16, 'T', DataType.INTERVAL),
   /** The data type is the one for a value whose digits are not known in advance. */
-  NUMERIC(1700, 1231, -1, 'N', DataType.createDecimal(DataType.MAX_DECIMAL_PRECISION, 16).withPadding(0)),
+  NUMERIC(
+      1700,
+      1231,
+      -1,
+      'N',
+      DataType.createDecimal(DataType.MAX_DECIMAL_PRECISION, 16).withPadding(0)),
   UUID(2950, 2951, 16, 'U', DataType.UUID),
   JSONB(3802, 3807, -1, 'U', DataType.JSONB),
   CHAR(18, 1002, 1, 'Z', DataType.TEXT, "\"char\""),
@@ -89,7 +94,8 @@ public enum PostgresType {
 
   /** Returns the {@code atttypmod} of {@code type}, which is -1 except for decimals. */
   public static int findModifier(DataType type) {
-    return type.kind() == TypeKind.DECIMAL && !type.omitsTrailingZeros() ? ((type.precision() << 16) | type.scale()) + HEADER_LENGTH
+    return type.kind() == TypeKind.DECIMAL && !type.omitsTrailingZeros()
+        ? ((type.precision() << 16) | type.scale()) + HEADER_LENGTH
         : -1;
   }
 

@@ -14,10 +14,12 @@ public final class DecimalTypes {
   public static final DataType UNCONSTRAINED =
       DataType.createDecimal(DataType.MAX_DECIMAL_PRECISION, QUOTIENT_SCALE);
 
-  /** The type of a number that was converted from text or a double, which shows no trailing zeros. */
-public static final DataType UNPADDED = UNCONSTRAINED.withPadding(0);
+  /**
+   * The type of a number that was converted from text or a double, which shows no trailing zeros.
+   */
+  public static final DataType UNPADDED = UNCONSTRAINED.withPadding(0);
 
-private DecimalTypes() {}
+  private DecimalTypes() {}
 
   /** Returns the narrowest decimal type that holds an integer or decimal {@code type}. */
   public static DataType convertToDecimal(DataType type) {
@@ -34,9 +36,12 @@ private DecimalTypes() {}
     return type.precision() - type.scale();
   }
 
-public static DataType getCommonType(DataType left, DataType right) {
- DataType type = createType(Math.max(getIntegerDigits(left), getIntegerDigits(right)), Math.max(left.scale(), right.scale()));
- return type.withPadding(Math.max(left.padding(), right.padding()));
+  public static DataType getCommonType(DataType left, DataType right) {
+    DataType type =
+        createType(
+            Math.max(getIntegerDigits(left), getIntegerDigits(right)),
+            Math.max(left.scale(), right.scale()));
+    return type.withPadding(Math.max(left.padding(), right.padding()));
   }
 
   public static DataType getSumType(DataType left, DataType right) {
@@ -45,7 +50,10 @@ public static DataType getCommonType(DataType left, DataType right) {
   }
 
   public static DataType getProductType(DataType left, DataType right) {
-    DataType type = createReducedType(getIntegerDigits(left) + getIntegerDigits(right), left.scale() + right.scale()); return type.withPadding(Math.min(left.padding() + right.padding(), type.scale()));
+    DataType type =
+        createReducedType(
+            getIntegerDigits(left) + getIntegerDigits(right), left.scale() + right.scale());
+    return type.withPadding(Math.min(left.padding() + right.padding(), type.scale()));
   }
 
   public static DataType getQuotientType(DataType dividend, DataType divisor) {

@@ -4,13 +4,6 @@ import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.TypeKind;
-import io.sluice.columnar.Value;
-import io.sluice.columnar.Values;
-import io.sluice.runtime.error.QueryException;
-import io.sluice.runtime.error.SqlState;
-import java.time.ZoneId;
-import java.util.ArrayList;
-import java.util.List;
 
 /** The text form of arrays with one element type, such as <code>{1,NULL,"a b"}</code>. */
 final class ArrayText {
@@ -48,7 +41,6 @@ final class ArrayText {
     target.appendByte('}');
   }
 
-
   private void appendElement(byte[] bytes, int length, TextBuffer target) {
     boolean quoted =
         length == 0 || (length == 4 && elementText.toString().equalsIgnoreCase("null"));
@@ -68,7 +60,4 @@ final class ArrayText {
     }
     target.appendByte('"');
   }
-
-
-
 }

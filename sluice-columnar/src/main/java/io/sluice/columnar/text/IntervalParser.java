@@ -1,7 +1,5 @@
 package io.sluice.columnar.text;
 
-import java.util.EnumSet;
-import java.util.Set;
 import io.sluice.columnar.Intervals;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.time.Dates;
@@ -10,7 +8,9 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.EnumSet;
 import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +31,8 @@ final class IntervalParser {
   private static final Pattern DETACHED_SIGN = Pattern.compile("([+-])\\s+");
 
   private final String text;
-  private final Set<TimeField> units = EnumSet.noneOf(TimeField.class); private long months;
+  private final Set<TimeField> units = EnumSet.noneOf(TimeField.class);
+  private long months;
   private long days;
   private long micros;
 
@@ -52,7 +53,9 @@ final class IntervalParser {
       return new Value.Int128(
           Intervals.packHighWord(Math.toIntExact(parser.months), Math.toIntExact(parser.days)),
           parser.micros);
-    } catch (ArithmeticException _) { throw parser.createRangeError(); }
+    } catch (ArithmeticException _) {
+      throw parser.createRangeError();
+    }
   }
 
   private void readFields(String fields) {
@@ -66,13 +69,16 @@ final class IntervalParser {
       } else if (matcher.group("number") != null) {
         TimeField unit = findUnit(matcher.group("unit"), fields.substring(matcher.end()));
         BigDecimal amount = new BigDecimal(matcher.group("number"));
- addField(amount, unit);
- if (unit == TimeField.SECOND && amount.stripTrailingZeros().scale() > 0) { excludeFractionFields(); }
-} else if (matcher.group("time") != null) { addTime(matcher.group("sign"), matcher.group("time"));
-} else {
- addField(new BigDecimal(matcher.group("sign") + matcher.group("years")), TimeField.YEAR);
- addBoundedField(matcher.group("sign") + matcher.group("months"), TimeField.MONTH, 12);
-}
+        addField(amount, unit);
+        if (unit == TimeField.SECOND && amount.stripTrailingZeros().scale() > 0) {
+          excludeFractionFields();
+        }
+      } else if (matcher.group("time") != null) {
+        addTime(matcher.group("sign"), matcher.group("time"));
+      } else {
+        addField(new BigDecimal(matcher.group("sign") + matcher.group("years")), TimeField.YEAR);
+        addBoundedField(matcher.group("sign") + matcher.group("months"), TimeField.MONTH, 12);
+      }
     }
   }
 
@@ -99,28 +105,39 @@ final class IntervalParser {
     }
   }
 
-/** Two fields are hours and minutes, or with a fraction minutes and seconds. */
-private void addTime(String sign, String time) {
- boolean complete = time.indexOf(':') != time.lastIndexOf(':');
- String[] fields = (complete ? time : time.contains(".") ? "0:" + time : time + ":0").split(":", -1);
- addField(new BigDecimal(sign + fields[0]), TimeField.HOUR);
- addBoundedField(sign + fields[1], TimeField.MINUTE, 60);
- addBoundedField(sign + fields[2], TimeField.SECOND, 61);
- excludeFractionFields();
-}
+  /** Two fields are hours and minutes, or with a fraction minutes and seconds. */
+  private void addTime(String sign, String time) {
+    boolean complete = time.indexOf(':') != time.lastIndexOf(':');
+    String[] fields =
+        (complete ? time : time.contains(".") ? "0:" + time : time + ":0").split(":", -1);
+    addField(new BigDecimal(sign + fields[0]), TimeField.HOUR);
+    addBoundedField(sign + fields[1], TimeField.MINUTE, 60);
+    addBoundedField(sign + fields[2], TimeField.SECOND, 61);
+    excludeFractionFields();
+  }
 
-private void excludeFractionFields() { requireSyntax(units.add(TimeField.MILLISECOND) && units.add(TimeField.MICROSECOND)); }
+  private void excludeFractionFields() {
+    requireSyntax(units.add(TimeField.MILLISECOND) && units.add(TimeField.MICROSECOND));
+  }
 
-private void addBoundedField(String number, TimeField unit, int limit) {
- BigDecimal amount = new BigDecimal(number);
- if (amount.abs().compareTo(BigDecimal.valueOf(limit)) >= 0) { throw createRangeError(); }
- addField(amount, unit);
-}
+  private void addBoundedField(String number, TimeField unit, int limit) {
+    BigDecimal amount = new BigDecimal(number);
+    if (amount.abs().compareTo(BigDecimal.valueOf(limit)) >= 0) {
+      throw createRangeError();
+    }
+    addField(amount, unit);
+  }
 
-/** A unit may occur once. */
-private void addField(BigDecimal amount, @Nullable TimeField unit) { requireSyntax(unit != null && units.add(unit)); addAmount(amount, unit); }
+  /** A unit may occur once. */
+  private void addField(BigDecimal amount, @Nullable TimeField unit) {
+    requireSyntax(unit != null && units.add(unit));
+    addAmount(amount, unit);
+  }
 
-private QueryException createRangeError() { return new QueryException(SqlState.DATETIME_FIELD_OVERFLOW, "interval field value out of range: \"" + text + "\""); }
+  private QueryException createRangeError() {
+    return new QueryException(
+        SqlState.DATETIME_FIELD_OVERFLOW, "interval field value out of range: \"" + text + "\"");
+  }
 
   /** Adds the whole part in its own unit, and carries the fraction into the next smaller one. */
   private void addAmount(BigDecimal amount, @Nullable TimeField unit) {

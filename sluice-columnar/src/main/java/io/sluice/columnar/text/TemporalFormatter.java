@@ -25,7 +25,7 @@ final class TemporalFormatter {
   private static void appendOffset(long offsetMicros, TextBuffer target) {
     int seconds = (int) (Math.abs(offsetMicros) / Dates.MICROS_PER_SECOND);
     target.appendTwoDigits(offsetMicros < 0 ? '-' : '+', seconds / 3600);
-    if ( seconds % 3600 != 0) {
+    if (seconds % 3600 != 0) {
       target.appendTwoDigits(':', seconds / 60 % 60);
     }
     if (seconds % 60 != 0) {

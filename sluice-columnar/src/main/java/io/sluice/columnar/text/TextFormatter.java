@@ -110,17 +110,30 @@ public final class TextFormatter {
         }
         arrayText.appendArray(data, offset, target);
       }
-      default -> { target.appendBytes(data, offset, length);
- if (type.padding() > 0) { target.appendText(" ".repeat(Math.max(type.padding() - Utf8.countCharacters(data, offset, offset + length), 0))); } }
+      default -> {
+        target.appendBytes(data, offset, length);
+        if (type.padding() > 0) {
+          target.appendText(
+              " "
+                  .repeat(
+                      Math.max(
+                          type.padding() - Utf8.countCharacters(data, offset, offset + length),
+                          0)));
+        }
+      }
     }
   }
 
   private void appendDecimal(long high, long low, TextBuffer target) {
- getNumberFormatter().appendDecimal(high, low, type.scale(), target);
- for (int scale = type.scale(); scale > type.padding() && target.getBytes()[target.getLength() - 1] == '0'; scale--) { target.setLength(target.getLength() - (scale == 1 ? ".0" : "0").length()); }
-}
+    getNumberFormatter().appendDecimal(high, low, type.scale(), target);
+    for (int scale = type.scale();
+        scale > type.padding() && target.getBytes()[target.getLength() - 1] == '0';
+        scale--) {
+      target.setLength(target.getLength() - (scale == 1 ? ".0" : "0").length());
+    }
+  }
 
-private static void appendUuidGroup(long bits, int digitCount, TextBuffer target) {
+  private static void appendUuidGroup(long bits, int digitCount, TextBuffer target) {
     target.appendByte('-');
     target.appendHex(bits, digitCount);
   }

@@ -1,6 +1,5 @@
 package io.sluice.columnar.text;
 
-import java.time.ZoneOffset;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
@@ -10,9 +9,11 @@ import io.sluice.runtime.error.SqlState;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -73,9 +74,15 @@ public final class TextParser {
         "invalid input syntax for type %s: \"%s\"".formatted(type, text));
   }
 
-  private static String removePadding(String text) { int end = text.length(); while (end > 0 && text.charAt(end - 1) == ' ') { end--; } return text.substring(0, end); }
+  private static String removePadding(String text) {
+    int end = text.length();
+    while (end > 0 && text.charAt(end - 1) == ' ') {
+      end--;
+    }
+    return text.substring(0, end);
+  }
 
-private static boolean parseBoolean(String text) {
+  private static boolean parseBoolean(String text) {
     String word = text.strip().toLowerCase(Locale.ROOT);
     if (!word.isEmpty()) {
       if ("true".startsWith(word) || "yes".startsWith(word) || word.matches("on|1")) {
@@ -142,12 +149,16 @@ private static boolean parseBoolean(String text) {
   }
 
   /** Parses an ISO 8601 offset from UTC, such as {@code +02} or {@code -05:30}. */
-public static ZoneOffset parseOffset(String text) { return TimestampParser.parseOffset(text); }
+  public static ZoneOffset parseOffset(String text) {
+    return TimestampParser.parseOffset(text);
+  }
 
-/** Returns whether {@code character} is whitespace in the C locale. */
-public static boolean isSpace(int character) { return character == ' ' || (character >= '\t' && character <= '\r'); }
+  /** Returns whether {@code character} is whitespace in the C locale. */
+  public static boolean isSpace(int character) {
+    return character == ' ' || (character >= '\t' && character <= '\r');
+  }
 
-public static boolean isDigit(int character) {
+  public static boolean isDigit(int character) {
     return character >= '0' && character <= '9';
   }
 
@@ -184,7 +195,7 @@ public static boolean isDigit(int character) {
           bytes[length++] = bytes[index];
         } else {
           String octal = new String(bytes, index, 3, StandardCharsets.UTF_8);
-          bytes[length++] = (byte) Integer.parseUnsignedInt(octal, 8);
+          bytes[length++] = (byte) Objects.checkIndex(Integer.parseUnsignedInt(octal, 8), 256);
           index += 2;
         }
       }

@@ -1,10 +1,10 @@
 package io.sluice.columnar.text;
 
-import io.sluice.columnar.time.ZoneAbbreviations;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.time.Dates;
 import io.sluice.columnar.time.TimeZones;
+import io.sluice.columnar.time.ZoneAbbreviations;
 import io.sluice.columnar.time.ZoneConverter;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -26,24 +26,33 @@ final class TimestampParser {
   private static final int MAX_OFFSET_HOURS = 15;
 
   private final DataType type;
-  private final String text; private final ZoneId sessionZone;
+  private final String text;
+  private final ZoneId sessionZone;
   private int position;
   private int year = ABSENT;
   private int month = ABSENT;
   private int day = ABSENT;
   private long timeOfDay = ABSENT;
   private boolean beforeCommonEra;
-  private boolean shortYear; private boolean namedMonth; private boolean hasMeridiem; private @Nullable ZoneOffset offset; private @Nullable String zoneName;
+  private boolean shortYear;
+  private boolean namedMonth;
+  private boolean hasMeridiem;
+  private @Nullable ZoneOffset offset;
+  private @Nullable String zoneName;
 
-private TimestampParser(DataType type, String text, ZoneId sessionZone) { this.sessionZone = sessionZone; this.type = type; this.text = text; }
+  private TimestampParser(DataType type, String text, ZoneId sessionZone) {
+    this.sessionZone = sessionZone;
+    this.type = type;
+    this.text = text;
+  }
 
-static ZoneOffset parseOffset(String text) {
- TimestampParser parser = new TimestampParser(DataType.TIMESTAMPTZ, text, ZoneOffset.UTC);
- parser.requireSyntax(text.startsWith("+") || text.startsWith("-"));
- ZoneOffset offset = parser.readOffset();
- parser.requireSyntax(parser.position == text.length());
- return offset;
-}
+  static ZoneOffset parseOffset(String text) {
+    TimestampParser parser = new TimestampParser(DataType.TIMESTAMPTZ, text, ZoneOffset.UTC);
+    parser.requireSyntax(text.startsWith("+") || text.startsWith("-"));
+    ZoneOffset offset = parser.readOffset();
+    parser.requireSyntax(parser.position == text.length());
+    return offset;
+  }
 
   static long parseTemporal(DataType type, String text, ZoneId sessionZone) {
     int infinitySign =
@@ -67,9 +76,16 @@ static ZoneOffset parseOffset(String text) {
         readNumericField();
       } else if (Character.isWhitespace(character) || character == ',') {
         position++;
-      } else if (character == '-' && (year == ABSENT || month == ABSENT || day == ABSENT) && timeOfDay == ABSENT && position > 0 && Character.isLetterOrDigit(text.charAt(position - 1))) {
+      } else if (character == '-'
+          && (year == ABSENT || month == ABSENT || day == ABSENT)
+          && timeOfDay == ABSENT
+          && position > 0
+          && Character.isLetterOrDigit(text.charAt(position - 1))) {
         position++;
-      } else if (character == '+' || character == '-') { requireSyntax(offset == null && zoneName == null); offset = readOffset(); } else {
+      } else if (character == '+' || character == '-') {
+        requireSyntax(offset == null && zoneName == null);
+        offset = readOffset();
+      } else {
         readWord();
       }
     }
@@ -81,16 +97,23 @@ static ZoneOffset parseOffset(String text) {
       return timeOfDay;
     }
     requireSyntax(year != ABSENT && month != ABSENT && day != ABSENT);
-    if (shortYear && !beforeCommonEra) { year += year < 70 ? 2000 : 1900; }
-requireRange(year > 0);
+    if (shortYear && !beforeCommonEra) {
+      year += year < 70 ? 2000 : 1900;
+    }
+    requireRange(year > 0);
     long epochDay = Dates.createDate(beforeCommonEra ? 1L - year : year, month, day);
     if (type.kind() == TypeKind.DATE) {
       return epochDay;
     }
     long localTime = epochDay * Dates.MICROS_PER_DAY + Math.max(timeOfDay, 0);
-    if (type.kind() == TypeKind.TIMESTAMP) { return Dates.checkTimestamp(localTime); }
-ZoneConverter zone = zoneName != null ? TimeZones.parseConverter(zoneName, sessionZone) : new ZoneConverter(offset != null ? offset : sessionZone);
-return Dates.checkTimestamp(zone.convertToInstant(localTime));
+    if (type.kind() == TypeKind.TIMESTAMP) {
+      return Dates.checkTimestamp(localTime);
+    }
+    ZoneConverter zone =
+        zoneName != null
+            ? TimeZones.parseConverter(zoneName, sessionZone)
+            : new ZoneConverter(offset != null ? offset : sessionZone);
+    return Dates.checkTimestamp(zone.convertToInstant(localTime));
   }
 
   private void readNumericField() {
@@ -104,20 +127,30 @@ return Dates.checkTimestamp(zone.convertToInstant(localTime));
         && (separator == '-' || separator == '/' || separator == '.')
         && TextParser.isDigit(peekCharacter(1))) {
       readDate(number, digitCount, separator);
-    } else if ((digitCount == 6 || digitCount == 4) && ((day != ABSENT && year != ABSENT) || type.kind() == TypeKind.TIME)) {
- int digits = digitCount == 4 ? 100 * number : number;
- setTime(digits / 10_000, digits / 100 % 100, digits % 100);
-} else if (digitCount >= 6) {
- setDate(number / 10_000, number / 100 % 100, number % 100); shortYear = digitCount == 6;
-} else { assignDateField(number, digitCount); } }
+    } else if ((digitCount == 6 || digitCount == 4)
+        && ((day != ABSENT && year != ABSENT) || type.kind() == TypeKind.TIME)) {
+      int digits = digitCount == 4 ? 100 * number : number;
+      setTime(digits / 10_000, digits / 100 % 100, digits % 100);
+    } else if (digitCount >= 6) {
+      setDate(number / 10_000, number / 100 % 100, number % 100);
+      shortYear = digitCount == 6;
+    } else {
+      assignDateField(number, digitCount);
+    }
+  }
 
-/** Gives a separate number to the next field in the order month, day, year, unless it is long. */
-private void assignDateField(int number, int digitCount) {
- if (digitCount > 2 || day != ABSENT) {
-  requireSyntax(year == ABSENT && (month == ABSENT || namedMonth || day != ABSENT));
-  year = number; shortYear = digitCount <= 2;
- } else if (month == ABSENT) { month = number; } else { day = number; }
-}
+  /** Gives a separate number to the next field in the order month, day, year, unless it is long. */
+  private void assignDateField(int number, int digitCount) {
+    if (digitCount > 2 || day != ABSENT) {
+      requireSyntax(year == ABSENT && (month == ABSENT || namedMonth || day != ABSENT));
+      year = number;
+      shortYear = digitCount <= 2;
+    } else if (month == ABSENT) {
+      month = number;
+    } else {
+      day = number;
+    }
+  }
 
   private void readDate(int first, int firstDigitCount, char separator) {
     position++;
@@ -128,17 +161,25 @@ private void assignDateField(int number, int digitCount) {
     if (firstDigitCount > 2) {
       setDate(first, second, third);
     } else {
-      setDate(third, first, second); shortYear = position - start <= 2;
+      setDate(third, first, second);
+      shortYear = position - start <= 2;
     }
   }
 
   /** Two fields are hours and minutes, or with a fraction minutes and seconds. */
-private void readTime(int leading) { position++; int trailing = readNumber();
-    if (peekCharacter() == '.') { setTime(0, leading, trailing); } else { setTime(leading, trailing, skipCharacter(':') ? readNumber() : 0); }
+  private void readTime(int leading) {
+    position++;
+    int trailing = readNumber();
+    if (peekCharacter() == '.') {
+      setTime(0, leading, trailing);
+    } else {
+      setTime(leading, trailing, skipCharacter(':') ? readNumber() : 0);
+    }
   }
 
   private void setDate(int year, int month, int day) {
-    requireSyntax(this.year == ABSENT && this.month == ABSENT); this.year = year;
+    requireSyntax(this.year == ABSENT && this.month == ABSENT);
+    this.year = year;
     this.month = month;
     this.day = day;
   }
@@ -147,9 +188,14 @@ private void readTime(int leading) { position++; int trailing = readNumber();
   private void setTime(int hour, int minute, int second) {
     requireSyntax(timeOfDay == ABSENT);
     int start = position;
-if (skipCharacter('.')) { while (TextParser.isDigit(peekCharacter())) { position++; } }
-double fraction = position - start > 1 ? Double.parseDouble(text.substring(start, position)) : 0;
-requireRange(hour <= 24 && minute < 60 && second <= 60);
+    if (skipCharacter('.')) {
+      while (TextParser.isDigit(peekCharacter())) {
+        position++;
+      }
+    }
+    double fraction =
+        position - start > 1 ? Double.parseDouble(text.substring(start, position)) : 0;
+    requireRange(hour <= 24 && minute < 60 && second <= 60);
     timeOfDay =
         (3600L * hour + 60L * minute + second) * Dates.MICROS_PER_SECOND
             + (long) Math.rint(fraction * Dates.MICROS_PER_SECOND);
@@ -184,12 +230,16 @@ requireRange(hour <= 24 && minute < 60 && second <= 60);
       case "t", "ad", "at" -> {}
       case "bc" -> beforeCommonEra = true;
       case "am", "pm" -> {
-        requireSyntax(!hasMeridiem); hasMeridiem = true; long halfDay = Dates.MICROS_PER_DAY / 2;
+        requireSyntax(!hasMeridiem);
+        hasMeridiem = true;
+        long halfDay = Dates.MICROS_PER_DAY / 2;
         requireRange(timeOfDay != ABSENT && timeOfDay < halfDay + Dates.MICROS_PER_HOUR);
         timeOfDay = timeOfDay % halfDay + (word.equals("pm") ? halfDay : 0);
       }
       case "epoch" -> {
-        requireSyntax(text.strip().length() == word.length()); setDate(1970, 1, 1); offset = ZoneOffset.UTC;
+        requireSyntax(text.strip().length() == word.length());
+        setDate(1970, 1, 1);
+        offset = ZoneOffset.UTC;
       }
       case "now", "today", "tomorrow", "yesterday" ->
           throw QueryException.createUnsupported("%s value \"%s\"".formatted(type, text));
@@ -203,8 +253,10 @@ requireRange(hour <= 24 && minute < 60 && second <= 60);
       for (Month candidate : Month.values()) {
         if (candidate.name().startsWith(prefix)) {
           requireSyntax(!namedMonth && day == ABSENT);
-// A number before the name was the day.
-day = month; month = candidate.getValue(); namedMonth = true;
+          // A number before the name was the day.
+          day = month;
+          month = candidate.getValue();
+          namedMonth = true;
           return;
         }
       }
@@ -216,8 +268,10 @@ day = month; month = candidate.getValue(); namedMonth = true;
       position++;
     }
     requireSyntax(offset == null && zoneName == null);
-zoneName = text.substring(start, position);
-requireSyntax(TimeZones.findZone(zoneName) != null || ZoneAbbreviations.findConverter(zoneName, sessionZone) != null);
+    zoneName = text.substring(start, position);
+    requireSyntax(
+        TimeZones.findZone(zoneName) != null
+            || ZoneAbbreviations.findConverter(zoneName, sessionZone) != null);
   }
 
   private int readNumber() {
@@ -230,7 +284,6 @@ requireSyntax(TimeZones.findZone(zoneName) != null || ZoneAbbreviations.findConv
     requireRange(position - start <= MAX_DIGIT_COUNT);
     return number;
   }
-
 
   private boolean skipCharacter(char expected) {
     boolean found = peekCharacter() == expected;

@@ -1,8 +1,8 @@
 package io.sluice.columnar.time;
 
-import io.sluice.columnar.decimal.Decimals;
 import io.sluice.columnar.Intervals;
 import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.decimal.Decimals;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.time.Year;
@@ -21,9 +21,9 @@ public final class Dates {
   public static final int EPOCH_JULIAN_DAY = 2_440_588;
 
   /** The timestamp of 2000-01-01, from which PostgreSQL counts. */
-public static final long POSTGRES_EPOCH = 10_957 * MICROS_PER_DAY;
+  public static final long POSTGRES_EPOCH = 10_957 * MICROS_PER_DAY;
 
-public static final int MAX_YEAR = 294_000;
+  public static final int MAX_YEAR = 294_000;
 
   /** 4714-11-24 BC, as in PostgreSQL. */
   public static final long MIN_DAY = -EPOCH_JULIAN_DAY;
@@ -145,17 +145,17 @@ public static final int MAX_YEAR = 294_000;
   }
 
   /** Rounds to {@code digitCount} fractional digits of a second, with halves away from zero. */
-public static long roundMicros(long micros, int digitCount) {
- long unit = Decimals.getPowerOfTen(Math.max(6 - digitCount, 0));
- return Decimals.divideRounded(micros, unit) * unit;
-}
+  public static long roundMicros(long micros, int digitCount) {
+    long unit = Decimals.getPowerOfTen(Math.max(6 - digitCount, 0));
+    return Decimals.divideRounded(micros, unit) * unit;
+  }
 
-/** Like {@link #roundMicros}, with halves away from PostgreSQL's epoch. */
-public static long roundTimestamp(long timestamp, int digitCount) {
- return checkTimestamp(roundMicros(timestamp - POSTGRES_EPOCH, digitCount) + POSTGRES_EPOCH);
-}
+  /** Like {@link #roundMicros}, with halves away from PostgreSQL's epoch. */
+  public static long roundTimestamp(long timestamp, int digitCount) {
+    return checkTimestamp(roundMicros(timestamp - POSTGRES_EPOCH, digitCount) + POSTGRES_EPOCH);
+  }
 
-public static long checkDate(long epochDay) {
+  public static long checkDate(long epochDay) {
     if (epochDay < MIN_DAY || epochDay > MAX_DAY) {
       throw createRangeError("date");
     }

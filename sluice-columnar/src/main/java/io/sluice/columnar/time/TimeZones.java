@@ -5,7 +5,6 @@ import io.sluice.runtime.error.SqlState;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneRulesProvider;
-import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -19,7 +18,16 @@ public final class TimeZones {
       Pattern.compile("(?:[a-z]{3,}|<[^>]*>)?([+-]?)(\\d{1,2})(?::(\\d\\d)(?::(\\d\\d))?)?");
 
   /** The links of the time zone database that the JDK omits. */
-private static final Map<String, String> LINKS = Map.of("est", "America/Panama", "mst", "America/Phoenix", "hst", "Pacific/Honolulu", "roc", "Asia/Taipei");
+  private static final Map<String, String> LINKS =
+      Map.of(
+          "est",
+          "America/Panama",
+          "mst",
+          "America/Phoenix",
+          "hst",
+          "Pacific/Honolulu",
+          "roc",
+          "Asia/Taipei");
 
   /** Loaded on the first use of a region name. */
   private static final class Regions {
@@ -53,11 +61,16 @@ private static final Map<String, String> LINKS = Map.of("est", "America/Panama",
   /** Returns the zone that {@link #parseZone} would, or null. */
   public static @Nullable ZoneId findZone(String name) {
     String key = name.toLowerCase(Locale.ROOT);
-    if (key.equals("utc")) { return ZoneOffset.UTC; }
-String region = LINKS.getOrDefault(key, Regions.BY_LOWERCASE_NAME.get(key));
-if (region != null) { return ZoneId.of(region); }
-Matcher matcher = POSIX_OFFSET.matcher(key);
-    if (!matcher.matches()) { return ZoneAbbreviations.findDefaultOffset(key);
+    if (key.equals("utc")) {
+      return ZoneOffset.UTC;
+    }
+    String region = LINKS.getOrDefault(key, Regions.BY_LOWERCASE_NAME.get(key));
+    if (region != null) {
+      return ZoneId.of(region);
+    }
+    Matcher matcher = POSIX_OFFSET.matcher(key);
+    if (!matcher.matches()) {
+      return ZoneAbbreviations.findDefaultOffset(key);
     }
     int seconds = 0;
     for (int group = 2; group <= 4; group++) {
@@ -69,10 +82,9 @@ Matcher matcher = POSIX_OFFSET.matcher(key);
         : ZoneOffset.ofTotalSeconds(matcher.group(1).equals("-") ? seconds : -seconds);
   }
 
-
-/** Resolves a zone in a value or an argument, where an abbreviation precedes a region. */
-public static ZoneConverter parseConverter(String name, ZoneId sessionZone) {
- ZoneConverter abbreviated =  ZoneAbbreviations.findConverter(name, sessionZone);
- return abbreviated != null ? abbreviated : new ZoneConverter(parseZone(name));
-}
+  /** Resolves a zone in a value or an argument, where an abbreviation precedes a region. */
+  public static ZoneConverter parseConverter(String name, ZoneId sessionZone) {
+    ZoneConverter abbreviated = ZoneAbbreviations.findConverter(name, sessionZone);
+    return abbreviated != null ? abbreviated : new ZoneConverter(parseZone(name));
+  }
 }

@@ -1,26 +1,28 @@
 package io.sluice.columnar.time;
 
-import java.util.ArrayList;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.HashMap;
 import java.time.Instant;
-import java.util.List;
 import java.time.LocalDateTime;
-import java.util.Locale;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.joda.time.DateTimeZone;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Time zone abbreviations, such as CEST. The JDK's rules do not record them, so the names of a region's periods come from Joda-Time's copy of the time zone database.
+ * Time zone abbreviations, such as CEST. The JDK's rules do not record them, so the names of a
+ * region's periods come from Joda-Time's copy of the time zone database.
  */
 public final class ZoneAbbreviations {
   /** An offset in minutes, and the abbreviations that have it unless the session's zone differs. */
-  private static final String DEFAULT_OFFSETS = """
+  private static final String DEFAULT_OFFSETS =
+      """
       -600 hst taht, -570 mart, -540 akst gamt, -480 akdt pst, -420 mst pdt, -360 cst galt mdt,
       -300 act cdt cot est pet, -240 amt ast bot edt, -210 nft nst, -150 ndt,
       -180 adt bra brt clst gft pmst pyst uyt wgt, -120 brst fnt pmdt uyst wgst, -60 azot egt fnst,
@@ -35,10 +37,12 @@ public final class ZoneAbbreviations {
       """;
 
   /** The abbreviations whose offset has changed, with the region that has their history. */
-  private static final Map<String, String> DEFAULT_REGIONS = Map.of("msk", "Europe/Moscow", "sgt", "Asia/Singapore");
+  private static final Map<String, String> DEFAULT_REGIONS =
+      Map.of("msk", "Europe/Moscow", "sgt", "Asia/Singapore");
 
   /** No zone introduces an abbreviation after this instant. */
-  private static final long HISTORY_END_MILLIS = Instant.parse("2050-01-01T00:00:00Z").toEpochMilli();
+  private static final long HISTORY_END_MILLIS =
+      Instant.parse("2050-01-01T00:00:00Z").toEpochMilli();
 
   private static final Map<String, ZoneOffset> OFFSETS = new HashMap<>();
 
@@ -58,7 +62,9 @@ public final class ZoneAbbreviations {
   /** Returns the abbreviation that {@code zone} uses at {@code instant}, or else its offset. */
   public static String getAbbreviation(ZoneId zone, Instant instant) {
     ZoneOffset offset = zone.getRules().getOffset(instant);
-    if (zone.equals(ZoneOffset.UTC)) { return "UTC"; }
+    if (zone.equals(ZoneOffset.UTC)) {
+      return "UTC";
+    }
     if (hasHistory(zone)) {
       DateTimeZone history = DateTimeZone.forID(zone.getId());
       if (history.getOffset(instant.toEpochMilli()) == 1_000 * offset.getTotalSeconds()) {
@@ -76,17 +82,25 @@ public final class ZoneAbbreviations {
     if (rules == null && regionName != null) {
       ZoneId region = ZoneId.of(regionName);
       rules = findRules(key, region);
-      if (rules == null) { return new ZoneConverter(region); }
+      if (rules == null) {
+        return new ZoneConverter(region);
+      }
     }
-    if (rules != null) { return new ZoneConverter(rules, true); }
+    if (rules != null) {
+      return new ZoneConverter(rules, true);
+    }
     ZoneOffset offset = findDefaultOffset(key);
     return offset == null ? null : new ZoneConverter(offset);
   }
 
-  static @Nullable ZoneOffset findDefaultOffset(String lowercaseName) { return OFFSETS.get(lowercaseName); }
+  static @Nullable ZoneOffset findDefaultOffset(String lowercaseName) {
+    return OFFSETS.get(lowercaseName);
+  }
 
   private static @Nullable ZoneRules findRules(String key, ZoneId zone) {
-    return hasHistory(zone) ? HISTORIES.computeIfAbsent(zone.getId(), ZoneAbbreviations::readHistory).get(key) : null;
+    return hasHistory(zone)
+        ? HISTORIES.computeIfAbsent(zone.getId(), ZoneAbbreviations::readHistory).get(key)
+        : null;
   }
 
   private static boolean hasHistory(ZoneId zone) {
@@ -98,10 +112,15 @@ public final class ZoneAbbreviations {
     DateTimeZone history = DateTimeZone.forID(regionName);
     Map<String, ZoneRules> rulesByName = new HashMap<>();
     long previous = Long.MIN_VALUE;
-    for (long millis = Dates.MIN_TIMESTAMP / 1_000; millis > previous && millis < HISTORY_END_MILLIS; millis = history.nextTransition(millis)) {
+    for (long millis = Dates.MIN_TIMESTAMP / 1_000;
+        millis > previous && millis < HISTORY_END_MILLIS;
+        millis = history.nextTransition(millis)) {
       Instant start = Instant.ofEpochMilli(millis);
       ZoneOffset offset = ZoneOffset.ofTotalSeconds(history.getOffset(millis) / 1_000);
-      rulesByName.merge(history.getNameKey(millis).toLowerCase(Locale.ROOT), offset.getRules(), (rules, _) -> appendPeriod(rules, start, offset));
+      rulesByName.merge(
+          history.getNameKey(millis).toLowerCase(Locale.ROOT),
+          offset.getRules(),
+          (rules, _) -> appendPeriod(rules, start, offset));
       previous = millis;
     }
     return rulesByName;
@@ -109,9 +128,12 @@ public final class ZoneAbbreviations {
 
   private static ZoneRules appendPeriod(ZoneRules rules, Instant start, ZoneOffset offset) {
     ZoneOffset before = rules.getOffset(start);
-    if (before.equals(offset)) { return rules; }
+    if (before.equals(offset)) {
+      return rules;
+    }
     List<ZoneOffsetTransition> transitions = new ArrayList<>(rules.getTransitions());
-    transitions.add(ZoneOffsetTransition.of(LocalDateTime.ofInstant(start, before), before, offset));
+    transitions.add(
+        ZoneOffsetTransition.of(LocalDateTime.ofInstant(start, before), before, offset));
     ZoneOffset first = transitions.getFirst().getOffsetBefore();
     return ZoneRules.of(first, first, List.of(), transitions, List.of());
   }

@@ -24,17 +24,20 @@ public final class ZoneConverter {
   }
 
   /** Whether the rules are those of an abbreviation, whose offset is the one at the instant. */
-private final boolean abbreviated;
-
+  private final boolean abbreviated;
 
   private final ZoneRules rules;
   private Period period = new Period(0, 0, 0);
   private @Nullable Period @Nullable [] slots;
 
-public ZoneConverter(ZoneId zone) { this(zone.getRules(), false); }
+  public ZoneConverter(ZoneId zone) {
+    this(zone.getRules(), false);
+  }
 
-ZoneConverter(ZoneRules rules, boolean abbreviated) { this.rules = rules; this.abbreviated = abbreviated; }
-
+  ZoneConverter(ZoneRules rules, boolean abbreviated) {
+    this.rules = rules;
+    this.abbreviated = abbreviated;
+  }
 
   public boolean isFixedOffset() {
     return rules.isFixedOffset();
@@ -63,7 +66,9 @@ ZoneConverter(ZoneRules rules, boolean abbreviated) { this.rules = rules; this.a
       return localTime - offsetBefore;
     }
     long instantAfter = localTime - getOffset(transition);
-    return instantAfter >= transition || (abbreviated && localTime - offsetBefore >= transition) ? instantAfter : localTime - offsetBefore;
+    return instantAfter >= transition || (abbreviated && localTime - offsetBefore >= transition)
+        ? instantAfter
+        : localTime - offsetBefore;
   }
 
   private Period findPeriod(long instant) {

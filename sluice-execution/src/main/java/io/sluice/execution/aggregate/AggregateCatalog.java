@@ -193,7 +193,9 @@ public final class AggregateCatalog {
       case DOUBLE, INTERVAL -> createSignature(type, type);
       case BIGINT, DECIMAL ->
           createSignature(
-              average ? createWideDecimal(Math.max(QUOTIENT_SCALE, type.scale())) : createWideDecimal(type.scale()).withPadding(type.padding()),
+              average
+                  ? createWideDecimal(Math.max(QUOTIENT_SCALE, type.scale()))
+                  : createWideDecimal(type.scale()).withPadding(type.padding()),
               type);
       default -> null;
     };
@@ -223,9 +225,9 @@ public final class AggregateCatalog {
     }
     return switch (function) {
       case STRING_AGG -> {
-        DataType type = replaceUnknown(first, TEXT);
+        DataType type = replaceUnknown(first, TEXT).withPadding(0);
         boolean isString = type.equals(TEXT) || type.equals(DataType.BYTEA);
-        yield isString && replaceUnknown(second, type).equals(type)
+        yield isString && replaceUnknown(second, type).kind() == type.kind()
             ? createSignature(type, type, type)
             : null;
       }

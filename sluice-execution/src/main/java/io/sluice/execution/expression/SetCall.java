@@ -51,7 +51,10 @@ final class SetCall {
   void startRow(int rowIndex) {
     Row row = invocation.getRow();
     row.moveTo(rowIndex);
-    generator = factory.implementation().strict() && row.hasNullArgument() ? null : factory.implementation().function().createGenerator(row);
+    generator =
+        factory.implementation().strict() && row.hasNullArgument()
+            ? null
+            : factory.implementation().function().createGenerator(row);
   }
 
   /** Appends values for the current input row up to {@code maxRowCount} output rows. */

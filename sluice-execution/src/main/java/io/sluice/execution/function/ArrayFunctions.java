@@ -32,8 +32,9 @@ final class ArrayFunctions {
   static void registerFunctions(Registry registry) {
     for (String parameters : List.of("()", "(T...)")) {
       registry.addNonStrictFunction(
-          "array" + parameters + " T[]", row -> joinArguments(row, _ -> false)); }
-registry.addRowFunction("array.flatten(T[]) T", ArrayFunctions::flattenArray);
+          "array" + parameters + " T[]", row -> joinArguments(row, _ -> false));
+    }
+    registry.addRowFunction("array.flatten(T[]) T", ArrayFunctions::flattenArray);
     registry.addNonStrictFunction("||; array_cat(T[], T[]) T[]", ArrayFunctions::concatenateArrays);
     registry.addNonStrictFunction(
         "||; array_append(T[], T) T[]", row -> joinArguments(row, index -> index == 0));
@@ -84,10 +85,16 @@ registry.addRowFunction("array.flatten(T[]) T", ArrayFunctions::flattenArray);
         "array_to_string(T[], text, text?) text", ArrayFunctions::joinElements);
     registry.addNonStrictFunction(
         "string_to_array(text, text, text?) text[]", ArrayFunctions::splitText);
-    registry.addOverload("string_to_table(text, text, text?) text", null, new Implementation.SetReturning(row -> SetFunction.copyRows(row.isNull(0) ? row.startElements() : listFields(row)), false));
+    registry.addOverload(
+        "string_to_table(text, text, text?) text",
+        null,
+        new Implementation.SetReturning(
+            row -> SetFunction.copyRows(row.isNull(0) ? row.startElements() : listFields(row)),
+            false));
     registry.addSetFunction("unnest(T[]) T", ArrayFunctions::generateElements);
     registry.addSetFunction(
-        "generate_subscripts(T[], int4) int4", row -> SeriesFunctions.createProgression(1, getDimensionLength(row), 1));
+        "generate_subscripts(T[], int4) int4",
+        row -> SeriesFunctions.createProgression(1, getDimensionLength(row), 1));
   }
 
   private static SetFunction.Generator generateElements(Row row) {
@@ -113,26 +120,35 @@ registry.addRowFunction("array.flatten(T[]) T", ArrayFunctions::flattenArray);
    */
   private static void joinArguments(Row row, IntPredicate expands) {
     FlatVector joined = row.startElements();
-// In PostgreSQL an array without elements has no dimension, so it adds none.
-boolean dropsSubarrays = row.getCall().getResultType().getElementType().kind() == TypeKind.ARRAY && IntStream.range(0, row.getArgumentCount()).allMatch(index -> expands.test(index) || row.getElements(index).getRowCount() == 0);
+    // In PostgreSQL an array without elements has no dimension, so it adds none.
+    boolean dropsSubarrays =
+        row.getCall().getResultType().getElementType().kind() == TypeKind.ARRAY
+            && IntStream.range(0, row.getArgumentCount())
+                .allMatch(
+                    index -> expands.test(index) || row.getElements(index).getRowCount() == 0);
     for (int index = 0; index < row.getArgumentCount(); index++) {
       if (expands.test(index)) {
         FlatVector elements = row.getElements(index);
         joined.appendRange(elements, 0, elements.getRowCount());
-      } else if (!dropsSubarrays) { joined.appendRow(row.getVector(index), row.getPosition(index));
+      } else if (!dropsSubarrays) {
+        joined.appendRow(row.getVector(index), row.getPosition(index));
       }
     }
     row.returnArray(joined);
   }
 
   private static void flattenArray(Row row) {
- BytesVector subarrays = (BytesVector) row.getElements(0);
- FlatVector elements = row.startElements();
- for (int index = 0; index < subarrays.getRowCount(); index++) { if (!subarrays.isNull(index)) { ArrayCodec.appendElements(subarrays, index, elements); } }
- row.returnArray(elements);
-}
+    BytesVector subarrays = (BytesVector) row.getElements(0);
+    FlatVector elements = row.startElements();
+    for (int index = 0; index < subarrays.getRowCount(); index++) {
+      if (!subarrays.isNull(index)) {
+        ArrayCodec.appendElements(subarrays, index, elements);
+      }
+    }
+    row.returnArray(elements);
+  }
 
-private static void concatenateArrays(Row row) {
+  private static void concatenateArrays(Row row) {
     if (row.isNull(0) && row.isNull(1)) {
       row.returnNull();
     } else {
@@ -145,14 +161,16 @@ private static void concatenateArrays(Row row) {
   }
 
   /** Returns the length of the dimension that argument 1 numbers, or 0 if there is none. */
-private static int getDimensionLength(Row row) { int dimension = row.getInt(1); return
-        dimension == 1
-            ? countElements(row)
-            : dimension < 1
-                ? 0
-                : listLengths(row).stream().skip(dimension - 1L).findFirst().orElse(0); }
+  private static int getDimensionLength(Row row) {
+    int dimension = row.getInt(1);
+    return dimension == 1
+        ? countElements(row)
+        : dimension < 1 ? 0 : listLengths(row).stream().skip(dimension - 1L).findFirst().orElse(0);
+  }
 
-private static void returnBound(Row row, boolean upper) { int length = getDimensionLength(row); if (length == 0) {
+  private static void returnBound(Row row, boolean upper) {
+    int length = getDimensionLength(row);
+    if (length == 0) {
       row.returnNull();
     } else {
       row.returnLong(upper ? length : 1);
@@ -230,8 +248,12 @@ private static void returnBound(Row row, boolean upper) { int length = getDimens
   /** Counts the sorted thresholds that are at most the operand. */
   private static void findBucket(Row row) {
     FlatVector thresholds = row.getElements(1);
-    if (thresholds.mayHaveNulls() && IntStream.range(0, thresholds.getRowCount()).anyMatch(thresholds::isNull)) { throw new QueryException(SqlState.NULL_VALUE_NOT_ALLOWED, "thresholds array must not contain NULLs"); }
-int low = 0;
+    if (thresholds.mayHaveNulls()
+        && IntStream.range(0, thresholds.getRowCount()).anyMatch(thresholds::isNull)) {
+      throw new QueryException(
+          SqlState.NULL_VALUE_NOT_ALLOWED, "thresholds array must not contain NULLs");
+    }
+    int low = 0;
     for (int high = thresholds.getRowCount(); low < high; ) {
       int middle = (low + high) >>> 1;
       if (ValueOrder.compareRows(
@@ -267,8 +289,12 @@ int low = 0;
         == 0;
   }
 
-  private static void findPosition(Row row) { FlatVector elements = row.getElements(0);
-if (row.getArgumentCount() > 2 && row.isNull(2) && elements.getRowCount() > 0) { throw new QueryException(SqlState.NULL_VALUE_NOT_ALLOWED, "initial position must not be null"); }
+  private static void findPosition(Row row) {
+    FlatVector elements = row.getElements(0);
+    if (row.getArgumentCount() > 2 && row.isNull(2) && elements.getRowCount() > 0) {
+      throw new QueryException(
+          SqlState.NULL_VALUE_NOT_ALLOWED, "initial position must not be null");
+    }
     for (int index = Math.max(row.getInt(2, 1), 1) - 1; index < elements.getRowCount(); index++) {
       if (isSought(row, elements, index)) {
         row.returnLong(index + 1L);

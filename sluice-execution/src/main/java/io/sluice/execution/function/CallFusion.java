@@ -43,7 +43,7 @@ public final class CallFusion {
     }
     if (call.name().equals("subscript") && inner.type().kind() == TypeKind.JSONB) {
       Expression path = Expressions.createCall("array", PATH_TYPE, call.getArgument(1));
-return fuseCall(new Call("#>", List.of(inner, path), call.type()));
+      return fuseCall(new Call("#>", List.of(inner, path), call.type()));
     }
     if (TESTING_OPERATORS.contains(call.name())
         && inner.name().equals(FunctionNames.CAST)
@@ -70,7 +70,8 @@ return fuseCall(new Call("#>", List.of(inner, path), call.type()));
           call.getArgument(1));
     }
     // Only jsonb has an element in a scalar.
-if (call.getArgument(1).type().isInteger() || (!document.type().equals(DataType.TEXT) && !document.type().equals(DataType.JSON))) {
+    if (call.getArgument(1).type().isInteger()
+        || (!document.type().equals(DataType.TEXT) && !document.type().equals(DataType.JSON))) {
       return call;
     }
     Expression part =

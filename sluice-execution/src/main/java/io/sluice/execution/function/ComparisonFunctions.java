@@ -7,6 +7,8 @@ import io.sluice.columnar.Layout;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.ValueOrder;
 import io.sluice.plan.FunctionNames;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import java.util.Arrays;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -43,6 +45,7 @@ final class ComparisonFunctions {
     addSpeculable(registry, "nullif(T, T) T", false, () -> ComparisonFunctions::nullifyEqualRows);
     addSpeculable(registry, "greatest(T...) T", false, () -> createExtremumKernel(1));
     addSpeculable(registry, "least(T...) T", false, () -> createExtremumKernel(-1));
+    registry.addNonStrictFunction("check.range(T, T) T", ComparisonFunctions::checkRange);
     registry.addNonStrictFunction("num_nulls(any...) int4", row -> row.returnLong(countNulls(row)));
     registry.addNonStrictFunction(
         "num_nonnulls(any...) int4",
@@ -183,6 +186,16 @@ final class ComparisonFunctions {
         row.getPosition(left),
         row.getVector(right),
         row.getPosition(right));
+  }
+
+  /** Returns the lower bound of a range, unless it exceeds the upper one. */
+  private static void checkRange(Row row) {
+    if (!row.hasNullArgument() && compareArguments(row, 0, 1) > 0) {
+      throw new QueryException(
+          SqlState.DATA_EXCEPTION,
+          "range lower bound must be less than or equal to range upper bound");
+    }
+    row.returnArgument(0);
   }
 
   private static long countNulls(Row row) {

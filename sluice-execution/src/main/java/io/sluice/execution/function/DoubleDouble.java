@@ -2,43 +2,70 @@ package io.sluice.execution.function;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.decimal.Decimals;
+import io.sluice.columnar.decimal.MutableInt128;
 import java.util.List;
 import java.util.stream.LongStream;
-import io.sluice.columnar.decimal.MutableInt128;
+
 /** The exact sum of two doubles, which has about 31 significant digits. */
 record DoubleDouble(double high, double low) {
   private static final DoubleDouble ONE = new DoubleDouble(1, 0);
-  private static final DoubleDouble LN_2 = new DoubleDouble(0x1.62e42fefa39efp-1, 0x1.abc9e3b39803fp-56);
+  private static final DoubleDouble LN_2 =
+      new DoubleDouble(0x1.62e42fefa39efp-1, 0x1.abc9e3b39803fp-56);
 
   /** The exponential's argument is halved this often, after which the series' terms suffice. */
   private static final int HALVING_COUNT = 6;
 
-  private static final List<DoubleDouble> INVERSE_FACTORIALS = LongStream.rangeClosed(1, 11).mapToObj(index -> ONE.divide(fromLong(LongStream.rangeClosed(1, index).reduce(1, Math::multiplyExact)))).toList();
+  private static final List<DoubleDouble> INVERSE_FACTORIALS =
+      LongStream.rangeClosed(1, 11)
+          .mapToObj(index ->
+              ONE.divide(fromLong(LongStream.rangeClosed(1, index).reduce(1, Math::multiplyExact))))
+          .toList();
 
-  static DoubleDouble fromLong(long value) { return addExactly((double) (value & -(1L << 32)), (double) (value & 0xFFFF_FFFFL)); }
+  static DoubleDouble fromLong(long value) {
+    return addExactly((double) (value & -(1L << 32)), (double) (value & 0xFFFF_FFFFL));
+  }
 
   /** Converts the non-negative {@code unscaled} divided by ten to the power of {@code scale}. */
   static DoubleDouble fromDecimal(MutableInt128 unscaled, int scale) {
     long lowWord = unscaled.getLow();
-    DoubleDouble value = fromLong(unscaled.getHigh() + (lowWord >>> 63)).scaleBinary(Long.SIZE).add(fromLong(lowWord));
+    DoubleDouble value =
+        fromLong(unscaled.getHigh() + (lowWord >>> 63))
+            .scaleBinary(Long.SIZE)
+            .add(fromLong(lowWord));
     for (int remaining = scale; remaining > 0; remaining -= DataType.MAX_INT64_DECIMAL_PRECISION) {
-      value = value.divide(fromLong(Decimals.getPowerOfTen(Math.min(remaining, DataType.MAX_INT64_DECIMAL_PRECISION))));
+      value =
+          value.divide(
+              fromLong(
+                  Decimals.getPowerOfTen(
+                      Math.min(remaining, DataType.MAX_INT64_DECIMAL_PRECISION))));
     }
     return value;
   }
 
-  DoubleDouble add(DoubleDouble other) { DoubleDouble sum = addExactly(high, other.high); return addExactly(sum.high, sum.low + (low + other.low)); }
+  DoubleDouble add(DoubleDouble other) {
+    DoubleDouble sum = addExactly(high, other.high);
+    return addExactly(sum.high, sum.low + (low + other.low));
+  }
 
-  DoubleDouble add(double other) { return add(new DoubleDouble(other, 0)); }
+  DoubleDouble add(double other) {
+    return add(new DoubleDouble(other, 0));
+  }
 
   DoubleDouble multiply(DoubleDouble other) {
     double product = high * other.high;
-    return addExactly(product, Math.fma(high, other.high, -product) + Math.fma(high, other.low, low * other.high));
+    return addExactly(
+        product,
+        Math.fma(high, other.high, -product) + Math.fma(high, other.low, low * other.high));
   }
 
-  DoubleDouble multiply(double other) { return multiply(new DoubleDouble(other, 0)); }
+  DoubleDouble multiply(double other) {
+    return multiply(new DoubleDouble(other, 0));
+  }
 
-  DoubleDouble divide(DoubleDouble other) { double quotient = high / other.high; return addExactly(quotient, add(other.multiply(-quotient)).high / other.high); }
+  DoubleDouble divide(DoubleDouble other) {
+    double quotient = high / other.high;
+    return addExactly(quotient, add(other.multiply(-quotient)).high / other.high);
+  }
 
   DoubleDouble computeSquareRoot() {
     double root = Math.sqrt(high);
@@ -50,8 +77,12 @@ record DoubleDouble(double high, double low) {
     DoubleDouble reduced = add(LN_2.multiply(-exponent)).scaleBinary(-HALVING_COUNT);
     // The exponential less 1, so that squaring keeps its relative error.
     DoubleDouble excess = new DoubleDouble(0, 0);
-    for (int index = INVERSE_FACTORIALS.size() - 1; index >= 0; index--) { excess = excess.add(INVERSE_FACTORIALS.get(index)).multiply(reduced); }
-    for (int step = 0; step < HALVING_COUNT; step++) { excess = excess.multiply(excess.add(2)); }
+    for (int index = INVERSE_FACTORIALS.size() - 1; index >= 0; index--) {
+      excess = excess.add(INVERSE_FACTORIALS.get(index)).multiply(reduced);
+    }
+    for (int step = 0; step < HALVING_COUNT; step++) {
+      excess = excess.multiply(excess.add(2));
+    }
     return excess.add(1).scaleBinary((int) exponent);
   }
 
@@ -63,7 +94,8 @@ record DoubleDouble(double high, double low) {
   }
 
   /**
-   * Sets {@code target} to the digits of this number, rounded to {@code scale}, which is at most 18. Returns false if an error of {@code maxError} could change them.
+   * Sets {@code target} to the digits of this number, rounded to {@code scale}, which is at most
+   * 18. Returns false if an error of {@code maxError} could change them.
    */
   boolean roundToDecimal(int scale, double maxError, MutableInt128 target) {
     long unit = Decimals.getPowerOfTen(scale);
@@ -75,14 +107,18 @@ record DoubleDouble(double high, double low) {
     target.set((long) whole);
     target.multiply(unit);
     target.add(digits >> 63, digits);
-    return Math.abs(high) < 0x1p53 && Math.abs(remainder - Math.rint(remainder)) + maxError * unit < 0.499_999;
+    return Math.abs(high) < 0x1p53
+        && Math.abs(remainder - Math.rint(remainder)) + maxError * unit < 0.499_999;
   }
 
-  private DoubleDouble scaleBinary(int exponent) { return new DoubleDouble(Math.scalb(high, exponent), Math.scalb(low, exponent)); }
+  private DoubleDouble scaleBinary(int exponent) {
+    return new DoubleDouble(Math.scalb(high, exponent), Math.scalb(low, exponent));
+  }
 
   /** Knuth's two-sum. */
   private static DoubleDouble addExactly(double left, double right) {
-    double sum = left + right; double rightPart = sum - left;
+    double sum = left + right;
+    double rightPart = sum - left;
     return new DoubleDouble(sum, (left - (sum - rightPart)) + (right - rightPart));
   }
 }

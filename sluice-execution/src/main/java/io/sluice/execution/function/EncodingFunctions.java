@@ -146,8 +146,12 @@ final class EncodingFunctions {
     switch (row.getText(1).toLowerCase(Locale.ROOT)) {
       case "hex" -> row.returnText(HexFormat.of().formatHex(bytes));
       case "base64" -> {
- boolean fillsLastLine = bytes.length > 0 && bytes.length % (BASE64_LINE_LENGTH / 4 * 3) == 0;
- row.returnText(Base64.getMimeEncoder(BASE64_LINE_LENGTH, new byte[] {'\n'}).encodeToString(bytes) + (fillsLastLine ? "\n" : "")); }
+        boolean fillsLastLine =
+            bytes.length > 0 && bytes.length % (BASE64_LINE_LENGTH / 4 * 3) == 0;
+        row.returnText(
+            Base64.getMimeEncoder(BASE64_LINE_LENGTH, new byte[] {'\n'}).encodeToString(bytes)
+                + (fillsLastLine ? "\n" : ""));
+      }
       case "escape" -> {
         StringBuilder text = new StringBuilder();
         for (byte value : bytes) {

@@ -22,7 +22,9 @@ public final class FunctionCatalog {
     RowCounts.registerFunctions(REGISTRY);
     KeyNormalization.registerFunctions(REGISTRY);
     ArithmeticFunctions.registerFunctions(REGISTRY);
-    MathFunctions.registerFunctions(REGISTRY); DecimalMath.registerFunctions(REGISTRY); TypeModifiers.registerFunctions(REGISTRY);
+    MathFunctions.registerFunctions(REGISTRY);
+    DecimalMath.registerFunctions(REGISTRY);
+    TypeModifiers.registerFunctions(REGISTRY);
     RoundingFunctions.registerFunctions(REGISTRY);
     SeriesFunctions.registerFunctions(REGISTRY);
     TimeFunctions.registerFunctions(REGISTRY);
@@ -36,7 +38,8 @@ public final class FunctionCatalog {
     QuotingFunctions.registerFunctions(REGISTRY);
     TimeTemplateFormatter.registerFunctions(REGISTRY);
     TimeTemplateParser.registerFunctions(REGISTRY);
-    NumberTemplateFormatter.registerFunctions(REGISTRY); NumberTemplateParser.registerFunctions(REGISTRY);
+    NumberTemplateFormatter.registerFunctions(REGISTRY);
+    NumberTemplateParser.registerFunctions(REGISTRY);
     ArrayFunctions.registerFunctions(REGISTRY);
     QuantifiedComparisons.registerFunctions(REGISTRY);
     JsonExtraction.registerFunctions(REGISTRY);

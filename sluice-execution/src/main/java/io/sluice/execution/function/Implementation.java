@@ -14,8 +14,11 @@ public sealed interface Implementation {
   record Scalar(Supplier<Kernel> kernelFactory, boolean strict, boolean speculable)
       implements Implementation {}
 
-  /** A function with any number of results for each row; if {@code strict}, none for a NULL argument. */
-record SetReturning(SetFunction function, boolean strict) implements Implementation {}
+  /**
+   * A function with any number of results for each row; if {@code strict}, none for a NULL
+   * argument.
+   */
+  record SetReturning(SetFunction function, boolean strict) implements Implementation {}
 
   /** A function that returns its first argument, whose representation the result type shares. */
   record Identity() implements Implementation {}

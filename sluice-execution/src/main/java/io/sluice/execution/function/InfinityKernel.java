@@ -60,8 +60,10 @@ final class InfinityKernel implements Kernel {
       int position = row & call.getRowMask(index);
       int sign = Dates.getInfinitySign(kind, source.getLong(position));
       if (sign != 0) {
-if (name.equals("date_bin") && index == 2 && !source.isNull(position)) { throw Dates.createRangeError("origin"); }
-finite.getValues()[position] = 0;
+        if (name.equals("date_bin") && index == 2 && !source.isNull(position)) {
+          throw Dates.createRangeError("origin");
+        }
+        finite.getValues()[position] = 0;
         signs[row] = (byte) sign;
       }
     }

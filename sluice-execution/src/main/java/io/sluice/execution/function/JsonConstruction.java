@@ -57,11 +57,20 @@ final class JsonConstruction {
         throw new QueryException(
             SqlState.NULL_VALUE_NOT_ALLOWED, "null value not allowed for object key");
       }
-      if (isKey && (row.getType(index).hasStructuralOrder() || row.getType(index).kind() == TypeKind.JSON)) { throw new QueryException(SqlState.INVALID_PARAMETER_VALUE, "an object key must be a scalar, not type " + row.getType(index)); }
-buffer.appendText(index == 0 ? "" : object && !isKey ? " : " : ", ");
+      if (isKey
+          && (row.getType(index).hasStructuralOrder()
+              || row.getType(index).kind() == TypeKind.JSON)) {
+        throw new QueryException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "an object key must be a scalar, not type " + row.getType(index));
+      }
+      buffer.appendText(index == 0 ? "" : object && !isKey ? " : " : ", ");
       boolean addsQuotes =
           isKey
-              && (row.getType(index).isNumeric() || row.getType(index).kind() == TypeKind.BOOLEAN);
+              && ((row.getType(index).isNumeric()
+                      && (!row.getType(index).isFloatingPoint()
+                          || Double.isFinite(row.getDouble(index))))
+                  || row.getType(index).kind() == TypeKind.BOOLEAN);
       buffer.appendText(addsQuotes ? "\"" : "");
       appendValue(
           row.getType(index),

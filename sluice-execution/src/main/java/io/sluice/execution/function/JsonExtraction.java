@@ -64,7 +64,6 @@ final class JsonExtraction implements Kernel, RowFunction {
           PathKind.ARGUMENTS);
     }
     addFunction(registry, "subscript(jsonb, text) jsonb", PathKind.ARGUMENTS);
-    
   }
 
   private static void addFunction(Registry registry, String signature, PathKind pathKind) {
@@ -105,9 +104,16 @@ final class JsonExtraction implements Kernel, RowFunction {
     switch (pathKind) {
       case KEY -> selectMember(data, row.getValue(1).toBytes());
       case INDEX -> {
-// A jsonb scalar counts as an array of itself.
-boolean selectsScalar = row.getType(0).kind() == TypeKind.JSONB && data[start] != '{' && data[start] != '[' && (row.getLong(1) == 0 || row.getLong(1) == -1);
-if (!selectsScalar) { selectElement(data, row.getLong(1)); } }
+        // A jsonb scalar counts as an array of itself.
+        boolean selectsScalar =
+            row.getType(0).kind() == TypeKind.JSONB
+                && data[start] != '{'
+                && data[start] != '['
+                && (row.getLong(1) == 0 || row.getLong(1) == -1);
+        if (!selectsScalar) {
+          selectElement(data, row.getLong(1));
+        }
+      }
       case ARRAY -> followPath(data, (BytesVector) row.getElements(1));
       case ARGUMENTS -> {
         for (int index = 1; index < row.getArgumentCount() && start >= 0; index++) {

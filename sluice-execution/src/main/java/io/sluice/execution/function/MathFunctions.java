@@ -35,7 +35,10 @@ final class MathFunctions {
     addUnary(registry, "sinh", StrictMath::sinh);
     addUnary(registry, "cosh", StrictMath::cosh);
     addUnary(registry, "tanh", StrictMath::tanh);
-    addUnary(registry, "degrees", value -> checkResult(value / (Math.PI / 180), Double.isFinite(value), value != 0));
+    addUnary(
+        registry,
+        "degrees",
+        value -> checkResult(value / (Math.PI / 180), Double.isFinite(value), value != 0));
     addUnary(registry, "radians", value -> value * (Math.PI / 180));
     addUnary(registry, "sign", value -> value > 0 ? 1 : value < 0 ? -1 : 0);
     addBinary(registry, "atan2", StrictMath::atan2);
@@ -128,20 +131,41 @@ final class MathFunctions {
     double first = row.getDouble(1);
     double last = row.getDouble(2);
     long count = row.getLong(3);
-    if (count <= 0 || first == last || Double.isNaN(value) || !Double.isFinite(first) || !Double.isFinite(last)) { throw createBucketError(value, first, last, count); }
-boolean ascending = first < last;
-long bucket;
-if (ascending ? value < first : value > first) { bucket = 0; } else if (ascending ? value >= last : value <= last) { bucket = count + 1; } else {
- double fraction = Double.isFinite(last - first) ? (value - first) / (last - first) : (value / 2 - first / 2) / (last / 2 - first / 2);
- bucket = Math.min((long) (count * fraction) + 1, count);
-}
-row.returnUnscaled(row.startNumber(bucket)); }
+    if (count <= 0
+        || first == last
+        || Double.isNaN(value)
+        || !Double.isFinite(first)
+        || !Double.isFinite(last)) {
+      throw createBucketError(value, first, last, count);
+    }
+    boolean ascending = first < last;
+    long bucket;
+    if (ascending ? value < first : value > first) {
+      bucket = 0;
+    } else if (ascending ? value >= last : value <= last) {
+      bucket = count + 1;
+    } else {
+      double fraction =
+          Double.isFinite(last - first)
+              ? (value - first) / (last - first)
+              : (value / 2 - first / 2) / (last / 2 - first / 2);
+      bucket = Math.min((long) (count * fraction) + 1, count);
+    }
+    row.returnUnscaled(row.startNumber(bucket));
+  }
 
-static QueryException createBucketError(Number operand, Number low, Number high, long count) {
- return new QueryException(SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION, "width_bucket is undefined for operand=%s, low=%s, high=%s, count=%d".formatted(operand, low, high, count)); }
+  static QueryException createBucketError(Number operand, Number low, Number high, long count) {
+    return new QueryException(
+        SqlState.INVALID_ARGUMENT_FOR_WIDTH_BUCKET_FUNCTION,
+        "width_bucket is undefined for operand=%s, low=%s, high=%s, count=%d"
+            .formatted(operand, low, high, count));
+  }
 
-static QueryException createPowerError(Number base, Number exponent) {
- return new QueryException(SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION, "power is undefined for base=%s, exponent=%s".formatted(base, exponent)); }
+  static QueryException createPowerError(Number base, Number exponent) {
+    return new QueryException(
+        SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION,
+        "power is undefined for base=%s, exponent=%s".formatted(base, exponent));
+  }
 
   private static BigInteger computeDivisor(Row row) {
     return BigInteger.valueOf(row.getLong(0)).gcd(BigInteger.valueOf(row.getLong(1)));

@@ -1,7 +1,7 @@
 package io.sluice.execution.function;
 
-import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.text.TextBuffer;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -15,8 +15,10 @@ import org.jspecify.annotations.Nullable;
 /** {@code format}, and the functions that quote and parse SQL identifiers and literals. */
 final class QuotingFunctions {
   private static final Pattern PLAIN_IDENTIFIER = Pattern.compile("[a-z_][a-z0-9_]*");
-  private static final Pattern ASCII_UPPERCASE = Pattern.compile("[A-Z]+"); private static final Pattern NAME_PART =
-      Pattern.compile("\\s*(?:\"((?:[^\"]++|\"\")++)\"|([a-zA-Z_\\P{ASCII}][\\w$\\P{ASCII}]*+))\\s*(\\.?)");
+  private static final Pattern ASCII_UPPERCASE = Pattern.compile("[A-Z]+");
+  private static final Pattern NAME_PART =
+      Pattern.compile(
+          "\\s*(?:\"((?:[^\"]++|\"\")++)\"|([a-zA-Z_\\P{ASCII}][\\w$\\P{ASCII}]*+))\\s*(\\.?)");
   private static final Pattern FORMAT_SPECIFIER =
       Pattern.compile("%(?:(\\d{1,6})\\$)?(-?)(\\d{0,6})(.?)", Pattern.DOTALL);
 
@@ -69,9 +71,13 @@ final class QuotingFunctions {
   }
 
   /** Returns the cast of the only argument to text, which for a boolean is not its output form. */
-private static @Nullable String castArgument(Row row) { return row.getType(0).kind() == TypeKind.BOOLEAN && !row.isNull(0) ? Boolean.toString(row.getLong(0) != 0) : formatArgument(row, 0); }
+  private static @Nullable String castArgument(Row row) {
+    return row.getType(0).kind() == TypeKind.BOOLEAN && !row.isNull(0)
+        ? Boolean.toString(row.getLong(0) != 0)
+        : formatArgument(row, 0);
+  }
 
-private static @Nullable String formatArgument(Row row, int index) {
+  private static @Nullable String formatArgument(Row row, int index) {
     if (row.isNull(index)) {
       return null;
     }
@@ -89,7 +95,9 @@ private static @Nullable String formatArgument(Row row, int index) {
       parts.appendText(
           quoted != null
               ? quoted.replace("\"\"", "\"")
-              : ASCII_UPPERCASE.matcher(matcher.group(2)).replaceAll(letters -> letters.group().toLowerCase(Locale.ROOT)));
+              : ASCII_UPPERCASE
+                  .matcher(matcher.group(2))
+                  .replaceAll(letters -> letters.group().toLowerCase(Locale.ROOT)));
       if (matcher.group(3).isEmpty()) {
         if (matcher.end() < text.length() && row.getInt(1, 1) != 0) {
           break;

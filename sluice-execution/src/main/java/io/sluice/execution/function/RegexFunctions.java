@@ -77,11 +77,16 @@ final class RegexFunctions {
   }
 
   private static Regex getRegex(Row row, int flagsIndex) {
- Regex regex = getRepeatableRegex(row, flagsIndex);
- if (regex.isGlobal()) { throw new QueryException(SqlState.INVALID_PARAMETER_VALUE, "the option \"g\" applies only to regexp_matches and regexp_replace"); }
- return regex; }
+    Regex regex = getRepeatableRegex(row, flagsIndex);
+    if (regex.isGlobal()) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the option \"g\" applies only to regexp_matches and regexp_replace");
+    }
+    return regex;
+  }
 
-private static Regex getRepeatableRegex(Row row, int flagsIndex) {
+  private static Regex getRepeatableRegex(Row row, int flagsIndex) {
     return row.getPrepared(
         1,
         flagsIndex,
@@ -120,9 +125,17 @@ private static Regex getRepeatableRegex(Row row, int flagsIndex) {
 
   private static int readOption(Row row, int index, String name, int minimum, int defaultValue) {
     int value = row.getInt(index, defaultValue);
-    if (value < minimum) { throw createOptionError(name, value); } return value; }
+    if (value < minimum) {
+      throw createOptionError(name, value);
+    }
+    return value;
+  }
 
-private static QueryException createOptionError(String name, int value) { return new QueryException(SqlState.INVALID_PARAMETER_VALUE, "invalid value for parameter \"%s\": %d".formatted(name, value)); }
+  private static QueryException createOptionError(String name, int value) {
+    return new QueryException(
+        SqlState.INVALID_PARAMETER_VALUE,
+        "invalid value for parameter \"%s\": %d".formatted(name, value));
+  }
 
   /** Returns the group that an optional argument selects, or -1 if the match does not have it. */
   private static int findGroup(Row row, Regex regex, int index) {
@@ -149,7 +162,9 @@ private static QueryException createOptionError(String name, int value) { return
     Regex regex = getRegex(row, 5);
     int group = findGroup(row, regex, 6);
     boolean findsEnd = readOption(row, 4, "endoption", 0, 0) > 0;
-if (row.getInt(4, 0) > 1) { throw createOptionError("endoption", row.getInt(4)); }
+    if (row.getInt(4, 0) > 1) {
+      throw createOptionError("endoption", row.getInt(4));
+    }
     row.returnLong(
         group < 0
             ? 0
@@ -196,7 +211,8 @@ if (row.getInt(4, 0) > 1) { throw createOptionError("endoption", row.getInt(4));
     }
   }
 
-  private static SetFunction.Generator generateMatches(Row row) { Regex regex = getRepeatableRegex(row, 2);
+  private static SetFunction.Generator generateMatches(Row row) {
+    Regex regex = getRepeatableRegex(row, 2);
     return new SetFunction.Generator() {
       private boolean found = findFirstMatch(row, regex);
 
@@ -212,12 +228,14 @@ if (row.getInt(4, 0) > 1) { throw createOptionError("endoption", row.getInt(4));
     };
   }
 
-  private static void replaceMatches(Row row) { Regex regex = getRepeatableRegex(row, 3);
+  private static void replaceMatches(Row row) {
+    Regex regex = getRepeatableRegex(row, 3);
     replaceFromMatch(row, regex, findFirstMatch(row, regex), regex.isGlobal());
   }
 
   /** Replaces the match that argument 4 numbers, or all of them if it is 0. */
-  private static void replaceOccurrences(Row row) { Regex regex = getRepeatableRegex(row, 5);
+  private static void replaceOccurrences(Row row) {
+    Regex regex = getRepeatableRegex(row, 5);
     int ordinal = readOption(row, 4, "n", 0, 1);
     replaceFromMatch(row, regex, findOccurrence(row, regex, 3, ordinal), ordinal == 0);
   }

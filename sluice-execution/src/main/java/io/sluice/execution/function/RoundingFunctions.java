@@ -33,9 +33,7 @@ final class RoundingFunctions {
         row -> row.returnLong(row.getDecimal(0).signum()));
   }
 
-  /**
-   * PostgreSQL cannot round a double to digits. Here that overload converts it to numeric.
-   */
+  /** PostgreSQL cannot round a double to digits. Here that overload converts it to numeric. */
   private static void addFunctions(
       Registry registry, String names, RoundingMode mode, boolean takesDigits) {
     Supplier<Kernel> factory = () -> call -> roundDecimals(call, mode);

@@ -20,7 +20,10 @@ final class SizeFormatting {
 
   private static void formatSize(Row row) {
     BigDecimal size = row.getDecimal(0);
-    BigDecimal amount = size.setScale(Math.max(size.stripTrailingZeros().scale(), row.getType(0).padding()), RoundingMode.UNNECESSARY);
+    BigDecimal amount =
+        size.setScale(
+            Math.max(size.stripTrailingZeros().scale(), row.getType(0).padding()),
+            RoundingMode.UNNECESSARY);
     int unitIndex = 0;
     while (amount.abs().compareTo(MAX_AMOUNT) >= 0 && unitIndex < UNITS.size() - 1) {
       amount = size.divide(UNIT_FACTOR.pow(++unitIndex), 0, RoundingMode.HALF_UP);

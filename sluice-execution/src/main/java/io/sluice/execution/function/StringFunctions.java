@@ -1,7 +1,7 @@
 package io.sluice.execution.function;
 
-import io.sluice.columnar.DataType;
 import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.TypeKind;
@@ -121,7 +121,8 @@ final class StringFunctions {
         row.appendArgument(0, buffer);
       }
       TypeKind kind = row.getType(index).kind();
-      if (row.getType(index).equals(DataType.TEXT) || row.getCall().getResultType().kind() == TypeKind.BYTEA) {
+      if (row.getType(index).equals(DataType.TEXT)
+          || row.getCall().getResultType().kind() == TypeKind.BYTEA) {
         row.appendArgument(index, buffer);
       } else if (casts && kind == TypeKind.BOOLEAN) {
         buffer.appendText(row.getLong(index) != 0 ? "true" : "false");

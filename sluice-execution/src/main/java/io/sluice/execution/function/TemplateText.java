@@ -1,10 +1,11 @@
 package io.sluice.execution.function;
 
-import java.util.function.Consumer;
-import java.util.List;
-import java.util.Locale;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+
 /** The syntax that the templates of numbers and of timestamps share. */
 final class TemplateText {
   /** Bounds the items of a parsed template, which are not reserved from the memory pool. */
@@ -14,14 +15,20 @@ final class TemplateText {
 
   static void checkLength(String template) {
     if (template.length() > MAX_TEMPLATE_LENGTH) {
-      throw new QueryException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a template has length=%d, above the limit of %d".formatted(template.length(), MAX_TEMPLATE_LENGTH));
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a template has length=%d, above the limit of %d"
+              .formatted(template.length(), MAX_TEMPLATE_LENGTH));
     }
   }
 
-  /** Passes the character or each one of the quoted string at {@code start}, and returns its end. */
+  /**
+   * Passes the character or each one of the quoted string at {@code start}, and returns its end.
+   */
   static int readLiteral(String template, int start, Consumer<String> consumer) {
     if (template.charAt(start) != '"') {
-      return readCharacter(template, template.startsWith("\\\"", start) ? start + 1 : start, consumer);
+      return readCharacter(
+          template, template.startsWith("\\\"", start) ? start + 1 : start, consumer);
     }
     int position = start + 1;
     while (position < template.length() && template.charAt(position) != '"') {
@@ -31,7 +38,9 @@ final class TemplateText {
     return position + 1;
   }
 
-  /** Returns the English ordinal suffix of a non-negative number, in the case of {@code pattern}. */
+  /**
+   * Returns the English ordinal suffix of a non-negative number, in the case of {@code pattern}.
+   */
   static String getOrdinalSuffix(long number, String pattern) {
     int lastDigit = number / 10 % 10 == 1 || number % 10 > 3 ? 0 : (int) (number % 10);
     String suffix = List.of("th", "st", "nd", "rd").get(lastDigit);

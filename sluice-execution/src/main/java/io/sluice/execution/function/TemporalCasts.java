@@ -59,7 +59,8 @@ final class TemporalCasts {
   static void convertToInstants(long[] localTimes, ZoneConverter zone, Int64Vector result) {
     long[] target = result.getValues();
     for (int row = 0, count = result.getRowCount(); row < count; row++) {
-      target[row] = result.isNull(row) ? 0 : Dates.checkTimestamp(zone.convertToInstant(localTimes[row]));
+      target[row] =
+          result.isNull(row) ? 0 : Dates.checkTimestamp(zone.convertToInstant(localTimes[row]));
     }
   }
 

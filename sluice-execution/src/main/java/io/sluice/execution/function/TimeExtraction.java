@@ -1,12 +1,10 @@
 package io.sluice.execution.function;
 
-import java.math.BigDecimal;
-import io.sluice.columnar.Layout;
-import java.math.MathContext;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Intervals;
+import io.sluice.columnar.Layout;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.decimal.DecimalTypes;
@@ -15,6 +13,8 @@ import io.sluice.columnar.decimal.MutableInt128;
 import io.sluice.columnar.time.Dates;
 import io.sluice.columnar.time.TimeField;
 import io.sluice.columnar.time.ZoneConverter;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -49,7 +49,10 @@ final class TimeExtraction implements Kernel {
   @Override
   public FlatVector computeRows(Invocation call) {
     DataType type = call.getType(1);
-    if (!call.isScalar(0) || type.kind() == TypeKind.INTERVAL || call.getResultType().getLayout() != Layout.INT64 || getField(call.getRow()) == TimeField.JULIAN) {
+    if (!call.isScalar(0)
+        || type.kind() == TypeKind.INTERVAL
+        || call.getResultType().getLayout() != Layout.INT64
+        || getField(call.getRow()) == TimeField.JULIAN) {
       return RowKernel.applyFunction(call, TimeExtraction::extractRow);
     }
     TimeField field = getField(call.getRow());
@@ -73,9 +76,14 @@ final class TimeExtraction implements Kernel {
   private static DataType getResultType(
       List<DataType> types, IntFunction<@Nullable Value> literals) {
     Value name = literals.apply(0);
-    if (name == null || name.isNull()) { return DecimalTypes.UNPADDED; }
+    if (name == null || name.isNull()) {
+      return DecimalTypes.UNPADDED;
+    }
     TimeField field = TimeField.parseField(name.toText());
-    int scale = getScale(field, types.get(1)); if (field == TimeField.JULIAN && scale > 0) { return DecimalTypes.UNCONSTRAINED; }
+    int scale = getScale(field, types.get(1));
+    if (field == TimeField.JULIAN && scale > 0) {
+      return DecimalTypes.UNCONSTRAINED;
+    }
     return DecimalTypes.createType(
         field == TimeField.EPOCH ? 12 : types.get(1).kind() == TypeKind.INTERVAL ? 10 : 9, scale);
   }
@@ -145,7 +153,12 @@ final class TimeExtraction implements Kernel {
     Invocation call = row.getCall();
     TimeField field = getField(row);
     DataType type = row.getType(1);
-    checkField(field, call); if (field == TimeField.JULIAN) { extractJulianDate(row); return; } long value =
+    checkField(field, call);
+    if (field == TimeField.JULIAN) {
+      extractJulianDate(row);
+      return;
+    }
+    long value =
         switch (type.kind()) {
           case INTERVAL -> extractIntervalField(field, row.getHighWord(1), row.getLowWord(1));
           case TIMESTAMPTZ ->
@@ -167,12 +180,19 @@ final class TimeExtraction implements Kernel {
   }
 
   private static void extractJulianDate(Row row) {
- long local = TemporalCasts.getLocalTime(row, 1);
- BigDecimal days = BigDecimal.valueOf(local).divide(BigDecimal.valueOf(Dates.MICROS_PER_DAY), MathContext.DECIMAL128).add(BigDecimal.valueOf(Dates.EPOCH_JULIAN_DAY));
- if (row.getCall().getResultType().isFloatingPoint()) { row.returnDouble(days.doubleValue()); } else { row.returnDecimal(days); }
-}
+    long local = TemporalCasts.getLocalTime(row, 1);
+    BigDecimal days =
+        BigDecimal.valueOf(local)
+            .divide(BigDecimal.valueOf(Dates.MICROS_PER_DAY), MathContext.DECIMAL128)
+            .add(BigDecimal.valueOf(Dates.EPOCH_JULIAN_DAY));
+    if (row.getCall().getResultType().isFloatingPoint()) {
+      row.returnDouble(days.doubleValue());
+    } else {
+      row.returnDecimal(days);
+    }
+  }
 
-private static boolean isDateField(TimeField field) {
+  private static boolean isDateField(TimeField field) {
     return switch (field) {
       case MICROSECOND, MILLISECOND, SECOND, MINUTE, HOUR, EPOCH -> false;
       default -> !isZoneField(field);
@@ -213,7 +233,7 @@ private static boolean isDateField(TimeField field) {
       case MINUTE -> timeOfDay / Dates.MICROS_PER_MINUTE % 60;
       case HOUR -> timeOfDay / Dates.MICROS_PER_HOUR;
       case EPOCH -> date ? local / Dates.MICROS_PER_SECOND : value;
-      
+
       case TIMEZONE -> offset / Dates.MICROS_PER_SECOND;
       case TIMEZONE_HOUR -> offset / Dates.MICROS_PER_HOUR;
       case TIMEZONE_MINUTE -> offset / Dates.MICROS_PER_MINUTE % 60;

@@ -1,6 +1,5 @@
 package io.sluice.execution.function;
 
-import io.sluice.columnar.text.TextParser;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
@@ -8,6 +7,7 @@ import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Intervals;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.ValueOrder;
+import io.sluice.columnar.text.TextParser;
 import io.sluice.columnar.time.Dates;
 import io.sluice.columnar.time.TimeZones;
 import io.sluice.columnar.time.ZoneConverter;
@@ -238,14 +238,21 @@ final class TimeFunctions {
         });
   }
 
-/** Rounds relative to PostgreSQL's epoch, which decides the last microsecond. */
-private static void convertEpoch(Row row) {
- double seconds = row.getDouble(0);
- double micros = Math.rint((seconds - (double) Dates.POSTGRES_EPOCH / Dates.MICROS_PER_SECOND) * Dates.MICROS_PER_SECOND);
- if (Double.isInfinite(seconds)) { row.returnLong(Dates.createInfinity(TypeKind.TIMESTAMPTZ, seconds > 0 ? 1 : -1));
- } else if (Math.abs(micros) < (double) Dates.MAX_TIMESTAMP) { row.returnLong(Dates.checkTimestamp((long) micros + Dates.POSTGRES_EPOCH));
- } else { throw Dates.createRangeError("timestamp"); }
-}
+  /** Rounds relative to PostgreSQL's epoch, which decides the last microsecond. */
+  private static void convertEpoch(Row row) {
+    double seconds = row.getDouble(0);
+    double micros =
+        Math.rint(
+            (seconds - (double) Dates.POSTGRES_EPOCH / Dates.MICROS_PER_SECOND)
+                * Dates.MICROS_PER_SECOND);
+    if (Double.isInfinite(seconds)) {
+      row.returnLong(Dates.createInfinity(TypeKind.TIMESTAMPTZ, seconds > 0 ? 1 : -1));
+    } else if (Math.abs(micros) < (double) Dates.MAX_TIMESTAMP) {
+      row.returnLong(Dates.checkTimestamp((long) micros + Dates.POSTGRES_EPOCH));
+    } else {
+      throw Dates.createRangeError("timestamp");
+    }
+  }
 
   private static long createDate(Row row) {
     long year = row.getLong(0);
@@ -292,13 +299,14 @@ private static void convertEpoch(Row row) {
             addInterval(value, Intervals.getMonths(high), Intervals.getDays(high), micros, zone));
   }
 
-/** Unlike in other functions, a numeric zone is an ISO 8601 offset, which counts eastward. */
-private static void createInstant(Row row) {
- ZoneConverter zone = row.getCall().getZoneConverter();
- if (row.getArgumentCount() > 6) {
-  boolean numeric = row.getLength(6) > 0 && "+-0123456789".indexOf(row.getData(6)[row.getStart(6)]) >= 0;
-  zone = numeric ? new ZoneConverter(TextParser.parseOffset(row.getText(6))) : getZone(row, 6);
- }
- row.returnLong(Dates.checkTimestamp(zone.convertToInstant(createTimestamp(row))));
-}
+  /** Unlike in other functions, a numeric zone is an ISO 8601 offset, which counts eastward. */
+  private static void createInstant(Row row) {
+    ZoneConverter zone = row.getCall().getZoneConverter();
+    if (row.getArgumentCount() > 6) {
+      boolean numeric =
+          row.getLength(6) > 0 && "+-0123456789".indexOf(row.getData(6)[row.getStart(6)]) >= 0;
+      zone = numeric ? new ZoneConverter(TextParser.parseOffset(row.getText(6))) : getZone(row, 6);
+    }
+    row.returnLong(Dates.checkTimestamp(zone.convertToInstant(createTimestamp(row))));
+  }
 }

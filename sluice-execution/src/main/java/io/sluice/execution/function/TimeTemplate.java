@@ -14,9 +14,10 @@ import org.jspecify.annotations.Nullable;
 record TimeTemplate(List<Item> items) {
   static final List<String> MONTH_NAMES = listNames(Month.values());
 
-  static final List<String> ROMAN_MONTHS = List.of("I II III IV V VI VII VIII IX X XI XII".split(" "));
+  static final List<String> ROMAN_MONTHS =
+      List.of("I II III IV V VI VII VIII IX X XI XII".split(" "));
 
-/** From Monday. */
+  /** From Monday. */
   static final List<String> DAY_NAMES = listNames(DayOfWeek.values());
 
   /**
@@ -41,7 +42,13 @@ record TimeTemplate(List<Item> items) {
     AM(0),
     PM(0),
     AD(0),
-    BC(0), A_M("A.M.", 0), P_M("P.M.", 0), A_D("A.D.", 0), B_C("B.C.", 0), FX(0), Y_YYY("Y,YYY", 3),
+    BC(0),
+    A_M("A.M.", 0),
+    P_M("P.M.", 0),
+    A_D("A.D.", 0),
+    B_C("B.C.", 0),
+    FX(0),
+    Y_YYY("Y,YYY", 3),
     YYYY(4),
     YYY(3),
     YY(2),
@@ -72,13 +79,22 @@ record TimeTemplate(List<Item> items) {
     TZ(0),
     OF(0);
 
-    private final String spelling; private final int digitCount;
+    private final String spelling;
+    private final int digitCount;
 
-Keyword(int digitCount) { this.spelling = name(); this.digitCount = digitCount; }
+    Keyword(int digitCount) {
+      this.spelling = name();
+      this.digitCount = digitCount;
+    }
 
-Keyword(String spelling, int digitCount) { this.spelling = spelling; this.digitCount = digitCount; }
+    Keyword(String spelling, int digitCount) {
+      this.spelling = spelling;
+      this.digitCount = digitCount;
+    }
 
-String getSpelling() { return spelling; }
+    String getSpelling() {
+      return spelling;
+    }
 
     /** Returns the width to which a number is padded, or 0 if the pattern is not a number. */
     int getDigitCount() {
@@ -98,40 +114,67 @@ String getSpelling() { return spelling; }
    * @param padded false after the prefix FM
    * @param ordinalSuffix {@code th}, {@code TH} or empty
    * @param separator whether literal text is unquoted whitespace or punctuation
-*/ record Item(@Nullable Keyword keyword, String text, boolean padded, String ordinalSuffix, boolean separator) {
- boolean startsWithDigit() { return keyword != null ? keyword.getDigitCount() > 0 : TextParser.isDigit(text.charAt(0)); } }
+   */
+  record Item(
+      @Nullable Keyword keyword,
+      String text,
+      boolean padded,
+      String ordinalSuffix,
+      boolean separator) {
+    boolean startsWithDigit() {
+      return keyword != null ? keyword.getDigitCount() > 0 : TextParser.isDigit(text.charAt(0));
+    }
+  }
 
   static TimeTemplate getTemplate(Row row) {
     return row.getPrepared(1, 1, TimeTemplate.class, current -> parseTemplate(current.getText(1)));
   }
 
-static boolean isSeparator(char character) {
- return TextParser.isSpace(character) || (character > ' ' && character <= '~' && !Character.isLetterOrDigit(character)); }
-
-private static TimeTemplate parseTemplate(String template) {
- TemplateText.checkLength(template);
- List<Item> items = new ArrayList<>();
- for (int position = 0; position < template.length(); ) {
-  String prefix = findModifier(template, position, "FM", "fm", "TM", "tm");
-  position += prefix.length();
-  Keyword keyword = findKeyword(template, position);
-  if (keyword != null) {
-   int end = position + keyword.getSpelling().length();
-   String suffix = findModifier(template, end, "TH", "th", "SP");
-   boolean padded = keyword == Keyword.MONTH || keyword == Keyword.DAY ? prefix.isEmpty() : !prefix.equalsIgnoreCase("FM");
-   items.add(new Item(keyword, template.substring(position, end), padded, suffix.equals("SP") ? "" : suffix, false));
-   position = end + suffix.length();
-  } else if (position < template.length()) {
-   boolean separator = template.charAt(position) != '"' && isSeparator(template.charAt(position));
-   position = TemplateText.readLiteral(template, position, text -> items.add(new Item(null, text, true, "", separator)));
+  static boolean isSeparator(char character) {
+    return TextParser.isSpace(character)
+        || (character > ' ' && character <= '~' && !Character.isLetterOrDigit(character));
   }
- }
- return new TimeTemplate(List.copyOf(items));
-}
 
-/** Returns the first of {@code modifiers} that is at {@code position}, or an empty string. */
-private static String findModifier(String template, int position, String... modifiers) {
- return Stream.of(modifiers).filter(modifier -> template.startsWith(modifier, position)).findFirst().orElse(""); }
+  private static TimeTemplate parseTemplate(String template) {
+    TemplateText.checkLength(template);
+    List<Item> items = new ArrayList<>();
+    for (int position = 0; position < template.length(); ) {
+      String prefix = findModifier(template, position, "FM", "fm", "TM", "tm");
+      position += prefix.length();
+      Keyword keyword = findKeyword(template, position);
+      if (keyword != null) {
+        int end = position + keyword.getSpelling().length();
+        String suffix = findModifier(template, end, "TH", "th", "SP");
+        boolean padded =
+            (keyword == Keyword.MONTH || keyword == Keyword.DAY)
+                ? prefix.isEmpty()
+                : !prefix.equalsIgnoreCase("FM");
+        items.add(
+            new Item(
+                keyword,
+                template.substring(position, end),
+                padded,
+                suffix.equals("SP") ? "" : suffix,
+                false));
+        position = end + suffix.length();
+      } else if (position < template.length()) {
+        boolean separator =
+            template.charAt(position) != '"' && isSeparator(template.charAt(position));
+        position =
+            TemplateText.readLiteral(
+                template, position, text -> items.add(new Item(null, text, true, "", separator)));
+      }
+    }
+    return new TimeTemplate(List.copyOf(items));
+  }
+
+  /** Returns the first of {@code modifiers} that is at {@code position}, or an empty string. */
+  private static String findModifier(String template, int position, String... modifiers) {
+    return Stream.of(modifiers)
+        .filter(modifier -> template.startsWith(modifier, position))
+        .findFirst()
+        .orElse("");
+  }
 
   private static @Nullable Keyword findKeyword(String template, int position) {
     for (Keyword keyword : Keyword.values()) {

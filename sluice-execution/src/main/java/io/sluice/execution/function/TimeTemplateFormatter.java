@@ -1,33 +1,30 @@
 package io.sluice.execution.function;
 
-import java.util.EnumSet;
-import java.util.Set;
-import io.sluice.columnar.time.ZoneAbbreviations;
 import io.sluice.columnar.Intervals;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.decimal.Decimals;
-import io.sluice.columnar.text.TemporalFormatter;
 import io.sluice.columnar.text.TextBuffer;
 import io.sluice.columnar.time.Dates;
 import io.sluice.columnar.time.TimeField;
+import io.sluice.columnar.time.ZoneAbbreviations;
 import io.sluice.execution.function.TimeTemplate.Item;
 import io.sluice.execution.function.TimeTemplate.Keyword;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.time.Instant;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 
 /** {@code to_char} for timestamps and intervals. */
 final class TimeTemplateFormatter implements RowFunction {
   private static final int NAME_WIDTH = 9;
 
-/** The fields whose padded width includes a minus sign. */
-private static final Set<Keyword> SIGN_IN_WIDTH = EnumSet.of(Keyword.DD, Keyword.DDD, Keyword.WW, Keyword.Y_YYY);
-  
+  /** The fields whose padded width includes a minus sign. */
+  private static final Set<Keyword> SIGN_IN_WIDTH =
+      EnumSet.of(Keyword.DD, Keyword.DDD, Keyword.WW, Keyword.Y_YYY);
 
   private boolean interval;
   private long epochDay;
@@ -87,18 +84,28 @@ private static final Set<Keyword> SIGN_IN_WIDTH = EnumSet.of(Keyword.DD, Keyword
     day = Dates.getDayOfMonth(civilDate);
   }
 
-private void appendNumber(Item item, Keyword keyword, TextBuffer target) {
- if (keyword == Keyword.Q && month == 0) { return; }
- long value = getNumber(keyword);
- if (keyword == Keyword.Y_YYY) { target.appendLong(getNumber(Keyword.YYYY) / 1_000); target.appendByte(','); }
- int width = item.padded() || keyword.isFraction() || keyword == Keyword.Y_YYY || keyword == Keyword.TZM ? keyword.getDigitCount() : 1;
- if (value < 0) {
-  target.appendByte('-');
-  width -= keyword.isFraction() || SIGN_IN_WIDTH.contains(keyword) ? 1 : 0;
- }
- target.appendPadded(Math.abs(value), width);
- if (!item.ordinalSuffix().isEmpty() && keyword != Keyword.TZM) { target.appendText(TemplateText.getOrdinalSuffix(Math.abs(value), item.ordinalSuffix())); }
-}
+  private void appendNumber(Item item, Keyword keyword, TextBuffer target) {
+    if (keyword == Keyword.Q && month == 0) {
+      return;
+    }
+    long value = getNumber(keyword);
+    if (keyword == Keyword.Y_YYY) {
+      target.appendLong(getNumber(Keyword.YYYY) / 1_000);
+      target.appendByte(',');
+    }
+    int width =
+        item.padded() || keyword.isFraction() || keyword == Keyword.Y_YYY || keyword == Keyword.TZM
+            ? keyword.getDigitCount()
+            : 1;
+    if (value < 0) {
+      target.appendByte('-');
+      width -= keyword.isFraction() || SIGN_IN_WIDTH.contains(keyword) ? 1 : 0;
+    }
+    target.appendPadded(Math.abs(value), width);
+    if (!item.ordinalSuffix().isEmpty() && keyword != Keyword.TZM) {
+      target.appendText(TemplateText.getOrdinalSuffix(Math.abs(value), item.ordinalSuffix()));
+    }
+  }
 
   private long getNumber(Keyword keyword) {
     long hour = time / Dates.MICROS_PER_HOUR;
@@ -131,39 +138,56 @@ private void appendNumber(Item item, Keyword keyword, TextBuffer target) {
       case IDDD -> 7 * (getNumber(Keyword.IW) - 1) + getNumber(Keyword.ID);
       case D -> getDateField(TimeField.DAY_OF_WEEK) + 1L;
       case CC -> getDateField(TimeField.CENTURY);
-      default -> { requireTimestamp(); yield epochDay + Dates.EPOCH_JULIAN_DAY; }
+      default -> {
+        requireTimestamp();
+        yield epochDay + Dates.EPOCH_JULIAN_DAY;
+      }
     };
   }
 
-  private int getDateField(TimeField field) { requireTimestamp(); return TimeExtraction.extractDateField(field, epochDay); }
+  private int getDateField(TimeField field) {
+    requireTimestamp();
+    return TimeExtraction.extractDateField(field, epochDay);
+  }
 
-private long getOffset() { requireTimestamp(); return offset; }
+  private long getOffset() {
+    requireTimestamp();
+    return offset;
+  }
 
-private void requireTimestamp() { if (interval) {
+  private void requireTimestamp() {
+    if (interval) {
       throw new QueryException(
           SqlState.INVALID_DATETIME_FORMAT,
-          "invalid format specification for an interval value: it has no date or time zone"); }
+          "invalid format specification for an interval value: it has no date or time zone");
+    }
   }
 
   private void appendName(Row row, Item item, Keyword keyword, TextBuffer target) {
-    if (keyword == Keyword.FX) { return; }
-if (keyword == Keyword.OF) {
+    if (keyword == Keyword.FX) {
+      return;
+    }
+    if (keyword == Keyword.OF) {
       long minutes = Math.abs(getOffset()) / Dates.MICROS_PER_MINUTE;
-target.appendByte(offset < 0 ? '-' : '+'); target.appendPadded(minutes / 60, item.padded() ? 2 : 1);
-if (minutes % 60 != 0) { target.appendTwoDigits(':', (int) (minutes % 60)); }
+      target.appendByte(offset < 0 ? '-' : '+');
+      target.appendPadded(minutes / 60, item.padded() ? 2 : 1);
+      if (minutes % 60 != 0) {
+        target.appendTwoDigits(':', (int) (minutes % 60));
+      }
       return;
     }
     String name =
         switch (keyword) {
           case AM, PM -> time % Dates.MICROS_PER_DAY < Dates.MICROS_PER_DAY / 2 ? "AM" : "PM";
           case A_M, P_M -> time % Dates.MICROS_PER_DAY < Dates.MICROS_PER_DAY / 2 ? "A.M." : "P.M.";
-case A_D, B_C -> getDateField(TimeField.YEAR) > 0 ? "A.D." : "B.C.";
-case AD, BC -> getDateField(TimeField.YEAR) > 0 ? "AD" : "BC";
+          case A_D, B_C -> getDateField(TimeField.YEAR) > 0 ? "A.D." : "B.C.";
+          case AD, BC -> getDateField(TimeField.YEAR) > 0 ? "AD" : "BC";
           case MONTH, MON -> TimeTemplate.MONTH_NAMES.get(getDateField(TimeField.MONTH) - 1);
           case DAY, DY -> TimeTemplate.DAY_NAMES.get(getDateField(TimeField.ISO_DAY_OF_WEEK) - 1);
           case RM -> TimeTemplate.ROMAN_MONTHS.get(getDateField(TimeField.MONTH) - 1);
           case TZH ->
-              "%s%02d".formatted(offset < 0 ? "-" : "+", Math.abs(getOffset()) / Dates.MICROS_PER_HOUR);
+              "%s%02d"
+                  .formatted(offset < 0 ? "-" : "+", Math.abs(getOffset()) / Dates.MICROS_PER_HOUR);
           default -> getZoneName(row);
         };
     boolean abbreviated = keyword == Keyword.MON || keyword == Keyword.DY;
@@ -177,7 +201,8 @@ case AD, BC -> getDateField(TimeField.YEAR) > 0 ? "AD" : "BC";
     }
   }
 
-  private String getZoneName(Row row) { requireTimestamp();
+  private String getZoneName(Row row) {
+    requireTimestamp();
     if (row.getType(0).kind() != TypeKind.TIMESTAMPTZ) {
       return "";
     }

@@ -84,7 +84,13 @@ final class TimeTruncation {
       Int64Vector column, long origin, ConstantDivisor width, Int64Vector result) {
     width.divideRows(column, origin, width.getDivisor(), origin, result);
     result.setStep(width.getDivisor());
-if (result.getLowerBound() < Dates.MIN_TIMESTAMP) { for (int row = 0; row < result.getRowCount(); row++) { if (!result.isNull(row)) { Dates.checkTimestamp(result.getLong(row)); } } }
+    if (result.getLowerBound() < Dates.MIN_TIMESTAMP) {
+      for (int row = 0; row < result.getRowCount(); row++) {
+        if (!result.isNull(row)) {
+          Dates.checkTimestamp(result.getLong(row));
+        }
+      }
+    }
   }
 
   private static void truncateRows(

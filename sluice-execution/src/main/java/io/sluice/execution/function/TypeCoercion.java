@@ -77,8 +77,10 @@ public final class TypeCoercion {
       DataType element = mergeTypes(first.getElementType(), second.getElementType());
       return element == null ? null : DataType.createArray(element);
     }
-    if (first.kind() == TypeKind.TEXT && second.kind() == TypeKind.TEXT) { return first.equals(second) ? first : DataType.TEXT; }
-DataType wider =
+    if (first.kind() == TypeKind.TEXT && second.kind() == TypeKind.TEXT) {
+      return first.equals(second) ? first : DataType.TEXT;
+    }
+    DataType wider =
         canCastImplicitly(first, second) ? second : canCastImplicitly(second, first) ? first : null;
     return wider != null
             && wider.kind() == TypeKind.DECIMAL
@@ -98,7 +100,9 @@ DataType wider =
     if (arguments.size() == 2 && arguments.stream().allMatch(DataType::isInteger)) {
       return arguments;
     }
-    if (common.kind() == TypeKind.REAL && arguments.size() == 2 && arguments.stream().anyMatch(type -> type.isNumeric() && !type.equals(common))) {
+    if (common.kind() == TypeKind.REAL
+        && arguments.size() == 2
+        && arguments.stream().anyMatch(type -> type.isNumeric() && !type.equals(common))) {
       return Collections.nCopies(arguments.size(), DataType.DOUBLE);
     }
     if (common.kind() == TypeKind.DECIMAL && arguments.contains(DataType.UNKNOWN)) {

@@ -1,13 +1,14 @@
 package io.sluice.execution.function;
 
 import io.sluice.columnar.DataType;
-import io.sluice.columnar.time.Dates;
-import java.util.List;
-import io.sluice.runtime.error.QueryException;
-import java.math.RoundingMode;
-import io.sluice.runtime.error.SqlState;
 import io.sluice.columnar.text.TextParser;
 import io.sluice.columnar.text.Utf8;
+import io.sluice.columnar.time.Dates;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.math.RoundingMode;
+import java.util.List;
+
 /** The functions with which the binder applies what a {@link DataType} does not represent. */
 public final class TypeModifiers {
   /** Rounds a time, timestamp or interval to a number of fractional digits. */
@@ -29,16 +30,30 @@ public final class TypeModifiers {
 
   static void registerFunctions(Registry registry) {
     for (String type : List.of("timestamp", "timestamptz")) {
-      registry.addRowFunction(ROUND_SECONDS + "(%s, int4) %s".formatted(type, type), row -> row.returnLong(Dates.roundTimestamp(row.getLong(0), row.getInt(1))));
+      registry.addRowFunction(
+          ROUND_SECONDS + "(%s, int4) %s".formatted(type, type),
+          row -> row.returnLong(Dates.roundTimestamp(row.getLong(0), row.getInt(1))));
     }
-    registry.addRowFunction(ROUND_SECONDS + "(time, int4) time", row -> row.returnLong(Dates.roundMicros(row.getLong(0), row.getInt(1))));
-    registry.addRowFunction(ROUND_SECONDS + "(interval, int4) interval", row -> row.returnWords(row.getHighWord(0), Dates.roundMicros(row.getLowWord(0), row.getInt(1))));
+    registry.addRowFunction(
+        ROUND_SECONDS + "(time, int4) time",
+        row -> row.returnLong(Dates.roundMicros(row.getLong(0), row.getInt(1))));
+    registry.addRowFunction(
+        ROUND_SECONDS + "(interval, int4) interval",
+        row ->
+            row.returnWords(
+                row.getHighWord(0), Dates.roundMicros(row.getLowWord(0), row.getInt(1))));
     registry.addRowFunction(TO_NAME + "(text) text", TypeModifiers::truncateName);
-    registry.addRowFunction(TO_NAME + "(text[]) text[]", row -> row.returnElementResults(new RowKernel(TypeModifiers::truncateName)));
+    registry.addRowFunction(
+        TO_NAME + "(text[]) text[]",
+        row -> row.returnElementResults(new RowKernel(TypeModifiers::truncateName)));
     registry.addRowFunction(TO_BYTE + "(text) text", row -> returnByte(row, parseByte(row)));
-    registry.addRowFunction(TO_BYTE + "(int4) text", row -> returnByte(row, narrowInteger(row.getInt(0))));
-    registry.addRowFunction(TO_OID + "(int4) int8", row -> row.returnLong(Integer.toUnsignedLong(row.getInt(0))));
-    registry.addRowFunction(PARSE_SCALE + "(text) int4", row -> row.returnLong(Math.max(TextParser.parseDecimal(row.getText(0)).scale(), 0)));
+    registry.addRowFunction(
+        TO_BYTE + "(int4) text", row -> returnByte(row, narrowInteger(row.getInt(0))));
+    registry.addRowFunction(
+        TO_OID + "(int4) int8", row -> row.returnLong(Integer.toUnsignedLong(row.getInt(0))));
+    registry.addRowFunction(
+        PARSE_SCALE + "(text) int4",
+        row -> row.returnLong(Math.max(TextParser.parseDecimal(row.getText(0)).scale(), 0)));
     registry.addRowFunction(FORMAT_DECIMAL + "(numeric, int4) text", TypeModifiers::formatDecimal);
   }
 
@@ -49,16 +64,32 @@ public final class TypeModifiers {
 
   private static void truncateName(Row row) {
     int start = row.getStart(0);
-    row.returnBytes(row.getData(0), start, row.getLength(0) <= MAX_NAME_BYTES ? row.getEnd(0) : Utf8.skipCharactersBackward(row.getData(0), start, start + MAX_NAME_BYTES + 1, 1));
+    row.returnBytes(
+        row.getData(0),
+        start,
+        row.getLength(0) <= MAX_NAME_BYTES
+            ? row.getEnd(0)
+            : Utf8.skipCharactersBackward(row.getData(0), start, start + MAX_NAME_BYTES + 1, 1));
   }
 
   private static byte parseByte(Row row) {
-    if (row.getLength(0) == 4 && row.getText(0).matches("\\\\[0-7]{3}")) { return (byte) Integer.parseInt(row.getText(0).substring(1), 8); }
+    if (row.getLength(0) == 4 && row.getText(0).matches("\\\\[0-7]{3}")) {
+      return (byte) Integer.parseInt(row.getText(0).substring(1), 8);
+    }
     return row.getLength(0) == 0 ? 0 : row.getData(0)[row.getStart(0)];
   }
 
-  private static void returnByte(Row row, byte value) { row.returnText(value < 0 ? "\\%03o".formatted(value) : value == 0 ? "" : Character.toString(value)); }
+  private static void returnByte(Row row, byte value) {
+    row.returnText(
+        value < 0 ? "\\%03o".formatted(value) : value == 0 ? "" : Character.toString(value));
+  }
 
-  private static byte narrowInteger(int value) { if (value != (byte) value) { throw new QueryException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value %d is out of range for type \"char\"".formatted(value)); } return (byte) value;
+  private static byte narrowInteger(int value) {
+    if (value != (byte) value) {
+      throw new QueryException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "value %d is out of range for type \"char\"".formatted(value));
+    }
+    return (byte) value;
   }
 }

@@ -1,8 +1,8 @@
 package io.sluice.execution.regex;
 
 import io.sluice.columnar.text.Utf8;
-import java.util.Optional;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A compiled regular expression, with the state of its last search. Not thread-safe. */
 public final class Regex {
@@ -10,8 +10,10 @@ public final class Regex {
 
   private final LazyDfa dfa;
   private final Backtracker backtracker;
+  private final @Nullable GroupResolver groupResolver;
   private final int groupCount;
   private final boolean global;
+  private boolean groupsResolved;
   private long retainedBytes;
   private byte[] data = {};
   private int start;
@@ -34,9 +36,9 @@ public final class Regex {
     LongConsumer growthMeter = addedBytes -> memoryMeter.accept(retainedBytes += addedBytes);
     growthMeter.accept((long) INSTRUCTION_BYTES * program.getInstructionCount());
     dfa = new LazyDfa(program, workMeter, growthMeter);
-    backtracker =
-        new Backtracker(
-            program, groupCount, findGreediness(root).orElse(true), workMeter, growthMeter);
+    backtracker = new Backtracker(program, groupCount, root.isGreedy(), workMeter, growthMeter);
+    groupResolver =
+        GroupResolver.isNeeded(root) ? new GroupResolver(root, groupCount, workMeter) : null;
   }
 
   /** Returns the regular expression that is equivalent to a SIMILAR TO pattern. */
@@ -44,14 +46,22 @@ public final class Regex {
     StringBuilder regex = new StringBuilder("^(?:");
     boolean escaped = false;
     boolean inClass = false;
+    int classStart = 0;
     for (int character : pattern.codePoints().toArray()) {
       String text = Character.toString(character);
       if (escaped || character == escapeCharacter) {
-        regex.append(escaped ? "\\" + text : "");
+        regex.append(!escaped ? "" : character == '"' && !inClass ? ")(?:" : "\\" + text);
         escaped = !escaped;
       } else if (inClass || character == '[') {
         regex.append(character == '\\' ? "\\\\" : text);
-        inClass = character != ']' || regex.charAt(regex.length() - 2) == ':';
+        classStart = inClass ? classStart : regex.length();
+        // A bracket that is the first member does not end the class.
+        int firstMember =
+            classStart + (classStart < regex.length() && regex.charAt(classStart) == '^' ? 1 : 0);
+        inClass =
+            character != ']'
+                || regex.length() == firstMember + 1
+                || regex.charAt(regex.length() - 2) == ':';
       } else {
         regex.append(
             switch (character) {
@@ -90,7 +100,7 @@ public final class Regex {
     this.data = data;
     this.start = start;
     this.end = end;
-    return dfa.matches(data, start, end) && backtracker.findMatch(data, start, end, from);
+    return dfa.matches(data, start, end) && findMatch(from);
   }
 
   /** After a match, finds the next one that does not overlap it. */
@@ -102,30 +112,32 @@ public final class Regex {
       }
       from = Utf8.skipCharacters(data, from, end, 1);
     }
-    return backtracker.findMatch(data, start, end, from);
+    return findMatch(from);
   }
 
   /** Returns the offset of a group, or -1 if it took no part. Group 0 is the whole match. */
   public int getStart(int group) {
-    return backtracker.getBound(2 * group);
+    return getBound(2 * group);
   }
 
   public int getEnd(int group) {
-    return backtracker.getBound(2 * group + 1);
+    return getBound(2 * group + 1);
   }
 
-  /** In PostgreSQL the first quantifier decides whether the whole match is longest or shortest. */
-  private static Optional<Boolean> findGreediness(RegexNode node) {
-    return switch (node) {
-      case RegexNode.Alternatives _ -> Optional.of(true);
-      case RegexNode.Group group -> findGreediness(group.content());
-      case RegexNode.Sequence sequence ->
-          sequence.items().stream().flatMap(item -> findGreediness(item).stream()).findFirst();
-      case RegexNode.Repetition repetition ->
-          repetition.minimum() == repetition.maximum()
-              ? findGreediness(repetition.operand())
-              : Optional.of(repetition.greedy());
-      default -> Optional.empty();
-    };
+  private boolean findMatch(int from) {
+    groupsResolved = false;
+    return backtracker.findMatch(data, start, end, from);
+  }
+
+  private int getBound(int slot) {
+    if (groupResolver == null || slot < 2) {
+      return backtracker.getBound(slot);
+    }
+    if (!groupsResolved) {
+      groupResolver.resolveMatch(
+          data, start, end, backtracker.getBound(0), backtracker.getBound(1));
+      groupsResolved = true;
+    }
+    return groupResolver.getBound(slot);
   }
 }

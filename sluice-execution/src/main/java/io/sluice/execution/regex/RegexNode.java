@@ -1,10 +1,42 @@
 package io.sluice.execution.regex;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /** The syntax tree of a regular expression. */
 sealed interface RegexNode {
+  /** Returns whether this node or one below it satisfies {@code test}. */
+  default boolean anyMatch(Predicate<RegexNode> test) {
+    return test.test(this) || listChildren().stream().anyMatch(child -> child.anyMatch(test));
+  }
+
+  /** In PostgreSQL the first quantifier decides whether a node's match is longest or shortest. */
+  default boolean isGreedy() {
+    return findGreediness().orElse(true);
+  }
+
+  private Optional<Boolean> findGreediness() {
+    return switch (this) {
+      case Alternatives _ -> Optional.of(true);
+      case Repetition repetition when repetition.maximum() == 0 -> Optional.empty();
+      case Repetition repetition when !repetition.fixed() -> Optional.of(repetition.greedy());
+      default ->
+          listChildren().stream().flatMap(child -> child.findGreediness().stream()).findFirst();
+    };
+  }
+
+  private List<RegexNode> listChildren() {
+    return switch (this) {
+      case Sequence sequence -> sequence.items();
+      case Alternatives alternatives -> alternatives.branches();
+      case Repetition repetition -> List.of(repetition.operand());
+      case Group group -> List.of(group.content());
+      default -> List.of();
+    };
+  }
+
   /** One character of a set. */
   record Characters(IntPredicate members) implements RegexNode {}
 
@@ -12,8 +44,11 @@ sealed interface RegexNode {
 
   record Alternatives(List<RegexNode> branches) implements RegexNode {}
 
-  /** A quantified operand. A {@code maximum} of -1 means no limit. */
-  record Repetition(RegexNode operand, int minimum, int maximum, boolean greedy)
+  /**
+   * A quantified operand. A {@code maximum} of -1 means no limit. A {@code fixed} one has a single
+   * count, and so no preference of its own.
+   */
+  record Repetition(RegexNode operand, int minimum, int maximum, boolean greedy, boolean fixed)
       implements RegexNode {}
 
   /** A capturing group; they are numbered from 1. */

@@ -105,7 +105,8 @@ final class RegexParser {
       return operand;
     }
     requireSyntax(!(operand instanceof Assertion), "quantifier operand invalid");
-    return new RegexNode.Repetition(operand, minimum, maximum, !skipText("?"));
+    return new RegexNode.Repetition(
+        operand, minimum, maximum, !skipText("?"), minimum == maximum && bound.group(2) == null);
   }
 
   private RegexNode parseAtom(int depth) {
@@ -251,8 +252,10 @@ final class RegexParser {
     return ignoresCase
         ? character ->
             members.test(character)
-                || members.test(Character.toLowerCase(character))
-                || members.test(Character.toUpperCase(character))
+                || (members.test(Character.toLowerCase(character))
+                    && Character.toUpperCase(Character.toLowerCase(character)) == character)
+                || (members.test(Character.toUpperCase(character))
+                    && Character.toLowerCase(Character.toUpperCase(character)) == character)
         : members;
   }
 

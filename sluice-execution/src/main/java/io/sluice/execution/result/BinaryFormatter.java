@@ -1,7 +1,5 @@
 package io.sluice.execution.result;
 
-import io.sluice.columnar.text.FormatSettings;
-import io.sluice.columnar.text.TextFormatter;
 import static io.sluice.execution.result.BigEndian.appendInt;
 import static io.sluice.execution.result.BigEndian.appendLong;
 import static io.sluice.execution.result.BigEndian.appendShort;
@@ -15,7 +13,9 @@ import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Intervals;
 import io.sluice.columnar.PostgresType;
 import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.text.FormatSettings;
 import io.sluice.columnar.text.TextBuffer;
+import io.sluice.columnar.text.TextFormatter;
 import io.sluice.columnar.time.Dates;
 import io.sluice.runtime.error.QueryException;
 
@@ -46,8 +46,9 @@ public final class BinaryFormatter {
       case Int128Vector words -> appendInt128(type, words, row, target);
       case BytesVector arrays when type.kind() == TypeKind.ARRAY ->
           appendArray(type.getElementType(), arrays, row, target);
-      case BytesVector strings when type.isBlankPadded() -> TextFormatter.create(type, FormatSettings.DEFAULT).appendValue(strings, row, target);
-case BytesVector strings -> {
+      case BytesVector strings when type.isBlankPadded() ->
+          TextFormatter.create(type, FormatSettings.DEFAULT).appendValue(strings, row, target);
+      case BytesVector strings -> {
         if (type.kind() == TypeKind.JSONB) {
           target.appendByte(JSONB_VERSION);
         }

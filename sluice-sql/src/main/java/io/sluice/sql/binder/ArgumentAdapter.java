@@ -1,35 +1,68 @@
 package io.sluice.sql.binder;
 
-import java.util.ArrayList;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.TypeKind;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import io.sluice.columnar.TypeKind;
+
 /** Converts the arguments of which a function sees another form than the stored one. */
 final class ArgumentAdapter {
   /** The functions that see the elements of all dimensions of an array. */
-  private static final Set<String> ELEMENT_FUNCTIONS = Set.of("unnest", "cardinality", "array_to_string", "@>", "<@", "&&");
+  private static final Set<String> ELEMENT_FUNCTIONS =
+      Set.of("unnest", "cardinality", "array_to_string", "@>", "<@", "&&");
 
   /** The functions that see the padding of a first argument of type {@code character(n)}. */
-  private static final Set<String> PADDING_FUNCTIONS = Set.of(FunctionNames.LIKE, "ilike", "similar_to", "~", "~*", "!~", "!~*", "octet_length");
+  private static final Set<String> PADDING_FUNCTIONS =
+      Set.of(FunctionNames.LIKE, "ilike", "similar_to", "~", "~*", "!~", "!~*", "octet_length");
 
-  private static final Set<String> TEXT_FUNCTIONS = Set.of("||", "concat", "concat_ws", "format", "quote_literal", "quote_nullable");
+  private static final Set<String> TEXT_FUNCTIONS =
+      Set.of("||", "concat", "concat_ws", "format", "quote_literal", "quote_nullable");
+
+  private static final Set<String> JSON_FUNCTIONS =
+      Set.of(
+          "to_json",
+          "to_jsonb",
+          "json_build_array",
+          "jsonb_build_array",
+          "json_build_object",
+          "jsonb_build_object");
 
   private final TypeResolver types;
 
-  ArgumentAdapter(TypeResolver types) { this.types = types; }
+  ArgumentAdapter(TypeResolver types) {
+    this.types = types;
+  }
 
   List<Expression> adaptArguments(String name, List<Expression> arguments) {
     boolean quantified = name.startsWith("any ") || name.startsWith("all ");
     String operator = quantified ? name.substring("any ".length()) : name;
-    boolean formats = TEXT_FUNCTIONS.contains(name) && arguments.stream().noneMatch(argument -> argument.type().kind() == TypeKind.ARRAY);
+    boolean formats =
+        TEXT_FUNCTIONS.contains(name)
+            && arguments.stream().noneMatch(argument -> argument.type().kind() == TypeKind.ARRAY);
     List<Expression> adapted = new ArrayList<>(arguments);
-    if (formats) { adapted.replaceAll(types.getDecimalScales()::formatValue); }
-    if (quantified || ELEMENT_FUNCTIONS.contains(name)) { adapted.replaceAll(this::flattenArray); }
-    if (PADDING_FUNCTIONS.contains(operator) && !arguments.isEmpty() && arguments.getFirst().type().isBlankPadded()) {
+    if (formats) {
+      adapted.replaceAll(types.getDecimalScales()::formatValue);
+    }
+    if (name.startsWith("quote_")) {
+      adapted.replaceAll(
+          value -> value.type().isBlankPadded() ? types.convertType(value, DataType.TEXT) : value);
+    }
+    if (JSON_FUNCTIONS.contains(name)) {
+      int stride = name.endsWith("_object") ? 2 : 1;
+      for (int index = stride - 1; index < adapted.size(); index += stride) {
+        adapted.set(index, convertJsonNumber(adapted.get(index)));
+      }
+    }
+    if (quantified || ELEMENT_FUNCTIONS.contains(name)) {
+      adapted.replaceAll(this::flattenArray);
+    }
+    if (PADDING_FUNCTIONS.contains(operator)
+        && !arguments.isEmpty()
+        && arguments.getFirst().type().isBlankPadded()) {
       adapted.set(0, types.resolveCall("concat", arguments.getFirst()));
     }
     return adapted;
@@ -37,6 +70,13 @@ final class ArgumentAdapter {
 
   private Expression flattenArray(Expression value) {
     DataType element = value.type().element();
-    return element != null && element.kind() == TypeKind.ARRAY ? flattenArray(Expressions.createCall("array.flatten", element, value)) : value;
+    return element != null && element.kind() == TypeKind.ARRAY
+        ? flattenArray(Expressions.createCall("array.flatten", element, value))
+        : value;
+  }
+
+  private Expression convertJsonNumber(Expression value) {
+    Expression text = types.getDecimalScales().formatValue(value);
+    return text.type().equals(value.type()) ? value : types.convertType(text, DataType.JSON);
   }
 }

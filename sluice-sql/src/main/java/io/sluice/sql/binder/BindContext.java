@@ -25,7 +25,7 @@ final class BindContext {
   private final ParameterTable parameters;
   private final TypeResolver types;
   private final NestedValues nestedValues;
-  
+
   private final ColumnAllocator allocator = new ColumnAllocator();
   private final Set<Integer> volatileWithPositions = new HashSet<>();
   private int volatileCallCount;
@@ -55,7 +55,6 @@ final class BindContext {
     return nestedValues;
   }
 
-
   ColumnAllocator getAllocator() {
     return allocator;
   }
@@ -69,7 +68,7 @@ final class BindContext {
   ColumnReference allocateColumn(Expression source) {
     ColumnReference column = allocateColumn(source.type());
     nestedValues.copyType(source, column);
-    
+
     return column;
   }
 

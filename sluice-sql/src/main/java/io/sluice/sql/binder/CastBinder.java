@@ -1,17 +1,14 @@
 package io.sluice.sql.binder;
 
-import java.util.Objects;
-import io.sluice.execution.function.TypeModifiers;
 import static io.sluice.sql.binder.BindErrors.createError;
 
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.PostgresType;
 import io.sluice.columnar.TypeKind;
-import io.sluice.columnar.Value;
-import io.sluice.columnar.text.TextParser;
 import io.sluice.execution.function.MissingFeatures;
 import io.sluice.execution.function.TypeCoercion;
+import io.sluice.execution.function.TypeModifiers;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Constant;
 import io.sluice.runtime.error.QueryException;
@@ -20,17 +17,17 @@ import io.sluice.sql.ast.ExpressionNode;
 import io.sluice.sql.ast.ExpressionNode.ArrayConstructor;
 import io.sluice.sql.ast.ExpressionNode.Cast;
 import io.sluice.sql.ast.TypeName;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** Binds explicit casts. Type modifiers other than a decimal's apply to the value, not the type. */
 final class CastBinder {
   private static final int MAX_REAL_PRECISION_BITS = 24;
   private static final int MICROSECOND_DIGIT_COUNT = 6;
 
-/** Bounds the spaces that the output of a batch adds. */
-private static final int MAX_PADDED_LENGTH = 4_096;
+  /** Bounds the spaces that the output of a batch adds. */
+  private static final int MAX_PADDED_LENGTH = 4_096;
 
   private final ExpressionBinder binder;
   private final TypeResolver types;
@@ -57,7 +54,11 @@ private static final int MAX_PADDED_LENGTH = 4_096;
     if (name.array() && cast.operand() instanceof ArrayConstructor array) {
       return bindArray(array, name, baseType);
     }
-    Expression operand = binder.bindExpression(cast.operand());
+    Expression operand =
+        baseType.getDataType().isFloatingPoint()
+                && cast.operand() instanceof ExpressionNode.Literal literal
+            ? binder.getContext().getParameters().bindLiteral(literal)
+            : binder.bindExpression(cast.operand());
     if (baseType.getDataType().kind() == TypeKind.TEXT
         && cast.operand() instanceof Cast inner
         && CatalogFunctions.isObjectIdentifierType(inner.type().name())
@@ -72,38 +73,63 @@ private static final int MAX_PADDED_LENGTH = 4_096;
       operand = types.assignDecimalType(operand);
     }
     DataType source = operand.type();
-    DataType type = name.array() ? resolveArrayType(name, baseType, source) : resolveType(name, baseType, source);
+    DataType type =
+        name.array()
+            ? resolveArrayType(name, baseType, source)
+            : resolveType(name, baseType, source);
     if (!TypeResolver.isUntyped(operand) && !TypeCoercion.canCastExplicitly(source, type)) {
       throw new QueryException(
           SqlState.CANNOT_COERCE, "cannot cast type %s to %s".formatted(source, type));
     }
-    if (name.array()) { return applyArrayModifier(types.convertType(operand, type), name, baseType); }
-return convertScalar(operand, type, name, baseType); }
+    if (name.array()) {
+      return applyArrayModifier(types.convertType(operand, type), name, baseType);
+    }
+    return convertScalar(operand, type, name, baseType);
+  }
 
-private Expression convertScalar(Expression operand, DataType type, TypeName name, PostgresType baseType) {
- DataType source = operand.type();
- if ((baseType == PostgresType.CHAR || baseType == PostgresType.OID) && source.isInteger() && source.kind() != TypeKind.BIGINT) {
-  return types.resolveCall(baseType == PostgresType.OID ? TypeModifiers.TO_OID : TypeModifiers.TO_BYTE, operand);
- }
- if (baseType == PostgresType.NAME && source.kind() == TypeKind.BOOLEAN) { return types.resolveCall("left", types.convertType(operand, type), TypeResolver.createInteger(1)); }
- Expression value = type.kind() == TypeKind.TEXT ? types.getDecimalScales().formatValue(operand) : operand;
- Expression result = type.kind() == TypeKind.UNKNOWN ? value : types.convertType(value, type);
- if (source.kind() == TypeKind.TEXT && type.omitsTrailingZeros()) { types.getDecimalScales().recordParsing(operand, result); }
- return applyModifier(result, name, baseType);
-}
+  private Expression convertScalar(
+      Expression operand, DataType type, TypeName name, PostgresType baseType) {
+    DataType source = operand.type();
+    if ((baseType == PostgresType.CHAR || baseType == PostgresType.OID)
+        && source.isInteger()
+        && source.kind() != TypeKind.BIGINT) {
+      return types.resolveCall(
+          baseType == PostgresType.OID ? TypeModifiers.TO_OID : TypeModifiers.TO_BYTE, operand);
+    }
+    if (baseType == PostgresType.NAME && source.kind() == TypeKind.BOOLEAN) {
+      return types.resolveCall(
+          "left", types.convertType(operand, type), TypeResolver.createInteger(1));
+    }
+    Expression value =
+        type.kind() == TypeKind.TEXT ? types.getDecimalScales().formatValue(operand) : operand;
+    Expression result = type.kind() == TypeKind.UNKNOWN ? value : types.convertType(value, type);
+    if (source.kind() == TypeKind.JSONB && type.omitsTrailingZeros()) {
+      types
+          .getDecimalScales()
+          .recordParsing(types.resolveCall("->>", operand, TypeResolver.createInteger(0)), result);
+    } else if (source.kind() == TypeKind.TEXT && type.omitsTrailingZeros()) {
+      types.getDecimalScales().recordParsing(operand, result);
+    }
+    return applyModifier(result, name, baseType);
+  }
 
-/** The result has the dimensions of {@code source}, however many the type name shows. */
-private static DataType resolveArrayType(TypeName name, PostgresType baseType, DataType source) {
- DataType element = Objects.requireNonNullElse(source.element(), source);
- return DataType.createArray(element.kind() == TypeKind.ARRAY ? resolveArrayType(name, baseType, element) : resolveType(name, baseType, element));
-}
+  /** The result has the dimensions of {@code source}, however many the type name shows. */
+  private static DataType resolveArrayType(TypeName name, PostgresType baseType, DataType source) {
+    DataType element = Objects.requireNonNullElse(source.element(), source);
+    return DataType.createArray(
+        element.kind() == TypeKind.ARRAY
+            ? resolveArrayType(name, baseType, element)
+            : resolveType(name, baseType, element));
+  }
 
-private Expression applyArrayModifier(Expression array, TypeName name, PostgresType baseType) {
- if ((!name.modifiers().isEmpty() && !baseType.getDataType().isNumeric()) || name.name().equals("character")) {
-  throw BindErrors.createUnsupported("a length or precision for the elements of type " + name.name() + "[]", name.position());
- }
- return baseType == PostgresType.NAME ? types.resolveCall(TypeModifiers.TO_NAME, array) : array;
-}
+  private Expression applyArrayModifier(Expression array, TypeName name, PostgresType baseType) {
+    if ((!name.modifiers().isEmpty() && !baseType.getDataType().isNumeric())
+        || name.name().equals("character")) {
+      throw BindErrors.createUnsupported(
+          "a length or precision for the elements of type " + name.name() + "[]", name.position());
+    }
+    return baseType == PostgresType.NAME ? types.resolveCall(TypeModifiers.TO_NAME, array) : array;
+  }
 
   /** A cast of an array constructor gives its type to the elements. */
   private Expression bindArray(ArrayConstructor array, TypeName name, PostgresType baseType) {
@@ -116,7 +142,11 @@ private Expression applyArrayModifier(Expression array, TypeName name, PostgresT
     for (ExpressionNode element : array.elements()) {
       TypeName elementName =
           new TypeName(
-              name.name(), name.modifiers(), element instanceof ArrayConstructor, name.position());
+              name.name(),
+              name.modifiers(),
+              element instanceof ArrayConstructor
+                  || (element instanceof Cast cast && cast.type().array()),
+              name.position());
       elements.add(new Cast(element, elementName, element.position()));
     }
     return binder.bindExpression(new ArrayConstructor(elements, array.position()));
@@ -151,19 +181,28 @@ private Expression applyArrayModifier(Expression array, TypeName name, PostgresT
   private Expression applyModifier(Expression value, TypeName name, PostgresType baseType) {
     if (name.modifiers().isEmpty()) {
       return switch (baseType) {
- case BPCHAR -> padText(value, name.name().equals("bpchar") ? -1 : 1);
- case CHAR -> types.resolveCall(TypeModifiers.TO_BYTE, value);
- case NAME -> types.resolveCall(TypeModifiers.TO_NAME, value);
- default -> value; };
+        case BPCHAR -> padText(value, name.name().equals("bpchar") ? -1 : 1);
+        case CHAR -> types.resolveCall(TypeModifiers.TO_BYTE, value);
+        case NAME -> types.resolveCall(TypeModifiers.TO_NAME, value);
+        default -> value;
+      };
     }
     int modifier = name.modifiers().getFirst();
-    if (value.type().kind() == TypeKind.TEXT && (modifier < 1 || (baseType == PostgresType.BPCHAR && modifier > MAX_PADDED_LENGTH))) {
- throw createError(SqlState.INVALID_PARAMETER_VALUE, name.position(), "length=%d must be at least 1, and for type character at most %d", modifier, MAX_PADDED_LENGTH); }
-return switch (baseType) { case NUMERIC, FLOAT8 -> value;
+    if (value.type().kind() == TypeKind.TEXT
+        && (modifier < 1 || (baseType == PostgresType.BPCHAR && modifier > MAX_PADDED_LENGTH))) {
+      throw createError(
+          SqlState.INVALID_PARAMETER_VALUE,
+          name.position(),
+          "length=%d must be at least 1, and for type character at most %d",
+          modifier,
+          MAX_PADDED_LENGTH);
+    }
+    return switch (baseType) {
+      case NUMERIC, FLOAT8 -> value;
       case VARCHAR -> types.resolveCall("left", value, TypeResolver.createInteger(modifier));
-case BPCHAR -> padText(value, modifier);
-case TIMESTAMP, TIMESTAMPTZ, TIME, INTERVAL -> roundTimestamp(types, value, modifier);
-default ->
+      case BPCHAR -> padText(value, modifier);
+      case TIMESTAMP, TIMESTAMPTZ, TIME, INTERVAL -> roundTimestamp(types, value, modifier);
+      default ->
           throw createError(
               SqlState.SYNTAX_ERROR,
               name.position(),
@@ -177,11 +216,14 @@ default ->
     if (digitCount >= MICROSECOND_DIGIT_COUNT) {
       return timestamp;
     }
-    return types.resolveCall(TypeModifiers.ROUND_SECONDS, timestamp, TypeResolver.createInteger((int) digitCount));
+    return types.resolveCall(
+        TypeModifiers.ROUND_SECONDS, timestamp, TypeResolver.createInteger((int) digitCount));
   }
 
-/** Converts text to {@code character(length)}, or to {@code bpchar} if {@code length} is -1. */
-private Expression padText(Expression text, int length) {
- Expression prefix = length < 0 ? text : types.resolveCall("left", text, TypeResolver.createInteger(length));
- return types.convertType(types.resolveCall("rtrim", prefix), DataType.TEXT.withPadding(length)); }
+  /** Converts text to {@code character(length)}, or to {@code bpchar} if {@code length} is -1. */
+  private Expression padText(Expression text, int length) {
+    Expression prefix =
+        length < 0 ? text : types.resolveCall("left", text, TypeResolver.createInteger(length));
+    return types.convertType(types.resolveCall("rtrim", prefix), DataType.TEXT.withPadding(length));
+  }
 }

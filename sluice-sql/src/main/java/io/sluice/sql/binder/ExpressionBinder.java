@@ -1,9 +1,9 @@
 package io.sluice.sql.binder;
 
-import io.sluice.columnar.TypeKind;
 import static io.sluice.sql.binder.BindErrors.runAtPosition;
 
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.TypeKind;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
@@ -159,7 +159,8 @@ final class ExpressionBinder {
   private Expression bindNode(ExpressionNode node) {
     return switch (node) {
       case ColumnName name -> new ColumnResolver(this).resolveName(name);
-      case Literal literal -> context.getParameters().bindLiteral(literal);
+      case Literal literal ->
+          context.getParameters().bindLiteral(NumericLiterals.checkDigits(literal));
       case Placeholder placeholder -> context.getParameters().bindPlaceholder(placeholder.number());
       case BooleanLiteral literal -> literal.value() ? Expressions.TRUE : Expressions.FALSE;
       case NullLiteral _ -> Expressions.createNull(DataType.UNKNOWN);
@@ -199,7 +200,12 @@ final class ExpressionBinder {
     Expression index = bindExpression(subscript.index());
     return context.getNestedValues().isObject(operand)
         ? context.getNestedValues().selectEntry(operand, index, context.getParameters())
-        : types.resolveCall("subscript", operand, operand.type().kind() == TypeKind.JSONB && index.type().isInteger() ? types.convertType(index, DataType.TEXT) : index);
+        : types.resolveCall(
+            "subscript",
+            operand,
+            operand.type().kind() == TypeKind.JSONB && index.type().isInteger()
+                ? types.convertType(index, DataType.TEXT)
+                : index);
   }
 
   private Expression bindLogical(Logical logical) {
@@ -238,15 +244,23 @@ final class ExpressionBinder {
             ? Expressions.createNull(DataType.UNKNOWN)
             : remainder.bindExpression(node.otherwise()));
     List<Expression> unified = types.unifyTypes("CASE", results);
-    
-    Call call = new Call(FunctionNames.CASE, interleaveBranches(conditions, unified), unified.getLast().type());
-types.getDecimalScales().recordCall(interleaveBranches(conditions, results), call);
-return call; }
 
-private static List<Expression> interleaveBranches(List<Expression> conditions, List<Expression> results) {
-List<Expression> branches = new ArrayList<>();
-for (int index = 0; index < conditions.size(); index++) { branches.add(conditions.get(index)); branches.add(results.get(index)); }
-branches.add(results.getLast()); return branches;
+    Call call =
+        new Call(
+            FunctionNames.CASE, interleaveBranches(conditions, unified), unified.getLast().type());
+    types.getDecimalScales().recordCall(interleaveBranches(conditions, results), call);
+    return call;
+  }
+
+  private static List<Expression> interleaveBranches(
+      List<Expression> conditions, List<Expression> results) {
+    List<Expression> branches = new ArrayList<>();
+    for (int index = 0; index < conditions.size(); index++) {
+      branches.add(conditions.get(index));
+      branches.add(results.get(index));
+    }
+    branches.add(results.getLast());
+    return branches;
   }
 
   private Expression bindArray(ArrayConstructor array) {

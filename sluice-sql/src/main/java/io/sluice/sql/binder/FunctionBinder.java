@@ -125,7 +125,9 @@ final class FunctionBinder {
         && binder.getClause().allowsSetReturningCalls()) {
       return TableFunctions.bindExpandedArray(block, arguments.getFirst());
     }
-    if (name.equals("nullif") && arguments.size() == 2) { return types.resolveNullif(arguments.getFirst(), arguments.getLast()); }
+    if (name.equals("nullif") && arguments.size() == 2) {
+      return types.resolveNullif(arguments.getFirst(), arguments.getLast());
+    }
     Call call = types.resolveCall(name, arguments);
     if (Expressions.isVolatile(call)) {
       context.countVolatileCall();
@@ -166,7 +168,7 @@ final class FunctionBinder {
                 modifiers.withinGroup()
                     ? order.stream().map(item -> item.expression().type()).toList()
                     : List.of());
-    
+
     arguments = types.convertAll(arguments, signature.argumentTypes());
     if (modifiers.withinGroup()) {
       if (!arguments.stream().allMatch(Expressions::isRowIndependent)) {
@@ -191,17 +193,16 @@ final class FunctionBinder {
           SqlState.INVALID_COLUMN_REFERENCE,
           "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
     }
-    return 
-            block
-                .grouping()
-                .addCall(
-                    new Grouping.BoundCall(
-                        call.name(),
-                        arguments,
-                        modifiers.distinct(),
-                        filter,
-                        order,
-                        signature.resultType()));
+    return block
+        .grouping()
+        .addCall(
+            new Grouping.BoundCall(
+                call.name(),
+                arguments,
+                modifiers.distinct(),
+                filter,
+                order,
+                signature.resultType()));
   }
 
   /** Returns the fields of a row in {@code count}, or nothing if the call has other arguments. */

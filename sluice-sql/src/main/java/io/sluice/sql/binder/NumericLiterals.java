@@ -1,6 +1,10 @@
 package io.sluice.sql.binder;
 
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.text.TextParser;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.ExpressionNode;
 import java.math.BigDecimal;
 
 /** The types of numbers written in SQL text. */
@@ -39,5 +43,19 @@ public final class NumericLiterals {
     return precision <= DataType.MAX_DECIMAL_PRECISION
         ? DataType.createDecimal((int) precision, scale)
         : DataType.DOUBLE;
+  }
+
+  /** Throws 22003 for a number with more significant digits than any type keeps. */
+  static ExpressionNode.Literal checkDigits(ExpressionNode.Literal literal) {
+    if (literal.numeric() && literal.text().length() > DataType.MAX_DECIMAL_PRECISION) {
+      int digitCount = TextParser.parseDecimal(literal.text()).stripTrailingZeros().precision();
+      if (digitCount > DataType.MAX_DECIMAL_PRECISION) {
+        throw new QueryException(
+            SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+            "a number has digit_count=%d, above the limit of %d; cast it to double precision"
+                .formatted(digitCount, DataType.MAX_DECIMAL_PRECISION));
+      }
+    }
+    return literal;
   }
 }

@@ -136,8 +136,12 @@ final class PredicateBinder {
           types.convertType(
               array, DataType.createArray(findElementType(types.resolveUntyped(left).type())));
     }
-    if (left.type().kind() == TypeKind.REAL && !DataType.REAL.equals(array.type().element())) { left = types.convertType(left, DataType.DOUBLE); }
-if (array instanceof Call call && call.name().equals("array")
+    if (left.type().isNumeric()
+        && DataType.REAL.equals(left.type()) != DataType.REAL.equals(array.type().element())) {
+      left = types.convertType(left, DataType.DOUBLE);
+    }
+    if (array instanceof Call call
+        && call.name().equals("array")
         && array.type().getElementType().kind() != TypeKind.ARRAY) {
       return combineComparisons(left, symbol, quantified.all(), call.arguments());
     }
@@ -188,8 +192,13 @@ if (array instanceof Call call && call.name().equals("array")
   private Expression combineComparisons(
       Expression operand, String symbol, boolean all, List<Expression> values) {
     // PostgreSQL finds a common type only for the constants of a list, which matters if it is real.
-boolean comparesPairwise = Stream.concat(Stream.of(operand), values.stream()).anyMatch(value -> value.type().kind() == TypeKind.REAL) && !values.stream().allMatch(Expressions::isRowIndependent);
-if (values.size() > 1 && !comparesPairwise && symbol.equals(all ? FunctionNames.NOT_EQUAL : FunctionNames.EQUAL)) {
+    boolean comparesPairwise =
+        Stream.concat(Stream.of(operand), values.stream())
+                .anyMatch(value -> value.type().kind() == TypeKind.REAL)
+            && !values.stream().allMatch(Expressions::isRowIndependent);
+    if (values.size() > 1
+        && !comparesPairwise
+        && symbol.equals(all ? FunctionNames.NOT_EQUAL : FunctionNames.EQUAL)) {
       Expression in =
           types.resolveCall(
               FunctionNames.IN, Stream.concat(Stream.of(operand), values.stream()).toList());

@@ -81,6 +81,7 @@ final class RangePredicates {
         types.requireType(binder.bindShared(call.arguments().get(0)), type, call.name());
     Expression upper =
         types.requireType(binder.bindShared(call.arguments().get(1)), type, call.name());
+    lower = types.resolveCall("check.range", lower, upper);
     boolean includesLower = brackets.startsWith("[");
     boolean discrete = type.isInteger() || type.kind() == TypeKind.DATE;
     return new Range(

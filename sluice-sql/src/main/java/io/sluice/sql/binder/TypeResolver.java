@@ -1,10 +1,9 @@
 package io.sluice.sql.binder;
 
-import io.sluice.columnar.decimal.DecimalTypes;
-import java.util.function.UnaryOperator;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.decimal.DecimalTypes;
 import io.sluice.execution.function.FunctionCatalog;
 import io.sluice.execution.function.ResolvedFunction;
 import io.sluice.execution.function.TypeCoercion;
@@ -18,6 +17,7 @@ import io.sluice.runtime.error.SqlState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /** Resolves overloads and inserts the conversions that they need. */
 final class TypeResolver {
@@ -25,9 +25,14 @@ final class TypeResolver {
 
   private final DecimalScales decimalScales;
 
-TypeResolver(ParameterTable parameters, UnaryOperator<Expression> copier) { this.parameters = parameters; this.decimalScales = new DecimalScales(this, copier); }
+  TypeResolver(ParameterTable parameters, UnaryOperator<Expression> copier) {
+    this.parameters = parameters;
+    this.decimalScales = new DecimalScales(this, copier);
+  }
 
-DecimalScales getDecimalScales() { return decimalScales; }
+  DecimalScales getDecimalScales() {
+    return decimalScales;
+  }
 
   static boolean isUntyped(Expression expression) {
     return expression.type().kind() == TypeKind.UNKNOWN;
@@ -46,17 +51,24 @@ DecimalScales getDecimalScales() { return decimalScales; }
   }
 
   /** Resolves a scalar or set-returning function or an operator. */
-  Call resolveCall(String name, List<Expression> operands) { List<Expression> arguments = new ArgumentAdapter(this).adaptArguments(name, operands);
+  Call resolveCall(String name, List<Expression> operands) {
+    List<Expression> arguments = new ArgumentAdapter(this).adaptArguments(name, operands);
     ResolvedFunction function =
         FunctionCatalog.resolveCall(
             name,
             Expressions.getTypes(arguments),
             index -> parameters.readConstant(arguments.get(index)));
     List<Expression> typed = assignDecimalTypes(arguments, function.argumentTypes());
-    if (!typed.equals(arguments)) { return resolveCall(name, typed); }
-Call call = new Call(function.name(), convertAll(arguments, function.argumentTypes()), function.resultType());
-decimalScales.recordCall(arguments, call);
-return call;
+    if (!typed.equals(arguments)) {
+      return resolveCall(name, typed);
+    }
+    Call call =
+        new Call(
+            function.name(),
+            convertAll(arguments, function.argumentTypes()),
+            function.resultType());
+    decimalScales.recordCall(arguments, call);
+    return call;
   }
 
   /**
@@ -66,25 +78,45 @@ return call;
     return resolveCall("subscript", values, resolveCall("array_position", keys, key));
   }
 
+  /**
+   * Compares as {@code =} does. The result has the type of {@code value} unless that operator
+   * converts it.
+   */
+  Expression resolveNullif(Expression value, Expression excluded) {
+    DataType type = value.type();
+    DataType other = excluded.type();
+    boolean widens =
+        type.isNumeric()
+            && other.isNumeric()
+            && (type.kind() == TypeKind.REAL) != (other.kind() == TypeKind.REAL);
+    Call call =
+        resolveCall("nullif", widens ? convertType(value, DataType.DOUBLE) : value, excluded);
+    boolean keepsType =
+        type.isFloatingPoint()
+            || type.isDateOrTimestamp()
+            || (type.isInteger() && other.isInteger())
+            || (type.kind() == TypeKind.DECIMAL && !other.isFloatingPoint());
+    return keepsType ? convertType(call, type) : call;
+  }
 
-  /** Compares as {@code =} does. The result has the type of {@code value} unless that operator converts it. */
-Expression resolveNullif(Expression value, Expression excluded) {
- DataType type = value.type(); DataType other = excluded.type();
- boolean widens = type.isNumeric() && other.isNumeric() && (type.kind() == TypeKind.REAL) != (other.kind() == TypeKind.REAL);
- Call call = resolveCall("nullif", widens ? convertType(value, DataType.DOUBLE) : value, excluded);
- boolean keepsType = type.isFloatingPoint() || type.isDateOrTimestamp() || (type.isInteger() && other.isInteger()) || (type.kind() == TypeKind.DECIMAL && !other.isFloatingPoint());
- return keepsType ? convertType(call, type) : call;
-}
-
-/** Returns the common type of the branches of {@code construct}, such as CASE. */
+  /** Returns the common type of the branches of {@code construct}, such as CASE. */
   DataType findCommonType(String construct, List<Expression> branches) {
     DataType type = TypeCoercion.findCommonType(construct, Expressions.getTypes(branches));
     List<Expression> typed =
         assignDecimalTypes(branches, Collections.nCopies(branches.size(), type));
-    if (!typed.equals(branches)) { return findCommonType(construct, typed); }
-// Constants such as 1.5 and 2.25 keep their own digits in text, unless those end in a zero.
-return type.kind() == TypeKind.DECIMAL && branches.stream().allMatch(Expressions::isRowIndependent)
- ? type.withPadding(branches.stream().filter(branch -> !isUntyped(branch)).mapToInt(branch -> branch.type().padding()).min().orElseThrow()) : type;
+    if (!typed.equals(branches)) {
+      return findCommonType(construct, typed);
+    }
+    // Constants such as 1.5 and 2.25 keep their own digits in text, unless those end in a zero.
+    return type.kind() == TypeKind.DECIMAL
+            && branches.stream().allMatch(Expressions::isRowIndependent)
+        ? type.withPadding(
+            branches.stream()
+                .filter(branch -> !isUntyped(branch))
+                .mapToInt(branch -> branch.type().padding())
+                .min()
+                .orElseThrow())
+        : type;
   }
 
   /** Converts the branches of {@code construct} to their common type. */
@@ -149,8 +181,13 @@ return type.kind() == TypeKind.DECIMAL && branches.stream().allMatch(Expressions
     List<Expression> typed = new ArrayList<>(expressions);
     for (int index = 0; index < typed.size(); index++) {
       if (isUntyped(typed.get(index)) && types.get(index).kind() == TypeKind.DECIMAL) {
-        typed.set(index, assignDecimalType(typed.get(index))); } else if (isUntyped(typed.get(index)) && types.get(index).element() instanceof DataType element && element.kind() == TypeKind.DECIMAL) {
- typed.set(index, convertType(typed.get(index), DataType.createArray(DecimalTypes.UNPADDED))); }
+        typed.set(index, assignDecimalType(typed.get(index)));
+      } else if (isUntyped(typed.get(index))
+          && types.get(index).element() instanceof DataType element
+          && element.kind() == TypeKind.DECIMAL) {
+        typed.set(
+            index, convertType(typed.get(index), DataType.createArray(DecimalTypes.UNPADDED)));
+      }
     }
     return typed;
   }

@@ -101,10 +101,9 @@ final class WindowCalls {
             window.partitionBy().stream().map(binder::bindTyped).toList(),
             order,
             order.isEmpty() && positional);
-    return 
-            calls
-                .computeIfAbsent(partitioning, _ -> new LinkedHashMap<>())
-                .computeIfAbsent(bound, _ -> context.allocateColumn(bound.type()));
+    return calls
+        .computeIfAbsent(partitioning, _ -> new LinkedHashMap<>())
+        .computeIfAbsent(bound, _ -> context.allocateColumn(bound.type()));
   }
 
   /** Adds the windows. One without ORDER BY numbers its rows in {@code inputOrder}. */

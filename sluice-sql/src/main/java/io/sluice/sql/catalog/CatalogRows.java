@@ -1,19 +1,17 @@
 package io.sluice.sql.catalog;
 
-import io.sluice.columnar.time.ZoneAbbreviations;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.PostgresType;
 import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.time.ZoneAbbreviations;
 import io.sluice.sql.SessionContext;
 import io.sluice.sql.parser.SqlParsing;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
-import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;

@@ -289,8 +289,12 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
   @Override
   public ExpressionNode visitSubscript(SubscriptContext context) {
     ExpressionNode operand = visit(context.primary());
-    if (context.primary() instanceof SubscriptContext previous && (previous.index == null || context.index == null)) { throw createUnsupported("a slice of several dimensions", context.getStart()); }
-return context.index != null ? new Subscript(operand, visit(context.index), findPosition(context))
+    if (context.primary() instanceof SubscriptContext previous
+        && (previous.index == null || context.index == null)) {
+      throw createUnsupported("a slice of several dimensions", context.getStart());
+    }
+    return context.index != null
+        ? new Subscript(operand, visit(context.index), findPosition(context))
         : new Slice(
             operand,
             buildOptional(context.lower),

@@ -1,6 +1,5 @@
 package io.sluice.sql.parser;
 
-import io.sluice.sql.parser.grammar.SqlParser;
 import static io.sluice.sql.parser.QueryBuilder.createUnsupported;
 import static io.sluice.sql.parser.QueryBuilder.findPosition;
 
@@ -8,6 +7,7 @@ import io.sluice.sql.ast.ExpressionNode;
 import io.sluice.sql.ast.ExpressionNode.Cast;
 import io.sluice.sql.ast.ExpressionNode.Literal;
 import io.sluice.sql.ast.TypeName;
+import io.sluice.sql.parser.grammar.SqlParser;
 import io.sluice.sql.parser.grammar.SqlParser.BaseTypeContext;
 import io.sluice.sql.parser.grammar.SqlParser.DataTypeContext;
 import io.sluice.sql.parser.grammar.SqlParser.IntervalFieldsContext;
@@ -60,9 +60,14 @@ final class TypeBuilder {
     if (context.qualifiedName() != null) {
       name = ExpressionBuilder.buildSystemName(context.qualifiedName());
       if (context.VARYING() != null) {
-        name = Set.of("char", "character").contains(name) ? "varchar" : name + " varying"; } else if (name.equals("char") && context.qualifiedName().getChildCount() == 1 && context.getStart().getType() == SqlParser.IDENTIFIER) {
-// Only in quotes or with a schema is this the single-byte type.
-name = "character"; }
+        name = Set.of("char", "character").contains(name) ? "varchar" : name + " varying";
+      } else if (name.equals("char")
+          && context.qualifiedName().getChildCount() == 1
+          && context.getStart().getType() == SqlParser.IDENTIFIER) {
+        // Only in quotes or with a schema is this the single-byte type.
+        name =
+            context.getParent() instanceof SqlParser.TypedLiteralContext ? "bpchar" : "character";
+      }
     } else {
       name =
           context.DOUBLE() != null
