@@ -210,8 +210,7 @@ public final class ClusterNode implements AutoCloseable {
   private Catalog openCatalog(Storage storage, Timer timer) {
     RefreshingCatalog catalog = storage.openCatalog(config.tenantColumn());
     closeActions.push(catalog::close);
-    catalog.startRefreshing(
-        config.refreshInterval(), timer, action -> ioExecutor.execute(null, action));
+    catalog.startRefreshing(config.refreshSchedule(), timer);
     return catalog;
   }
 

@@ -4,8 +4,8 @@ import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.NodeSettings;
 import io.sluice.runtime.transport.TransportConfig;
 import io.sluice.storage.StorageConfig;
+import io.sluice.storage.catalog.RefreshSchedule;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 
 /**
@@ -22,7 +22,7 @@ public record ClusterNodeConfig(
     NodeRole role,
     StorageConfig storage,
     String tenantColumn,
-    Duration refreshInterval,
+    RefreshSchedule refreshSchedule,
     int threadCount,
     long poolBytes,
     Path stateDirectory,

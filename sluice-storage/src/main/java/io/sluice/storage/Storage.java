@@ -30,7 +30,7 @@ public final class Storage implements AutoCloseable {
             : Path.of(configured).toAbsolutePath().normalize().toString();
     this.pool = pool;
     this.clock = clock;
-    this.store = new RoutingObjectStore(config.s3());
+    this.store = new RoutingObjectStore(location, config.s3());
     this.footers = new FooterCache(store, pool);
     Path directory = config.diskCacheDirectory();
     DiskTier diskTier =

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the coordinator keeps in the plan cache for one statement shape. Immutable. */
 public final class CachedQuery {
-  private record TableScan(String tableName, ScanConstraints constraints) {}
+  private record TableScan(String tableName, List<Column> columns, ScanConstraints constraints) {}
 
   private final PlanForm singleStageForm;
   private final PlanForm singleWorkerForm;
@@ -44,7 +44,8 @@ public final class CachedQuery {
     columns = plan.columns();
     scans =
         plan.listScans().stream()
-            .map(scan -> new TableScan(scan.tableName(), ScanConstraints.compile(scan)))
+            .map(scan ->
+                new TableScan(scan.tableName(), scan.columns(), ScanConstraints.compile(scan)))
             .toList();
     virtualTableNames =
         plan.getFinalStage().listNodes(PlanNode.VirtualScan.class).stream()
@@ -92,7 +93,7 @@ public final class CachedQuery {
       if (tenant == null) {
         tenant = findTenant(table, constraints, formatSettings);
       }
-      List<Split> splits = table.selectSplits(constraints);
+      List<Split> splits = snapshot.selectSplits(scan.tableName, scan.columns, constraints);
       splitsByScan.add(splits);
       for (Split split : splits) {
         rowCount += split.estimatedRowCount();

@@ -75,6 +75,7 @@ public enum SqlState {
   CANNOT_CONNECT_NOW("57P03", true),
   IO_ERROR("58030", false),
   UNDEFINED_FILE("58P01", true),
+  SNAPSHOT_TOO_OLD("72000", true),
   CONFIG_FILE_ERROR("F0000", false),
   INTERNAL_ERROR("XX000", false),
   DATA_CORRUPTED("XX001", false);

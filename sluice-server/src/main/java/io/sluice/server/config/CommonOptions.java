@@ -43,6 +43,12 @@ public final class CommonOptions {
   public Duration refreshInterval = Duration.ofSeconds(5);
 
   @Option(
+      names = "--max-staleness",
+      paramLabel = "DURATION",
+      description = "How long a table's snapshot serves after its refresh was due. Default: 30s.")
+  public Duration maxStaleness = Duration.ofSeconds(30);
+
+  @Option(
       names = "--listen-address",
       paramLabel = "ADDRESS",
       description = "Address of all ports. Default: 127.0.0.1. Others need --security-directory.")
@@ -186,5 +192,7 @@ public final class CommonOptions {
         "--client-read-timeout", clientReadTimeout.toMillis(), 1, Integer.MAX_VALUE);
     ConfigurationException.checkRange(
         "--refresh-interval", refreshInterval.toMillis(), 1, Integer.MAX_VALUE);
+    ConfigurationException.checkRange(
+        "--max-staleness", maxStaleness.toMillis(), 1000, Integer.MAX_VALUE);
   }
 }

@@ -11,6 +11,7 @@ import io.sluice.server.config.MemoryLayout;
 import io.sluice.server.config.NodeOptions;
 import io.sluice.server.monitoring.LogConfigurator;
 import io.sluice.server.security.SecurityDirectory;
+import io.sluice.storage.catalog.RefreshSchedule;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -137,7 +138,7 @@ public final class SluiceNode implements AutoCloseable {
         options.role,
         common.storage.createStorageConfig(options),
         common.tenantColumn,
-        common.refreshInterval,
+        new RefreshSchedule(common.refreshInterval, common.maxStaleness),
         options.threadCount,
         MemoryLayout.divideCap(options.getMemoryCap()).poolBytes(),
         options.stateDirectory,

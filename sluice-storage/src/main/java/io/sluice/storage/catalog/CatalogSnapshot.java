@@ -1,7 +1,12 @@
 package io.sluice.storage.catalog;
 
+import static java.util.Objects.requireNonNull;
+
+import io.sluice.columnar.Column;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.storage.source.ColumnConstraint;
+import io.sluice.storage.source.TableDefects;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -12,9 +17,15 @@ import org.jspecify.annotations.Nullable;
 public final class CatalogSnapshot {
   private final Map<String, TableSnapshot> tablesByName = new HashMap<>();
   private final List<TableSnapshot> tables;
+  private final Map<String, TableDefects> defectsByTable;
   private final long schemaVersion;
 
   public CatalogSnapshot(List<TableSnapshot> tables) {
+    this(tables, Map.of());
+  }
+
+  CatalogSnapshot(List<TableSnapshot> tables, Map<String, TableDefects> defectsByTable) {
+    this.defectsByTable = defectsByTable;
     this.tables = tables.stream().sorted(Comparator.comparing(TableSnapshot::getName)).toList();
     StringBuilder schemas = new StringBuilder();
     for (TableSnapshot table : this.tables) {
@@ -35,6 +46,17 @@ public final class CatalogSnapshot {
       table.checkReadable();
     }
     return table;
+  }
+
+  /**
+   * Returns the splits for a scan of {@code columns} of an existing table.
+   *
+   * @throws QueryException if the scan may need an unreadable file or column
+   */
+  public List<Split> selectSplits(
+      String tableName, List<Column> columns, List<ColumnConstraint> constraints) {
+    defectsByTable.getOrDefault(tableName, TableDefects.NONE).checkScan(columns, constraints);
+    return requireNonNull(tablesByName.get(tableName), tableName).selectSplits(constraints);
   }
 
   /** Returns the tables in the order of their names. */

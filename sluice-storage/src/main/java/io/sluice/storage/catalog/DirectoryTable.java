@@ -3,17 +3,19 @@ package io.sluice.storage.catalog;
 import io.sluice.columnar.Column;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import io.sluice.runtime.io.Clock;
+import io.sluice.storage.catalog.DirectoryListing.ListedFile;
 import io.sluice.storage.parquet.ParquetFile;
-import io.sluice.storage.parquet.ParquetFooter;
-import io.sluice.storage.source.FooterCache;
+import io.sluice.storage.source.FileOverlay;
+import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.StoredObject;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Pattern;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,195 +24,185 @@ import org.slf4j.LoggerFactory;
 /**
  * Tracks the table that is made of the Parquet files below one directory. Not thread-safe.
  *
- * <p>An unreadable file makes every scan of the table fail. The exception is a file that is still
- * being written: one without a trailer that was never readable, and that appeared or changed within
- * {@link #WRITE_TIMEOUT}.
+ * <p>A truncated file and one that is being written have the same bytes, so history decides. A file
+ * without a trailer is left out if it was never readable, and appeared or changed within {@link
+ * #WRITE_TIMEOUT}. Any other is unreadable.
  */
 final class DirectoryTable {
   static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
-  static final int CONCURRENT_FOOTER_READS = 16;
 
+  /**
+   * How long a refresh waits for a file without a trailer that may have a writer: one that was
+   * readable, or that the first listing found.
+   */
+  private static final Duration OBSERVATION_TIMEOUT = Duration.ofMillis(1500);
+
+  private static final Duration OBSERVATION_INTERVAL = Duration.ofMillis(20);
   private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryTable.class);
-  private static final Pattern PARQUET_EXTENSION = Pattern.compile("(?i)parquet|parq|pq");
 
-  private final String location;
-  private final FooterCache footers;
-  private final Clock clock;
-  private final TableAssembler assembler;
-  private final Map<List<Column>, List<Column>> schemas = new ConcurrentHashMap<>();
-  private final FileReservation reservation;
-  private final ListedFiles<FileState> states = new ListedFiles<>();
-  private boolean isSnapshotStale;
-  private @Nullable TableSnapshot snapshot;
+  private final TableContext context;
+  private final ObjectStore store;
+  private final DirectoryListing<FileState> listing;
+  private boolean isFirstListing = true;
+  private boolean isStateStale;
+  private TableState state = TableState.EMPTY;
 
-  /** The outcome of reading the footer of one version of a file. */
+  /** The outcome of reading one listed version of a file. */
   private sealed interface FileState {
-    StoredObject object();
+    StoredObject listed();
   }
 
-  private record Complete(StoredObject object, CatalogFile file) implements FileState {}
-
-  private record Incomplete(StoredObject object, QueryException failure, long deadlineNanos)
+  private record Included(StoredObject listed, TableFile file, boolean wasReadable)
       implements FileState {}
 
-  private record Unreadable(StoredObject object, QueryException failure, boolean wasReadable)
-      implements FileState {}
+  private record Incomplete(StoredObject listed, long deadlineNanos) implements FileState {}
 
-  /** A listed file whose footer must be read. */
-  private record Change(StoredObject object, @Nullable FileState previous) {}
+  private record Skipped(StoredObject listed) implements FileState {}
 
-  DirectoryTable(
-      String location,
-      TableAssembler assembler,
-      FileReservation reservation,
-      FooterCache footers,
-      Clock clock) {
-    this.location = location;
-    this.footers = footers;
-    this.clock = clock;
-    this.assembler = assembler;
-    this.reservation = reservation;
+  DirectoryTable(TableContext context) {
+    this.context = context;
+    this.store = context.footers().getStore();
+    this.listing = new DirectoryListing<>(context);
+  }
+
+  /** Lists the table's directory. If this throws, the next call repeats the unfinished work. */
+  TableState refreshState() {
+    Set<ListedFile<FileState>> observedFiles = ConcurrentHashMap.newKeySet();
+    readChanges(observedFiles);
+    long deadlineNanos = System.nanoTime() + OBSERVATION_TIMEOUT.toNanos();
+    while (!observedFiles.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(OBSERVATION_INTERVAL.toNanos());
+      observedFiles.removeIf(file -> file.state instanceof Incomplete);
+      readChanges(observedFiles);
+      observedFiles.retainAll(
+          listing.streamFiles().filter(observedFiles::contains).collect(Collectors.toSet()));
+    }
+    if (isStateStale) {
+      state = buildState();
+      isStateStale = false;
+    }
+    return state;
   }
 
   /**
-   * Lists the table's directory and returns its snapshot, or null if it has no files. If this
-   * throws, the next call repeats the unfinished work.
-   *
-   * @param isFirstListing whether nothing is known about when the files appeared
+   * Reads the changed files, and keeps those that need another listing in {@code observedFiles}.
    */
-  @Nullable TableSnapshot refreshSnapshot(boolean isFirstListing) {
+  private void readChanges(Set<ListedFile<FileState>> observedFiles) {
+    isStateStale |= listing.updateFiles();
+    listing
+        .streamFiles()
+        .filter(this::needsReading)
+        .gather(
+            Gatherers.mapConcurrent(
+                TableFile.CONCURRENT_FOOTER_READS,
+                file -> Map.entry(file, readState(file, observedFiles))))
+        .forEach(result -> {
+          result.getKey().state = result.getValue();
+          isStateStale = true;
+        });
+    isFirstListing = false;
+  }
+
+  private boolean needsReading(ListedFile<FileState> file) {
+    return switch (file.state) {
+      case null -> true;
+      case FileState known when !known.listed().equals(file.getObject()) -> true;
+      case Incomplete incomplete -> context.clock().getNanos() - incomplete.deadlineNanos() >= 0;
+      case Included(_, TableFile.Unreadable unreadable, _) ->
+          TableFile.isTransient(unreadable.failure());
+      default -> false;
+    };
+  }
+
+  private FileState readState(
+      ListedFile<FileState> file, Set<ListedFile<FileState>> observedFiles) {
+    StoredObject listed = file.getObject();
+    TableFile previous = file.state instanceof Included included ? included.file() : null;
+    boolean wasReadable = file.state instanceof Included included && included.wasReadable();
+    boolean wasObserved = observedFiles.remove(file);
     try {
-      listChanges().stream()
-          .gather(
-              Gatherers.mapConcurrent(
-                  CONCURRENT_FOOTER_READS, change -> readState(change, isFirstListing)))
-          .forEach(this::updateState);
-      isSnapshotStale |= states.removeUnmarkedFiles();
-    } finally {
-      reservation.setFileCount(states.getFileCount());
-    }
-    if (isSnapshotStale) {
-      snapshot = assembleSnapshot();
-      isSnapshotStale = false;
-    }
-    return snapshot;
-  }
-
-  /** Returns whether a file lacks its trailer, and has not been seen to be written. */
-  boolean hasUndecidedFile() {
-    return states
-        .streamStates()
-        .anyMatch(state ->
-            state instanceof Unreadable unreadable
-                && !unreadable.wasReadable()
-                && lacksTrailer(state.object()));
-  }
-
-  private List<Change> listChanges() {
-    List<Change> changes = new ArrayList<>();
-    states.startListing();
-    footers
-        .getStore()
-        .visitObjects(
-            location,
-            object -> {
-              if (!isDataFile(object)) {
-                return;
-              }
-              FileState state = states.markFile(object.location());
-              if (state == null || !state.object().equals(object) || hasTransientFailure(state)) {
-                changes.add(new Change(object, state));
-                reservation.setFileCount(states.getFileCount() + changes.size());
-              } else if (state instanceof Incomplete incomplete
-                  && clock.getNanos() - incomplete.deadlineNanos() >= 0) {
-                updateState(new Unreadable(object, incomplete.failure(), false));
-              }
-            });
-    return changes;
-  }
-
-  private void updateState(FileState state) {
-    states.putState(state.object().location(), state);
-    isSnapshotStale = true;
-  }
-
-  private @Nullable TableSnapshot assembleSnapshot() {
-    List<CatalogFile> files = new ArrayList<>(states.getFileCount());
-    QueryException failure = null;
-    for (FileState state : states.streamStates().toList()) {
-      if (state instanceof Complete readable) {
-        files.add(readable.file());
-      } else if (state instanceof Unreadable unreadable && failure == null) {
-        failure = unreadable.failure();
+      if (wasReadable || DataFileDetector.isDataFile(store, listed)) {
+        return new Included(listed, readFile(listed, previous), true);
+      } else if (listed.size() > 0
+          && !(file.state instanceof Skipped skipped && skipped.listed().size() > 0)) {
+        LOGGER.warn("skipping file \"{}\", which is temporary or not Parquet", listed.location());
       }
-    }
-    List<Column> columns = List.of();
-    try {
-      columns = SchemaMerger.mergeSchemas(location, files);
-    } catch (QueryException exception) {
-      failure = exception;
-    }
-    if (failure != null) {
-      LOGGER.warn(failure.getMessage());
-      return assembler.assembleFailedTable(columns, failure);
-    }
-    if (files.isEmpty()) {
-      // A table whose files were all deleted keeps its columns while its directory exists.
-      columns = snapshot == null ? List.of() : snapshot.getColumns();
-    }
-    return columns.isEmpty() ? null : assembler.assembleTable(columns, List.of(), files);
-  }
-
-  private FileState readState(Change change, boolean isFirstListing) {
-    StoredObject object = change.object();
-    FileState previous = change.previous();
-    boolean wasReadable =
-        previous instanceof Complete
-            || (previous instanceof Unreadable unreadable && unreadable.wasReadable());
-    try {
-      ParquetFooter footer = footers.getFooter(object);
-      List<Column> columns =
-          footer.schema().members().stream()
-              .map(member -> Column.createNested(member.name(), member.field().buildNestedType()))
-              .toList();
-      List<Column> sharedColumns = schemas.computeIfAbsent(columns, _ -> columns);
-      return new Complete(object, CatalogFile.summarizeFooter(object, footer, sharedColumns));
+      return new Skipped(listed);
     } catch (QueryException failure) {
-      boolean isChanging = failure.getSqlState() == SqlState.UNDEFINED_FILE;
-      if (!wasReadable && (isChanging || (!isFirstListing && lacksTrailer(object)))) {
-        if (!(previous instanceof Incomplete)) {
-          LOGGER.warn("leaving out file \"{}\" while it is being written", object.location());
-        }
-        return new Incomplete(object, failure, clock.getNanos() + WRITE_TIMEOUT.toNanos());
+      boolean hasVanished = failure.getSqlState() == SqlState.UNDEFINED_FILE;
+      boolean mayHaveWriter =
+          hasVanished || (failure.getSqlState() == SqlState.DATA_CORRUPTED && lacksTrailer(listed));
+      boolean hasChanged =
+          file.state == null ? !isFirstListing : !file.state.listed().equals(listed);
+      boolean isIncomplete = mayHaveWriter && !wasReadable && (hasVanished || hasChanged);
+      if (isIncomplete
+          ? hasVanished && !(file.state instanceof Incomplete)
+          : mayHaveWriter
+              && (wasObserved
+                  || !(previous instanceof TableFile.Unreadable
+                      || file.state instanceof Incomplete))) {
+        observedFiles.add(file);
       }
-      return new Unreadable(object, failure, wasReadable);
+      if (isIncomplete) {
+        return new Incomplete(listed, context.clock().getNanos() + WRITE_TIMEOUT.toNanos());
+      }
+      long failureNanos = TableFile.Unreadable.getFirstFailureNanos(previous, context.clock());
+      return new Included(
+          listed,
+          new TableFile.Unreadable(listed, failure, failureNanos, FileOverlay.NONE, Map.of()),
+          wasReadable);
     }
+  }
+
+  private TableFile readFile(StoredObject listed, @Nullable TableFile previous) {
+    StoredObject previousObject = previous instanceof TableFile.Readable ? previous.object() : null;
+    StoredObject object = store.identifyContent(listed, previousObject);
+    return previous != null && object.equals(previousObject)
+        ? previous
+        : TableFile.readFooter(object, context.footers());
   }
 
   private boolean lacksTrailer(StoredObject object) {
-    try (ParquetFile file = new ParquetFile(object, footers.getStore().openObject(object))) {
+    try (ParquetFile file = new ParquetFile(object, store.openObject(object))) {
       return !file.hasTrailer();
     } catch (QueryException failure) {
       return failure.getSqlState() == SqlState.UNDEFINED_FILE;
     }
   }
 
-  /** Returns whether reading the same version of a file again may succeed. */
-  static boolean isTransient(QueryException failure) {
-    return failure.getSqlState() == SqlState.IO_ERROR
-        || failure.getSqlState() == SqlState.UNDEFINED_FILE;
+  private TableState buildState() {
+    List<TableFile> files =
+        listing
+            .streamFiles()
+            .map(file -> file.state instanceof Included included ? included.file() : null)
+            .filter(Objects::nonNull)
+            .toList();
+    int skippedFileCount = (int) listing.streamFiles().count() - files.size();
+    List<Column> columns =
+        SchemaMerger.mergeSchemas(context.location(), context.tenantColumn(), files);
+    if (files.isEmpty()) {
+      TableSnapshot previous = state.snapshot();
+      if (previous == null) {
+        return TableState.EMPTY;
+      }
+      // A table whose files were all deleted keeps its columns while its directory exists.
+      checkDirectoryExists();
+      columns = previous.getColumns();
+    }
+    return context
+        .stateBuilder()
+        .buildState(columns, List.of(), files)
+        .withSkippedFileCount(skippedFileCount);
   }
 
-  private static boolean hasTransientFailure(FileState state) {
-    return state instanceof Unreadable unreadable && isTransient(unreadable.failure());
-  }
-
-  /** Hive and Trino write Parquet files without an extension; empty ones are markers. */
-  private static boolean isDataFile(StoredObject object) {
-    String fileName = object.location().substring(object.location().lastIndexOf('/') + 1);
-    int separator = fileName.lastIndexOf('.');
-    return separator < 0
-        ? object.size() > 0
-        : PARQUET_EXTENSION.matcher(fileName.substring(separator + 1)).matches();
+  /** An unmounted volume, or a directory between two renames, is not an empty table. */
+  private void checkDirectoryExists() {
+    String location = context.location();
+    int separator = location.lastIndexOf('/');
+    if (!store
+        .listDirectories(location.substring(0, separator))
+        .contains(location.substring(separator + 1))) {
+      throw ObjectStore.createVanishedError(location);
+    }
   }
 }

@@ -1,52 +1,114 @@
 package io.sluice.storage.catalog;
 
-import io.sluice.storage.iceberg.IcebergSnapshot;
-import io.sluice.storage.source.FooterCache;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.storage.iceberg.IcebergFile;
+import io.sluice.storage.iceberg.IcebergFileLister;
+import io.sluice.storage.iceberg.IcebergVersion;
 import io.sluice.storage.store.StoredObject;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
-/** Tracks one Iceberg table. Footers are read only for files that are new. Not thread-safe. */
+/** Tracks one Iceberg table. Only new manifests and new files are read. Not thread-safe. */
 final class IcebergTable {
-  private final FooterCache footers;
-  private final TableAssembler assembler;
-  private final FileReservation reservation;
-  private Map<StoredObject, CatalogFile> knownFiles = Map.of();
-  private @Nullable String metadataLocation;
-  private @Nullable TableSnapshot snapshot;
+  private final TableContext context;
+  private final IcebergFileLister lister;
+  private IdentityHashMap<IcebergFile, TableFile> knownFiles = new IdentityHashMap<>();
+  private TableState state = TableState.EMPTY;
 
-  IcebergTable(TableAssembler assembler, FileReservation reservation, FooterCache footers) {
-    this.assembler = assembler;
-    this.reservation = reservation;
-    this.footers = footers;
+  /** What {@link #state} was built from, or null if building it again may give another result. */
+  private @Nullable IcebergVersion builtVersion;
+
+  IcebergTable(TableContext context) {
+    this.context = context;
+    this.lister = new IcebergFileLister(context.footers().getStore(), context.tenantColumn());
   }
 
-  /** Returns the snapshot that the file at {@code currentLocation} describes. Blocks. */
-  TableSnapshot refreshSnapshot(String currentLocation) {
-    if (snapshot == null || !currentLocation.equals(metadataLocation)) {
-      IcebergSnapshot table = IcebergSnapshot.readSnapshot(footers.getStore(), currentLocation);
-      reservation.setFileCount(table.getFiles().size());
-      List<CatalogFile> files =
-          table.getFiles().entrySet().stream()
-              .gather(
-                  Gatherers.mapConcurrent(
-                      DirectoryTable.CONCURRENT_FOOTER_READS,
-                      file -> findOrReadFile(file.getKey()).withOverlay(file.getValue())))
-              .toList();
-      knownFiles = files.stream().collect(Collectors.toMap(CatalogFile::object, file -> file));
-      snapshot = assembler.assembleTable(table.getColumns(), table.getIdentities(), files);
-      metadataLocation = currentLocation;
+  /** Returns the state that {@code metadata} describes. Blocks. */
+  TableState refreshState(TableMetadata metadata) {
+    IcebergVersion version = IcebergVersion.describeMetadata(metadata);
+    if (!version.equals(builtVersion)) {
+      List<IcebergFile> listed =
+          lister.listFiles(
+              metadata,
+              version.schema(),
+              context.reservation()::setFileCount,
+              context.reservation()::setDeleteCount);
+      List<TableFile> files = readFiles(listed);
+      state =
+          context
+              .stateBuilder()
+              .buildState(version.schema().columns(), version.schema().identities(), files);
+      builtVersion = files.stream().anyMatch(IcebergTable::needsReading) ? null : version;
     }
-    return snapshot;
+    return state;
   }
 
-  private CatalogFile findOrReadFile(StoredObject object) {
-    CatalogFile known = knownFiles.get(object);
-    return known != null
-        ? known
-        : CatalogFile.summarizeFooter(object, footers.getFooter(object), List.of());
+  private List<TableFile> readFiles(List<IcebergFile> listed) {
+    IdentityHashMap<IcebergFile, TableFile> files = new IdentityHashMap<>(listed.size());
+    List<IcebergFile> changedFiles = new ArrayList<>();
+    for (IcebergFile file : listed) {
+      TableFile known = knownFiles.get(file);
+      if (known == null || needsReading(known)) {
+        changedFiles.add(file);
+      } else {
+        files.put(file, known);
+      }
+    }
+    // A file keeps its footer when it moves to another manifest or gains a delete file.
+    Map<StoredObject, TableFile> previousFiles = new HashMap<>();
+    if (files.size() < knownFiles.size()) {
+      knownFiles.forEach((file, known) -> {
+        if (!files.containsKey(file)) {
+          previousFiles.put(file.object(), known);
+        }
+      });
+    }
+    List<IcebergFile> unreadFiles = new ArrayList<>();
+    for (IcebergFile file : changedFiles) {
+      if (file.unsupportedFeature() == null
+          && previousFiles.get(file.object()) instanceof TableFile.Readable readable) {
+        files.put(file, applyOverlay(readable, file));
+      } else {
+        unreadFiles.add(file);
+      }
+    }
+    unreadFiles.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                TableFile.CONCURRENT_FOOTER_READS,
+                file -> Map.entry(file, readFile(file, previousFiles.get(file.object())))))
+        .forEach(result -> files.put(result.getKey(), result.getValue()));
+    knownFiles = files;
+    return listed.stream().map(files::get).toList();
+  }
+
+  private TableFile readFile(IcebergFile file, @Nullable TableFile previous) {
+    try {
+      if (file.unsupportedFeature() != null) {
+        throw QueryException.createUnsupported(file.unsupportedFeature());
+      }
+      return applyOverlay(TableFile.readFooter(file.object(), context.footers()), file);
+    } catch (QueryException failure) {
+      long failureNanos = TableFile.Unreadable.getFirstFailureNanos(previous, context.clock());
+      return new TableFile.Unreadable(
+          file.object(), failure, failureNanos, file.overlay(), file.ranges());
+    }
+  }
+
+  private static TableFile applyOverlay(TableFile.Readable readable, IcebergFile file) {
+    return readable.summary().overlay().equals(file.overlay())
+        ? readable
+        : new TableFile.Readable(readable.summary().withOverlay(file.overlay()), readable.schema());
+  }
+
+  private static boolean needsReading(TableFile file) {
+    return file instanceof TableFile.Unreadable unreadable
+        && TableFile.isTransient(unreadable.failure());
   }
 }

@@ -1,68 +1,86 @@
 package io.sluice.storage.catalog;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
+import static java.util.Objects.requireNonNull;
+
+import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.Timer;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.storage.iceberg.RestCatalogClient;
 import io.sluice.storage.source.FooterCache;
+import io.sluice.storage.source.TableDefects;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.Executor;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The catalog of a data location: each directory below it is a table, or each table of an Iceberg
- * REST namespace. Thread-safe.
+ * The catalog of a data location. The list of tables and each table are refreshed by tasks of their
+ * own, so one that is slow or failing delays no other. Thread-safe.
+ *
+ * <p>A periodic check starts the refreshes that are due and expires old states. A gap between two
+ * checks shows that the process was paused.
  */
 public final class RefreshingCatalog implements Catalog, AutoCloseable {
+  static final Duration PAUSE_THRESHOLD = Duration.ofSeconds(1);
+
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
   private static final Logger LOGGER = LoggerFactory.getLogger(RefreshingCatalog.class);
 
-  /** The longest time for which the first snapshot waits to see a file without a trailer change. */
-  private static final Duration OBSERVATION_TIMEOUT = Duration.ofSeconds(3);
-
-  private static final Duration OBSERVATION_INTERVAL = Duration.ofMillis(100);
-
-  private final String location;
+  private final TableNamespace namespace;
   private final String tenantColumn;
   private final FooterCache footers;
   private final MemoryPool pool;
   private final Clock clock;
-  private final @Nullable RestCatalogClient restClient;
-
-  @GuardedBy("this")
-  private final Map<String, TableTracker> trackers = new HashMap<>();
-
+  private final RefreshTask listingTask;
+  private final Map<String, TableTracker> trackers = new ConcurrentHashMap<>();
   private volatile CatalogSnapshot snapshot = new CatalogSnapshot(List.of());
-  private volatile boolean isClosed;
+
+  /** Null unless periodic refreshes are on. */
+  private volatile @Nullable RefreshSchedule schedule;
+
+  private volatile long lastCheckNanos;
+
+  /** The refresh after the last pause. It is set before {@link #lastCheckNanos} advances. */
+  private volatile CompletableFuture<CatalogSnapshot> recovery =
+      CompletableFuture.completedFuture(snapshot);
 
   private RefreshingCatalog(
       String location, String tenantColumn, FooterCache footers, MemoryPool pool, Clock clock) {
-    this.location = location;
+    this.namespace =
+        location.startsWith(RestCatalogClient.SCHEME_PREFIX)
+            ? new RestNamespace(new RestCatalogClient(location, footers.getStore()))
+            : new DirectoryNamespace(footers.getStore(), location);
     this.tenantColumn = tenantColumn;
     this.footers = footers;
     this.pool = pool;
     this.clock = clock;
-    this.restClient =
-        location.startsWith(RestCatalogClient.SCHEME_PREFIX)
-            ? new RestCatalogClient(location, footers.getStore())
-            : null;
+    this.listingTask = new RefreshTask(this::listTables, clock);
   }
 
   /** Lists {@code location} and reads all footers, blocking until the first snapshot is ready. */
   public static RefreshingCatalog openCatalog(
       String location, String tenantColumn, FooterCache footers, MemoryPool pool, Clock clock) {
     RefreshingCatalog catalog = new RefreshingCatalog(location, tenantColumn, footers, pool, clock);
-    catalog.readTables(true);
-    catalog.observeUndecidedFiles();
+    long startNanos = clock.getNanos();
+    catalog.refreshSnapshot();
+    if (clock.getNanos() - startNanos > PAUSE_THRESHOLD.toNanos()) {
+      // The listings have aged while the footers were read.
+      catalog.refreshSnapshot();
+    }
     return catalog;
   }
 
@@ -71,82 +89,155 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
     return snapshot;
   }
 
-  /** Lists the files again and publishes a new snapshot if any have changed. Blocks. */
-  public void refreshSnapshot() {
-    readTables(false);
+  @Override
+  public boolean isFresh() {
+    return !isCheckOverdue() && recovery.isDone();
   }
 
-  /** Refreshes on {@code executor} until closed, pausing {@code interval} between refreshes. */
-  public void startRefreshing(Duration interval, Timer timer, Executor executor) {
-    Runnable refresh =
-        () -> {
-          try {
-            refreshSnapshot();
-          } catch (RuntimeException exception) {
-            LOGGER.warn("catalog refresh failed: " + exception);
-          } finally {
-            startRefreshing(interval, timer, executor);
-          }
-        };
-    if (!isClosed) {
-      timer.scheduleAction(interval.toNanos(), () -> executor.execute(refresh));
+  @Override
+  public CompletableFuture<CatalogSnapshot> refreshTables(Collection<String> tableNames) {
+    detectPause();
+    return limitWait(CompletableFuture.allOf(recovery, requestRefreshes(tableNames)));
+  }
+
+  @Override
+  public Map<String, TableStatus> getTableStatuses() {
+    return trackers.entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().getStatus()));
+  }
+
+  /** Refreshes all tables. Blocks, and fails if they cannot be listed. */
+  public void refreshSnapshot() {
+    try {
+      listingTask.requestRun().thenCompose(_ -> requestRefreshes(trackers.keySet())).join();
+    } catch (CompletionException failure) {
+      throw QueryException.wrapFailure(requireNonNull(failure.getCause()));
     }
+  }
+
+  /** Refreshes each table periodically, until closed. */
+  public void startRefreshing(RefreshSchedule refreshSchedule, Timer timer) {
+    lastCheckNanos = clock.getNanos();
+    schedule = refreshSchedule;
+    checkTables(timer);
   }
 
   /** Stops refreshing. The last snapshot stays available. */
   @Override
   public void close() {
-    isClosed = true;
-    if (restClient != null) {
-      restClient.close();
+    schedule = null;
+    namespace.close();
+  }
+
+  private void checkTables(Timer timer) {
+    RefreshSchedule current = schedule;
+    if (current != null) {
+      timer.scheduleAction(
+          Math.min(CHECK_INTERVAL.toNanos(), current.interval().toNanos()),
+          () -> checkTables(timer));
+      detectPause();
+      listingTask.startIfDue(current.interval());
+      for (TableTracker tracker : trackers.values()) {
+        tracker.getTask().startIfDue(current.interval());
+      }
+      if (recovery.isDone()) {
+        expireStates();
+      }
     }
   }
 
-  /**
-   * A truncated file and one that is being written have the same bytes, and at start-up there is no
-   * earlier listing to tell them apart. Only a file that is being written changes.
-   */
-  private void observeUndecidedFiles() {
-    long deadlineNanos = System.nanoTime() + OBSERVATION_TIMEOUT.toNanos();
-    while (hasUndecidedFile() && System.nanoTime() - deadlineNanos < 0) {
-      LockSupport.parkNanos(OBSERVATION_INTERVAL.toNanos());
-      refreshSnapshot();
+  private boolean isCheckOverdue() {
+    return schedule != null && clock.getNanos() - lastCheckNanos > PAUSE_THRESHOLD.toNanos();
+  }
+
+  private synchronized void detectPause() {
+    long nowNanos = clock.getNanos();
+    if (isCheckOverdue()) {
+      Set<String> knownNames = Set.copyOf(trackers.keySet());
+      recovery =
+          limitWait(
+              CompletableFuture.allOf(
+                  requestRefreshes(knownNames),
+                  listingTask
+                      .requestRun()
+                      .thenCompose(_ ->
+                          requestRefreshes(
+                              trackers.keySet().stream()
+                                  .filter(name -> !knownNames.contains(name))
+                                  .toList()))));
+    }
+    lastCheckNanos = nowNanos;
+  }
+
+  private CompletableFuture<?> requestRefreshes(Collection<String> tableNames) {
+    return CompletableFuture.allOf(
+        tableNames.stream()
+            .map(trackers::get)
+            .filter(Objects::nonNull)
+            .map(tracker -> tracker.getTask().requestRun())
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<CatalogSnapshot> limitWait(CompletableFuture<?> refreshes) {
+    return refreshes
+        .orTimeout(REQUEST_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+        .handle((_, _) -> {
+          expireStates();
+          return snapshot;
+        });
+  }
+
+  private void expireStates() {
+    RefreshSchedule current = schedule;
+    if (current != null) {
+      trackers.values().forEach(tracker -> tracker.expireState(current.getMaxAge()));
     }
   }
 
-  private synchronized boolean hasUndecidedFile() {
-    return trackers.values().stream().anyMatch(TableTracker::hasUndecidedFile);
-  }
-
-  private synchronized void readTables(boolean isFirstListing) {
-    Map<String, String> metadataLocations =
-        restClient == null ? Map.of() : restClient.listMetadataLocations();
-    Set<String> names =
-        restClient == null
-            ? Set.copyOf(footers.getStore().listDirectories(location))
-            : metadataLocations.keySet();
-    for (String name : List.copyOf(trackers.keySet())) {
+  private void listTables() {
+    Set<String> names;
+    try {
+      names = namespace.listTableNames();
+    } catch (QueryException failure) {
+      LOGGER.warn("could not list the tables: {}", failure.getMessage());
+      throw failure;
+    }
+    names.forEach(name -> trackers.computeIfAbsent(name, this::createTracker));
+    trackers.forEach((name, tracker) -> {
       if (!names.contains(name)) {
-        Objects.requireNonNull(trackers.remove(name)).releaseMemory();
+        trackers.remove(name);
+        tracker.stopTracking();
+        publishSnapshot();
       }
-    }
-    Set<TableSnapshot> tables = new HashSet<>();
-    for (String name : names) {
-      String tableLocation = restClient == null ? location + "/" + name : name;
-      TableTracker tracker =
-          trackers.computeIfAbsent(
-              name, _ -> new TableTracker(name, tableLocation, tenantColumn, footers, pool, clock));
-      String metadataLocation = metadataLocations.get(name);
-      TableSnapshot table =
-          metadataLocation == null
-              ? tracker.refreshDirectory(isFirstListing)
-              : tracker.refreshIceberg(metadataLocation);
-      if (table != null) {
-        tables.add(table);
+    });
+  }
+
+  private TableTracker createTracker(String name) {
+    String location = namespace.getTableLocation(name);
+    FileReservation reservation = new FileReservation(location, pool);
+    TableAssembler assembler = new TableAssembler(name, location, tenantColumn, footers);
+    TableContext context =
+        new TableContext(
+            location,
+            tenantColumn,
+            footers,
+            clock,
+            reservation,
+            new TableStateBuilder(location, assembler, reservation, footers, clock));
+    return new TableTracker(
+        name, context, namespace.createReader(name, context), this::publishSnapshot);
+  }
+
+  private synchronized void publishSnapshot() {
+    List<TableSnapshot> tables = new ArrayList<>();
+    Map<String, TableDefects> defectsByTable = new HashMap<>();
+    trackers.forEach((name, tracker) -> {
+      TableState state = tracker.getState();
+      if (state.snapshot() != null) {
+        tables.add(state.snapshot());
+        defectsByTable.put(name, state.defects());
       }
-    }
-    if (!tables.equals(Set.copyOf(snapshot.listTables()))) {
-      snapshot = new CatalogSnapshot(List.copyOf(tables));
-    }
+    });
+    snapshot = new CatalogSnapshot(tables, defectsByTable);
   }
 }

@@ -1,80 +1,142 @@
 package io.sluice.storage.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.NestedType;
-import io.sluice.runtime.error.QueryException;
-import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.parquet.ParquetField;
+import io.sluice.storage.source.FileSchema;
 import io.sluice.storage.source.HivePartitions;
-import io.sluice.storage.source.TypeWidening;
-import java.util.Collections;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 
-/** Derives a table's columns from its files: their union by name, then the partition keys. */
+/**
+ * Derives a table's columns from its files: their union by name, then the partition keys. Names
+ * that differ only in case are one column, unless a file has both.
+ *
+ * <p>A column's types are widened in descending order of their row counts. A type that does not fit
+ * is left out, so that a few files cannot make the column unreadable in all others.
+ */
 final class SchemaMerger {
-  private SchemaMerger() {}
+  private final String tableLocation;
+  private final Map<FileSchema, long[]> rowCounts = new IdentityHashMap<>();
+  private final List<FileSchema> schemas = new ArrayList<>();
+  private final Map<String, Partition> partitions = new LinkedHashMap<>();
+  private String previousLocation = "";
 
-  /** Fails with 42804 if a column has types in two files that no one type can hold. */
-  static List<Column> mergeSchemas(String tableLocation, List<CatalogFile> files) {
-    Map<String, DataType> types = new LinkedHashMap<>();
-    Map<String, NestedType> nestedTypes = new HashMap<>();
-    Map<String, Set<String>> partitionValues = new LinkedHashMap<>();
-    Set<List<Column>> mergedSchemas = Collections.newSetFromMap(new IdentityHashMap<>());
-    String previousLocation = "";
-    for (CatalogFile file : files) {
-      if (mergedSchemas.add(file.columns())) {
-        for (Column column : file.columns()) {
-          types.merge(column.name(), column.type(), (known, _) -> widenType(known, column, file));
-          if (column.nestedType() != null) {
-            nestedTypes.merge(column.name(), column.nestedType(), SchemaMerger::mergeNestedTypes);
-          }
+  private record Partition(String name, Set<String> values) {}
+
+  private record TypeUsage(long rowCount, boolean needsExactType) {
+    TypeUsage addUsage(TypeUsage other) {
+      return new TypeUsage(rowCount + other.rowCount, needsExactType || other.needsExactType);
+    }
+  }
+
+  private record StoredColumn(String name, Map<NestedType, TypeUsage> usages) {}
+
+  private SchemaMerger(String tableLocation) {
+    this.tableLocation = tableLocation;
+  }
+
+  static List<Column> mergeSchemas(
+      String tableLocation, String tenantColumn, List<TableFile> files) {
+    SchemaMerger merger = new SchemaMerger(tableLocation);
+    files.forEach(merger::addFile);
+    return merger.schemas.isEmpty() ? List.of() : List.copyOf(merger.buildColumns(tenantColumn));
+  }
+
+  private void addFile(TableFile file) {
+    if (file instanceof TableFile.Readable(CatalogFile summary, FileSchema schema)) {
+      rowCounts
+              .computeIfAbsent(
+                  schema,
+                  _ -> {
+                    schemas.add(schema);
+                    return new long[1];
+                  })[0] +=
+          summary.rowCount();
+    }
+    String location = file.object().location();
+    if (!location.regionMatches(0, previousLocation, 0, location.lastIndexOf('/') + 1)) {
+      HivePartitions.parsePath(tableLocation, location)
+          .forEach((key, value) ->
+              value.ifPresent(
+                  partitions
+                          .computeIfAbsent(
+                              FileSchema.foldName(key), _ -> new Partition(key, new HashSet<>()))
+                          .values()
+                      ::add));
+    }
+    previousLocation = location;
+  }
+
+  private Collection<Column> buildColumns(String tenantColumn) {
+    Set<String> ambiguousNames = new HashSet<>();
+    schemas.forEach(schema ->
+        ambiguousNames.addAll(
+            FileSchema.findAmbiguousNames(
+                schema.root().members().stream().map(ParquetField.Member::name).toList())));
+    Map<String, StoredColumn> storedColumns = new LinkedHashMap<>();
+    for (FileSchema schema : schemas) {
+      List<ParquetField.Member> members = schema.root().members();
+      for (int index = 0; index < members.size(); index++) {
+        String name = members.get(index).name();
+        long rowCount =
+            schema.nullMembers().get(index) ? 0 : requireNonNull(rowCounts.get(schema))[0];
+        NestedType type = members.get(index).field().buildNestedType();
+        if (type.type().isFloatingPoint() && name.equalsIgnoreCase(tenantColumn)) {
+          // pandas stores integers with NULLs as doubles. Compared as such, large ids would be
+          // equal.
+          type = NestedType.createScalar(DataType.BIGINT);
         }
+        storedColumns
+            .computeIfAbsent(
+                NestedTypeMerger.getKey(name, ambiguousNames),
+                _ -> new StoredColumn(name, new LinkedHashMap<>()))
+            .usages()
+            .merge(
+                type,
+                new TypeUsage(rowCount, schema.exactMembers().get(index)),
+                TypeUsage::addUsage);
       }
-      String location = file.object().location();
-      if (!location.regionMatches(0, previousLocation, 0, location.lastIndexOf('/') + 1)) {
-        HivePartitions.parsePath(tableLocation, location)
-            .forEach((key, value) ->
-                value.ifPresent(partitionValues.computeIfAbsent(key, _ -> new HashSet<>())::add));
-      }
-      previousLocation = location;
     }
-    partitionValues.forEach(
-        (key, values) -> types.computeIfAbsent(key, _ -> HivePartitions.inferType(values)));
-    return types.entrySet().stream()
-        .map(entry -> new Column(entry.getKey(), entry.getValue(), nestedTypes.get(entry.getKey())))
-        .toList();
+    Map<String, Column> columns = new LinkedHashMap<>();
+    storedColumns.forEach((key, column) ->
+        columns.put(key, Column.createNested(column.name(), chooseType(column.usages()))));
+    partitions
+        .values()
+        .forEach(partition ->
+            columns.computeIfAbsent(
+                NestedTypeMerger.getKey(partition.name(), ambiguousNames),
+                _ -> new Column(partition.name(), HivePartitions.inferType(partition.values()))));
+    return columns.values();
   }
 
-  private static DataType widenType(DataType knownType, Column column, CatalogFile file) {
-    DataType commonType = TypeWidening.findCommonType(knownType, column.type());
-    if (commonType == null) {
-      throw new QueryException(
-          SqlState.DATATYPE_MISMATCH,
-          "column \"%s\" has type %s in file \"%s\" and the incompatible type %s in earlier files"
-              .formatted(column.name(), column.type(), file.object().location(), knownType));
+  private static NestedType chooseType(Map<NestedType, TypeUsage> usages) {
+    NestedType chosen = NestedType.createScalar(DataType.UNKNOWN);
+    TypeUsage chosenUsage = new TypeUsage(0, false);
+    for (var entry :
+        usages.entrySet().stream()
+            .sorted(Comparator.comparingLong(each -> -each.getValue().rowCount()))
+            .toList()) {
+      NestedType widened = NestedTypeMerger.mergeTypes(chosen, entry.getKey());
+      TypeUsage usage = chosenUsage.addUsage(entry.getValue());
+      boolean isNeeded = entry.getValue().rowCount() > 0 || usage.rowCount() == 0;
+      if (isNeeded
+          && widened != null
+          && !(widened.type().isFloatingPoint() && usage.needsExactType())) {
+        chosen = widened;
+        chosenUsage = usage;
+      }
     }
-    return commonType;
-  }
-
-  /** Unites the fields of structs. A part whose types have no common one is read as text. */
-  private static NestedType mergeNestedTypes(NestedType left, NestedType right) {
-    Map<String, NestedType> fields = new HashMap<>(left.fields());
-    right
-        .fields()
-        .forEach((name, type) -> fields.merge(name, type, SchemaMerger::mergeNestedTypes));
-    return new NestedType(
-        Objects.requireNonNullElse(
-            TypeWidening.findCommonType(left.type(), right.type()), DataType.TEXT),
-        fields,
-        left.element() == null || right.element() == null
-            ? null
-            : mergeNestedTypes(left.element(), right.element()));
+    return NestedTypeMerger.resolveNullTypes(chosen);
   }
 }

@@ -7,6 +7,7 @@ import io.sluice.columnar.Values;
 import io.sluice.runtime.error.QueryException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.apache.iceberg.types.Type;
@@ -21,7 +22,7 @@ final class IcebergTypes {
   static DataType convertType(Type type) {
     return switch (type.typeId()) {
       case BOOLEAN -> DataType.BOOLEAN;
-      case INTEGER, UNKNOWN -> DataType.INTEGER;
+      case INTEGER -> DataType.INTEGER;
       case LONG -> DataType.BIGINT;
       case FLOAT -> DataType.REAL;
       case DOUBLE -> DataType.DOUBLE;
@@ -29,30 +30,44 @@ final class IcebergTypes {
       case TIME -> DataType.TIME;
       case TIMESTAMP -> getTimestampType(((Types.TimestampType) type).shouldAdjustToUTC());
       case TIMESTAMP_NANO -> getTimestampType(((Types.TimestampNanoType) type).shouldAdjustToUTC());
-      case STRING -> DataType.TEXT;
+      case STRING, UNKNOWN -> DataType.TEXT;
       case UUID -> DataType.UUID;
-      case FIXED, BINARY -> DataType.BYTEA;
+      case FIXED, BINARY, GEOMETRY, GEOGRAPHY -> DataType.BYTEA;
       case DECIMAL ->
           DataType.createDecimal(
               ((Types.DecimalType) type).precision(), ((Types.DecimalType) type).scale());
       case LIST -> DataType.createArray(convertType(type.asListType().elementType()));
-      case STRUCT, MAP -> DataType.JSON;
-      default -> throw QueryException.createUnsupported("Iceberg type " + type);
+      // No stored field fits a variant or a later type, so only queries of that column fail.
+      default -> DataType.JSON;
     };
   }
 
   static NestedType convertNestedType(Type type) {
     return switch (type.typeId()) {
       case LIST -> NestedType.createList(convertNestedType(type.asListType().elementType()));
-      case MAP -> NestedType.createMap(convertNestedType(type.asMapType().valueType()));
+      case MAP ->
+          NestedType.createMap(
+              convertType(type.asMapType().keyType()),
+              convertNestedType(type.asMapType().valueType()));
       case STRUCT ->
           NestedType.createStruct(
               type.asStructType().fields().stream()
                   .collect(
                       Collectors.toMap(
-                          Types.NestedField::name, field -> convertNestedType(field.type()))));
+                          Types.NestedField::name,
+                          field -> convertNestedType(field.type()),
+                          (first, _) -> first,
+                          LinkedHashMap::new)));
 
       default -> NestedType.createScalar(convertType(type));
+    };
+  }
+
+  /** Returns whether Iceberg's bounds of {@code type} are also bounds in SQL's order. */
+  static boolean hasSqlOrder(Type type) {
+    return switch (type.typeId()) {
+      case INTEGER, LONG, DATE, TIMESTAMP, STRING, DECIMAL -> true;
+      default -> false;
     };
   }
 

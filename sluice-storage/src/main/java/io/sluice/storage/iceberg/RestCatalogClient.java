@@ -1,14 +1,20 @@
 package io.sluice.storage.iceberg;
 
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.store.ObjectStore;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.iceberg.CatalogProperties;
 import org.apache.iceberg.HasTableOperations;
+import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.SessionCatalog;
 import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.ForbiddenException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTSessionCatalog;
@@ -34,6 +40,9 @@ public final class RestCatalogClient implements AutoCloseable {
     Map<String, String> properties = new HashMap<>();
     properties.put("rest.client.connection-timeout-ms", TIMEOUT_MILLIS);
     properties.put("rest.client.socket-timeout-ms", TIMEOUT_MILLIS);
+    // Every OAuth server renews a token for client credentials, but few support token exchange.
+    properties.put(
+        "token-exchange-enabled", Boolean.toString(System.getenv("ICEBERG_TOKEN") != null));
     if (parts.length > 1) {
       properties.putAll(RESTUtil.decodeFormData(parts[1]));
     }
@@ -57,22 +66,33 @@ public final class RestCatalogClient implements AutoCloseable {
     }
   }
 
-  /** Returns the current metadata file of each table, by name. */
-  public Map<String, String> listMetadataLocations() {
-    Map<String, String> locations = new HashMap<>();
+  public Set<String> listTableNames() {
     try {
-      for (TableIdentifier table : catalog.listTables(session, namespace)) {
-        try {
-          HasTableOperations loaded = (HasTableOperations) catalog.loadTable(session, table);
-          locations.put(table.name(), loaded.operations().current().metadataFileLocation());
-        } catch (NoSuchTableException _) {
-          // The table was dropped after it was listed.
-        }
-      }
+      return catalog.listTables(session, namespace).stream()
+          .map(TableIdentifier::name)
+          .collect(Collectors.toSet());
     } catch (RuntimeException failure) {
       throw ObjectStore.createIoError(uri, failure);
     }
-    return locations;
+  }
+
+  /** Fails with 42501 if access is denied, with 42P01 if the table is gone, and else with 58030. */
+  public TableMetadata loadMetadata(String tableName) {
+    try {
+      return ((HasTableOperations)
+              catalog.loadTable(session, TableIdentifier.of(namespace, tableName)))
+          .operations()
+          .current();
+    } catch (ForbiddenException | NoSuchTableException failure) {
+      throw new QueryException(
+          failure instanceof ForbiddenException
+              ? SqlState.INSUFFICIENT_PRIVILEGE
+              : SqlState.UNDEFINED_TABLE,
+          "the Iceberg catalog refuses table \"%s\": %s".formatted(tableName, failure.getMessage()),
+          failure);
+    } catch (RuntimeException failure) {
+      throw ObjectStore.createIoError(uri, failure);
+    }
   }
 
   @Override

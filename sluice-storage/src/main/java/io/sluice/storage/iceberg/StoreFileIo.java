@@ -1,10 +1,12 @@
 package io.sluice.storage.iceberg;
 
+import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.ReadableObject;
 import io.sluice.storage.store.StoredObject;
 import java.nio.ByteBuffer;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.iceberg.io.ByteBufferInputStream;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
@@ -28,20 +30,24 @@ final class StoreFileIo implements FileIO {
 
   @Override
   public InputFile newInputFile(String location, long length) {
+    return createInputFile(StoredObject.createImmutable(location, length));
+  }
+
+  InputFile createInputFile(StoredObject object) {
     return new InputFile() {
       @Override
       public long getLength() {
-        return length;
+        return object.size();
       }
 
       @Override
       public SeekableInputStream newStream() {
-        return readContent(StoredObject.createImmutable(location, length));
+        return ByteBufferInputStream.wrap(ByteBuffer.wrap(readContent(object)));
       }
 
       @Override
       public String location() {
-        return location;
+        return object.location();
       }
 
       @Override
@@ -67,11 +73,22 @@ final class StoreFileIo implements FileIO {
   }
 
   /** Metadata files are a few megabytes and are read to their end, so one request fetches each. */
-  private SeekableInputStream readContent(StoredObject object) {
-    ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(object.size()));
+  byte[] readContent(StoredObject object) {
+    byte[] content = new byte[Math.toIntExact(object.size())];
     try (ReadableObject input = store.openObject(object)) {
-      input.readFully(0, content.array(), content.arrayOffset(), content.capacity());
+      input.readFully(0, content, 0, content.length);
     }
-    return ByteBufferInputStream.wrap(content);
+    return content;
+  }
+
+  /** Runs {@code reader}. Its failures count as transient: the file may still be being written. */
+  static <T> T readMetadata(String location, Supplier<T> reader) {
+    try {
+      return reader.get();
+    } catch (QueryException failure) {
+      throw failure;
+    } catch (RuntimeException failure) {
+      throw ObjectStore.createIoError(location, failure);
+    }
   }
 }

@@ -5,6 +5,7 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.LittleEndian;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.ValueOrder;
 import io.sluice.columnar.Values;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.runtime.error.QueryException;
@@ -52,7 +53,7 @@ final class FooterParser {
             metadata.isSetColumn_orders()
                 && metadata.getColumn_orders().get(index).isSetTYPE_ORDER();
         ColumnMetaData column = rowGroup.getColumns().get(index).getMeta_data();
-        chunks[index] = parseChunk(column, leaves.get(index).type(), hasTypeOrder, dataEnd);
+        chunks[index] = parseChunk(column, leaves.get(index), hasTypeOrder, dataEnd);
       }
       rowGroups.add(new RowGroup(Math.toIntExact(rowGroup.getNum_rows()), chunks));
     }
@@ -64,7 +65,8 @@ final class FooterParser {
   }
 
   private static ColumnChunk parseChunk(
-      ColumnMetaData column, PrimitiveType type, boolean hasTypeOrder, long dataEnd) {
+      ColumnMetaData column, ParquetField.Primitive leaf, boolean hasTypeOrder, long dataEnd) {
+    PrimitiveType type = leaf.type();
     long offset = column.getData_page_offset();
     long dictionaryOffset = column.getDictionary_page_offset();
     if (dictionaryOffset > 0 && (dictionaryOffset < offset || offset == 0)) {
@@ -88,13 +90,22 @@ final class FooterParser {
         max = parseBound(statistics.getMax(), type, true);
       }
     }
+    // Statistics that contradict each other come from a faulty writer, and would prune valid rows.
+    if (!min.isNull() && ValueOrder.compareValues(type.dataType(), min, max) > 0) {
+      min = Values.NULL;
+      max = Values.NULL;
+    }
+    long nullCount = statistics.isSetNull_count() ? statistics.getNull_count() : -1;
+    if (nullCount < 0 || nullCount > column.getNum_values() - (min.isNull() ? 0 : 1)) {
+      nullCount = -1;
+    }
     return new ColumnChunk(
         offset,
         length,
         column.getTotal_uncompressed_size(),
         column.getNum_values(),
         column.getCodec(),
-        statistics.isSetNull_count() ? statistics.getNull_count() : -1,
+        leaf.definitionLevel() == 0 ? 0 : nullCount,
         Math.clamp(
             statistics.isSetDistinct_count()
                 ? statistics.getDistinct_count()
@@ -139,6 +150,11 @@ final class FooterParser {
         ((BytesVector) physical).appendBytes(bytes, 0, Math.min(bytes.length, MAX_BOUND_BYTES));
       }
     }
-    return type.convertValues(physical).getValue(0);
+    try {
+      return type.convertValues(physical).getValue(0);
+    } catch (QueryException | ArithmeticException _) {
+      // Only a query that reads the value fails.
+      return Values.NULL;
+    }
   }
 }

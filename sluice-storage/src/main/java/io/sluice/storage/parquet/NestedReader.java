@@ -1,5 +1,7 @@
 package io.sluice.storage.parquet;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
@@ -7,42 +9,42 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Value;
-import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ReadableObject;
 import io.sluice.storage.store.ScopedBudget;
-import java.util.Arrays;
 import java.util.IdentityHashMap;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
  * Assembles a list, map or struct column from the levels of its leaves. Lists become arrays; maps
- * and structs, with everything inside them, become JSON.
+ * and structs, with everything inside them, become JSON. Values have the table's member names,
+ * order and types, so equal values of different files have equal bytes.
  */
 final class NestedReader implements ColumnReader {
-  private final ParquetField root;
-  private final int firstLeafIndex;
-  private final LeafCursor[] leaves;
-  private final IdentityHashMap<ParquetField, LeafCursor[]> leavesByField = new IdentityHashMap<>();
-  private final IdentityHashMap<ParquetField, FlatVector> elementBuffers = new IdentityHashMap<>();
+  private final FieldProjection root;
+  private final Map<Integer, LeafCursor> leavesByIndex = new LinkedHashMap<>();
+  private final IdentityHashMap<FieldProjection, LeafCursor[]> leavesByField =
+      new IdentityHashMap<>();
+  private final IdentityHashMap<FieldProjection, FlatVector> elementBuffers =
+      new IdentityHashMap<>();
   private final BytesVector output = new BytesVector();
   private final JsonValueWriter json = new JsonValueWriter();
   private final ScopedBudget outputBudget;
 
-  NestedReader(ReadableObject object, ParquetField root, PageBuffers buffers, MemoryBudget budget) {
-    List<ParquetField.Primitive> fields = root.listLeaves();
+  NestedReader(
+      ReadableObject object, FieldProjection root, PageBuffers buffers, MemoryBudget budget) {
     this.root = root;
-    this.firstLeafIndex = fields.getFirst().leafIndex();
-    this.leaves =
-        fields.stream()
-            .map(leaf -> new LeafCursor(new LeafReader(object, leaf, buffers, budget)))
-            .toArray(LeafCursor[]::new);
+    for (ParquetField.Primitive leaf : root.listLeaves()) {
+      leavesByIndex.put(
+          leaf.leafIndex(), new LeafCursor(new LeafReader(object, leaf, buffers, budget)));
+    }
     this.outputBudget = new ScopedBudget(budget);
   }
 
   @Override
   public void openRowGroup(RowGroup rowGroup) {
-    for (LeafCursor leaf : leaves) {
+    for (LeafCursor leaf : leavesByIndex.values()) {
       leaf.reader.openRowGroup(rowGroup);
       leaf.row = 0;
       leaf.rowCount = 0;
@@ -54,88 +56,108 @@ final class NestedReader implements ColumnReader {
     output.clear();
     int rowLimit = Math.min(maxRowCount, MAX_ROW_COUNT);
     while (output.getRowCount() < rowLimit && output.getDataLength() < Batch.TARGET_BYTE_COUNT) {
-      appendValue(root, output);
+      appendValue(root, 0, output);
     }
     outputBudget.reserveAtLeast(2 * output.getRetainedBytes());
     return output;
   }
 
-  /** Consumes one value of {@code field} and appends it in the field's SQL type. */
-  private void appendValue(ParquetField field, FlatVector target) {
-    if (field instanceof ParquetField.Primitive primitive) {
-      LeafCursor leaf = leaves[primitive.leafIndex() - firstLeafIndex].loadRow();
-      target.appendRow(leaf.values, leaf.row++);
-    } else if (skipIfBelowLevel(field, field.definitionLevel())) {
+  /** Consumes one value of {@code field}, which lies in {@code depth} lists, and appends it. */
+  private void appendValue(FieldProjection field, int depth, FlatVector target) {
+    if (field instanceof FieldProjection.Scalar scalar) {
+      if (scalar.converter() == null) {
+        LeafCursor leaf = getLeaves(scalar)[0].loadRow();
+        target.appendRow(leaf.values, leaf.row++);
+      } else {
+        target.appendValue(readValue(scalar));
+      }
+    } else if (skipIfNull(field)) {
       target.appendNull();
-    } else if (field instanceof ParquetField.Repeated list && !list.isMap()) {
+    } else if (field instanceof FieldProjection.Repeated list && list.key() == null) {
       FlatVector elements = getElementBuffer(list.element());
       for (boolean hasNext = startElements(list); hasNext; hasNext = hasNextElement(list)) {
-        appendValue(list.element(), elements);
+        appendValue(list.element(), depth + 1, elements);
       }
       ArrayCodec.appendArray(elements, 0, elements.getRowCount(), (BytesVector) target);
     } else {
-      writeJson(field);
+      writeJson(field, depth);
       json.moveTo((BytesVector) target);
     }
   }
 
-  /** Consumes one value of {@code field} and writes it as JSON. */
-  private void writeJson(ParquetField field) {
-    if (skipIfBelowLevel(field, field.definitionLevel())) {
+  /** Consumes one value of {@code field}, which lies in {@code depth} lists, and writes it. */
+  private void writeJson(FieldProjection field, int depth) {
+    if (skipIfNull(field)) {
       json.writeNull();
       return;
     }
     switch (field) {
-      case ParquetField.Primitive _ -> json.writeScalar(field.getDataType(), readValue(field));
-      case ParquetField.Struct struct -> {
-        json.startObject();
-        for (ParquetField.Member member : struct.members()) {
-          json.writeName(member.name());
-          writeJson(member.field());
-        }
-        json.endObject();
-      }
-      case ParquetField.Repeated map when map.isMap() -> {
-        List<ParquetField.Member> entry = ((ParquetField.Struct) map.element()).members();
-        ParquetField key = entry.getFirst().field();
+      case FieldProjection.Constant constant -> json.writeScalar(field.type(), constant.value());
+      case FieldProjection.Scalar scalar -> json.writeScalar(field.type(), readValue(scalar));
+      case FieldProjection.Struct struct -> writeStruct(struct, depth);
+      case FieldProjection.Repeated map when map.key() != null -> {
+        FieldProjection.Scalar key = requireNonNull(map.key());
         json.startObject();
         for (boolean hasNext = startElements(map); hasNext; hasNext = hasNextElement(map)) {
-          if (!(key instanceof ParquetField.Primitive)) {
-            throw QueryException.createUnsupported("Parquet map with a nested key type");
-          }
-          json.writeKey(key.getDataType(), readValue(key));
-          writeJson(entry.getLast().field());
+          json.writeKey(key.type(), readValue(key));
+          writeJson(map.element(), depth + 1);
         }
         json.endObject();
       }
-      case ParquetField.Repeated list -> {
+      case FieldProjection.Repeated list -> {
         json.startArray();
         for (boolean hasNext = startElements(list); hasNext; hasNext = hasNextElement(list)) {
-          writeJson(list.element());
+          writeJson(list.element(), depth + 1);
         }
         json.endArray();
       }
     }
   }
 
-  private Value readValue(ParquetField primitive) {
-    LeafCursor leaf = getLeaves(primitive)[0].loadRow();
-    return leaf.values.getValue(leaf.row++);
+  private void writeStruct(FieldProjection.Struct struct, int depth) {
+    boolean hasStoredMember = false;
+    json.startObject();
+    for (Map.Entry<String, FieldProjection> member : struct.members().entrySet()) {
+      json.writeName(member.getKey());
+      writeJson(member.getValue(), depth);
+      hasStoredMember |= !(member.getValue() instanceof FieldProjection.Constant);
+    }
+    json.endObject();
+    if (!hasStoredMember) {
+      LeafCursor leaf = getLeaves(struct)[0];
+      do {
+        leaf.row++;
+      } while (leaf.isRepeatedAt(depth + 1));
+    }
+  }
+
+  private Value readValue(FieldProjection.Scalar scalar) {
+    LeafCursor leaf = getLeaves(scalar)[0].loadRow();
+    return scalar.convertValue(leaf.values.getValue(leaf.row++));
   }
 
   /** Returns whether the non-NULL {@code list} has a first element; consumes it if it is empty. */
-  private boolean startElements(ParquetField.Repeated list) {
-    return !skipIfBelowLevel(list, list.definitionLevel() + 1);
+  private boolean startElements(FieldProjection.Repeated list) {
+    return !skipIfBelowLevel(list, list.field().definitionLevel() + 1);
   }
 
-  private boolean hasNextElement(ParquetField.Repeated list) {
-    LeafCursor leaf = getLeaves(list)[0];
-    return (leaf.row < leaf.rowCount || leaf.reader.hasRemainingValues())
-        && leaf.loadRow().reader.getRepetitionLevel(leaf.row) >= list.repetitionLevel();
+  private boolean hasNextElement(FieldProjection.Repeated list) {
+    return getLeaves(list)[0].isRepeatedAt(list.field().repetitionLevel());
+  }
+
+  private boolean skipIfNull(FieldProjection field) {
+    return switch (field) {
+      case FieldProjection.Constant constant -> constant.value().isNull();
+      case FieldProjection.Scalar scalar ->
+          skipIfBelowLevel(field, scalar.field().definitionLevel());
+      case FieldProjection.Struct struct ->
+          skipIfBelowLevel(field, struct.field().definitionLevel());
+      case FieldProjection.Repeated list -> skipIfBelowLevel(field, list.field().definitionLevel());
+    };
   }
 
   /** If {@code field} is not defined up to {@code level}, skips its one row in each leaf. */
-  private boolean skipIfBelowLevel(ParquetField field, int level) {
+  private boolean skipIfBelowLevel(FieldProjection field, int level) {
     LeafCursor[] fieldLeaves = getLeaves(field);
     LeafCursor first = fieldLeaves[0].loadRow();
     if (first.reader.getDefinitionLevel(first.row) >= level) {
@@ -147,20 +169,21 @@ final class NestedReader implements ColumnReader {
     return true;
   }
 
-  private LeafCursor[] getLeaves(ParquetField field) {
+  private LeafCursor[] getLeaves(FieldProjection field) {
     LeafCursor[] fieldLeaves = leavesByField.get(field);
     if (fieldLeaves == null) {
-      List<ParquetField.Primitive> fields = field.listLeaves();
-      int start = fields.getFirst().leafIndex() - firstLeafIndex;
-      fieldLeaves = Arrays.copyOfRange(leaves, start, start + fields.size());
+      fieldLeaves =
+          field.listLeaves().stream()
+              .map(leaf -> leavesByIndex.get(leaf.leafIndex()))
+              .toArray(LeafCursor[]::new);
       leavesByField.put(field, fieldLeaves);
     }
     return fieldLeaves;
   }
 
-  private FlatVector getElementBuffer(ParquetField element) {
+  private FlatVector getElementBuffer(FieldProjection element) {
     FlatVector buffer =
-        elementBuffers.computeIfAbsent(element, field -> field.getDataType().createVector());
+        elementBuffers.computeIfAbsent(element, field -> field.type().createVector());
     buffer.clear();
     return buffer;
   }
@@ -184,6 +207,12 @@ final class NestedReader implements ColumnReader {
         rowCount = values.getRowCount();
       }
       return this;
+    }
+
+    /** Returns whether the next row continues a list of {@code repetitionLevel} or a deeper one. */
+    boolean isRepeatedAt(int repetitionLevel) {
+      return (row < rowCount || reader.hasRemainingValues())
+          && reader.getRepetitionLevel(loadRow().row) >= repetitionLevel;
     }
   }
 }

@@ -47,7 +47,7 @@ final class PageDecompressor {
       throws IOException {
     if (pageBytes == 0) {
       target.resetToLength(0);
-    } else if (isStreamed(codec, pageBytes)) {
+    } else if (isStreamed(codec, pageBytes, source)) {
       InputStream compressed =
           BoundedInputStream.builder().setInputStream(source).setMaxCount(compressedBytes).get();
       target.resetToStream(openStream(codec, compressed), pageBytes, STREAM_WINDOW_BYTES);
@@ -72,12 +72,25 @@ final class PageDecompressor {
     }
   }
 
-  private static boolean isStreamed(CompressionCodec codec, int pageBytes) {
+  private static boolean isStreamed(CompressionCodec codec, int pageBytes, ByteInput source) {
     return switch (codec) {
       case GZIP, BROTLI -> true;
       case LZ4, LZO -> false;
-      case UNCOMPRESSED, SNAPPY, ZSTD, LZ4_RAW -> pageBytes > MAX_BUFFERED_PAGE_BYTES;
+      case UNCOMPRESSED, SNAPPY, LZ4_RAW -> pageBytes > MAX_BUFFERED_PAGE_BYTES;
+      case ZSTD -> pageBytes > MAX_BUFFERED_PAGE_BYTES && hasSmallZstdWindow(source);
     };
+  }
+
+  /**
+   * Reads the frame header (RFC 8878). A single-segment frame needs its whole content as the
+   * window.
+   */
+  private static boolean hasSmallZstdWindow(ByteInput source) {
+    int offset = source.requireBytes(Integer.BYTES + 2) + Integer.BYTES;
+    byte[] header = source.getBuffer();
+    boolean isSingleSegment = (header[offset] & 0x20) != 0;
+    int windowLog = 10 + ((header[offset + 1] & 0xFF) >>> 3);
+    return !isSingleSegment && 1L << windowLog <= ZSTD_STREAM_STATE_BYTES;
   }
 
   private InputStream openStream(CompressionCodec codec, InputStream compressed)

@@ -2,6 +2,7 @@ package io.sluice.storage.parquet;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.NestedType;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -16,7 +17,9 @@ public sealed interface ParquetField {
   /** Returns the SQL type with those of the field's parts. */
   default NestedType buildNestedType() {
     return switch (this) {
-      case Primitive primitive -> NestedType.createScalar(primitive.getDataType());
+      case Primitive primitive ->
+          NestedType.createScalar(
+              primitive.isNullType() ? DataType.UNKNOWN : primitive.getDataType());
       case Struct struct ->
           NestedType.createStruct(
               struct.members().stream()
@@ -24,9 +27,10 @@ public sealed interface ParquetField {
                       Collectors.toMap(
                           Member::name,
                           member -> member.field().buildNestedType(),
-                          (_, last) -> last)));
-      case Repeated(_, _, boolean isMap, Struct entry) when isMap ->
-          NestedType.createMap(entry.members().getLast().field().buildNestedType());
+                          (first, _) -> first,
+                          LinkedHashMap::new)));
+      case Repeated map when map.isMap() ->
+          NestedType.createMap(map.getKey().getDataType(), map.getValue().buildNestedType());
       case Repeated list -> NestedType.createList(list.element().buildNestedType());
     };
   }
@@ -40,6 +44,11 @@ public sealed interface ParquetField {
   /** A leaf column. {@code repetitionLevel} is the number of lists around it. */
   record Primitive(int leafIndex, int definitionLevel, int repetitionLevel, PrimitiveType type)
       implements ParquetField {
+    /** Returns whether the column has Parquet's null type, which has no values. */
+    public boolean isNullType() {
+      return type.conversion() == PrimitiveType.Conversion.ALWAYS_NULL;
+    }
+
     @Override
     public DataType getDataType() {
       return type.dataType();
@@ -70,6 +79,16 @@ public sealed interface ParquetField {
    */
   record Repeated(int definitionLevel, int repetitionLevel, boolean isMap, ParquetField element)
       implements ParquetField {
+    /** Returns the keys of a map. */
+    public ParquetField getKey() {
+      return ((Struct) element).members().getFirst().field();
+    }
+
+    /** Returns the values of a map, or the elements of a list. */
+    public ParquetField getValue() {
+      return isMap ? ((Struct) element).members().getLast().field() : element;
+    }
+
     @Override
     public DataType getDataType() {
       return isMap ? DataType.JSON : DataType.createArray(element.getDataType());

@@ -5,7 +5,6 @@ import io.sluice.columnar.LittleEndian;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.store.MemoryBudget;
-import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.ReadableObject;
 import io.sluice.storage.store.StoredObject;
 import java.io.IOException;
@@ -54,23 +53,14 @@ public final class ParquetFile implements AutoCloseable {
     return Arrays.equals(magic, MAGIC) || Arrays.equals(magic, ENCRYPTED_MAGIC);
   }
 
-  /** Fails with 58P01 unless the file has the content whose footer had {@code expectedHash}. */
-  public void verifyIdentity(long expectedHash) {
-    try {
-      if (!input.hasListedVersion() && FooterParser.hashFooter(readFooterBytes()) != expectedHash) {
-        throw ObjectStore.createVanishedError(object.location());
-      }
-    } catch (MalformedParquetException _) {
-      throw ObjectStore.createVanishedError(object.location());
+  /** Creates a reader of a top-level {@code field}. */
+  public ColumnReader createReader(FieldProjection field, MemoryBudget budget) {
+    if (field instanceof FieldProjection.Scalar scalar) {
+      ColumnReader reader = new LeafReader(input, scalar.field(), buffers, budget);
+      return new FailureNamingReader(
+          scalar.converter() == null ? reader : new ConvertingReader(reader, scalar));
     }
-  }
-
-  /** Creates a reader of a top-level {@code field}, in the field's own type. */
-  public ColumnReader createReader(ParquetField field, MemoryBudget budget) {
-    return new FailureNamingReader(
-        field instanceof ParquetField.Primitive leaf
-            ? new LeafReader(input, leaf, buffers, budget)
-            : new NestedReader(input, field, buffers, budget));
+    return new FailureNamingReader(new NestedReader(input, field, buffers, budget));
   }
 
   @Override
@@ -109,8 +99,9 @@ public final class ParquetFile implements AutoCloseable {
   private QueryException describeFailure(Exception failure) {
     if (failure instanceof QueryException exception) {
       return exception.getSqlState() == SqlState.FEATURE_NOT_SUPPORTED
+              || exception.getSqlState() == SqlState.NUMERIC_VALUE_OUT_OF_RANGE
           ? new QueryException(
-              SqlState.FEATURE_NOT_SUPPORTED,
+              exception.getSqlState(),
               "%s, in file \"%s\"".formatted(exception.getMessage(), object.location()))
           : exception;
     }

@@ -7,6 +7,10 @@ import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Intervals;
 import io.sluice.columnar.LittleEndian;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.math.BigDecimal;
+import java.math.BigInteger;
 import org.apache.parquet.format.Type;
 
 /**
@@ -21,12 +25,16 @@ public record PrimitiveType(
   /** The step from a physical value to the representation of its SQL type. */
   public enum Conversion {
     NONE,
+    ALWAYS_NULL,
     UNSIGNED_INT32,
     UNSIGNED_INT64,
     MILLIS_TO_MICROS,
     NANOS_TO_MICROS,
     INT96_TO_MICROS,
     BIG_ENDIAN_DECIMAL,
+    /** From a decimal type of more than 38 digits. A value that needs them is an error. */
+    WIDE_DECIMAL,
+    UNSUPPORTED_SCALE,
     BIG_ENDIAN_UUID,
     FLOAT16,
     INTERVAL
@@ -41,7 +49,7 @@ public record PrimitiveType(
 
   /** Converts non-NULL physical values, in place if the layout stays the same. */
   FlatVector convertValues(FlatVector physical) {
-    if (conversion == Conversion.NONE) {
+    if (conversion == Conversion.NONE || conversion == Conversion.ALWAYS_NULL) {
       return physical;
     }
     int count = physical.getRowCount();
@@ -90,6 +98,16 @@ public record PrimitiveType(
         long millis = Integer.toUnsignedLong(LittleEndian.readInt(data, offset + Long.BYTES));
         ((Int128Vector) target).appendWords(Intervals.packHighWord(months, days), millis * 1000);
       }
+      case WIDE_DECIMAL -> {
+        if (length > 0
+            && new BigDecimal(new BigInteger(data, offset, length)).precision()
+                > dataType.precision()) {
+          throw new QueryException(
+              SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "a decimal value does not fit " + dataType);
+        }
+        appendBigEndian(data, offset, length, target);
+      }
+      case UNSUPPORTED_SCALE -> throw QueryException.createUnsupported("a decimal scale above 38");
       default -> appendBigEndian(data, offset, length, target);
     }
   }

@@ -1,7 +1,6 @@
 package io.sluice.storage.parquet;
 
 import io.sluice.columnar.DataType;
-import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.parquet.PrimitiveType.Conversion;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.DecimalType;
@@ -65,7 +64,7 @@ final class PrimitiveTypes {
       DataType type = timestamp.isIsAdjustedToUTC() ? DataType.TIMESTAMPTZ : DataType.TIMESTAMP;
       return createType(element, type, getConversion(timestamp.getUnit()));
     } else if (logical.isSetUNKNOWN()) {
-      return createType(element, DataType.INTEGER, Conversion.NONE);
+      return createType(element, DataType.INTEGER, Conversion.ALWAYS_NULL);
     }
     int bitWidth = logical.isSetINTEGER() ? logical.getINTEGER().getBitWidth() : Integer.SIZE;
     boolean isSigned = !logical.isSetINTEGER() || logical.getINTEGER().isIsSigned();
@@ -82,9 +81,11 @@ final class PrimitiveTypes {
 
   private static PrimitiveType resolveDecimal(SchemaElement element, DecimalType decimal) {
     if (decimal.getPrecision() > DataType.MAX_DECIMAL_PRECISION) {
-      throw QueryException.createUnsupported(
-          "Parquet column \"%s\" with decimal precision=%d above 38"
-              .formatted(element.getName(), decimal.getPrecision()));
+      int scale = Math.min(decimal.getScale(), DataType.MAX_DECIMAL_PRECISION);
+      return createType(
+          element,
+          DataType.createDecimal(DataType.MAX_DECIMAL_PRECISION, scale),
+          scale == decimal.getScale() ? Conversion.WIDE_DECIMAL : Conversion.UNSUPPORTED_SCALE);
     }
     boolean isNumber = element.getType() == Type.INT32 || element.getType() == Type.INT64;
     int precision = decimal.getPrecision();
@@ -108,8 +109,8 @@ final class PrimitiveTypes {
           LogicalType.DECIMAL(new DecimalType(element.getScale(), element.getPrecision()));
       case TIME_MILLIS -> LogicalType.TIME(new TimeType(false, millis));
       case TIME_MICROS -> LogicalType.TIME(new TimeType(false, micros));
-      case TIMESTAMP_MILLIS -> LogicalType.TIMESTAMP(new TimestampType(false, millis));
-      case TIMESTAMP_MICROS -> LogicalType.TIMESTAMP(new TimestampType(false, micros));
+      case TIMESTAMP_MILLIS -> LogicalType.TIMESTAMP(new TimestampType(true, millis));
+      case TIMESTAMP_MICROS -> LogicalType.TIMESTAMP(new TimestampType(true, micros));
       case INT_8, INT_16 -> createIntegerType(Short.SIZE, true);
       case UINT_8 -> createIntegerType(Byte.SIZE, false);
       case UINT_16 -> createIntegerType(Short.SIZE, false);

@@ -27,6 +27,10 @@ final class SchemaParser {
     boolean isRepeated() {
       return element.getRepetition_type() == FieldRepetitionType.REPEATED;
     }
+
+    boolean hasLeaves() {
+      return children.isEmpty() ? element.isSetType() : children.stream().anyMatch(Node::hasLeaves);
+    }
   }
 
   private Node readNode(int depth) {
@@ -79,6 +83,9 @@ final class SchemaParser {
   private ParquetField.Struct parseStruct(Node node, int definitionLevel, int repetitionLevel) {
     List<ParquetField.Member> members = new ArrayList<>();
     for (Node child : node.children()) {
+      if (!child.hasLeaves()) {
+        continue;
+      }
       SchemaElement element = child.element();
       members.add(
           new ParquetField.Member(

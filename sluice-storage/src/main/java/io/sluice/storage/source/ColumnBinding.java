@@ -9,10 +9,12 @@ import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
 import io.sluice.storage.parquet.ColumnChunk;
 import io.sluice.storage.parquet.ColumnReader;
+import io.sluice.storage.parquet.FieldProjection;
 import io.sluice.storage.parquet.ParquetField;
 import io.sluice.storage.parquet.ParquetFile;
 import io.sluice.storage.parquet.RowGroup;
 import io.sluice.storage.store.MemoryBudget;
+import org.jspecify.annotations.Nullable;
 
 /** Where the values of one table column come from in one file. */
 sealed interface ColumnBinding {
@@ -20,16 +22,16 @@ sealed interface ColumnBinding {
 
   ColumnReader createReader(ParquetFile file, MemoryBudget budget);
 
-  /** A field of the file, widened to the table's {@code type}. */
-  record Stored(ParquetField field, DataType type) implements ColumnBinding {
+  /** A field of the file, in the table's type. */
+  record Stored(FieldProjection field) implements ColumnBinding {
     @Override
     public ChunkStatistics getStatistics(RowGroup rowGroup) {
-      if (field instanceof ParquetField.Primitive leaf) {
+      if (field instanceof FieldProjection.Scalar(DataType type, ParquetField.Primitive leaf, _)) {
         ColumnChunk chunk = rowGroup.chunks()[leaf.leafIndex()];
         return new ChunkStatistics(
-            TypeWidening.widenValue(chunk.min(), leaf.getDataType(), type),
-            TypeWidening.widenValue(chunk.max(), leaf.getDataType(), type),
-            leaf.definitionLevel() == 0 ? 0 : chunk.nullCount(),
+            TypeWidening.convertBound(chunk.min(), leaf.getDataType(), type),
+            TypeWidening.convertBound(chunk.max(), leaf.getDataType(), type),
+            chunk.nullCount(),
             chunk.distinctCount(),
             chunk.uncompressedBytes());
       }
@@ -43,32 +45,17 @@ sealed interface ColumnBinding {
 
     @Override
     public ColumnReader createReader(ParquetFile file, MemoryBudget budget) {
-      ColumnReader reader = file.createReader(field, budget);
-      DataType fileType = field.getDataType();
-      if (TypeWidening.hasSameRepresentation(fileType, type)) {
-        return reader;
-      }
-      return new ColumnReader() {
-        @Override
-        public void openRowGroup(RowGroup rowGroup) {
-          reader.openRowGroup(rowGroup);
-        }
-
-        @Override
-        public ColumnVector readRows(int maxRowCount) {
-          ColumnVector narrow = reader.readRows(maxRowCount);
-          FlatVector wide = type.createVector();
-          for (int row = 0; row < narrow.getRowCount(); row++) {
-            wide.appendValue(TypeWidening.widenValue(narrow.getValue(row), fileType, type));
-          }
-          return wide;
-        }
-      };
+      return file.createReader(field, budget);
     }
   }
 
-  /** A partition value, or NULL for a column that the file lacks. */
-  record Constant(Value value, DataType type) implements ColumnBinding {
+  /**
+   * A partition value, or NULL for a column that the file lacks.
+   *
+   * @param defect why the real values are unreadable, if NULL stands in for them; see {@link
+   *     TableDefects}
+   */
+  record Constant(Value value, DataType type, @Nullable String defect) implements ColumnBinding {
     @Override
     public ChunkStatistics getStatistics(RowGroup rowGroup) {
       return ChunkStatistics.describeConstant(value, rowGroup.rowCount());

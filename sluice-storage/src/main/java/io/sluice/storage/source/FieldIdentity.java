@@ -9,19 +9,23 @@ import java.util.List;
  *
  * @param mappedNames its names in files that were written without field ids
  * @param defaultValue its value in files that lack it
+ * @param children a struct's members in their order, a list's element, or a map's key and value
  */
-public record FieldIdentity(int fieldId, List<String> mappedNames, Value defaultValue) {
+public record FieldIdentity(
+    int fieldId, List<String> mappedNames, Value defaultValue, List<FieldIdentity> children) {
 
   void encode(ByteBuf output) {
     output.writeInt(fieldId);
     WireFormat.writeList(output, mappedNames, name -> WireFormat.writeText(output, name));
     WireFormat.writeValue(output, defaultValue);
+    WireFormat.writeList(output, children, child -> child.encode(output));
   }
 
   static FieldIdentity decode(ByteBuf input) {
     return new FieldIdentity(
         input.readInt(),
         WireFormat.readList(input, () -> WireFormat.readText(input)),
-        WireFormat.readValue(input));
+        WireFormat.readValue(input),
+        WireFormat.readList(input, () -> decode(input)));
   }
 }

@@ -2,60 +2,73 @@ package io.sluice.storage.source;
 
 import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.Column;
-import io.sluice.columnar.DataType;
+import io.sluice.columnar.NestedType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
-import io.sluice.columnar.text.TextParser;
 import io.sluice.runtime.error.QueryException;
-import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.parquet.FieldProjection;
 import io.sluice.storage.parquet.ParquetField;
 import io.sluice.storage.parquet.ParquetFooter;
 import io.sluice.storage.store.StoredObject;
-import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a table's columns in its files: by name and partition directory below {@code location}, or
  * by {@code identities} if the table has those.
  */
 public record FileBinder(TableLayout layout, String location, List<FieldIdentity> identities) {
-
   ColumnBinding[] bindColumns(StoredObject object, ParquetFooter footer, FileOverlay overlay) {
-    Map<String, ParquetField> fieldsByName = new HashMap<>();
-    Map<Integer, ParquetField> fieldsById = new HashMap<>();
-    for (ParquetField.Member member : footer.schema().members()) {
-      fieldsByName.putIfAbsent(member.name(), member.field());
-      if (member.fieldId() >= 0) {
-        fieldsById.put(member.fieldId(), member.field());
-      }
+    return bindColumns(object, FileSchema.summarizeFooter(footer), overlay);
+  }
+
+  ColumnBinding[] bindColumns(StoredObject object, FileSchema schema, FileOverlay overlay) {
+    MemberIndex members =
+        new MemberIndex(schema.root(), layout.columns().stream().map(Column::name).toList());
+    if (!identities.isEmpty()
+        && !members.hasFieldIds()
+        && identities.stream().allMatch(identity -> members.findMember("", identity) < 0)) {
+      throw QueryException.createUnsupported(
+          "Iceberg file \"%s\" without field ids or a name mapping".formatted(object.location()));
     }
-    if (!identities.isEmpty() && fieldsById.isEmpty()) {
-      fieldsById = applyNameMapping(object, fieldsByName);
-    }
-    Map<String, Optional<String>> partitions =
-        identities.isEmpty() ? HivePartitions.parsePath(location, object.location()) : Map.of();
+    Map<Integer, ColumnBinding.Constant> partitions = bindPartitions(object, overlay);
     ColumnBinding[] bindings = new ColumnBinding[layout.columns().size()];
     for (int index = 0; index < bindings.length; index++) {
       Column column = layout.columns().get(index);
-      ParquetField field =
-          identities.isEmpty()
-              ? fieldsByName.get(column.name())
-              : fieldsById.get(identities.get(index).fieldId());
-      if (field != null) {
-        checkType(object, field.getDataType(), column);
-        bindings[index] = new ColumnBinding.Stored(field, column.type());
-      } else {
-        Value value =
-            identities.isEmpty()
-                ? parsePartitionValue(partitions, column)
-                : overlay
-                    .partitionValues()
-                    .getOrDefault(index, identities.get(index).defaultValue());
-        bindings[index] = new ColumnBinding.Constant(value, column.type());
-      }
+      FieldIdentity identity = identities.isEmpty() ? null : identities.get(index);
+      int memberIndex = members.findMember(column.name(), identity);
+      bindings[index] =
+          memberIndex >= 0
+              ? bindMember(schema, memberIndex, column, identity)
+              : partitions.getOrDefault(
+                  index,
+                  new ColumnBinding.Constant(
+                      identity == null ? Values.NULL : identity.defaultValue(),
+                      column.type(),
+                      null));
+    }
+    return bindings;
+  }
+
+  /** Returns the partition values of a file, by column index. */
+  Map<Integer, ColumnBinding.Constant> bindPartitions(StoredObject object, FileOverlay overlay) {
+    Map<Integer, ColumnBinding.Constant> bindings = new HashMap<>();
+    overlay
+        .partitionValues()
+        .forEach((index, value) ->
+            bindings.put(index, new ColumnBinding.Constant(value, layout.getType(index), null)));
+    if (identities.isEmpty()) {
+      HivePartitions.parsePath(location, object.location())
+          .forEach((key, text) -> {
+            int index = TableLayout.findTenantColumn(layout.columns(), key);
+            if (index >= 0) {
+              bindings.put(index, bindPartition(layout.columns().get(index), text));
+            }
+          });
     }
     return bindings;
   }
@@ -72,36 +85,34 @@ public record FileBinder(TableLayout layout, String location, List<FieldIdentity
         WireFormat.readList(input, () -> FieldIdentity.decode(input)));
   }
 
-  private Map<Integer, ParquetField> applyNameMapping(
-      StoredObject object, Map<String, ParquetField> fieldsByName) {
-    Map<Integer, ParquetField> fieldsById = new HashMap<>();
-    for (FieldIdentity identity : identities) {
-      identity.mappedNames().stream()
-          .filter(fieldsByName::containsKey)
-          .forEach(name -> fieldsById.put(identity.fieldId(), fieldsByName.get(name)));
+  private static ColumnBinding bindMember(
+      FileSchema schema, int memberIndex, Column column, @Nullable FieldIdentity identity) {
+    ParquetField field = schema.root().members().get(memberIndex).field();
+    NestedType target =
+        Objects.requireNonNullElse(column.nestedType(), NestedType.createPlain(column.type()));
+    FieldProjection projection = FieldProjector.projectField(field, target, identity);
+    if (projection != null
+        && !(column.type().isFloatingPoint() && schema.exactMembers().get(memberIndex))) {
+      return new ColumnBinding.Stored(projection);
     }
-    if (fieldsById.isEmpty()) {
-      throw QueryException.createUnsupported(
-          "Iceberg file \"%s\" without field ids or a name mapping".formatted(object.location()));
-    }
-    return fieldsById;
+    return new ColumnBinding.Constant(
+        Values.NULL,
+        column.type(),
+        schema.nullMembers().get(memberIndex)
+            ? null
+            : "column \"%s\" of type %s cannot hold the values of type %s"
+                .formatted(column.name(), target, field.buildNestedType()));
   }
 
-  private static Value parsePartitionValue(
-      Map<String, Optional<String>> partitions, Column column) {
-    return partitions
-        .getOrDefault(column.name(), Optional.empty())
-        .map(text -> TextParser.parseValue(column.type(), text, ZoneOffset.UTC))
-        .orElse(Values.NULL);
-  }
-
-  private static void checkType(StoredObject object, DataType fileType, Column column) {
-    DataType commonType = TypeWidening.findCommonType(fileType, column.type());
-    if (commonType == null || !TypeWidening.hasSameRepresentation(commonType, column.type())) {
-      throw new QueryException(
-          SqlState.DATATYPE_MISMATCH,
-          "column \"%s\" of type %s has the incompatible type %s in file \"%s\""
-              .formatted(column.name(), column.type(), fileType, object.location()));
-    }
+  private static ColumnBinding.Constant bindPartition(Column column, Optional<String> text) {
+    Value value =
+        text.isEmpty() ? Values.NULL : HivePartitions.parseValue(column.type(), text.get());
+    return value != null
+        ? new ColumnBinding.Constant(value, column.type(), null)
+        : new ColumnBinding.Constant(
+            Values.NULL,
+            column.type(),
+            "column \"%s\" of type %s cannot hold the partition value"
+                .formatted(column.name(), column.type()));
   }
 }

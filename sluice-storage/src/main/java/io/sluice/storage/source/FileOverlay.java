@@ -58,7 +58,7 @@ public record FileOverlay(Map<Integer, Value> partitionValues, List<DeleteFile> 
 
   private static void encodeDeleteFile(ByteBuf output, DeleteFile file) {
     WireFormat.writeText(output, file.object().location());
-    output.writeLong(file.object().size());
+    WireFormat.writeText(output.writeLong(file.object().size()), file.object().version());
     switch (file) {
       case PositionDeletes _ -> output.writeByte(0);
       case EqualityDeletes(_, List<Integer> columns) ->
@@ -70,7 +70,7 @@ public record FileOverlay(Map<Integer, Value> partitionValues, List<DeleteFile> 
 
   private static DeleteFile decodeDeleteFile(ByteBuf input) {
     StoredObject object =
-        StoredObject.createImmutable(WireFormat.readText(input), input.readLong());
+        new StoredObject(WireFormat.readText(input), input.readLong(), WireFormat.readText(input));
     return switch (input.readByte()) {
       case 0 -> new PositionDeletes(object);
       case 1 -> new EqualityDeletes(object, WireFormat.readList(input, input::readInt));

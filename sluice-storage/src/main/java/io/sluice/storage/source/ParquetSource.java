@@ -189,7 +189,6 @@ final class ParquetSource implements SourceData {
         StoredObject object = expectedFile.slice().object();
         boundFile = expectedFile;
         file = new ParquetFile(object, readAhead.openObject(object));
-        file.verifyIdentity(expectedFile.slice().footerHash());
       }
       return file;
     }

@@ -7,11 +7,10 @@ import io.sluice.columnar.NestedType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,12 +108,16 @@ public record TableLayout(List<Column> columns, int tenantColumnIndex, int timeC
       encodeType(output, type.type());
       WireFormat.writeList(
           output,
-          List.copyOf(new TreeMap<>(type.fields()).entrySet()),
+          List.copyOf(type.fields().entrySet()),
           field -> {
             WireFormat.writeText(output, field.getKey());
             encodeNestedType(output, field.getValue());
           });
       encodeNestedType(output, type.element());
+      output.writeBoolean(type.keyType() != null);
+      if (type.keyType() != null) {
+        encodeType(output, type.keyType());
+      }
     }
   }
 
@@ -123,15 +126,11 @@ public record TableLayout(List<Column> columns, int tenantColumnIndex, int timeC
       return null;
     }
     DataType type = decodeType(input);
-    Map<String, NestedType> fields =
-        WireFormat.readList(
-                input,
-                () ->
-                    Map.entry(
-                        WireFormat.readText(input),
-                        Objects.requireNonNull(decodeNestedType(input))))
-            .stream()
-            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
-    return new NestedType(type, fields, decodeNestedType(input));
+    Map<String, NestedType> fields = new LinkedHashMap<>();
+    for (int remaining = WireFormat.readCount(input); remaining > 0; remaining--) {
+      fields.put(WireFormat.readText(input), Objects.requireNonNull(decodeNestedType(input)));
+    }
+    return new NestedType(
+        type, fields, decodeNestedType(input), input.readBoolean() ? decodeType(input) : null);
   }
 }

@@ -1,34 +1,39 @@
 package io.sluice.storage.source;
 
-import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Intervals;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.Values;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
-/** Reconciles a column whose type differs between the files of a table. */
+/** Reconciles a column whose type differs between the files of a table. No value is rounded. */
 public final class TypeWidening {
+  /** Each integer of a smaller magnitude is the only one that rounds to its double. */
+  private static final long EXACT_DOUBLE_LIMIT = 1L << Double.PRECISION;
+
+  private static final long EXACT_REAL_LIMIT = 1L << Float.PRECISION;
+  private static final int EXACT_DOUBLE_DIGITS = 15;
+
   private TypeWidening() {}
 
-  /** Returns the type that holds the values of both types, or null if there is none. */
+  /** Returns the wider type, or null if there is none. A double holds only some exact numbers. */
   public static @Nullable DataType findCommonType(DataType left, DataType right) {
     if (left.equals(right)) {
       return left;
     }
     // TypeKind lists the narrower of two compatible kinds first.
     DataType wider = left.kind().compareTo(right.kind()) > 0 ? left : right;
-    if (left.kind() == TypeKind.ARRAY && right.kind() == TypeKind.ARRAY) {
-      DataType element = findCommonType(left.getElementType(), right.getElementType());
-      return element == null ? null : DataType.createArray(element);
-    } else if (left.isNumeric() && right.isNumeric()) {
+    if (left.isNumeric() && right.isNumeric()) {
       if (left.isFloatingPoint() || right.isFloatingPoint()) {
         return DataType.DOUBLE;
       }
       return wider.isInteger() ? wider : findCommonDecimal(left, right);
-    } else if (isDateOrTimestamp(left) && isDateOrTimestamp(right)) {
+    } else if (left.isDateOrTimestamp() && right.isDateOrTimestamp()) {
       return wider;
     } else if (isString(left) && isString(right)) {
       return left.kind() == TypeKind.BYTEA || right.kind() == TypeKind.BYTEA
@@ -38,36 +43,76 @@ public final class TypeWidening {
     return null;
   }
 
+  /** Returns whether {@link #convertValue} accepts the types. */
+  static boolean isConvertible(DataType source, DataType target) {
+    DataType commonType = findCommonType(source, target);
+    return (commonType != null && hasSameRepresentation(commonType, target))
+        || (source.isFloatingPoint() && target.equals(DataType.BIGINT));
+  }
+
+  /** Returns false for an integer or decimal that a double cannot tell from its neighbors. */
+  static boolean fitsDouble(Value value, DataType type) {
+    if (value.isNull()) {
+      return true;
+    } else if (type.isInteger()) {
+      return value.toLong() > -EXACT_DOUBLE_LIMIT && value.toLong() < EXACT_DOUBLE_LIMIT;
+    }
+    return type.kind() != TypeKind.DECIMAL
+        || new BigDecimal(value.toUnscaled()).stripTrailingZeros().precision()
+            <= EXACT_DOUBLE_DIGITS;
+  }
+
   /** Returns whether widening {@code source} to {@code target} changes no bits. */
   static boolean hasSameRepresentation(DataType source, DataType target) {
-    if (source.kind() == TypeKind.ARRAY) {
-      return hasSameRepresentation(source.getElementType(), target.getElementType());
-    }
+
     return source.getLayout() == target.getLayout()
         && source.scale() == target.scale()
         && source.isFloatingPoint() == target.isFloatingPoint()
         && (source.kind() == TypeKind.DATE) == (target.kind() == TypeKind.DATE);
   }
 
-  static Value widenValue(Value value, DataType source, DataType target) {
-    if (value.isNull() || hasSameRepresentation(source, target)) {
-      return value;
+  /** Converts a bound of a column's values, or returns NULL if it does not fit {@code target}. */
+  static Value convertBound(Value bound, DataType source, DataType target) {
+    try {
+      return bound.isNull() || hasSameRepresentation(source, target)
+          ? bound
+          : convertValue(bound, source, target);
+    } catch (QueryException | ArithmeticException _) {
+      return Values.NULL;
+    }
+  }
+
+  /** Converts a non-NULL {@code value} to another representation, or fails with 22003. */
+  static Value convertValue(Value value, DataType source, DataType target) {
+    boolean isExact =
+        target.isInteger()
+            ? isExactInteger(value.toDouble(), source)
+            : !target.isFloatingPoint() || fitsDouble(value, source);
+    if (!isExact) {
+      throw new QueryException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "a value of type %s has no exact equivalent in its column's type %s"
+              .formatted(source, target));
     }
     return switch (target.kind()) {
-      case ARRAY ->
-          ArrayCodec.encodeArray(
-              target.getElementType(),
-              ArrayCodec.decodeArray(source.getElementType(), value).stream()
-                  .map(each -> widenValue(each, source.getElementType(), target.getElementType()))
-                  .toList());
+      case BIGINT -> Value.fromLong((long) value.toDouble());
       case DOUBLE ->
-          Value.fromDouble(new BigDecimal(value.toUnscaled(), source.scale()).doubleValue());
+          Value.fromDouble(
+              source.isInteger()
+                  ? (double) value.toLong()
+                  : new BigDecimal(value.toUnscaled(), source.scale()).doubleValue());
       case DECIMAL ->
           Value.fromUnscaled(
               value.toUnscaled().multiply(BigInteger.TEN.pow(target.scale() - source.scale())),
               target);
       default -> Value.fromLong(Math.multiplyExact(value.toLong(), Intervals.MICROS_PER_DAY));
     };
+  }
+
+  private static boolean isExactInteger(double number, DataType type) {
+    return number == Math.rint(number)
+        && Math.abs(number)
+            < (type.kind() == TypeKind.REAL ? EXACT_REAL_LIMIT : EXACT_DOUBLE_LIMIT);
   }
 
   private static @Nullable DataType findCommonDecimal(DataType left, DataType right) {
@@ -85,12 +130,6 @@ public final class TypeWidening {
       case BIGINT -> 19;
       default -> type.precision() - type.scale();
     };
-  }
-
-  private static boolean isDateOrTimestamp(DataType type) {
-    return type.kind() == TypeKind.DATE
-        || type.kind() == TypeKind.TIMESTAMP
-        || type.kind() == TypeKind.TIMESTAMPTZ;
   }
 
   private static boolean isString(DataType type) {

@@ -1,24 +1,50 @@
 package io.sluice.storage.store;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.io.Clock;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The local file system. Symbolic links are followed. */
+/**
+ * The local file system. Symbolic links are followed.
+ *
+ * <p>A file is opened only in the {@link LocalVersion} that was listed. If another node listed its
+ * own copy of the data, the file must end with the same bytes, and must not have changed since it
+ * was first opened as that version.
+ */
 final class LocalObjectStore implements ObjectStore {
-  private static final int PREFERRED_READ_BYTES = 256 * 1024;
+  private static final int STATUS_BATCH_SIZE = 256;
+  private static final int CONCURRENT_STATUS_BATCHES = 4;
+  private static final int MAX_TRACKED_COPIES = 20_000;
 
+  /** A copy that has changed is accepted after this time, by which a changed original is listed. */
+  private static final Duration COPY_TIMEOUT = Duration.ofSeconds(60);
+
+  private final LocalVolume volume;
   private final LongAdder totalReadBytes = new LongAdder();
+  private final Cache<StoredObject, Long> copyChangeTimes =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_TRACKED_COPIES).build();
+
+  LocalObjectStore(LocalVolume volume) {
+    this.volume = volume;
+  }
 
   @Override
   public long getReadBytes() {
@@ -31,31 +57,48 @@ final class LocalObjectStore implements ObjectStore {
       return children
           .filter(Files::isDirectory)
           .map(path -> path.getFileName().toString())
-          .filter(name -> !ObjectStore.isHiddenName(name))
           .toList();
-    } catch (IOException exception) {
+    } catch (IOException | UncheckedIOException exception) {
       throw ObjectStore.createIoError(location, exception);
     }
   }
 
   @Override
-  public void visitObjects(String location, Consumer<StoredObject> visitor) {
+  public void visitObjects(String location, ListingVisitor visitor) {
+    long startNanos = getEpochNanos();
+    List<Path> directories =
+        Files.isRegularFile(toPath(location)) ? List.of() : List.of(toPath(location));
     try {
-      if (Files.isDirectory(toPath(location))) {
-        visitDirectory(toPath(location), visitor);
+      while (!directories.isEmpty()) {
+        directories = visitDirectories(directories, startNanos, visitor);
       }
-    } catch (IOException exception) {
+    } catch (UncheckedIOException exception) {
       throw ObjectStore.createIoError(location, exception);
+    }
+  }
+
+  @Override
+  public StoredObject identifyContent(StoredObject listed, @Nullable StoredObject previous) {
+    LocalVersion version = LocalVersion.parseVersion(listed);
+    try (LocalObject input = openObject(listed)) {
+      String tailHash = input.hashTail();
+      return previous != null
+              && previous.size() == listed.size()
+              && listed.size() <= LocalVersion.TAIL_BYTES
+              && LocalVersion.parseVersion(previous).tailHash().equals(tailHash)
+          ? previous
+          : new LocalVersion(version.origin(), version.statusHash(), tailHash)
+              .describeObject(listed.location(), listed.size());
     }
   }
 
   @Override
   public long readSize(String location) {
-    try {
-      return Files.size(toPath(location));
-    } catch (IOException exception) {
-      throw ObjectStore.createIoError(location, exception);
+    FileStatus status = FileStatus.readStatus(toPath(location));
+    if (status == null) {
+      throw ObjectStore.createVanishedError(location);
     }
+    return status.size();
   }
 
   @Override
@@ -64,100 +107,88 @@ final class LocalObjectStore implements ObjectStore {
   }
 
   @Override
-  public ReadableObject openObject(StoredObject object) {
-    Path path = toPath(object.location());
+  public LocalObject openObject(StoredObject object) {
+    LocalObject input = new LocalObject(object, totalReadBytes);
     try {
-      BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
-      if (attributes.size() != object.size()) {
-        throw ObjectStore.createVanishedError(object.location());
+      if (!object.isImmutable() && !hasVersion(input, object)) {
+        input.verifyContent();
       }
-      return new LocalObject(
-          object, getVersion(attributes), FileChannel.open(path), totalReadBytes);
-    } catch (NoSuchFileException exception) {
-      throw ObjectStore.createVanishedError(object.location());
-    } catch (IOException exception) {
-      throw ObjectStore.createIoError(object.location(), exception);
+      return input;
+    } catch (QueryException failure) {
+      input.close();
+      throw failure;
     }
-  }
-
-  private static void visitDirectory(Path directory, Consumer<StoredObject> visitor)
-      throws IOException {
-    try (DirectoryStream<Path> children = Files.newDirectoryStream(directory)) {
-      for (Path child : children) {
-        if (ObjectStore.isHiddenName(child.getFileName().toString())) {
-          continue;
-        }
-        try {
-          BasicFileAttributes attributes = Files.readAttributes(child, BasicFileAttributes.class);
-          if (attributes.isDirectory()) {
-            visitDirectory(child, visitor);
-          } else if (attributes.isRegularFile()) {
-            visitor.accept(
-                new StoredObject(child.toString(), attributes.size(), getVersion(attributes)));
-          }
-        } catch (NoSuchFileException _) {
-          // The entry was deleted after the directory was read, so it is not part of the listing.
-        }
-      }
-    }
-  }
-
-  private static String getVersion(BasicFileAttributes attributes) {
-    return Long.toString(
-        attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS), Character.MAX_RADIX);
   }
 
   /** Iceberg writes local paths as {@code file:/path} or {@code file:///path}, without escapes. */
-  private static Path toPath(String location) {
+  static Path toPath(String location) {
     return Path.of(location.startsWith("file:") ? location.substring("file:".length()) : location);
   }
 
-  private record LocalObject(
-      StoredObject object, String openedVersion, FileChannel channel, LongAdder totalReadBytes)
-      implements ReadableObject {
-    @Override
-    public void readFully(long position, byte[] target, int offset, int length) {
-      totalReadBytes.add(length);
-      try {
-        for (int readBytes = 0; readBytes < length; ) {
-          // The JDK keeps a direct buffer of the largest read size for each thread.
-          int requestBytes = Math.min(length - readBytes, PREFERRED_READ_BYTES);
-          ByteBuffer buffer = ByteBuffer.wrap(target, offset + readBytes, requestBytes);
-          int byteCount = channel.read(buffer, position + readBytes);
-          if (byteCount < 0) {
-            throw ObjectStore.createVanishedError(object.location());
+  private boolean hasVersion(LocalObject input, StoredObject object) {
+    LocalVersion version = LocalVersion.parseVersion(object);
+    if (version.origin().equals(volume.origin())) {
+      return version.statusHash().equals(volume.hashStatus(input.getOpenedStatus()));
+    }
+    Long changeNanos = input.getOpenedStatus().changeNanos();
+    Long firstChangeNanos = copyChangeTimes.getIfPresent(object);
+    if (changeNanos.equals(firstChangeNanos)) {
+      return true;
+    }
+    boolean isCopy =
+        (firstChangeNanos == null || getEpochNanos() - changeNanos > COPY_TIMEOUT.toNanos())
+            && input.hashTail().equals(version.tailHash());
+    if (isCopy) {
+      copyChangeTimes.put(object, changeNanos);
+    }
+    return isCopy;
+  }
+
+  /** Visits the files in {@code directories}, and returns the subdirectories. */
+  private List<Path> visitDirectories(
+      List<Path> directories, long startNanos, ListingVisitor visitor) {
+    List<Path> subdirectories = new ArrayList<>();
+    directories.stream()
+        .<Path>mapMulti((directory, consumer) -> listChildren(directory, consumer, visitor))
+        .gather(Gatherers.windowFixed(STATUS_BATCH_SIZE))
+        .gather(
+            Gatherers.mapConcurrent(
+                CONCURRENT_STATUS_BATCHES,
+                paths ->
+                    paths.stream().map(FileStatus::readStatus).filter(Objects::nonNull).toList()))
+        .flatMap(List::stream)
+        .forEach(status -> {
+          if (status.isDirectory()) {
+            subdirectories.add(status.path());
+          } else if (status.isRegularFile() || status.isDanglingLink()) {
+            LocalVersion version = new LocalVersion(volume.origin(), volume.hashStatus(status), "");
+            visitor.visitObject(
+                version.describeObject(status.path().toString(), status.size()),
+                status.changeNanos() > startNanos);
           }
-          readBytes += byteCount;
+        });
+    return subdirectories;
+  }
+
+  private static void listChildren(
+      Path directory, Consumer<Path> consumer, ListingVisitor visitor) {
+    try (DirectoryStream<Path> children = Files.newDirectoryStream(directory)) {
+      for (Path child : children) {
+        if (ObjectStore.isHiddenName(child.getFileName().toString())) {
+          visitor.visitHidden(child.toString());
+        } else {
+          consumer.accept(child);
         }
-      } catch (IOException exception) {
-        throw ObjectStore.createIoError(object.location(), exception);
       }
+    } catch (NoSuchFileException _) {
+      // A deleted directory has no entries.
+    } catch (IOException | DirectoryIteratorException exception) {
+      throw ObjectStore.createIoError(directory.toString(), exception);
     }
+  }
 
-    @Override
-    public int getPreferredReadBytes() {
-      return PREFERRED_READ_BYTES;
-    }
-
-    @Override
-    public boolean hasListedVersion() {
-      return object.isImmutable() || openedVersion.equals(object.version());
-    }
-
-    @Override
-    public void close() {
-      try {
-        channel.close();
-        Path path = toPath(object.location());
-        if (!getVersion(Files.readAttributes(path, BasicFileAttributes.class))
-            .equals(openedVersion)) {
-          throw ObjectStore.createVanishedError(object.location());
-        }
-      } catch (NoSuchFileException _) {
-        // An open file keeps its content after it is unlinked, so the reads were valid.
-      } catch (IOException exception) {
-        throw ObjectStore.createIoError(object.location(), exception);
-      }
-    }
+  /** File times come from the operating system's clock. */
+  private static long getEpochNanos() {
+    return TimeUnit.MICROSECONDS.toNanos(Clock.SYSTEM.getEpochMicros() + 1);
   }
 }

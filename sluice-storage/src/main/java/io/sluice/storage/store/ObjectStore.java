@@ -4,22 +4,30 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A source of immutable objects. Thread-safe. Failures are {@link QueryException}s that name the
  * location: 58P01 for an object that is missing or was replaced, otherwise 58030.
  */
 public interface ObjectStore {
-  /** Returns the names of the directories directly below {@code location}, except hidden ones. */
+  /** Returns the names of the directories directly below {@code location}, hidden ones included. */
   List<String> listDirectories(String location);
 
-  /** Reports the objects below {@code location}, if that exists, except hidden ones. */
-  void visitObjects(String location, Consumer<StoredObject> visitor);
+  /** Reports the entries below {@code location}, if that exists. A listing is not atomic. */
+  void visitObjects(String location, ListingVisitor visitor);
+
+  /**
+   * Returns the version under which other nodes can open {@code listed}. That is {@code previous},
+   * an earlier result for the same location, if the content is known to be the same.
+   */
+  default StoredObject identifyContent(StoredObject listed, @Nullable StoredObject previous) {
+    return listed;
+  }
 
   default List<StoredObject> listObjects(String location) {
     List<StoredObject> objects = new ArrayList<>();
-    visitObjects(location, objects::add);
+    visitObjects(location, (object, _) -> objects.add(object));
     return objects;
   }
 

@@ -82,11 +82,6 @@ public final class ReadAhead {
       }
 
       @Override
-      public boolean hasListedVersion() {
-        return input.hasListedVersion();
-      }
-
-      @Override
       public void close() {
         input.close();
       }

@@ -3,20 +3,20 @@ package io.sluice.storage.store;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the store by a location's scheme. The S3 client is created on first use. */
 public final class RoutingObjectStore implements ObjectStore, AutoCloseable {
   private static final List<String> S3_SCHEMES = List.of("s3://", "s3a://", "s3n://");
 
-  private final LocalObjectStore local = new LocalObjectStore();
+  private final LocalObjectStore local;
   private final S3Config s3Config;
 
   @GuardedBy("this")
   private @Nullable S3ObjectStore s3;
 
-  public RoutingObjectStore(S3Config s3Config) {
+  public RoutingObjectStore(String dataLocation, S3Config s3Config) {
+    this.local = new LocalObjectStore(LocalVolume.identifyVolume(dataLocation));
     this.s3Config = s3Config;
   }
 
@@ -26,8 +26,13 @@ public final class RoutingObjectStore implements ObjectStore, AutoCloseable {
   }
 
   @Override
-  public void visitObjects(String location, Consumer<StoredObject> visitor) {
+  public void visitObjects(String location, ListingVisitor visitor) {
     chooseStore(location).visitObjects(location, visitor);
+  }
+
+  @Override
+  public StoredObject identifyContent(StoredObject listed, @Nullable StoredObject previous) {
+    return chooseStore(listed.location()).identifyContent(listed, previous);
   }
 
   @Override

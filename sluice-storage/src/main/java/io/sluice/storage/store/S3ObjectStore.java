@@ -1,20 +1,19 @@
 package io.sluice.storage.store;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sluice.runtime.error.QueryException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.WebIdentityTokenFileCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
@@ -26,7 +25,6 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
@@ -44,6 +42,8 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final int RANGE_NOT_SATISFIABLE = 416;
 
   private final S3Client client;
+  private final Cache<String, S3Listing> listings =
+      Caffeine.newBuilder().executor(Runnable::run).expireAfterAccess(Duration.ofDays(1)).build();
   private final LongAdder totalReadBytes = new LongAdder();
 
   /** A location's parts. {@code root} is the scheme and the bucket, with a final slash. */
@@ -89,35 +89,34 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   @Override
   public List<String> listDirectories(String location) {
-    int prefixLength = Address.parseLocation(location).getPrefix().length();
-    List<String> names = new ArrayList<>();
-    listPages(
-        location,
-        "/",
-        page ->
-            page.commonPrefixes().stream()
-                .map(child -> child.prefix().substring(prefixLength, child.prefix().length() - 1))
-                .filter(name -> !name.isEmpty() && !ObjectStore.isHiddenName(name))
-                .forEach(names::add));
-    return names;
+    Address address = Address.parseLocation(location);
+    try {
+      return client
+          .listObjectsV2Paginator(request ->
+              request.bucket(address.bucket()).prefix(address.getPrefix()).delimiter("/"))
+          .commonPrefixes()
+          .stream()
+          .map(child ->
+              child.prefix().substring(address.getPrefix().length(), child.prefix().length() - 1))
+          .filter(name -> !name.isEmpty())
+          .toList();
+    } catch (SdkException failure) {
+      throw ObjectStore.createIoError(location, failure);
+    }
   }
 
   @Override
-  public void visitObjects(String location, Consumer<StoredObject> visitor) {
+  public void visitObjects(String location, ListingVisitor visitor) {
     Address address = Address.parseLocation(location);
-    listPages(
-        location,
-        null,
-        page -> {
-          for (S3Object object : page.contents()) {
-            String[] elements = object.key().substring(address.getPrefix().length()).split("/");
-            if (!object.key().endsWith("/")
-                && Arrays.stream(elements).noneMatch(ObjectStore::isHiddenName)) {
-              visitor.accept(
-                  new StoredObject(address.root() + object.key(), object.size(), object.eTag()));
-            }
-          }
-        });
+    try {
+      listings
+          .get(
+              location,
+              _ -> new S3Listing(client::listObjectsV2, address.bucket(), address.getPrefix()))
+          .visitObjects(object -> visitObject(address, object, visitor));
+    } catch (SdkException failure) {
+      throw ObjectStore.createIoError(location, failure);
+    }
   }
 
   @Override
@@ -156,11 +155,6 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
       @Override
       public int getPreferredReadBytes() {
         return PREFERRED_READ_BYTES;
-      }
-
-      @Override
-      public boolean hasListedVersion() {
-        return true;
       }
 
       @Override
@@ -206,16 +200,20 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
   }
 
-  private void listPages(
-      String location, @Nullable String delimiter, Consumer<ListObjectsV2Response> consumer) {
-    Address address = Address.parseLocation(location);
-    try {
-      client
-          .listObjectsV2Paginator(request ->
-              request.bucket(address.bucket()).prefix(address.getPrefix()).delimiter(delimiter))
-          .forEach(consumer);
-    } catch (SdkException failure) {
-      throw ObjectStore.createIoError(location, failure);
+  private static void visitObject(Address directory, S3Object object, ListingVisitor visitor) {
+    String key = object.key();
+    int end = directory.getPrefix().length();
+    for (String element : key.substring(end).split("/", -1)) {
+      end += element.length();
+      if (ObjectStore.isHiddenName(element)) {
+        visitor.visitHidden(directory.root() + key.substring(0, end));
+        return;
+      }
+      end++;
+    }
+    if (!key.endsWith("/")) {
+      visitor.visitObject(
+          new StoredObject(directory.root() + key, object.size(), object.eTag()), false);
     }
   }
 
@@ -235,6 +233,8 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
     return config.usesInstanceRole()
         ? DefaultCredentialsProvider.builder().build()
         : AwsCredentialsProviderChain.of(
-            EnvironmentVariableCredentialsProvider.create(), ProfileCredentialsProvider.create());
+            EnvironmentVariableCredentialsProvider.create(),
+            WebIdentityTokenFileCredentialsProvider.create(),
+            ProfileCredentialsProvider.create());
   }
 }

@@ -3,94 +3,20 @@ package io.sluice.storage.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sluice.columnar.Column;
-import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.runtime.error.QueryException;
-import io.sluice.storage.DuckDbFiles;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.CatalogFixture;
 import io.sluice.storage.TestWorker;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.FileTime;
-import java.sql.SQLException;
-import java.util.Arrays;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class RefreshingCatalogTest {
-  @TempDir Path directory;
-  private DuckDbFiles files;
-  private TestWorker worker;
-
-  @BeforeEach
-  void createWorker() throws SQLException {
-    files = new DuckDbFiles(directory);
-    worker = new TestWorker(directory.toString(), 1 << 28);
-  }
-
-  @AfterEach
-  void closeDuckDb() throws SQLException {
-    files.close();
-  }
-
-  @Test
-  void mergesAddedAndWidenedColumns() throws Exception {
-    files.writeFile(
-        "t/a.parquet", "SELECT 1::INTEGER AS \"Id\", 2.5::DECIMAL(4, 1) AS amount, 3 AS ratio");
-    files.writeFile(
-        "t/b.parquet",
-        "SELECT 'x' AS note, 5000000000 AS \"Id\", 0.125::DECIMAL(30, 3) AS amount, 0.5::DOUBLE AS ratio");
-    TableSnapshot table = openCatalog().getSnapshot().findTable("t");
-    assertThat(table.getColumns())
-        .containsExactly(
-            new Column("Id", DataType.BIGINT),
-            new Column("amount", DataType.createDecimal(30, 3)),
-            new Column("ratio", DataType.DOUBLE),
-            new Column("note", DataType.TEXT));
-    String expected =
-        "(VALUES (1, 2.5, 3, NULL), (5000000000, 0.125, 0.5, 'x')) t(Id, amount, ratio, note)";
-    TestWorker.assertSameRows(
-        worker.readTable(table), files.readRows(expected, table.getColumns()));
-  }
-
-  @Test
-  void rejectsIncompatibleColumnTypes() throws Exception {
-    files.writeFile("t/a.parquet", "SELECT 1 AS id");
-    files.writeFile("t/b.parquet", "SELECT 'x' AS id");
-    assertThatThrownBy(() -> openCatalog().getSnapshot().findTable("t"))
-        .hasMessageContaining("b.parquet");
-  }
-
-  @Test
-  void derivesTypedColumnsFromPartitionDirectories() throws Exception {
-    files.writeFile("t/day=2026-01-02/region=a%2Fb+c/shard=07/0.parquet", "SELECT 1 AS id");
-    files.writeFile(
-        "t/day=__HIVE_DEFAULT_PARTITION__/region=7/shard=-1/0.parquet", "SELECT 2 AS id");
-    TableSnapshot table = openCatalog().getSnapshot().findTable("t");
-    assertThat(table.getColumns().stream().map(Column::type))
-        .containsExactly(DataType.INTEGER, DataType.DATE, DataType.TEXT, DataType.BIGINT);
-    String expected =
-        "(VALUES (1, '2026-01-02', 'a/b+c', 7), (2, NULL, '7', -1)) t(id, day, region, shard)";
-    TestWorker.assertSameRows(
-        worker.readTable(table), files.readRows(expected, table.getColumns()));
-  }
-
-  @Test
-  void ignoresMarkersAndHiddenFilesAndKeepsSchemaOfEmptyTable() throws Exception {
-    files.writeFile("t/a.parquet", "SELECT 1 AS id WHERE false");
-    files.writeFile("t/_temporary/b.parquet", "SELECT 2 AS id");
-    for (String name : List.of("_SUCCESS", ".a.parquet.crc", "README.md")) {
-      Files.writeString(directory.resolve("t").resolve(name), "not Parquet");
-    }
-    TableSnapshot table = openCatalog().getSnapshot().findTable("t");
-    assertThat(table.getColumns()).containsExactly(new Column("id", DataType.INTEGER));
-    assertThat(worker.readTable(table)).isEmpty();
-  }
+class RefreshingCatalogTest extends CatalogFixture {
+  private static final RefreshSchedule SCHEDULE =
+      new RefreshSchedule(Duration.ofHours(1), Duration.ofSeconds(30));
 
   @Test
   void showsNewReplacedAndDeletedFilesAfterRefresh() throws Exception {
@@ -115,37 +41,36 @@ class RefreshingCatalogTest {
   }
 
   @Test
-  void toleratesHalfWrittenFileOnlyUntilWriteTimeout() throws Exception {
-    byte[] content = Files.readAllBytes(files.writeFile("t/a.parquet", "SELECT 1 AS id"));
-    RefreshingCatalog catalog = openCatalog();
-    Path partial = Files.write(directory.resolve("t/b.parquet"), Arrays.copyOf(content, 40));
-    assertThat(refreshAndReadIds(catalog)).containsExactly(1L);
-    worker.advanceTime(DirectoryTable.WRITE_TIMEOUT);
-    assertThatThrownBy(() -> refreshAndReadIds(catalog)).hasMessageContaining("b.parquet");
-    Files.write(partial, content);
-    assertThat(refreshAndReadIds(catalog)).containsExactly(1L, 1L);
+  void servesOldSnapshotAfterTransientFailureOnlyUntilItExpires() throws Exception {
+    files.writeFile("t/a.parquet", "SELECT 1 AS id");
+    RefreshingCatalog catalog = startCatalog();
+    Path moved = Files.move(directory, Path.of(directory + "-unmounted"));
+    assertThat(catalog.refreshTables(List.of("t")).get().findTable("t").getFailure()).isNull();
+    assertThat(catalog.getTableStatuses().get("t").lastError()).contains("deleted");
+    worker.advanceTime(SCHEDULE.getMaxAge().plusSeconds(1));
+    assertFailure(
+        () -> scanTable(catalog.refreshTables(List.of("t")).get(), "id"),
+        SqlState.SNAPSHOT_TOO_OLD,
+        "deleted");
+    assertThat(catalog.getTableStatuses().get("t").snapshotAge())
+        .isGreaterThan(SCHEDULE.getMaxAge());
+    Files.move(moved, directory);
+    assertThat(scanTable(catalog.refreshTables(List.of("t")).get(), "id")).containsExactly("1");
   }
 
   @Test
-  void leavesOutFileThatIsBeingWrittenAtStartUp() throws Exception {
+  void refreshesAllTablesAfterPause() throws Exception {
     files.writeFile("t/a.parquet", "SELECT 1 AS id");
-    Path partial = Files.writeString(directory.resolve("t/b.parquet"), "PAR1");
-    CompletableFuture<RefreshingCatalog> opened = CompletableFuture.supplyAsync(this::openCatalog);
-    while (!opened.isDone()) {
-      Files.write(partial, new byte[16], StandardOpenOption.APPEND);
-      Thread.sleep(10);
-    }
-    assertThat(worker.readTable(opened.get().getSnapshot().findTable("t"))).hasSize(1);
-  }
-
-  @Test
-  void neverSkipsFileThatWasTruncated() throws Exception {
-    files.writeFile("t/a.parquet", "SELECT 1 AS id");
-    Path second = files.writeFile("t/b.parquet", "SELECT 2 AS id");
-    RefreshingCatalog catalog = openCatalog();
-    Files.write(second, Arrays.copyOf(Files.readAllBytes(second), 40));
-    assertThatThrownBy(() -> refreshAndReadIds(catalog)).hasMessageContaining("b.parquet");
-    assertThatThrownBy(() -> refreshAndReadIds(openCatalog())).hasMessageContaining("b.parquet");
+    RefreshingCatalog catalog = startCatalog();
+    assertThat(catalog.isFresh()).isTrue();
+    files.writeFile("t/b.parquet", "SELECT 2 AS id");
+    files.writeFile("u/a.parquet", "SELECT 3 AS id");
+    worker.advanceTime(RefreshingCatalog.PAUSE_THRESHOLD.multipliedBy(2));
+    assertThat(catalog.isFresh()).isFalse();
+    CatalogSnapshot snapshot = catalog.refreshTables(List.of()).get();
+    assertThat(scanTable(snapshot, "id")).containsExactly("1", "2");
+    assertThat(snapshot.findTable("u")).isNotNull();
+    assertThat(catalog.isFresh()).isTrue();
   }
 
   @Test
@@ -168,17 +93,6 @@ class RefreshingCatalogTest {
     assertThat(inventory.takeObsoleteIds(SetInventory.RETENTION_TIME.toNanos()))
         .containsExactly(deletedId);
     assertThat(inventory.listLiveIds()).hasSize(1).doesNotContain(deletedId);
-  }
-
-  @Test
-  void readsCopyOfFileThatHasAnotherModificationTime() throws Exception {
-    Path path = files.writeFile("t/a.parquet", "SELECT 1 AS id");
-    TableSnapshot table = openCatalog().getSnapshot().findTable("t");
-    Files.setLastModifiedTime(path, FileTime.fromMillis(1000));
-    assertThat(worker.readTable(table)).hasSize(1);
-    files.writeFile("t/a.parquet", "SELECT 2 AS id");
-    assertThatThrownBy(() -> new TestWorker(directory.toString(), 1 << 28).readTable(table))
-        .hasMessageContaining("replaced");
   }
 
   @Test
@@ -211,8 +125,11 @@ class RefreshingCatalogTest {
         .isEqualTo(new ColumnStatistics(Value.fromText("v0"), Value.fromText("v6"), 0.25, 7));
   }
 
-  private RefreshingCatalog openCatalog() {
-    return worker.getStorage().openCatalog("tenant_id");
+  /** Returns a catalog whose timer never fires. */
+  private RefreshingCatalog startCatalog() {
+    RefreshingCatalog catalog = openCatalog();
+    catalog.startRefreshing(SCHEDULE, (_, _) -> () -> {});
+    return catalog;
   }
 
   private List<Long> refreshAndReadIds(RefreshingCatalog catalog) {

@@ -4,9 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
-import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import io.sluice.storage.DuckDbFiles;
+import io.sluice.storage.CatalogFixture;
 import io.sluice.storage.TestWorker;
 import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.catalog.TableSnapshot;
@@ -18,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
@@ -34,12 +34,11 @@ import org.apache.iceberg.mapping.MappingUtil;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.types.Types.NestedField;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-class IcebergTableTest {
+class IcebergTableTest extends CatalogFixture {
   private static final String FIELD_IDS = "FIELD_IDS {id: 1, tenant_id: 2, name: 3}";
   private static final String ROWS =
       "SELECT i::INTEGER AS id, (i % 7)::INTEGER AS tenant_id, 'n' || nullif(i % 5, 0) AS name FROM range(12000) t(i)";
@@ -49,21 +48,7 @@ class IcebergTableTest {
           NestedField.optional(2, "tenant_id", Types.IntegerType.get()),
           NestedField.optional(3, "name", Types.StringType.get()));
 
-  @TempDir Path directory;
-  private DuckDbFiles files;
-  private TestWorker worker;
   private BaseTable table;
-
-  @BeforeEach
-  void createWorker() throws SQLException {
-    files = new DuckDbFiles(directory);
-    worker = new TestWorker(directory.toString(), 1 << 28);
-  }
-
-  @AfterEach
-  void closeDuckDb() throws SQLException {
-    files.close();
-  }
 
   @Test
   void followsSnapshotsAndResolvesColumnsById() throws Exception {
@@ -137,8 +122,7 @@ class IcebergTableTest {
     createTable(2, PartitionSpec.builderFor(SCHEMA).identity("tenant_id").build());
     appendFile("a", "SELECT 1 AS id, 'x' AS name", "tenant_id=42", "COMPRESSION snappy");
     RefreshingCatalog catalog = worker.getStorage().openCatalog("tenant_id");
-    assertThatThrownBy(() -> catalog.getSnapshot().findTable("t"))
-        .hasMessageContaining("name mapping");
+    assertThatThrownBy(() -> refreshAndScan(catalog, "id")).hasMessageContaining("name mapping");
     String mapping = NameMappingParser.toJson(MappingUtil.create(SCHEMA));
     table.updateProperties().set(TableProperties.DEFAULT_NAME_MAPPING, mapping).commit();
     assertRows(catalog, "SELECT 1 AS id, 42 AS tenant_id, 'x' AS name");
@@ -157,35 +141,129 @@ class IcebergTableTest {
                 .withRecordCount(1)
                 .build())
         .commit();
-    catalog.refreshSnapshot();
-    assertThatThrownBy(() -> worker.readTable(catalog.getSnapshot().findTable("t")))
-        .isInstanceOfSatisfying(
-            QueryException.class,
-            failure -> assertThat(failure.getSqlState()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED));
+    assertFailure(() -> refreshAndScan(catalog, "id"), SqlState.FEATURE_NOT_SUPPORTED, "a.orc");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"zstd", "snappy"})
+  void readsCompressedManifests(String codec) throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    table.updateProperties().set("write.manifest.compression-codec", codec).commit();
+    appendFile("a", ROWS + " LIMIT 1", "", FIELD_IDS);
+    Path manifest = Path.of(table.currentSnapshot().allManifests(table.io()).getFirst().path());
+    assertThat(Files.readString(manifest, StandardCharsets.ISO_8859_1))
+        .containsAnyOf("zstandard", "snappy");
+    assertThat(refreshAndScan(openCatalog(), "id")).containsExactly("0");
   }
 
   @Test
-  void listsTablesOfRestCatalog() throws Exception {
+  void resolvesStructMembersById() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    table
+        .updateSchema()
+        .addColumn(
+            "point",
+            Types.StructType.of(
+                NestedField.optional(
+                    1, "x", Types.ListType.ofOptional(2, Types.IntegerType.get()))))
+        .commit();
+    appendFile(
+        "a",
+        "FROM (VALUES ({'x': [1, 2]}), (NULL), ({'x': []})) t(point)",
+        "",
+        "FIELD_IDS {point: {__duckdb_field_id: 4, x: {__duckdb_field_id: 5, element: 6}}}");
+    RefreshingCatalog catalog = openCatalog();
+    table.updateSchema().renameColumn("point.x", "y").commit();
+    table.updateSchema().addColumn("point", "x", Types.StringType.get()).commit();
+    assertThat(refreshAndScan(catalog, "point"))
+        .containsExactly("", "{\"y\":[1,2],\"x\":null}", "{\"y\":[],\"x\":null}");
+    table.updateSchema().deleteColumn("point.y").commit();
+    assertThat(refreshAndScan(catalog, "point"))
+        .containsExactly("", "{\"x\":null}", "{\"x\":null}");
+  }
+
+  @Test
+  void followsVersionHintAndReplacedMetadataFile() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    appendFile("a", ROWS + " LIMIT 1", "", FIELD_IDS);
+    Path hinted = Path.of(table.operations().current().metadataFileLocation());
+    appendFile("b", ROWS + " LIMIT 2", "", FIELD_IDS);
+    writeText("t/metadata/version-hint.text", "1\n");
+    RefreshingCatalog catalog = openCatalog();
+    assertThat(refreshAndScan(catalog, "id")).containsExactly("0");
+    Files.write(
+        hinted, Files.readAllBytes(Path.of(table.operations().current().metadataFileLocation())));
+    assertThat(refreshAndScan(catalog, "id")).containsExactly("0", "0", "1");
+  }
+
+  @Test
+  void readsTableThatWasDroppedAndCreatedAgain() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    appendFile("a", ROWS + " WHERE i = 1", "", FIELD_IDS);
+    appendFile("b", ROWS + " WHERE i = 2", "", FIELD_IDS);
+    RefreshingCatalog catalog = openCatalog();
+    assertThat(refreshAndScan(catalog, "id")).containsExactly("1", "2");
+    createTable(2, PartitionSpec.unpartitioned());
+    appendFile("a", ROWS + " WHERE i = 3", "", FIELD_IDS);
+    assertThat(refreshAndScan(catalog, "id")).containsExactly("3");
+  }
+
+  @Test
+  void readsOnlyNewManifestsAndFiles() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    appendFile("a", ROWS + " LIMIT 1", "", FIELD_IDS);
+    Path manifest = Path.of(table.currentSnapshot().allManifests(table.io()).getFirst().path());
+    RefreshingCatalog catalog = openCatalog();
+    appendFile("b", ROWS + " LIMIT 1", "", FIELD_IDS);
+    Files.delete(manifest);
+    assertThat(refreshAndScan(catalog, "id")).containsExactly("0", "0");
+  }
+
+  @Test
+  void limitsDeletesAndDamageToTheirPartitions() throws Exception {
+    createTable(2, PartitionSpec.builderFor(SCHEMA).identity("tenant_id").build());
+    for (int tenant = 1; tenant <= 3; tenant++) {
+      appendFile(
+          "f" + tenant, "FROM (VALUES (1), (2)) t(id)", "tenant_id=" + tenant, "FIELD_IDS {id: 1}");
+    }
+    Path keys = files.writeFile("t/data/keys.parquet", "SELECT 1 AS id", "FIELD_IDS {id: 1}");
+    table
+        .newRowDelta()
+        .addDeletes(
+            describeDeletes(keys).withPartitionPath("tenant_id=1").ofEqualityDeletes(1).build())
+        .commit();
+    Files.delete(directory.resolve("t/data/f3.parquet"));
+    RefreshingCatalog catalog = openCatalog();
+    assertThat(refreshAndScan(catalog, "id", "tenant_id=1")).containsExactly("2");
+    assertThat(refreshAndScan(catalog, "id", "tenant_id=2")).containsExactly("1", "2");
+    assertFailure(
+        () -> refreshAndScan(catalog, "id", "tenant_id=3"), SqlState.UNDEFINED_FILE, "f3.parquet");
+  }
+
+  @Test
+  void refreshesTablesOfRestCatalogIndependently() throws Exception {
     createTable(2, PartitionSpec.unpartitioned());
     appendFile("a", ROWS, "", FIELD_IDS);
     TableMetadata metadata = table.operations().current();
     Map<String, String> responses =
-        Map.of(
-            "/v1/config", "{\"defaults\": {}, \"overrides\": {}}",
-            "/v1/namespaces/web/tables",
-                "{\"identifiers\": [{\"namespace\": [\"web\"], \"name\": \"t\"}]}",
-            "/v1/namespaces/web/tables/t",
-                "{\"metadata-location\": \"%s\", \"metadata\": %s}"
-                    .formatted(
-                        metadata.metadataFileLocation(), TableMetadataParser.toJson(metadata)));
+        new ConcurrentHashMap<>(
+            Map.of(
+                "/v1/config", "{\"defaults\": {}, \"overrides\": {}}",
+                "/v1/namespaces/web/tables",
+                    "{\"identifiers\": [{\"namespace\": [\"web\"], \"name\": \"t\"}, {\"namespace\": [\"web\"], \"name\": \"forbidden\"}]}",
+                "/v1/namespaces/web/tables/t",
+                    "{\"metadata-location\": \"%s\", \"metadata\": %s}"
+                        .formatted(
+                            metadata.metadataFileLocation(),
+                            TableMetadataParser.toJson(metadata))));
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
         exchange -> {
-          byte[] body =
-              responses.get(exchange.getRequestURI().getPath()).getBytes(StandardCharsets.UTF_8);
-          exchange.sendResponseHeaders(200, body.length);
+          String path = exchange.getRequestURI().getPath();
+          byte[] body = responses.getOrDefault(path, "{}").getBytes(StandardCharsets.UTF_8);
+          exchange.sendResponseHeaders(responses.containsKey(path) ? 200 : 403, body.length);
           exchange.getResponseBody().write(body);
           exchange.close();
         });
@@ -196,6 +274,13 @@ class IcebergTableTest {
             1 << 28);
     try (RefreshingCatalog catalog = worker.getStorage().openCatalog("tenant_id")) {
       assertRows(catalog, ROWS);
+      assertFailure(
+          () -> catalog.getSnapshot().findTable("forbidden"),
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "forbidden");
+      responses.remove("/v1/namespaces/web/tables/t");
+      assertFailure(
+          () -> refreshAndScan(catalog, "id"), SqlState.INSUFFICIENT_PRIVILEGE, "refuses table");
     } finally {
       server.stop(0);
     }

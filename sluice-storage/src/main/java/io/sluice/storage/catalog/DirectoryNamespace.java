@@ -1,0 +1,55 @@
+package io.sluice.storage.catalog;
+
+import io.sluice.storage.iceberg.MetadataDirectory;
+import io.sluice.storage.store.ObjectStore;
+import io.sluice.storage.store.StoredObject;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** A directory whose subdirectories are Iceberg tables or tables of plain Parquet files. */
+final class DirectoryNamespace implements TableNamespace {
+  private final ObjectStore store;
+  private final String location;
+
+  DirectoryNamespace(ObjectStore store, String location) {
+    this.store = store;
+    this.location = location;
+  }
+
+  /** Fails with 0A000 if the directory is itself a table, whose parts would appear as tables. */
+  @Override
+  public Set<String> listTableNames() {
+    Set<String> names = new HashSet<>(store.listDirectories(location));
+    names.forEach(name -> ForeignFormats.checkHiddenEntry(getTableLocation(name)));
+    if (names.contains(MetadataDirectory.NAME)) {
+      String directory = getTableLocation(MetadataDirectory.NAME);
+      store.listObjects(directory).stream()
+          .map(StoredObject::location)
+          .filter(file -> file.lastIndexOf('/') == directory.length())
+          .forEach(file -> ForeignFormats.checkFile(location, file));
+    }
+    names.removeIf(ObjectStore::isHiddenName);
+    return names;
+  }
+
+  @Override
+  public String getTableLocation(String name) {
+    return location + "/" + name;
+  }
+
+  @Override
+  public Supplier<TableState> createReader(String name, TableContext context) {
+    MetadataDirectory metadataDirectory = new MetadataDirectory(store, context.location());
+    DirectoryTable directoryTable = new DirectoryTable(context);
+    IcebergTable icebergTable = new IcebergTable(context);
+    return () -> {
+      MetadataDirectory.Selection current = metadataDirectory.findCurrentMetadata();
+      return current == null
+          ? directoryTable.refreshState()
+          : icebergTable
+              .refreshState(current.metadata())
+              .withSkippedFileCount(current.laterFileCount());
+    };
+  }
+}

@@ -1,0 +1,61 @@
+package io.sluice.storage.catalog;
+
+import io.sluice.runtime.error.QueryException;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Recognizes table formats by their file names. Their directories hold superseded and uncommitted
+ * Parquet files, so reading one as a plain directory would give wrong rows. Each check fails with
+ * 0A000.
+ */
+final class ForeignFormats {
+  private static final Map<String, String> FORMATS_BY_HIDDEN_NAME =
+      Map.of(
+          "_delta_log",
+          "Delta Lake",
+          ".hoodie",
+          "Hudi",
+          "_spark_metadata",
+          "Spark Structured Streaming");
+
+  /** Each pattern matches from the end of the format's own directory. */
+  private static final Map<String, Pattern> PATTERNS_BY_FORMAT =
+      Map.of(
+          "Iceberg", Pattern.compile("/metadata/[^/]*\\.metadata\\.json(\\.gz)?$"),
+          "Paimon", Pattern.compile("/snapshot/snapshot-[0-9]+$"),
+          "Hive ACID", Pattern.compile("/(base|(delete_)?delta_[0-9]{7,})_[0-9]{7}(_v?[0-9]+)*/"),
+          "DuckLake", Pattern.compile("/ducklake-[0-9a-f-]{36}(-delete)?\\.parquet$"));
+
+  private ForeignFormats() {}
+
+  static void checkHiddenEntry(String location) {
+    int separator = location.lastIndexOf('/');
+    String format = FORMATS_BY_HIDDEN_NAME.get(location.substring(separator + 1));
+    if (format != null) {
+      throw createRefusal(format, location.substring(0, separator));
+    }
+  }
+
+  /** Checks the part of {@code location} that lies below {@code directory}. */
+  static void checkFile(String directory, String location) {
+    PATTERNS_BY_FORMAT.forEach((format, pattern) -> {
+      Matcher matcher = pattern.matcher(location);
+      if (matcher.find(directory.length())) {
+        throw createRefusal(format, location.substring(0, matcher.start()));
+      }
+    });
+  }
+
+  private static QueryException createRefusal(String format, String directory) {
+    return QueryException.createUnsupported(
+        "%s table \"%s\"%s"
+            .formatted(
+                format,
+                directory,
+                format.equals("Iceberg")
+                    ? ", which has no numbered metadata file or is not directly below --data,"
+                    : ""));
+  }
+}

@@ -1,0 +1,94 @@
+package io.sluice.storage.catalog;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.NestedType;
+import io.sluice.storage.source.FileSchema;
+import io.sluice.storage.source.TypeWidening;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the type that holds the values of two files' fields. Parquet's null type is UNKNOWN. */
+final class NestedTypeMerger {
+  private static final NestedType TEXT = NestedType.createScalar(DataType.TEXT);
+
+  private NestedTypeMerger() {}
+
+  /** Returns the wider type, with the union of the members of structs, or null if there is none. */
+  static @Nullable NestedType mergeTypes(NestedType left, NestedType right) {
+    if (isNullType(left) || isNullType(right)) {
+      return isNullType(left) ? right : left;
+    } else if (!left.fields().isEmpty() && !right.fields().isEmpty()) {
+      return mergeStructs(left, right);
+    } else if (left.element() != null && right.element() != null) {
+      if (left.keyType() != null && right.keyType() != null) {
+        DataType keyType = TypeWidening.findCommonType(left.keyType(), right.keyType());
+        return keyType == null
+            ? null
+            : NestedType.createMap(keyType, mergeMembers(left.element(), right.element()));
+      }
+      NestedType element = mergeTypes(left.element(), right.element());
+      return element == null || left.keyType() != null || right.keyType() != null
+          ? null
+          : NestedType.createList(element);
+    }
+    DataType type =
+        left.containsObjects() || right.containsObjects()
+            ? null
+            : TypeWidening.findCommonType(left.type(), right.type());
+    return type == null ? null : NestedType.createScalar(type);
+  }
+
+  /** Makes text of each part to which no file gives a type. */
+  static NestedType resolveNullTypes(NestedType type) {
+    if (type.element() != null) {
+      NestedType element = resolveNullTypes(type.element());
+      return type.keyType() == null
+          ? NestedType.createList(element)
+          : NestedType.createMap(type.keyType(), element);
+    } else if (type.fields().isEmpty()) {
+      return isNullType(type) ? TEXT : type;
+    }
+    Map<String, NestedType> fields = new LinkedHashMap<>(type.fields());
+    fields.replaceAll((_, field) -> resolveNullTypes(field));
+    return NestedType.createStruct(fields);
+  }
+
+  /** Returns the key under which {@code name} is matched with the names of other files. */
+  static String getKey(String name, Set<String> ambiguousNames) {
+    String foldedName = FileSchema.foldName(name);
+    return ambiguousNames.contains(foldedName) ? name : foldedName;
+  }
+
+  private static NestedType mergeStructs(NestedType left, NestedType right) {
+    Set<String> ambiguousNames =
+        new HashSet<>(FileSchema.findAmbiguousNames(left.fields().keySet()));
+    ambiguousNames.addAll(FileSchema.findAmbiguousNames(right.fields().keySet()));
+    Map<String, String> namesByKey = new HashMap<>();
+    Map<String, NestedType> fields = new LinkedHashMap<>();
+    for (NestedType struct : List.of(left, right)) {
+      struct
+          .fields()
+          .forEach((name, type) ->
+              fields.merge(
+                  namesByKey.computeIfAbsent(getKey(name, ambiguousNames), _ -> name),
+                  type,
+                  NestedTypeMerger::mergeMembers));
+    }
+    return NestedType.createStruct(fields);
+  }
+
+  /** Structs and maps are JSON, in which any value can be read as text. */
+  private static NestedType mergeMembers(NestedType left, NestedType right) {
+    return Objects.requireNonNullElse(mergeTypes(left, right), TEXT);
+  }
+
+  private static boolean isNullType(NestedType type) {
+    return type.type().equals(DataType.UNKNOWN);
+  }
+}

@@ -1,0 +1,29 @@
+package io.sluice.storage.catalog;
+
+import io.sluice.storage.iceberg.RestCatalogClient;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** A namespace of an Iceberg REST catalog. */
+record RestNamespace(RestCatalogClient client) implements TableNamespace {
+  @Override
+  public Set<String> listTableNames() {
+    return client.listTableNames();
+  }
+
+  @Override
+  public String getTableLocation(String name) {
+    return name;
+  }
+
+  @Override
+  public Supplier<TableState> createReader(String name, TableContext context) {
+    IcebergTable table = new IcebergTable(context);
+    return () -> table.refreshState(client.loadMetadata(name));
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

@@ -1,0 +1,13 @@
+package io.sluice.storage.catalog;
+
+import io.sluice.runtime.io.Clock;
+import io.sluice.storage.source.FooterCache;
+
+/** What the reader of one table's files works with. */
+record TableContext(
+    String location,
+    String tenantColumn,
+    FooterCache footers,
+    Clock clock,
+    FileReservation reservation,
+    TableStateBuilder stateBuilder) {}

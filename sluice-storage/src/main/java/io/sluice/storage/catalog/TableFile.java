@@ -1,0 +1,67 @@
+package io.sluice.storage.catalog;
+
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.io.Clock;
+import io.sluice.storage.parquet.ParquetFooter;
+import io.sluice.storage.source.FileDefect;
+import io.sluice.storage.source.FileOverlay;
+import io.sluice.storage.source.FileSchema;
+import io.sluice.storage.source.FooterCache;
+import io.sluice.storage.store.StoredObject;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One version of a file that belongs to a table. An unchanged file keeps its instance. */
+sealed interface TableFile {
+  int CONCURRENT_FOOTER_READS = 32;
+
+  /** For this long, a read error fails the table's refresh. Then it affects only its file. */
+  Duration READ_ERROR_TIMEOUT = Duration.ofSeconds(10);
+
+  StoredObject object();
+
+  static Readable readFooter(StoredObject object, FooterCache footers) {
+    ParquetFooter footer = footers.getFooter(object);
+    return new Readable(
+        CatalogFile.summarizeFooter(object, footer, List.of()), FileSchema.summarizeFooter(footer));
+  }
+
+  /** Returns whether repeating the read that ended with {@code failure} may succeed. */
+  static boolean isTransient(QueryException failure) {
+    return failure.getSqlState() == SqlState.IO_ERROR
+        || failure.getSqlState() == SqlState.UNDEFINED_FILE;
+  }
+
+  /** A file whose footer has been read. */
+  record Readable(CatalogFile summary, FileSchema schema) implements TableFile {
+    @Override
+    public StoredObject object() {
+      return summary.object();
+    }
+  }
+
+  /**
+   * A file whose footer cannot be read.
+   *
+   * @param ranges what a table format knows of the file's values, by column index
+   */
+  record Unreadable(
+      StoredObject object,
+      QueryException failure,
+      long firstFailureNanos,
+      FileOverlay overlay,
+      Map<Integer, FileDefect.ValueRange> ranges)
+      implements TableFile {
+    /**
+     * Returns the time since which a file has been unreadable, given its {@code previous} state.
+     */
+    static long getFirstFailureNanos(@Nullable TableFile previous, Clock clock) {
+      return previous instanceof Unreadable unreadable
+          ? unreadable.firstFailureNanos
+          : clock.getNanos();
+    }
+  }
+}

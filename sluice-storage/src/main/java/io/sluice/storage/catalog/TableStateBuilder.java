@@ -1,0 +1,108 @@
+package io.sluice.storage.catalog;
+
+import io.sluice.columnar.Column;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.io.Clock;
+import io.sluice.storage.source.DefectFinder;
+import io.sluice.storage.source.FieldIdentity;
+import io.sluice.storage.source.FileBinder;
+import io.sluice.storage.source.FileDefect;
+import io.sluice.storage.source.FileSchema;
+import io.sluice.storage.source.FooterCache;
+import io.sluice.storage.source.TableDefects;
+import io.sluice.storage.source.TableLayout;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides a table's files into the snapshot of the readable ones and the defects. A file is
+ * examined once for each schema of the table. Not thread-safe.
+ */
+final class TableStateBuilder {
+  private final String location;
+  private final TableAssembler assembler;
+  private final FileReservation reservation;
+  private final FooterCache footers;
+  private final Clock clock;
+  private @Nullable DefectFinder defectFinder;
+  private long lastBuildNanos;
+  private IdentityHashMap<TableFile, List<FileDefect>> defectsByFile = new IdentityHashMap<>();
+
+  TableStateBuilder(
+      String location,
+      TableAssembler assembler,
+      FileReservation reservation,
+      FooterCache footers,
+      Clock clock) {
+    this.location = location;
+    this.assembler = assembler;
+    this.reservation = reservation;
+    this.footers = footers;
+    this.clock = clock;
+  }
+
+  /** Builds the state of {@code files}. Blocks. */
+  TableState buildState(
+      List<Column> columns, List<FieldIdentity> identities, List<TableFile> files) {
+    DefectFinder finder =
+        new DefectFinder(
+            new FileBinder(TableLayout.createLayout(columns, -1), location, identities));
+    boolean hasSameSchema = finder.equals(defectFinder);
+    IdentityHashMap<TableFile, List<FileDefect>> nextDefectsByFile =
+        new IdentityHashMap<>(files.size());
+    List<CatalogFile> readableFiles = new ArrayList<>(files.size());
+    List<FileDefect> defects = new ArrayList<>();
+    for (TableFile file : files) {
+      if (file instanceof TableFile.Unreadable unreadable
+          && (columns.isEmpty() || hasRecentReadError(unreadable))) {
+        throw unreadable.failure();
+      }
+      List<FileDefect> known = hasSameSchema ? defectsByFile.get(file) : null;
+      List<FileDefect> fileDefects = known != null ? known : findDefects(finder, file);
+      nextDefectsByFile.put(file, fileDefects);
+      fileDefects.forEach(defects::add);
+      if (file instanceof TableFile.Readable readable
+          && (fileDefects.isEmpty() || fileDefects.getFirst().getColumnName() != null)) {
+        readableFiles.add(readable.summary());
+      }
+    }
+    defectFinder = finder;
+    lastBuildNanos = clock.getNanos();
+    defectsByFile = nextDefectsByFile;
+    TableDefects tableDefects = new TableDefects(columns, defects);
+    reservation.setBoundCount((long) tableDefects.getFileCount() * columns.size());
+    return new TableState(
+        assembler.assembleTable(columns, identities, readableFiles), tableDefects, 0);
+  }
+
+  /** Builds a state whose scans fail with {@code failure}. Thread-safe. */
+  TableState buildFailedState(TableState previous, QueryException failure) {
+    TableSnapshot snapshot = previous.snapshot();
+    return new TableState(
+        assembler.assembleFailedTable(
+            snapshot == null ? List.of() : snapshot.getColumns(), failure),
+        TableDefects.NONE,
+        0);
+  }
+
+  /** A new read error may be temporary, so the previous state keeps serving for a while. */
+  private boolean hasRecentReadError(TableFile.Unreadable file) {
+    return defectFinder != null
+        && file.firstFailureNanos() - lastBuildNanos >= 0
+        && TableFile.isTransient(file.failure())
+        && clock.getNanos() - file.firstFailureNanos() < TableFile.READ_ERROR_TIMEOUT.toNanos();
+  }
+
+  private List<FileDefect> findDefects(DefectFinder finder, TableFile file) {
+    return switch (file) {
+      case TableFile.Unreadable unreadable ->
+          List.of(
+              finder.describeUnreadableFile(
+                  file.object(), unreadable.overlay(), unreadable.ranges(), unreadable.failure()));
+      case TableFile.Readable(CatalogFile summary, FileSchema schema) ->
+          finder.findDefects(file.object(), schema, summary.overlay(), footers);
+    };
+  }
+}

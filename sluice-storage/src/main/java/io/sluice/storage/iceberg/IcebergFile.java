@@ -1,0 +1,45 @@
+package io.sluice.storage.iceberg;
+
+import io.sluice.columnar.VectorHasher;
+import io.sluice.storage.source.FileDefect;
+import io.sluice.storage.source.FileOverlay;
+import io.sluice.storage.store.StoredObject;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.FileContent;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.TableMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A data file of an Iceberg snapshot.
+ *
+ * @param ranges the bounds of the tenant column and of equality delete columns, by column index
+ * @param unsupportedFeature why the file's live rows cannot be determined
+ */
+public record IcebergFile(
+    StoredObject object,
+    FileOverlay overlay,
+    Map<Integer, FileDefect.ValueRange> ranges,
+    @Nullable String unsupportedFeature) {
+  /** A table that is created again, or a file that is added again, may reuse a location. */
+  static StoredObject describeObject(ContentFile<?> file, TableMetadata metadata) {
+    long generation =
+        VectorHasher.hashWords(
+            Objects.hashCode(metadata.uuid()),
+            Objects.requireNonNullElse(file.fileSequenceNumber(), 0L));
+    return StoredObject.createImmutable(file.location(), file.fileSizeInBytes(), generation);
+  }
+
+  static @Nullable String findUnsupportedFeature(ContentFile<?> file) {
+    boolean isSupported =
+        file.format() == FileFormat.PARQUET
+            || (file.format() == FileFormat.PUFFIN
+                && file.content() == FileContent.POSITION_DELETES);
+    return isSupported && file.keyMetadata() == null
+        ? null
+        : "Iceberg file \"%s\" with format=%s, encrypted=%b"
+            .formatted(file.location(), file.format(), file.keyMetadata() != null);
+  }
+}

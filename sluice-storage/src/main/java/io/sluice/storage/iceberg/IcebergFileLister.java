@@ -1,0 +1,237 @@
+package io.sluice.storage.iceberg;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sluice.runtime.error.QueryException;
+import io.sluice.storage.source.FileOverlay;
+import io.sluice.storage.source.TableLayout;
+import io.sluice.storage.store.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.stream.Gatherers;
+import org.apache.iceberg.ManifestContent;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.io.CloseableIterable;
+import org.apache.iceberg.io.FileIO;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists the data files of successive snapshots of one table. Manifests never change, so each is
+ * read once, and a file keeps its instance while its manifest and its delete files stay the same.
+ * Not thread-safe.
+ */
+public final class IcebergFileLister {
+  private static final int CONCURRENT_MANIFEST_READS = 16;
+
+  private final FileIO io;
+  private final String tenantColumn;
+  private final Map<ManifestKey, List<DataEntry>> dataManifests = new HashMap<>();
+  private final Map<ManifestKey, List<DeleteIndex.Delete>> deleteManifests = new HashMap<>();
+
+  /** The columns whose bounds the data entries hold. */
+  private final Set<Integer> boundedColumns = new HashSet<>();
+
+  private @Nullable IcebergSchema knownSchema;
+  private Set<ManifestKey> indexedManifests = Set.of();
+  private DeleteIndex deleteIndex = new DeleteIndex(List.of());
+  private int deleteIndexNumber;
+
+  private record ManifestKey(@Nullable String tableUuid, String location) {}
+
+  private static final class DataEntry {
+    final IcebergFile stored;
+    final PartitionTuple partition;
+    final long sequenceNumber;
+    IcebergFile live;
+    int deleteIndexNumber = -1;
+
+    DataEntry(IcebergFile stored, PartitionTuple partition, long sequenceNumber) {
+      this.stored = stored;
+      this.partition = partition;
+      this.sequenceNumber = sequenceNumber;
+      this.live = stored;
+    }
+  }
+
+  public IcebergFileLister(ObjectStore store, String tenantColumn) {
+    this.io = new StoreFileIo(store);
+    this.tenantColumn = tenantColumn;
+  }
+
+  /**
+   * Returns the data files of the current snapshot, oldest manifest first. Blocks.
+   *
+   * @param fileCountListener receives the number of files before they are held, and may refuse it
+   * @param deleteCountListener likewise for the pairs of a data file and a delete file
+   */
+  public List<IcebergFile> listFiles(
+      TableMetadata metadata,
+      IcebergSchema schema,
+      LongConsumer fileCountListener,
+      LongConsumer deleteCountListener) {
+    if (!schema.equals(knownSchema)) {
+      dataManifests.clear();
+      deleteManifests.clear();
+      boundedColumns.clear();
+      updateDeleteIndex(List.of());
+      knownSchema = schema;
+    }
+    Snapshot snapshot = metadata.currentSnapshot();
+    List<ManifestFile> manifests =
+        snapshot == null
+            ? List.of()
+            : StoreFileIo.readMetadata(
+                    String.valueOf(snapshot.manifestListLocation()),
+                    () -> snapshot.allManifests(io))
+                .reversed();
+    fileCountListener.accept(
+        manifests.stream()
+            .mapToLong(manifest ->
+                (long) Objects.requireNonNullElse(manifest.addedFilesCount(), 0)
+                    + Objects.requireNonNullElse(manifest.existingFilesCount(), 0))
+            .sum());
+    updateDeleteIndex(
+        collectEntries(
+            metadata,
+            manifests,
+            ManifestContent.DELETES,
+            deleteManifests,
+            manifest ->
+                readEntries(
+                    ManifestFiles.readDeleteManifest(manifest, io, metadata.specsById()),
+                    file -> DeleteIndex.describeDelete(file, metadata, schema))));
+    int tenantIndex = TableLayout.findTenantColumn(schema.columns(), tenantColumn);
+    if (tenantIndex >= 0) {
+      boundedColumns.add(tenantIndex);
+    }
+    if (boundedColumns.addAll(deleteIndex.getEqualityColumns())) {
+      dataManifests.clear();
+    }
+    return applyDeletes(
+        collectEntries(
+            metadata,
+            manifests,
+            ManifestContent.DATA,
+            dataManifests,
+            manifest -> readDataManifest(manifest, metadata, schema)),
+        schema,
+        deleteCountListener);
+  }
+
+  private void updateDeleteIndex(List<DeleteIndex.Delete> deletes) {
+    if (!indexedManifests.equals(deleteManifests.keySet())) {
+      indexedManifests = Set.copyOf(deleteManifests.keySet());
+      deleteIndex = new DeleteIndex(deletes);
+      deleteIndexNumber++;
+    }
+  }
+
+  private List<IcebergFile> applyDeletes(
+      List<DataEntry> entries, IcebergSchema schema, LongConsumer deleteCountListener) {
+    List<IcebergFile> files = new ArrayList<>(entries.size());
+    Set<String> locations = HashSet.newHashSet(entries.size());
+    long deleteCount = 0;
+    for (DataEntry entry : entries) {
+      if (!locations.add(entry.stored.object().location())) {
+        throw QueryException.createUnsupported(
+            "an Iceberg snapshot that lists \"%s\" twice"
+                .formatted(entry.stored.object().location()));
+      }
+      if (entry.deleteIndexNumber != deleteIndexNumber) {
+        deleteCountListener.accept(deleteCount);
+        IcebergFile live =
+            deleteIndex.applyDeletes(entry.stored, entry.partition, entry.sequenceNumber, schema);
+        entry.live = live.equals(entry.live) ? entry.live : live;
+        entry.deleteIndexNumber = deleteIndexNumber;
+      }
+      deleteCount += entry.live.overlay().deletes().size();
+      files.add(entry.live);
+    }
+    deleteCountListener.accept(deleteCount);
+    return files;
+  }
+
+  private List<DataEntry> readDataManifest(
+      ManifestFile manifest, TableMetadata metadata, IcebergSchema schema) {
+    Map<PartitionTuple, Map.Entry<PartitionTuple, FileOverlay>> partitions = new HashMap<>();
+    return readEntries(
+        ManifestFiles.read(manifest, io, metadata.specsById()),
+        file -> {
+          Map.Entry<PartitionTuple, FileOverlay> shared =
+              partitions.computeIfAbsent(
+                  PartitionTuple.describeFile(file),
+                  partition ->
+                      Map.entry(
+                          partition,
+                          new FileOverlay(
+                              schema.getPartitionValues(file, metadata.spec(file.specId())),
+                              List.of())));
+          IcebergFile stored =
+              new IcebergFile(
+                  IcebergFile.describeObject(file, metadata),
+                  shared.getValue(),
+                  schema.getRanges(file, boundedColumns),
+                  IcebergFile.findUnsupportedFeature(file));
+          return new DataEntry(
+              stored, shared.getKey(), Objects.requireNonNullElse(file.dataSequenceNumber(), 0L));
+        });
+  }
+
+  /**
+   * Makes {@code cache} hold the {@code manifests} of one {@code content}, and returns their
+   * entries.
+   */
+  private static <E> List<E> collectEntries(
+      TableMetadata metadata,
+      List<ManifestFile> manifests,
+      ManifestContent content,
+      Map<ManifestKey, List<E>> cache,
+      Function<ManifestFile, List<E>> reader) {
+    Map<ManifestKey, ManifestFile> current = new LinkedHashMap<>();
+    for (ManifestFile manifest : manifests) {
+      if (manifest.content() == content
+          && (manifest.hasAddedFiles() || manifest.hasExistingFiles())) {
+        current.put(new ManifestKey(metadata.uuid(), manifest.path()), manifest);
+      }
+    }
+    cache.keySet().retainAll(current.keySet());
+    current.entrySet().stream()
+        .filter(entry -> !cache.containsKey(entry.getKey()))
+        .gather(
+            Gatherers.mapConcurrent(
+                CONCURRENT_MANIFEST_READS,
+                entry ->
+                    Map.entry(
+                        entry.getKey(),
+                        StoreFileIo.readMetadata(
+                            entry.getKey().location(), () -> reader.apply(entry.getValue())))))
+        .forEach(result -> cache.put(result.getKey(), result.getValue()));
+    List<E> entries = new ArrayList<>();
+    current.keySet().forEach(key -> entries.addAll(requireNonNull(cache.get(key))));
+    return entries;
+  }
+
+  private static <F, E> List<E> readEntries(
+      CloseableIterable<F> manifest, Function<F, E> converter) {
+    try (manifest) {
+      List<E> entries = new ArrayList<>();
+      manifest.forEach(file -> entries.add(converter.apply(file)));
+      return entries;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package io.sluice.storage.iceberg;
+
+import io.sluice.columnar.Column;
+import io.sluice.columnar.Value;
+import io.sluice.storage.source.FieldIdentity;
+import io.sluice.storage.source.FileDefect;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.mapping.MappedField;
+import org.apache.iceberg.mapping.NameMapping;
+import org.apache.iceberg.mapping.NameMappingParser;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types;
+
+/** The current columns of an Iceberg table, and how they are found in its files. */
+public record IcebergSchema(
+    List<Types.NestedField> fields, List<Column> columns, List<FieldIdentity> identities) {
+  static IcebergSchema convertSchema(TableMetadata metadata) {
+    List<Types.NestedField> fields = metadata.schema().columns();
+    String mappingJson = metadata.properties().get(TableProperties.DEFAULT_NAME_MAPPING);
+    NameMapping mapping =
+        mappingJson == null ? NameMapping.empty() : NameMappingParser.fromJson(mappingJson);
+    return new IcebergSchema(
+        fields,
+        fields.stream()
+            .map(field ->
+                Column.createNested(field.name(), IcebergTypes.convertNestedType(field.type())))
+            .toList(),
+        identifyFields(fields, mapping));
+  }
+
+  /** Returns the index of the top-level column with {@code fieldId}, or -1. */
+  int findColumn(int fieldId) {
+    for (int index = 0; index < fields.size(); index++) {
+      if (fields.get(index).fieldId() == fieldId) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  /** Returns the identity partition values of {@code file}, by column index. */
+  Map<Integer, Value> getPartitionValues(ContentFile<?> file, PartitionSpec spec) {
+    Map<Integer, Value> values = new HashMap<>();
+    for (int position = 0; position < spec.fields().size(); position++) {
+      PartitionField field = spec.fields().get(position);
+      int index = field.transform().isIdentity() ? findColumn(field.sourceId()) : -1;
+      if (index >= 0) {
+        values.put(
+            index,
+            IcebergTypes.convertValue(
+                fields.get(index).type(), file.partition().get(position, Object.class)));
+      }
+    }
+    return Map.copyOf(values);
+  }
+
+  /**
+   * Returns the bounds of those {@code columnIndexes} that have both in {@code file}, and no NULL.
+   */
+  Map<Integer, FileDefect.ValueRange> getRanges(
+      ContentFile<?> file, Collection<Integer> columnIndexes) {
+    if (file.lowerBounds() == null
+        || file.upperBounds() == null
+        || file.nullValueCounts() == null) {
+      return Map.of();
+    }
+    Map<Integer, FileDefect.ValueRange> ranges = new HashMap<>();
+    for (int index : columnIndexes) {
+      Types.NestedField field = fields.get(index);
+      ByteBuffer min = file.lowerBounds().get(field.fieldId());
+      ByteBuffer max = file.upperBounds().get(field.fieldId());
+      if (min != null
+          && max != null
+          && IcebergTypes.hasSqlOrder(field.type())
+          && file.nullValueCounts().getOrDefault(field.fieldId(), -1L) == 0) {
+        ranges.put(
+            index, new FileDefect.ValueRange(convertBound(field, min), convertBound(field, max)));
+      }
+    }
+    return Map.copyOf(ranges);
+  }
+
+  private static List<FieldIdentity> identifyFields(
+      List<Types.NestedField> fields, NameMapping mapping) {
+    return fields.stream()
+        .map(field -> {
+          MappedField mapped = mapping.find(field.fieldId());
+          return new FieldIdentity(
+              field.fieldId(),
+              mapped == null ? List.of() : mapped.names().stream().sorted().toList(),
+              IcebergTypes.convertValue(field.type(), field.initialDefault()),
+              field.type().isNestedType()
+                  ? identifyFields(field.type().asNestedType().fields(), mapping)
+                  : List.of());
+        })
+        .toList();
+  }
+
+  private static Value convertBound(Types.NestedField field, ByteBuffer bound) {
+    return IcebergTypes.convertValue(field.type(), Conversions.fromByteBuffer(field.type(), bound));
+  }
+}

@@ -1,0 +1,30 @@
+package io.sluice.storage.parquet;
+
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.FlatVector;
+
+/** Reads a leaf column whose type has another representation than the table's. */
+final class ConvertingReader implements ColumnReader {
+  private final ColumnReader reader;
+  private final FieldProjection.Scalar projection;
+
+  ConvertingReader(ColumnReader reader, FieldProjection.Scalar projection) {
+    this.reader = reader;
+    this.projection = projection;
+  }
+
+  @Override
+  public void openRowGroup(RowGroup rowGroup) {
+    reader.openRowGroup(rowGroup);
+  }
+
+  @Override
+  public ColumnVector readRows(int maxRowCount) {
+    ColumnVector stored = reader.readRows(maxRowCount);
+    FlatVector converted = projection.type().createVector();
+    for (int row = 0; row < stored.getRowCount(); row++) {
+      converted.appendValue(projection.convertValue(stored.getValue(row)));
+    }
+    return converted;
+  }
+}

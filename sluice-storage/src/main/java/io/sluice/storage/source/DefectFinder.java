@@ -1,0 +1,114 @@
+package io.sluice.storage.source;
+
+import io.sluice.columnar.Values;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.parquet.ParquetFooter;
+import io.sluice.storage.parquet.RowGroup;
+import io.sluice.storage.store.StoredObject;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+
+/** Describes what cannot be read of a table's files under one schema. */
+public record DefectFinder(FileBinder binder) {
+  private static final ChunkStatistics UNKNOWN =
+      new ChunkStatistics(Values.NULL, Values.NULL, -1, -1, 0);
+
+  /** Returns the defects of a file that has a footer, which is read only if there are any. */
+  public List<FileDefect> findDefects(
+      StoredObject object, FileSchema schema, FileOverlay overlay, FooterCache footers) {
+    ColumnBinding[] bindings;
+    try {
+      bindings = binder.bindColumns(object, schema, overlay);
+    } catch (QueryException failure) {
+      return List.of(describeUnreadableFile(object, overlay, Map.of(), failure));
+    }
+    List<FileDefect> defects = new ArrayList<>();
+    List<ChunkStatistics> statistics = null;
+    for (int index = 0; index < bindings.length; index++) {
+      if (bindings[index] instanceof ColumnBinding.Constant constant && constant.defect() != null) {
+        statistics =
+            statistics != null ? statistics : summarizeColumns(bindings, footers.getFooter(object));
+        if (isDeleteKey(overlay, index)) {
+          return List.of(
+              new FileDefect(
+                  object.location(),
+                  null,
+                  SqlState.DATATYPE_MISMATCH,
+                  FileDefect.appendLocation(constant.defect(), object.location()),
+                  statistics));
+        }
+        defects.add(
+            new FileDefect(
+                object.location(),
+                binder.layout().columns().get(index).name(),
+                SqlState.DATATYPE_MISMATCH,
+                constant.defect().intern(),
+                statistics));
+      }
+    }
+    return List.copyOf(defects);
+  }
+
+  /**
+   * Describes a file whose footer is unreadable. Only its partition values and {@code ranges}, by
+   * column index, are known.
+   */
+  public FileDefect describeUnreadableFile(
+      StoredObject object,
+      FileOverlay overlay,
+      Map<Integer, FileDefect.ValueRange> ranges,
+      QueryException failure) {
+    List<ChunkStatistics> statistics =
+        new ArrayList<>(Collections.nCopies(binder.layout().columns().size(), UNKNOWN));
+    ranges.forEach((index, range) ->
+        statistics.set(index, new ChunkStatistics(range.min(), range.max(), -1, -1, 0)));
+    binder
+        .bindPartitions(object, overlay)
+        .forEach((index, constant) -> statistics.set(index, describeConstant(constant)));
+    return new FileDefect(
+        object.location(), null, failure.getSqlState(), failure.getMessage(), statistics);
+  }
+
+  private static boolean isDeleteKey(FileOverlay overlay, int columnIndex) {
+    return overlay.deletes().stream()
+        .anyMatch(file ->
+            file instanceof FileOverlay.EqualityDeletes deletes
+                && deletes.columnIndexes().contains(columnIndex));
+  }
+
+  private static List<ChunkStatistics> summarizeColumns(
+      ColumnBinding[] bindings, ParquetFooter footer) {
+    return Arrays.stream(bindings)
+        .map(binding ->
+            switch (binding) {
+              case ColumnBinding.Constant constant -> describeConstant(constant);
+              case ColumnBinding.Stored stored -> summarizeChunks(stored, footer.rowGroups());
+            })
+        .toList();
+  }
+
+  private static ChunkStatistics describeConstant(ColumnBinding.Constant constant) {
+    return constant.defect() == null
+        ? ChunkStatistics.describeConstant(constant.value(), 1)
+        : UNKNOWN;
+  }
+
+  private static ChunkStatistics summarizeChunks(
+      ColumnBinding.Stored binding, List<RowGroup> rowGroups) {
+    ColumnBounds bounds = new ColumnBounds(binding.field().type(), rowGroups.size());
+    rowGroups.forEach(
+        rowGroup -> bounds.appendRun(binding.getStatistics(rowGroup), rowGroup.rowCount()));
+    ColumnBounds merged = bounds.mergeRuns();
+    int nullCount = merged.mayHaveNulls(0) ? -1 : 0;
+    return new ChunkStatistics(
+        merged.getMins().getValue(0),
+        merged.getMaxes().getValue(0),
+        merged.hasOnlyNulls(0) ? 1 : nullCount,
+        -1,
+        0);
+  }
+}

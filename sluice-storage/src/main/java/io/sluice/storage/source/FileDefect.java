@@ -1,0 +1,56 @@
+package io.sluice.storage.source;
+
+import io.sluice.columnar.Value;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A file, or one column of it, that cannot be read, with what is known of the file's rows. */
+public final class FileDefect {
+  private final String location;
+  private final @Nullable String columnName;
+  private final SqlState sqlState;
+  private final String message;
+
+  /** By the table's column indexes, for one row that stands for all. */
+  private final List<ChunkStatistics> statistics;
+
+  /** The values of one column in one file. A bound is NULL if it is unknown. */
+  public record ValueRange(Value min, Value max) {}
+
+  FileDefect(
+      String location,
+      @Nullable String columnName,
+      SqlState sqlState,
+      String message,
+      List<ChunkStatistics> statistics) {
+    this.location = location;
+    this.columnName = columnName;
+    this.sqlState = sqlState;
+    this.message = message;
+    this.statistics = statistics;
+  }
+
+  String getLocation() {
+    return location;
+  }
+
+  /** Returns the unreadable column, or null if the whole file is unreadable. */
+  public @Nullable String getColumnName() {
+    return columnName;
+  }
+
+  ChunkStatistics getStatistics(int columnIndex) {
+    return statistics.get(columnIndex);
+  }
+
+  QueryException createFailure() {
+    return new QueryException(
+        sqlState, columnName == null ? message : appendLocation(message, location));
+  }
+
+  static String appendLocation(String message, String location) {
+    return "%s in file \"%s\"".formatted(message, location);
+  }
+}

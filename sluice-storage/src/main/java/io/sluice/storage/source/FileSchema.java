@@ -1,0 +1,62 @@
+package io.sluice.storage.source;
+
+import com.github.benmanes.caffeine.cache.Interner;
+import io.sluice.storage.parquet.ColumnChunk;
+import io.sluice.storage.parquet.ParquetField;
+import io.sluice.storage.parquet.ParquetFooter;
+import io.sluice.storage.parquet.RowGroup;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * What a table's schema depends on in one file. Files share equal instances.
+ *
+ * @param nullMembers the indexes of the columns that hold only NULLs, and so fit any type
+ * @param exactMembers the indexes of the columns with a bound that a double cannot hold
+ */
+public record FileSchema(ParquetField.Struct root, BitSet nullMembers, BitSet exactMembers) {
+  private static final Interner<ParquetField.Struct> ROOTS = Interner.newWeakInterner();
+  private static final Interner<FileSchema> SCHEMAS = Interner.newWeakInterner();
+
+  public static FileSchema summarizeFooter(ParquetFooter footer) {
+    BitSet nullMembers = new BitSet();
+    BitSet exactMembers = new BitSet();
+    List<ParquetField.Member> members = footer.schema().members();
+    for (int index = 0; index < members.size(); index++) {
+      boolean hasOnlyNulls = footer.rowGroups().isEmpty();
+      if (members.get(index).field() instanceof ParquetField.Primitive leaf) {
+        hasOnlyNulls = true;
+        for (RowGroup rowGroup : footer.rowGroups()) {
+          ColumnChunk chunk = rowGroup.chunks()[leaf.leafIndex()];
+          hasOnlyNulls &= leaf.isNullType() || chunk.nullCount() == rowGroup.rowCount();
+          if (!TypeWidening.fitsDouble(chunk.min(), leaf.getDataType())
+              || !TypeWidening.fitsDouble(chunk.max(), leaf.getDataType())) {
+            exactMembers.set(index);
+          }
+        }
+      }
+      nullMembers.set(index, hasOnlyNulls);
+    }
+    return SCHEMAS.intern(new FileSchema(ROOTS.intern(footer.schema()), nullMembers, exactMembers));
+  }
+
+  /** Returns the folded form of each name that occurs in several spellings among {@code names}. */
+  public static Set<String> findAmbiguousNames(Collection<String> names) {
+    Set<String> foldedNames = new HashSet<>();
+    return names.stream()
+        .distinct()
+        .map(FileSchema::foldName)
+        .filter(name -> !foldedNames.add(name))
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the key under which names that differ only in case are equal. */
+  public static String foldName(String name) {
+    return name.toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,63 @@
+package io.sluice.storage.store;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attributes of a local file that tell its versions apart. Programs can set the modification
+ * time, but not the status change time.
+ */
+record FileStatus(
+    Path path, int mode, long size, long inode, long modificationNanos, long changeNanos) {
+  private static final int TYPE_MASK = 0xF000;
+  private static final int DIRECTORY_TYPE = 0x4000;
+  private static final int REGULAR_TYPE = 0x8000;
+  private static final int LINK_TYPE = 0xA000;
+
+  /** Returns the status of {@code path} or its target, or null if it does not exist. */
+  static @Nullable FileStatus readStatus(Path path) {
+    FileStatus status = readAttributes(path);
+    return status != null ? status : readAttributes(path, LinkOption.NOFOLLOW_LINKS);
+  }
+
+  boolean isDirectory() {
+    return (mode & TYPE_MASK) == DIRECTORY_TYPE;
+  }
+
+  boolean isRegularFile() {
+    return (mode & TYPE_MASK) == REGULAR_TYPE;
+  }
+
+  boolean isDanglingLink() {
+    return (mode & TYPE_MASK) == LINK_TYPE;
+  }
+
+  private static @Nullable FileStatus readAttributes(Path path, LinkOption... options) {
+    try {
+      Map<String, Object> attributes =
+          Files.readAttributes(path, "unix:mode,size,ino,lastModifiedTime,ctime", options);
+      Function<String, Object> getter = name -> requireNonNull(attributes.get(name));
+      return new FileStatus(
+          path,
+          (int) getter.apply("mode"),
+          (long) getter.apply("size"),
+          (long) getter.apply("ino"),
+          ((FileTime) getter.apply("lastModifiedTime")).to(TimeUnit.NANOSECONDS),
+          ((FileTime) getter.apply("ctime")).to(TimeUnit.NANOSECONDS));
+    } catch (NoSuchFileException _) {
+      return null;
+    } catch (IOException exception) {
+      throw ObjectStore.createIoError(path.toString(), exception);
+    }
+  }
+}

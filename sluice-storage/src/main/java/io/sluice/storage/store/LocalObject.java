@@ -1,0 +1,132 @@
+package io.sluice.storage.store;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sluice.runtime.error.QueryException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An open local file that returns only bytes of one version: each read is followed by a check of
+ * the file's status. A small file whose status differs, as after a new hard link, is verified by
+ * its hash instead.
+ */
+final class LocalObject implements ReadableObject {
+  private static final int PREFERRED_READ_BYTES = 256 * 1024;
+
+  private final StoredObject object;
+  private final FileChannel channel;
+  private final LongAdder totalReadBytes;
+  private final FileStatus openedStatus;
+  private byte @Nullable [] verifiedContent;
+
+  /** Opens {@code object}, or fails with 58P01 if no file of its size exists. */
+  LocalObject(StoredObject object, LongAdder totalReadBytes) {
+    this.object = object;
+    this.totalReadBytes = totalReadBytes;
+    Path path = LocalObjectStore.toPath(object.location());
+    try {
+      this.channel = FileChannel.open(path);
+    } catch (IOException exception) {
+      throw exception instanceof NoSuchFileException && !Files.isSymbolicLink(path)
+          ? ObjectStore.createVanishedError(object.location())
+          : ObjectStore.createIoError(object.location(), exception);
+    }
+    try {
+      // A status that is read before opening could belong to a file that was replaced in between.
+      FileStatus status = FileStatus.readStatus(path);
+      if (status == null || status.size() != object.size()) {
+        throw ObjectStore.createVanishedError(object.location());
+      }
+      this.openedStatus = status;
+    } catch (QueryException failure) {
+      close();
+      throw failure;
+    }
+  }
+
+  FileStatus getOpenedStatus() {
+    return openedStatus;
+  }
+
+  /** Returns the {@link LocalVersion#tailHash} of the opened version. */
+  String hashTail() {
+    byte[] tail = readTail();
+    if (isModified()) {
+      throw ObjectStore.createVanishedError(object.location());
+    }
+    return LocalVersion.hashBytes(tail);
+  }
+
+  /** Fails with 58P01 unless the version's hash covers the whole file and matches it. */
+  void verifyContent() {
+    byte[] content = object.size() <= LocalVersion.TAIL_BYTES ? readTail() : null;
+    if (content == null
+        || !LocalVersion.hashBytes(content).equals(LocalVersion.parseVersion(object).tailHash())) {
+      throw ObjectStore.createVanishedError(object.location());
+    }
+    verifiedContent = content;
+  }
+
+  @Override
+  public void readFully(long position, byte[] target, int offset, int length) {
+    if (verifiedContent == null) {
+      readChannel(position, target, offset, length);
+      if (!isModified()) {
+        return;
+      }
+      verifyContent();
+    }
+    System.arraycopy(requireNonNull(verifiedContent), (int) position, target, offset, length);
+  }
+
+  @Override
+  public int getPreferredReadBytes() {
+    return PREFERRED_READ_BYTES;
+  }
+
+  @Override
+  public void close() {
+    try {
+      channel.close();
+    } catch (IOException exception) {
+      throw ObjectStore.createIoError(object.location(), exception);
+    }
+  }
+
+  /** An open file keeps its content after it is unlinked or another one takes its name. */
+  private boolean isModified() {
+    FileStatus status = object.isImmutable() ? null : FileStatus.readStatus(openedStatus.path());
+    return status != null && status.inode() == openedStatus.inode() && !status.equals(openedStatus);
+  }
+
+  private byte[] readTail() {
+    byte[] tail = new byte[(int) Math.min(object.size(), LocalVersion.TAIL_BYTES)];
+    readChannel(object.size() - tail.length, tail, 0, tail.length);
+    return tail;
+  }
+
+  private void readChannel(long position, byte[] target, int offset, int length) {
+    totalReadBytes.add(length);
+    try {
+      for (int readBytes = 0; readBytes < length; ) {
+        // The JDK keeps a direct buffer of the largest read size for each thread.
+        int requestBytes = Math.min(length - readBytes, PREFERRED_READ_BYTES);
+        ByteBuffer buffer = ByteBuffer.wrap(target, offset + readBytes, requestBytes);
+        int byteCount = channel.read(buffer, position + readBytes);
+        if (byteCount < 0) {
+          throw ObjectStore.createVanishedError(object.location());
+        }
+        readBytes += byteCount;
+      }
+    } catch (IOException exception) {
+      throw ObjectStore.createIoError(object.location(), exception);
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package io.sluice.storage.store;
+
+import io.sluice.columnar.VectorHasher;
+
+/**
+ * The parts of {@link StoredObject#version} for a local file.
+ *
+ * @param origin identifies the copy of the data directory that was listed
+ * @param statusHash of the {@link FileStatus} in that copy
+ * @param tailHash of the file's last {@link #TAIL_BYTES}; empty in a listing
+ */
+record LocalVersion(String origin, String statusHash, String tailHash) {
+  static final int TAIL_BYTES = 32 * 1024;
+
+  static LocalVersion parseVersion(StoredObject object) {
+    String[] parts = object.version().split("-", -1);
+    return new LocalVersion(parts[0], parts[1], parts[2]);
+  }
+
+  static String formatHash(long hash) {
+    return Long.toUnsignedString(hash, Character.MAX_RADIX);
+  }
+
+  static String hashBytes(byte[] bytes) {
+    return formatHash(VectorHasher.hashBytes(bytes, 0, bytes.length));
+  }
+
+  StoredObject describeObject(String location, long size) {
+    return new StoredObject(location, size, origin + "-" + statusHash + "-" + tailHash);
+  }
+}

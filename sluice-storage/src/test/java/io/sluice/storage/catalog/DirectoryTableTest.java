@@ -1,0 +1,158 @@
+package io.sluice.storage.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.columnar.Column;
+import io.sluice.columnar.DataType;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.CatalogFixture;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DirectoryTableTest extends CatalogFixture {
+  @Test
+  void recognizesDataFilesByContentAndCountsTheOthers() throws Exception {
+    for (String name :
+        List.of(
+            "a.parquet.gzip",
+            "part-0.c000",
+            "000000_0",
+            "b.dat",
+            "_temporary/c.parquet",
+            "d.parquet.tmp")) {
+      files.writeFile("t/" + name, "SELECT '%s' AS name".formatted(name));
+    }
+    for (String name : List.of("_SUCCESS", ".a.parquet.crc", "README.md", "manifest")) {
+      writeText("t/" + name, "not Parquet");
+    }
+    writeText("t/empty.parquet", "");
+    RefreshingCatalog catalog = openCatalog();
+    assertThat(refreshAndScan(catalog, "name"))
+        .containsExactly("000000_0", "a.parquet.gzip", "b.dat", "part-0.c000");
+    assertThat(catalog.getTableStatuses().get("t").skippedFileCount()).isEqualTo(4);
+  }
+
+  @Test
+  void keepsSchemaOfEmptyTable() throws Exception {
+    Path path = files.writeFile("t/a.parquet", "SELECT 1 AS id WHERE false");
+    RefreshingCatalog catalog = openCatalog();
+    Files.delete(path);
+    assertThat(refreshAndScan(catalog, "id")).isEmpty();
+    assertThat(catalog.getSnapshot().findTable("t").getColumns())
+        .containsExactly(new Column("id", DataType.INTEGER));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "_delta_log/0.json,Delta Lake",
+    "v2/.hoodie/hoodie.properties,Hudi",
+    "_spark_metadata/0,Spark",
+    "events/metadata/v1.metadata.json,Iceberg",
+    "snapshot/snapshot-1,Paimon",
+    "delta_0000002_0000002_0000/000000_0,Hive ACID"
+  })
+  void refusesTableFormatByName(String marker, String format) throws Exception {
+    files.writeFile("t/a.parquet", "SELECT 1 AS id");
+    RefreshingCatalog catalog = openCatalog();
+    writeText("t/" + marker, "{}");
+    assertFailure(() -> refreshAndScan(catalog, "id"), SqlState.FEATURE_NOT_SUPPORTED, format);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"_delta_log/0.json,Delta Lake", "metadata/v1.metadata.json,Iceberg"})
+  void refusesDataLocationThatIsItselfTable(String marker, String format) throws Exception {
+    files.writeFile("data/a.parquet", "SELECT 1 AS id");
+    writeText(marker, "{}");
+    assertFailure(this::openCatalog, SqlState.FEATURE_NOT_SUPPORTED, format);
+  }
+
+  @Test
+  void failsOnlyPartitionsWithUnreadableFiles() throws Exception {
+    files.writeFile("t/tenant_id=1/a.parquet", "SELECT 1 AS id");
+    writeText("t/tenant_id=2/b.parquet", "PAR1 damaged footer PAR1");
+    writeText("t/tenant_id=3/c.orc", "ORC\0\1");
+    Files.createSymbolicLink(
+        Files.createDirectory(directory.resolve("t/tenant_id=4")).resolve("d.parquet"),
+        Path.of("missing"));
+    RefreshingCatalog catalog = openCatalog();
+    assertThat(refreshAndScan(catalog, "id", "tenant_id=1")).containsExactly("1");
+    assertFailure(() -> refreshAndScan(catalog, "id"), SqlState.DATA_CORRUPTED, "b.parquet");
+    assertFailure(
+        () -> refreshAndScan(catalog, "id", "tenant_id=3"),
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "ORC file");
+    assertFailure(
+        () -> refreshAndScan(catalog, "id", "tenant_id=4"), SqlState.IO_ERROR, "d.parquet");
+    assertThat(catalog.getTableStatuses().get("t").unreadableFileCount()).isEqualTo(3);
+  }
+
+  @Test
+  void toleratesHalfWrittenFileOnlyUntilWriteTimeout() throws Exception {
+    byte[] content = Files.readAllBytes(files.writeFile("t/a.parquet", "SELECT 1 AS id"));
+    RefreshingCatalog catalog = openCatalog();
+    Path partial = Files.write(directory.resolve("t/b.parquet"), Arrays.copyOf(content, 40));
+    assertThat(refreshAndScan(catalog, "id")).containsExactly("1");
+    worker.advanceTime(DirectoryTable.WRITE_TIMEOUT);
+    assertFailure(() -> refreshAndScan(catalog, "id"), SqlState.DATA_CORRUPTED, "b.parquet");
+    Files.write(partial, content);
+    assertThat(refreshAndScan(catalog, "id")).containsExactly("1", "1");
+  }
+
+  @Test
+  void leavesOutFileThatIsBeingWrittenAtStartUp() throws Exception {
+    files.writeFile("t/a.parquet", "SELECT 1 AS id");
+    Path partial = writeText("t/b.parquet", "PAR1");
+    CompletableFuture<RefreshingCatalog> opened = CompletableFuture.supplyAsync(this::openCatalog);
+    while (!opened.isDone()) {
+      Files.write(partial, new byte[16], StandardOpenOption.APPEND);
+      Thread.sleep(10);
+    }
+    assertThat(scanTable(opened.get().getSnapshot(), "id")).containsExactly("1");
+  }
+
+  @Test
+  void neverSkipsFileThatWasTruncated() throws Exception {
+    files.writeFile("t/a.parquet", "SELECT 1 AS id");
+    Path second = files.writeFile("t/b.parquet", "SELECT 2 AS id");
+    RefreshingCatalog catalog = openCatalog();
+    Files.write(second, Arrays.copyOf(Files.readAllBytes(second), 40));
+    assertFailure(() -> refreshAndScan(catalog, "id"), SqlState.DATA_CORRUPTED, "b.parquet");
+    assertFailure(() -> refreshAndScan(openCatalog(), "id"), SqlState.DATA_CORRUPTED, "b.parquet");
+  }
+
+  @Test
+  void missesNoRowsWhileFilesAreRewritten() throws Exception {
+    int fileCount = 1500;
+    Path original = files.writeFile(".original.parquet", "SELECT 1 AS id");
+    Path table = Files.createDirectory(directory.resolve("t"));
+    for (int index = 0; index < fileCount; index++) {
+      Files.copy(original, table.resolve(index + ".parquet"));
+    }
+    RefreshingCatalog catalog = openCatalog();
+    FutureTask<Void> rewrite =
+        new FutureTask<>(() -> {
+          for (int index = 0; index < fileCount; index++) {
+            Files.copy(original, table.resolve((fileCount + index) + ".parquet"));
+            Files.delete(table.resolve(index + ".parquet"));
+            Thread.sleep(index % 10 == 0 ? 10 : 0);
+          }
+          return null;
+        });
+    Thread.ofPlatform().start(rewrite);
+    while (!rewrite.isDone()) {
+      catalog.refreshSnapshot();
+      assertThat(catalog.getSnapshot().findTable("t").getRowCount())
+          .isGreaterThanOrEqualTo(fileCount);
+    }
+    rewrite.get();
+    assertThat(refreshAndScan(catalog, "id")).hasSize(fileCount);
+  }
+}
