@@ -134,7 +134,8 @@ final class DirectoryTable {
           hasVanished || (failure.getSqlState() == SqlState.DATA_CORRUPTED && lacksTrailer(listed));
       boolean hasChanged =
           file.state == null ? !isFirstListing : !file.state.listed().equals(listed);
-      boolean isIncomplete = mayHaveWriter && !wasReadable && (hasVanished || hasChanged);
+      boolean isIncomplete =
+          mayHaveWriter && !wasReadable && (hasChanged || (hasVanished && file.state == null));
       if (isIncomplete
           ? hasVanished && !(file.state instanceof Incomplete)
           : mayHaveWriter
@@ -155,7 +156,7 @@ final class DirectoryTable {
   }
 
   private TableFile readFile(StoredObject listed, @Nullable TableFile previous) {
-    StoredObject previousObject = previous instanceof TableFile.Readable ? previous.object() : null;
+    StoredObject previousObject = previous instanceof TableFile.Parsed ? previous.object() : null;
     StoredObject object = store.identifyContent(listed, previousObject);
     return previous != null && object.equals(previousObject)
         ? previous

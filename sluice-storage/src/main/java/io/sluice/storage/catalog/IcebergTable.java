@@ -72,7 +72,7 @@ final class IcebergTable {
     List<IcebergFile> unreadFiles = new ArrayList<>();
     for (IcebergFile file : changedFiles) {
       if (file.unsupportedFeature() == null
-          && previousFiles.get(file.object()) instanceof TableFile.Readable readable) {
+          && previousFiles.get(file.object()) instanceof TableFile.Parsed readable) {
         files.put(file, applyOverlay(readable, file));
       } else {
         unreadFiles.add(file);
@@ -101,10 +101,10 @@ final class IcebergTable {
     }
   }
 
-  private static TableFile applyOverlay(TableFile.Readable readable, IcebergFile file) {
+  private static TableFile applyOverlay(TableFile.Parsed readable, IcebergFile file) {
     return readable.summary().overlay().equals(file.overlay())
         ? readable
-        : new TableFile.Readable(readable.summary().withOverlay(file.overlay()), readable.schema());
+        : new TableFile.Parsed(readable.summary().withOverlay(file.overlay()), readable.schema());
   }
 
   private static boolean needsReading(TableFile file) {

@@ -54,7 +54,7 @@ final class SchemaMerger {
   }
 
   private void addFile(TableFile file) {
-    if (file instanceof TableFile.Readable(CatalogFile summary, FileSchema schema)) {
+    if (file instanceof TableFile.Parsed(CatalogFile summary, FileSchema schema)) {
       rowCounts
               .computeIfAbsent(
                   schema,

@@ -23,9 +23,9 @@ sealed interface TableFile {
 
   StoredObject object();
 
-  static Readable readFooter(StoredObject object, FooterCache footers) {
+  static Parsed readFooter(StoredObject object, FooterCache footers) {
     ParquetFooter footer = footers.getFooter(object);
-    return new Readable(
+    return new Parsed(
         CatalogFile.summarizeFooter(object, footer, List.of()), FileSchema.summarizeFooter(footer));
   }
 
@@ -36,7 +36,7 @@ sealed interface TableFile {
   }
 
   /** A file whose footer has been read. */
-  record Readable(CatalogFile summary, FileSchema schema) implements TableFile {
+  record Parsed(CatalogFile summary, FileSchema schema) implements TableFile {
     @Override
     public StoredObject object() {
       return summary.object();

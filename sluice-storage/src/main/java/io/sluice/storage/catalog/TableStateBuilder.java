@@ -63,7 +63,7 @@ final class TableStateBuilder {
       List<FileDefect> fileDefects = known != null ? known : findDefects(finder, file);
       nextDefectsByFile.put(file, fileDefects);
       fileDefects.forEach(defects::add);
-      if (file instanceof TableFile.Readable readable
+      if (file instanceof TableFile.Parsed readable
           && (fileDefects.isEmpty() || fileDefects.getFirst().getColumnName() != null)) {
         readableFiles.add(readable.summary());
       }
@@ -101,7 +101,7 @@ final class TableStateBuilder {
           List.of(
               finder.describeUnreadableFile(
                   file.object(), unreadable.overlay(), unreadable.ranges(), unreadable.failure()));
-      case TableFile.Readable(CatalogFile summary, FileSchema schema) ->
+      case TableFile.Parsed(CatalogFile summary, FileSchema schema) ->
           finder.findDefects(file.object(), schema, summary.overlay(), footers);
     };
   }

@@ -1,11 +1,14 @@
 package io.sluice.storage.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
+import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.CatalogFixture;
+import io.sluice.storage.store.LocationRedactor;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -91,6 +94,16 @@ class DirectoryTableTest extends CatalogFixture {
         "ORC file");
     assertFailure(
         () -> refreshAndScan(catalog, "id", "tenant_id=4"), SqlState.IO_ERROR, "d.parquet");
+    for (int tenant = 2; tenant <= 4; tenant++) {
+      String condition = "tenant_id=" + tenant;
+      assertThatThrownBy(() -> scanTable(catalog.getSnapshot(), "id", condition))
+          .isInstanceOfSatisfying(
+              QueryException.class,
+              failure ->
+                  assertThat(LocationRedactor.redactFailure(failure))
+                      .hasMessageContaining("(location hidden)")
+                      .hasMessageNotContaining("tenant_id"));
+    }
     assertThat(catalog.getTableStatuses().get("t").unreadableFileCount()).isEqualTo(3);
   }
 

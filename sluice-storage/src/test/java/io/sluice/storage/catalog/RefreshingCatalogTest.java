@@ -46,12 +46,12 @@ class RefreshingCatalogTest extends CatalogFixture {
     RefreshingCatalog catalog = startCatalog();
     Path moved = Files.move(directory, Path.of(directory + "-unmounted"));
     assertThat(catalog.refreshTables(List.of("t")).get().findTable("t").getFailure()).isNull();
-    assertThat(catalog.getTableStatuses().get("t").lastError()).contains("deleted");
+    assertThat(catalog.getTableStatuses().get("t").lastError()).contains("could not read");
     worker.advanceTime(SCHEDULE.getMaxAge().plusSeconds(1));
     assertFailure(
         () -> scanTable(catalog.refreshTables(List.of("t")).get(), "id"),
         SqlState.SNAPSHOT_TOO_OLD,
-        "deleted");
+        "could not read");
     assertThat(catalog.getTableStatuses().get("t").snapshotAge())
         .isGreaterThan(SCHEDULE.getMaxAge());
     Files.move(moved, directory);

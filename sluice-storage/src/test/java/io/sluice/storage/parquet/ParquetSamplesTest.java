@@ -39,6 +39,11 @@ class ParquetSamplesTest {
           (FROM (VALUES ('2024-01-01 20:34:56.123456'), ('2024-01-01 01:00:00'), ('9999-12-31 03:00:00'),
                         ('2024-12-30 23:00:00'), (NULL), ('290000-12-30 23:00:00')) t(a))\
           """,
+          "nested_structs.rust.ul_observation_date",
+"""
+(SELECT {'min': '52951-07-27 10:00:00+00', 'max': '52951-07-27 10:00:00+00', 'mean': epoch, 'count': 495,
+         'sum': epoch, 'variance': epoch} AS ul_observation_date FROM (VALUES ('1970-01-01 00:00:00+00')) t(epoch))\
+""",
           "map_no_value",
           "(SELECT range(i, i + 3) AS my_map_no_v, my_map_no_v AS my_list, map(my_list, [NULL, NULL, NULL]) AS my_map FROM range(1, 9, 3) t(i))");
 
@@ -95,7 +100,11 @@ class ParquetSamplesTest {
         ? "(SELECT #%d AS v FROM read_csv('%s', header = true, all_varchar = true))"
             .formatted(position + 1, csv)
         : "(SELECT \"%s\" AS v FROM %s)"
-            .formatted(column.name(), DOCUMENTED_ROWS.getOrDefault(name, "'" + sample + "'"));
+            .formatted(
+                column.name(),
+                DOCUMENTED_ROWS.getOrDefault(
+                    name + "." + column.name(),
+                    DOCUMENTED_ROWS.getOrDefault(name, "'" + sample + "'")));
   }
 
   private static List<Value> readValues(
