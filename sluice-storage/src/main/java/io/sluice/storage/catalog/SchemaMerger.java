@@ -27,7 +27,7 @@ import java.util.Set;
  */
 final class SchemaMerger {
   private final String tableLocation;
-  private final Map<FileSchema, long[]> rowCounts = new IdentityHashMap<>();
+  private final IdentityHashMap<FileSchema, long[]> rowCounts = new IdentityHashMap<>();
   private final List<FileSchema> schemas = new ArrayList<>();
   private final Map<String, Partition> partitions = new LinkedHashMap<>();
   private String previousLocation = "";
