@@ -1,0 +1,1 @@
+../dashboard/generate.sql
