@@ -7,6 +7,7 @@ import io.sluice.cluster.api.QueryService;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.NodeSettings;
+import io.sluice.cluster.config.TenantPolicy;
 import io.sluice.cluster.config.WorkerRuntime;
 import io.sluice.cluster.coordinator.Coordinator;
 import io.sluice.cluster.membership.ClusterView;
@@ -77,6 +78,16 @@ public final class Node implements NodeMonitor {
   /** Returns the members that a node which is a coordinator knows. */
   ClusterView getClusterView() {
     return Objects.requireNonNull(coordinator, "the node is not a coordinator").getClusterView();
+  }
+
+  /** Replaces the tenants' weights and limits. Running queries keep what they hold. */
+  public void setTenantPolicy(TenantPolicy policy) {
+    if (worker != null) {
+      worker.setTenantPolicy(policy);
+    }
+    if (coordinator != null) {
+      coordinator.setTenantPolicy(policy);
+    }
   }
 
   /** Stops taking new queries and attempts. Those that have begun continue. */

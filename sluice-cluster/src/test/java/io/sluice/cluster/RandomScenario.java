@@ -2,14 +2,18 @@ package io.sluice.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.cluster.api.QuerySnapshot;
 import io.sluice.cluster.api.SessionState;
+import io.sluice.cluster.config.TenantPolicy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.simulation.Simulation;
 import io.sluice.runtime.transport.NodeAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /** One seed of the whole-cluster simulation. */
@@ -22,6 +26,7 @@ final class RandomScenario {
 
   private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(2);
   private static final long MAX_DELAY_NANOS = 1_000_000_000;
+  private static final long MIN_DIVIDING_FAULT_NANOS = 5_000_000_000L;
   private static final long SMALL_POOL_BYTES = 8 << 20;
 
   private enum Fault {
@@ -49,7 +54,11 @@ final class RandomScenario {
   private final int coordinatorCount;
   private final int workerCount;
   private final Fault fault;
+  private final TenantPolicy tenants;
   private int activeFaultCount;
+
+  /** Whether a fault lasts so long that coordinators may disagree about the members. */
+  private boolean mayDivideMembership;
 
   RandomScenario(long seed) {
     cluster = new SimulatedCluster(seed);
@@ -60,7 +69,9 @@ final class RandomScenario {
     workerCount = random.nextInt(5);
     int faultCount = workerCount == 0 ? Fault.CONNECTION_RESET.ordinal() : Fault.values().length;
     fault = random.nextInt(4) == 0 ? Fault.NONE : Fault.values()[random.nextInt(faultCount)];
+    tenants = drawTenantPolicy();
     cluster
+        .setTenants(tenants)
         .setResources(
             poolBytes, 1 + random.nextInt(2), new int[] {1, 4 << 10, 1 << 20}[random.nextInt(3)])
         .startNodes(coordinatorCount, workerCount);
@@ -68,10 +79,14 @@ final class RandomScenario {
 
   /** Runs and checks the scenario, and returns the virtual time at which its last query ended. */
   long runScenario() {
-    int queryCount = 1 + random.nextInt(4);
-    for (int index = 0; index < queryCount; index++) {
-      simulation.scheduleAction(random.nextLong(START_WINDOW_NANOS / 2), this::submitQuery);
+    for (int count = 1 + random.nextInt(4); count > 0; count--) {
+      scheduleQuery(ScenarioQueries.drawStatement(random));
     }
+    // A burst exceeds the execution slots of its tenant.
+    for (int count = random.nextInt(8) == 0 ? random.nextInt(60) : 0; count > 0; count--) {
+      scheduleQuery(ScenarioQueries.LIGHT_STATEMENT);
+    }
+    checkConcurrencyLimits(START_WINDOW_NANOS / 100);
     for (int count = 1 + random.nextInt(2); count > 0; count--) {
       simulation.scheduleAction(random.nextLong(START_WINDOW_NANOS), this::injectFault);
     }
@@ -90,8 +105,44 @@ final class RandomScenario {
     return endNanos;
   }
 
-  private void submitQuery() {
-    String sql = ScenarioQueries.drawStatement(random);
+  private TenantPolicy drawTenantPolicy() {
+    String tenant = List.of("3", "sluice").get(random.nextInt(2));
+    return new TenantPolicy(
+        Map.of(tenant, Math.pow(2, random.nextInt(-2, 3))),
+        random.nextBoolean()
+            ? Map.of()
+            : Map.of(
+                random.nextBoolean() ? tenant : TenantPolicy.ANY_TENANT, random.nextLong(1, 4)),
+        poolBytes != SMALL_POOL_BYTES && random.nextInt(4) == 0
+            ? Map.of(tenant, 2 * SMALL_POOL_BYTES)
+            : Map.of());
+  }
+
+  /** Counts the running queries of each tenant, at intervals that grow from {@code delayNanos}. */
+  private void checkConcurrencyLimits(long delayNanos) {
+    Map<List<String>, Long> runningCounts = new HashMap<>();
+    for (Submission entry : submissions) {
+      if (entry.query().hasEnded()) {
+        continue;
+      }
+      QuerySnapshot query = entry.query().getHandle().takeSnapshot();
+      List<String> scope =
+          List.of(query.tenant(), mayDivideMembership ? entry.coordinatorId() : "all coordinators");
+      if (query.state().equals("running")) {
+        assertThat(runningCounts.merge(scope, 1L, Long::sum))
+            .as(() -> "running queries of " + scope + ": " + describeState())
+            .isLessThanOrEqualTo(tenants.getConcurrencyLimit(query.tenant()));
+      }
+    }
+    simulation.scheduleAction(
+        delayNanos, () -> checkConcurrencyLimits(delayNanos + delayNanos / 32));
+  }
+
+  private void scheduleQuery(String sql) {
+    simulation.scheduleAction(random.nextLong(START_WINDOW_NANOS / 2), () -> submitQuery(sql));
+  }
+
+  private void submitQuery(String sql) {
     int partitionCount = random.nextInt(3) == 0 ? 0 : 1 + random.nextInt(8);
     SessionState session = SimulatedCluster.createSession(null, partitionCount, 0);
     String coordinatorId = "c" + random.nextInt(coordinatorCount);
@@ -127,6 +178,7 @@ final class RandomScenario {
       case CORRUPT_DISK -> target.host().getDisk().setCorrupting(true);
       case CONNECTION_RESET -> {
         if (!address.equals(otherAddress)) {
+          mayDivideMembership = true;
           simulation.getNetwork().resetConnection(address, otherAddress);
         }
       }
@@ -171,8 +223,10 @@ final class RandomScenario {
    */
   private void scheduleRepair(Duration maxDuration, Runnable repair) {
     activeFaultCount++;
+    long durationNanos = (long) (maxDuration.toNanos() / Math.pow(2, random.nextDouble(14)));
+    mayDivideMembership |= fault != Fault.CRASH && durationNanos > MIN_DIVIDING_FAULT_NANOS;
     simulation.scheduleAction(
-        (long) (maxDuration.toNanos() / Math.pow(2, random.nextDouble(14))),
+        durationNanos,
         () -> {
           activeFaultCount--;
           repair.run();
@@ -205,7 +259,7 @@ final class RandomScenario {
 
   /** The batches of several instances with wide values, which cannot spill, exceed a small pool. */
   private boolean mayRunOutOfMemory() {
-    return poolBytes == SMALL_POOL_BYTES
+    return (poolBytes == SMALL_POOL_BYTES || !tenants.memoryLimits().isEmpty())
         && submissions.stream().anyMatch(entry -> ScenarioQueries.hasWideValues(entry.sql()));
   }
 

@@ -9,6 +9,8 @@ import java.util.random.RandomGenerator;
 
 /** The statements of {@link RandomScenario}, and their results on one single-threaded node. */
 final class ScenarioQueries {
+  static final String LIGHT_STATEMENT = "SELECT sum(amount) FROM events WHERE tenant_id = 3";
+
   /** In each statement, {@code e} is a random part of the table. */
   private static final List<String> TEMPLATES =
       List.of(

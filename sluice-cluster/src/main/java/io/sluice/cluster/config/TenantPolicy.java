@@ -17,6 +17,10 @@ public record TenantPolicy(
   public static final String ANY_TENANT = "*";
   public static final TenantPolicy DEFAULT = new TenantPolicy(Map.of(), Map.of(), Map.of());
 
+  public double getWeight(String tenant) {
+    return weights.getOrDefault(tenant, 1.0);
+  }
+
   /** Returns the concurrency limit of {@code tenant}, or {@link QueryLimits#NO_LIMIT}. */
   public long getConcurrencyLimit(String tenant) {
     return getLimit(concurrencyLimits, tenant);

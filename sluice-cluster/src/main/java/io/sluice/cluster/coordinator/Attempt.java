@@ -16,13 +16,32 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One attempt of a query on a fixed set of worker sessions. Confined to the query's mailbox.
- *
- * <p>An attempt is live until it fails or its supervisor stops it. It then stays registered until
- * each started worker has reported its end or has left, so that the query's usage is complete.
- */
+/** One attempt of a query on a fixed set of worker sessions. Confined to the query's mailbox. */
 final class Attempt {
+  private enum State implements MachineState<State> {
+    NEW,
+    /** It queues for its workers, and none of them runs it. */
+    RESERVING,
+    RUNNING,
+    /** Its whole result has arrived, so no failure affects it any more. */
+    COMPLETE,
+    /** It stays registered until each worker has reported its final usage or has left. */
+    STOPPING,
+    ENDED;
+
+    @Override
+    public boolean hasTransitionTo(State next) {
+      return switch (this) {
+        case NEW -> next == RESERVING || next == RUNNING || next == STOPPING;
+        case RESERVING -> next == RUNNING || next == STOPPING;
+        case RUNNING -> next == COMPLETE || next == STOPPING;
+        case COMPLETE -> next == STOPPING;
+        case STOPPING -> next == ENDED;
+        case ENDED -> false;
+      };
+    }
+  }
+
   private final CoordinatorContext context;
   private final AttemptSupervisor supervisor;
   private final QueryRecord record;
@@ -35,15 +54,15 @@ final class Attempt {
    */
   private final @Nullable AttemptUsage[] usages;
 
+  private State state = State.NEW;
   private @Nullable ReservationSequence reservations;
   private @Nullable Member awaitedGrantor;
   private @Nullable Runnable settlementAction;
   private int runningWorkerCount;
   private long cpuNanos;
   private long scannedRowCount;
-  private boolean isFullyStarted;
-  private boolean isCancelSent;
-  private boolean isLive = true;
+  private long startNanos;
+  private long lastProgressNanos;
 
   Attempt(
       CoordinatorContext context,
@@ -57,6 +76,10 @@ final class Attempt {
     this.attemptId = context.allocateId();
     this.result = new ResultBuffer(context.runtime().pool(), deliveredPrefix);
     this.usages = new AttemptUsage[placement.shares().size()];
+    // A queued attempt counts too, so that placement spreads a backlog.
+    for (int index = 0; index < usages.length; index++) {
+      addLoad(index, 1);
+    }
   }
 
   long getAttemptId() {
@@ -75,6 +98,10 @@ final class Attempt {
     return cpuNanos;
   }
 
+  boolean isQueued() {
+    return state == State.RESERVING;
+  }
+
   /** Runs {@code action} in the query's mailbox. Any thread may call this. */
   void submitAction(Runnable action) {
     supervisor.getMailbox().submitAction(action);
@@ -84,17 +111,20 @@ final class Attempt {
   void beginAttempt(@Nullable ReservationSequence sequence) {
     reservations = sequence;
     context.attempts().put(attemptId, this);
-    acquireNextResource();
+    if (sequence != null) {
+      state = state.transitionTo(State.RESERVING);
+    }
+    acquireNextReservation();
   }
 
   void handleGrant() {
-    if (awaitedGrantor != null) {
-      acquireNextResource();
+    if (state == State.RESERVING) {
+      acquireNextReservation();
     }
   }
 
   void handleChunk(ChunkMessage message) {
-    if (!isLive) {
+    if (state != State.RUNNING) {
       return;
     }
     try {
@@ -107,14 +137,15 @@ final class Attempt {
   }
 
   void sendResultCredit() {
-    long credit = isLive ? result.takeCredit() : 0;
+    long credit = state == State.RUNNING ? result.takeCredit() : 0;
     if (credit > 0) {
       getWorker(0).sendMessage(new AttemptControlMessage(attemptId, credit));
     }
   }
 
   void handleProgress(AttemptUsage usage) {
-    if (recordUsage(usage) && isLive) {
+    if (recordUsage(usage) && state == State.RUNNING) {
+      lastProgressNanos = context.runtime().clock().getNanos();
       if (usages.length > 1) {
         getWorker(usage.workerIndex()).reportRemoteCpu(attemptId, cpuNanos - usage.cpuNanos());
       }
@@ -128,10 +159,10 @@ final class Attempt {
     }
     record.addProfiles(attemptId, message.profiles());
     removeWorker(message.usage().workerIndex());
-    if (isLive) {
+    if (isLive()) {
       supervisor.checkLimits(scannedRowCount);
     }
-    if (isLive) {
+    if (state == State.RUNNING) {
       handleOutcome(message.outcome());
     }
     settleIfEnded();
@@ -144,7 +175,7 @@ final class Attempt {
       return;
     }
     if (member.getState() != Member.State.LEFT) {
-      if (isLive) {
+      if (isLive()) {
         supervisor.handleSuspicion();
       }
       return;
@@ -152,8 +183,10 @@ final class Attempt {
     if (workerIndex >= 0) {
       recordUsage(clearMemory(Objects.requireNonNull(usages[workerIndex])));
       removeWorker(workerIndex);
+      long nowNanos = context.runtime().clock().getNanos();
+      supervisor.recordWorkerLoss(member, nowNanos - startNanos, nowNanos - lastProgressNanos);
     }
-    if (isLive && !result.isComplete()) {
+    if (state == State.RESERVING || state == State.RUNNING) {
       String message =
           "worker %s at %s failed: %s".formatted(member.getNodeId(), member.getAddress(), reason);
       supervisor.handleFailure(
@@ -177,12 +210,17 @@ final class Attempt {
 
   /** Cancels the attempt wherever it still runs or waits, and drops its result. Idempotent. */
   void stopAttempt() {
-    if (!isLive) {
+    if (!isLive()) {
       return;
     }
-    isLive = false;
+    State previous = state;
+    state = state.transitionTo(State.STOPPING);
     result.releaseMemory();
-    releaseWorkers();
+    if (previous == State.RUNNING) {
+      cancelWorkers();
+    } else if (previous != State.COMPLETE) {
+      abandonUnstartedWorkers(0);
+    }
     settleIfEnded();
   }
 
@@ -191,10 +229,12 @@ final class Attempt {
     settlementAction = action;
   }
 
+  private boolean isLive() {
+    return state != State.STOPPING && state != State.ENDED;
+  }
+
   private void handleOutcome(EndMessage.Outcome outcome) {
-    if (result.isComplete()) {
-      return;
-    }
+
     switch (outcome) {
       case EndMessage.Stopped _ -> {}
       case EndMessage.Refused _ -> supervisor.handleRefusal(this);
@@ -207,14 +247,15 @@ final class Attempt {
           supervisor.handleFailure(this, error, false);
           return;
         }
-        releaseWorkers();
+        state = state.transitionTo(State.COMPLETE);
+        cancelWorkers();
         supervisor.handleResultProgress(this);
       }
     }
   }
 
-  private void acquireNextResource() {
-    awaitedGrantor = reservations == null ? null : reservations.requestNextResource();
+  private void acquireNextReservation() {
+    awaitedGrantor = reservations == null ? null : reservations.requestNextReservation();
     if (awaitedGrantor == null) {
       startWorkers();
     } else {
@@ -223,42 +264,53 @@ final class Attempt {
   }
 
   private void startWorkers() {
-
     List<NodeAddress> addresses = new ArrayList<>(usages.length);
     for (Placement.Share share : placement.shares()) {
       addresses.add(share.worker().getAddress());
     }
     AttemptDefinition definition = supervisor.handleStart(this, addresses);
-    for (int index = 0; index < usages.length; index++) {
-      Member worker = getWorker(index);
-      worker.sendAssignment(supervisor.createAssignment(definition, placement, index));
-      usages[index] = AttemptUsage.createEmpty(attemptId, index);
-      runningWorkerCount++;
-      addLoad(index, 1);
-      checkMember(worker);
+    state = state.transitionTo(State.RUNNING);
+    startNanos = context.runtime().clock().getNanos();
+    lastProgressNanos = startNanos;
+    try {
+      for (int index = 0; index < usages.length; index++) {
+        Member worker = getWorker(index);
+        worker.sendAssignment(supervisor.createAssignment(definition, placement, index));
+        usages[index] = AttemptUsage.createEmpty(attemptId, index);
+        runningWorkerCount++;
+        checkMember(worker);
+      }
+    } finally {
+      if (runningWorkerCount < usages.length) {
+        abandonUnstartedWorkers(runningWorkerCount);
+      }
     }
-    isFullyStarted = true;
   }
 
   /** Covers a failure that was announced before this attempt began to wait for {@code member}. */
   private void checkMember(Member member) {
-    Member.State state = member.getState();
-    if (state == Member.State.LEFT || state == Member.State.SUSPECTED) {
+    Member.State memberState = member.getState();
+    if (memberState == Member.State.LEFT || memberState == Member.State.SUSPECTED) {
       submitAction(() -> handleMemberFailure(member, "its session has ended"));
     }
   }
 
-  private void releaseWorkers() {
+  private void abandonUnstartedWorkers(int firstIndex) {
     awaitedGrantor = null;
     if (reservations != null) {
-      reservations.releaseResources(isFullyStarted);
+      reservations.cancelReservations();
     }
-    for (int index = 0; index < usages.length && !isCancelSent; index++) {
+    for (int index = firstIndex; index < usages.length; index++) {
+      addLoad(index, -1);
+    }
+  }
+
+  private void cancelWorkers() {
+    for (int index = 0; index < usages.length; index++) {
       if (usages[index] != null) {
         getWorker(index).sendMessage(AttemptControlMessage.createCancel(attemptId));
       }
     }
-    isCancelSent = true;
   }
 
   /** Applies a report, and returns false if its worker no longer runs the attempt. */
@@ -295,11 +347,12 @@ final class Attempt {
   }
 
   private void settleIfEnded() {
-    if (!isLive
-        && runningWorkerCount == 0
-        && context.attempts().remove(attemptId) != null
-        && settlementAction != null) {
-      settlementAction.run();
+    if (state == State.STOPPING && runningWorkerCount == 0) {
+      state = state.transitionTo(State.ENDED);
+      context.attempts().remove(attemptId);
+      if (settlementAction != null) {
+        settlementAction.run();
+      }
     }
   }
 

@@ -2,7 +2,7 @@ package io.sluice.cluster.coordinator;
 
 import io.sluice.cluster.config.QueryLimits;
 import io.sluice.cluster.membership.ClusterView;
-import io.sluice.cluster.membership.WorkerRing;
+import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.PlanForm;
 import io.sluice.cluster.placement.QueryPlacer;
@@ -11,68 +11,92 @@ import io.sluice.cluster.protocol.AttemptDefinition;
 import io.sluice.cluster.protocol.EndMessage;
 import io.sluice.cluster.protocol.ResultDefinition;
 import io.sluice.cluster.protocol.ResultTotals;
-import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.execution.result.ResultChunk;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import io.sluice.runtime.io.Timer;
 import io.sluice.runtime.transport.NodeAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Places, queues, retries and hedges the attempts of one query. Confined to its mailbox.
+ * Places, queues, retries and hedges the attempts of one query on one snapshot. Confined to its
+ * mailbox.
  *
  * <p>Invariant: the client receives chunks only from {@code committedAttempt}, which is then the
  * only live attempt. A later attempt first verifies that it reproduces {@code deliveredTotals}.
  */
 final class AttemptSupervisor {
-  /** Only an interactive attempt that has used less is hedged. Others wait for the eviction. */
-  private static final long MAX_HEDGED_CPU_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private enum State implements MachineState<State> {
+    /** No attempt is live, and the next step is being decided. */
+    IDLE,
+    /** The cluster has no worker. {@code workerTimer} runs. */
+    AWAITING_WORKER,
+    /**
+     * Lost workers may only be disconnected; see {@link WorkerLosses}. {@code rejoinTimer} runs.
+     */
+    AWAITING_REJOIN,
+    /** At least one attempt is live. */
+    ATTEMPTING,
+    /** {@code backoffTimer} runs. */
+    BACKING_OFF,
+    STOPPED;
 
-  private static final int MAX_HEDGE_COUNT = 3;
+    @Override
+    public boolean hasTransitionTo(State next) {
+      return switch (this) {
+        case IDLE -> next != IDLE;
+        case AWAITING_WORKER, AWAITING_REJOIN, ATTEMPTING, BACKING_OFF ->
+            next == IDLE || next == STOPPED;
+        case STOPPED -> false;
+      };
+    }
+  }
 
-  /** An attempt that takes longer on a worker that has just started is hedged on a warm one. */
-  private static final long COLD_HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
-  private static final Duration NO_WORKER_TIMEOUT = Duration.ofSeconds(15);
+  static final Duration NO_WORKER_TIMEOUT = Duration.ofSeconds(15);
 
   private final CoordinatorContext context;
   private final QueryExecution execution;
   private final QueryRecord record;
   private final PreparedQuery query;
   private final RetryPolicy retryPolicy;
+  private final HedgePolicy hedgePolicy;
+  private final AdmissionWait admissionWait;
+  private final MailboxTimer workerTimer;
+  private final MailboxTimer rejoinTimer;
+  private final MailboxTimer backoffTimer;
+  private final MailboxTimer coldHedgeTimer;
   private final List<Attempt> liveAttempts = new ArrayList<>(1);
+  private State state = State.IDLE;
   private @Nullable Attempt committedAttempt;
   private ResultTotals deliveredTotals = ResultTotals.EMPTY;
 
   /** The form that produced {@code deliveredTotals}, or null while nothing is delivered. */
   private @Nullable PlanForm deliveredForm;
 
-  /** The timeout of the current wait, or the end of a backoff. */
-  private Timer.@Nullable Timeout timer;
-
-  private int timerGeneration;
-  private int hedgeCount;
+  /** Whether a worker has refused an attempt, so that further ones queue before they start. */
   private boolean mustQueue;
-  private boolean isWaitingForWorker;
-  private boolean isStopped;
 
-  AttemptSupervisor(
-      CoordinatorContext context,
-      QueryExecution execution,
-      QueryRecord record,
-      PreparedQuery query) {
+  AttemptSupervisor(CoordinatorContext context, QueryExecution execution, PreparedQuery query) {
     this.context = context;
     this.execution = execution;
-    this.record = record;
+    this.record = execution.getRecord();
     this.query = query;
-    this.retryPolicy =
-        new RetryPolicy(context.retryBudget(), context.settings().limits().maxMemoryBytes());
+    this.retryPolicy = execution.getRetryPolicy();
+    this.hedgePolicy = new HedgePolicy(context);
+    this.admissionWait = execution.getAdmissionWait();
+    this.workerTimer = execution.createTimer(() -> execution.failQuery(createNoWorkerError()));
+    this.rejoinTimer = execution.createTimer(this::failAfterWorkerLosses);
+    this.backoffTimer = execution.createTimer(this::resumeAttempts);
+    this.coldHedgeTimer = execution.createTimer(this::hedgeColdAttempt);
+  }
+
+  static QueryException createNoWorkerError() {
+    return new QueryException(
+        SqlState.CANNOT_CONNECT_NOW,
+        "no worker was available within timeout_millis=" + NO_WORKER_TIMEOUT.toMillis());
   }
 
   Mailbox getMailbox() {
@@ -83,45 +107,46 @@ final class AttemptSupervisor {
     return record;
   }
 
-  /** Begins an attempt on the current workers, or waits until there is one. */
+  /** Leaves the idle state: begins an attempt, or waits until one is possible. */
   void beginAttempt() {
-    if (isStopped || !liveAttempts.isEmpty()) {
-      return;
-    }
     ClusterView view = context.membership().getView();
     if (view.workers().getWorkerCount() == 0) {
-      waitForWorker();
-      return;
+      waitForViewChange(State.AWAITING_WORKER, workerTimer, NO_WORKER_TIMEOUT.toNanos());
+    } else if (!retryPolicy.getWorkerLosses().allowsAttempt(view)) {
+      waitForViewChange(State.AWAITING_REJOIN, rejoinTimer, WorkerLosses.REJOIN_TIMEOUT_NANOS);
+    } else {
+      changeState(State.ATTEMPTING);
+      addAttempt(placeAttempt(view));
     }
-    isWaitingForWorker = false;
-    cancelTimer();
-    Attempt attempt = createAttempt(view);
-    ReservationSequence reservations = planReservations(attempt, view);
-    if (reservations != null) {
-      record.recordWait();
-      Duration timeout = context.settings().limits().queueTimeout();
-      startTimer(
-          timeout.toNanos() - record.getQueuedNanos(),
-          () ->
-              failQuery(
-                  SqlState.INSUFFICIENT_RESOURCES,
-                  "the query was not admitted within queue_timeout",
-                  timeout));
-    }
-    attempt.beginAttempt(reservations);
   }
 
-  /** Stops all attempts for good. */
+  /** Stops all attempts for good. Idempotent. */
   void stopAttempts() {
-    isStopped = true;
-    cancelTimer();
-    stopAttemptsExcept(null);
+    if (state != State.STOPPED) {
+      changeState(State.STOPPED);
+      stopAttemptsExcept(null);
+    }
+  }
+
+  void handleViewChange() {
+    ClusterView view = context.membership().getView();
+    if ((state == State.AWAITING_WORKER && view.workers().getWorkerCount() > 0)
+        || (state == State.AWAITING_REJOIN && retryPolicy.getWorkerLosses().allowsAttempt(view))) {
+      resumeAttempts();
+    }
+  }
+
+  /** Records the loss of a worker, {@code idleNanos} after its attempt last used CPU time. */
+  void recordWorkerLoss(Member worker, long runNanos, long idleNanos) {
+    retryPolicy
+        .getWorkerLosses()
+        .recordLoss(worker, runNanos, execution.hasDemand() ? 0 : idleNanos);
   }
 
   /** Passes buffered chunks to the client while it has demand, and then the end of the result. */
   void deliverResult() {
     Attempt attempt = committedAttempt;
-    if (attempt == null || isStopped) {
+    if (attempt == null || state != State.ATTEMPTING) {
       return;
     }
     ResultBuffer result = attempt.getResult();
@@ -144,11 +169,11 @@ final class AttemptSupervisor {
 
   /** Records that {@code attempt} holds its reservations, and returns what its workers share. */
   AttemptDefinition handleStart(Attempt attempt, List<NodeAddress> workers) {
-    cancelTimer();
+    admissionWait.endWait(true);
     Placement placement = attempt.getPlacement();
     record.recordStart(attempt.getAttemptId(), placement);
     if (placeOnWarmerOwner(attempt) != null) {
-      startTimer(COLD_HEDGE_DELAY_NANOS, () -> hedgeColdAttempt(attempt));
+      coldHedgeTimer.startTimer(HedgePolicy.COLD_WORKER_DELAY_NANOS);
     }
     return new AttemptDefinition(
         attempt.getAttemptId(),
@@ -166,7 +191,7 @@ final class AttemptSupervisor {
     return new Assignment(
         definition,
         workerIndex,
-        placement.computeMinimumBytes(workerIndex, retryPolicy.getMemoryFailureCount()),
+        placement.computeDemand(workerIndex, retryPolicy.getMemoryFailureCount()),
         placement.shares().get(workerIndex).splits(),
         workerIndex == 0
             ? new ResultDefinition(query.request().format(), deliveredTotals, query.virtualRows())
@@ -185,20 +210,28 @@ final class AttemptSupervisor {
     deliverResult();
   }
 
-  /** Releases all that {@code attempt} holds, and queues a new one. A hedge does not queue. */
+  /** Releases all that {@code attempt} holds, and queues for the same workers. */
   void handleRefusal(Attempt attempt) {
     removeAttempt(attempt);
     record.recordRefusal();
-    if (liveAttempts.isEmpty()) {
-      mustQueue = true;
-      beginAttempt();
-    }
+    mustQueue = true;
+    addAttempt(attempt.getPlacement());
   }
 
+  /**
+   * Retries or fails the query.
+   *
+   * @param isPlanned whether one of the attempt's workers had announced that it stops
+   */
   void handleFailure(Attempt attempt, QueryException error, boolean isPlanned) {
     removeAttempt(attempt);
     if (RetryPolicy.isTransient(error) && !liveAttempts.isEmpty()) {
+      beginWaitIfAllQueued();
       handleSuspicion();
+      return;
+    }
+    if (error.getSqlState() == SqlState.UNDEFINED_FILE && deliveredForm == null) {
+      execution.retryOnNewSnapshot(query.pruned().statement(), error);
       return;
     }
     boolean canResume = deliveredForm == null || deliveredForm.isRepeatable();
@@ -211,28 +244,22 @@ final class AttemptSupervisor {
       return;
     }
     context.counters().retryCount().increment();
+    changeState(State.IDLE);
     if (delayNanos == 0) {
       beginAttempt();
     } else {
-      startTimer(delayNanos, this::beginAttempt);
+      changeState(State.BACKING_OFF);
+      backoffTimer.startTimer(delayNanos);
     }
   }
 
-  /** Starts a second attempt on other workers if every live one waits for a suspected worker. */
+  /** Begins a further attempt on other workers if every live one waits for a suspected worker. */
   void handleSuspicion() {
     ClusterView view = context.membership().getView();
-    if (!view.hasActiveWorker()) {
-      return;
-    }
-    for (Attempt attempt : liveAttempts) {
-      if (!attempt.waitsForSuspect()
-          || !attempt.getPlacement().isInteractive()
-          || attempt.getCpuNanos() > MAX_HEDGED_CPU_NANOS) {
-        return;
-      }
-    }
-    if (tryCountHedge(liveAttempts.getLast())) {
-      createAttempt(view).beginAttempt(null);
+    if (committedAttempt == null
+        && HedgePolicy.needsHedgeForSuspicion(liveAttempts, view)
+        && hedgePolicy.tryChargeHedge(liveAttempts.getLast())) {
+      addAttempt(placeAttempt(view));
     }
   }
 
@@ -250,10 +277,44 @@ final class AttemptSupervisor {
     }
   }
 
-  private void hedgeColdAttempt(Attempt attempt) {
-    Placement placement = placeOnWarmerOwner(attempt);
-    if (placement != null && liveAttempts.equals(List.of(attempt)) && tryCountHedge(attempt)) {
-      addAttempt(placement).beginAttempt(null);
+  /** Ends what belongs to the current state, and enters {@code next}. */
+  private void changeState(State next) {
+    switch (state) {
+      case AWAITING_WORKER, AWAITING_REJOIN -> {
+        workerTimer.cancelTimer();
+        rejoinTimer.cancelTimer();
+        context.workerWaiters().remove(record.getSequenceId());
+      }
+      case ATTEMPTING -> {
+        coldHedgeTimer.cancelTimer();
+        admissionWait.endWait(false);
+      }
+      case BACKING_OFF -> backoffTimer.cancelTimer();
+      case IDLE, STOPPED -> {}
+    }
+    state = state.transitionTo(next);
+  }
+
+  private void resumeAttempts() {
+    changeState(State.IDLE);
+    beginAttempt();
+  }
+
+  private void waitForViewChange(State waitingState, MailboxTimer timer, long timeoutNanos) {
+    changeState(waitingState);
+    record.recordWait();
+    timer.startTimer(timeoutNanos);
+    // The registration precedes the second look at the view, so a joining worker is not missed.
+    context.workerWaiters().put(record.getSequenceId(), this);
+    handleViewChange();
+  }
+
+  private void hedgeColdAttempt() {
+    if (liveAttempts.size() == 1 && committedAttempt == null) {
+      Placement placement = placeOnWarmerOwner(liveAttempts.getFirst());
+      if (placement != null && hedgePolicy.tryChargeHedge(liveAttempts.getFirst())) {
+        addAttempt(placement);
+      }
     }
   }
 
@@ -265,78 +326,45 @@ final class AttemptSupervisor {
             query.pruned(), context.membership().getView(), attempt.getPlacement());
   }
 
-  /** Returns whether {@code attempt} may get a hedge, and then charges for it. */
-  private boolean tryCountHedge(Attempt attempt) {
-    if (committedAttempt != null
-        || hedgeCount == MAX_HEDGE_COUNT
-        || !context.retryBudget().tryTakeTokens(attempt.getPlacement().shares().size())) {
-      return false;
-    }
-    hedgeCount++;
-    context.counters().hedgeCount().increment();
-    return true;
-  }
-
-  private Attempt createAttempt(ClusterView view) {
-    long randomBits = VectorHasher.hashLong(record.getSequenceId() + hedgeCount);
+  private Placement placeAttempt(ClusterView view) {
+    long randomBits = VectorHasher.hashLong(record.getSequenceId() + hedgePolicy.getHedgeCount());
     // Only one instance repeats the order of an unsorted result.
-    Placement placement =
-        deliveredForm == query.pruned().statement().getSingleStageForm()
-            ? context.placer().placeSingleInstance(query.pruned(), view, randomBits)
-            : context
-                .placer()
-                .placeQuery(
-                    query.pruned(), query.request().session().partitionCount(), view, randomBits);
-    return addAttempt(placement);
+    return deliveredForm == query.pruned().statement().getSingleStageForm()
+        ? context.placer().placeSingleInstance(query.pruned(), view, randomBits)
+        : context
+            .placer()
+            .placeQuery(
+                query.pruned(), query.request().session().partitionCount(), view, randomBits);
   }
 
-  private Attempt addAttempt(Placement placement) {
+  /**
+   * Begins an attempt. Its start messages ask for admission, unless a refusal is likely: the other
+   * workers would then set it up in vain.
+   */
+  private void addAttempt(Placement placement) {
     Attempt attempt = new Attempt(context, this, placement, deliveredTotals);
     liveAttempts.add(attempt);
-    return attempt;
+    if (mustQueue || context.backlogs().hasBacklog(getQueueKey(placement))) {
+      attempt.beginAttempt(
+          new ReservationSequence(
+              attempt.getAttemptId(),
+              query.tenant(),
+              placement,
+              retryPolicy.getMemoryFailureCount()));
+      beginWaitIfAllQueued();
+    } else {
+      attempt.beginAttempt(null);
+    }
   }
 
-  /** Returns what {@code attempt} queues for, or null if its start messages ask for admission. */
-  private @Nullable ReservationSequence planReservations(Attempt attempt, ClusterView view) {
-    String tenant = query.tenant();
-    boolean needsSlot =
-        context.settings().tenants().getConcurrencyLimit(tenant) != QueryLimits.NO_LIMIT;
-    if (!needsSlot && !mustQueue) {
-      return null;
+  private void beginWaitIfAllQueued() {
+    if (liveAttempts.stream().allMatch(Attempt::isQueued)) {
+      admissionWait.beginWait(getQueueKey(liveAttempts.getLast().getPlacement()));
     }
-    ReservationSequence sequence = new ReservationSequence();
-    if (needsSlot) {
-      WorkerRing.Owners owners =
-          view.workers().findOwners(VectorHasher.hashValue(Value.fromText(tenant)));
-      sequence.addTenantSlot(
-          view.workers().getWorker(owners.firstIndex()), attempt.getAttemptId(), tenant);
-    }
-    // An attempt that has waited for its slot would lose it with a refusal.
-    sequence.addMemory(
-        attempt.getPlacement(),
-        retryPolicy.getMemoryFailureCount(),
-        attempt.getAttemptId(),
-        tenant);
-    return sequence;
   }
 
-  private void waitForWorker() {
-    if (!isWaitingForWorker) {
-      isWaitingForWorker = true;
-      record.recordWait();
-      startTimer(
-          NO_WORKER_TIMEOUT.toNanos(),
-          () ->
-              failQuery(
-                  SqlState.CANNOT_CONNECT_NOW,
-                  "no worker was available within timeout",
-                  NO_WORKER_TIMEOUT));
-    }
-    // The registration precedes the second look at the view, so a joining worker is not missed.
-    context.workerWaiters().put(record.getSequenceId(), this);
-    if (context.membership().getView().workers().getWorkerCount() > 0) {
-      beginAttempt();
-    }
+  private Backlogs.Key getQueueKey(Placement placement) {
+    return new Backlogs.Key(query.tenant(), placement.estimateCostClass());
   }
 
   private void removeAttempt(Attempt attempt) {
@@ -355,34 +383,8 @@ final class AttemptSupervisor {
     }
   }
 
-  /** Replaces the timer. An action that was replaced while it was due does not run. */
-  private void startTimer(long delayNanos, Runnable action) {
-    cancelTimer();
-    int generation = timerGeneration;
-    Runnable guardedAction =
-        () -> {
-          if (generation == timerGeneration) {
-            action.run();
-          }
-        };
-    timer =
-        context
-            .runtime()
-            .eventLoop()
-            .scheduleAction(delayNanos, () -> getMailbox().submitAction(guardedAction));
-  }
-
-  private void cancelTimer() {
-    if (timer != null) {
-      timer.cancel();
-      timer = null;
-      timerGeneration++;
-      context.workerWaiters().remove(record.getSequenceId());
-    }
-  }
-
-  private void failQuery(SqlState state, String message, Duration timeout) {
-    execution.failQuery(new QueryException(state, message + "_millis=" + timeout.toMillis()));
+  private void failAfterWorkerLosses() {
+    execution.failQuery(retryPolicy.getWorkerLosses().createError());
   }
 
   private void failOnLimit(String limitName, long limit, long value) {

@@ -13,6 +13,7 @@ import io.sluice.cluster.api.SessionState;
 import io.sluice.cluster.api.StatementDescription;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.NodeSettings;
+import io.sluice.cluster.config.TenantPolicy;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.membership.Membership;
@@ -80,6 +81,8 @@ public final class Coordinator implements QueryService {
             new QueryRegistry(runtime.pool(), poolBytes / QUERY_BUDGET_DIVISOR),
             new BackendRegistry(runtime.seed()),
             new RetryBudget(),
+            new TenantSlots(runtime.eventLoop(), settings.tenants()),
+            new Backlogs(runtime.clock()),
             new CoordinatorContext.Counters(new LongAdder(), new LongAdder()),
             attempts,
             new ConcurrentHashMap<>(),
@@ -97,15 +100,13 @@ public final class Coordinator implements QueryService {
     transport.registerHandler(
         ChunkMessage.TYPE,
         (_, chunk) -> routeToAttempt(chunk.attemptId(), Attempt::handleChunk, chunk));
-    transport.registerHandler(
-        GrantMessage.TYPE,
-        (_, grant) ->
-            routeToAttempt(
-                ReservationSequence.getAttemptId(grant.reservationId()),
-                (attempt, _) -> attempt.handleGrant(),
-                grant));
+    transport.registerHandler(GrantMessage.TYPE, (_, grant) -> handleGrant(grant));
     signals.registerHandlers();
     context.membership().startProbing();
+  }
+
+  public void setTenantPolicy(TenantPolicy policy) {
+    context.tenantSlots().setPolicy(policy);
   }
 
   /** Refuses further queries with a retryable error. */
@@ -257,6 +258,14 @@ public final class Coordinator implements QueryService {
     return query;
   }
 
+  private void handleGrant(GrantMessage grant) {
+    if (TenantSlots.isSlotId(grant.reservationId())) {
+      context.tenantSlots().handleGrant(grant.reservationId());
+    } else {
+      routeToAttempt(grant.reservationId(), (attempt, _) -> attempt.handleGrant(), grant);
+    }
+  }
+
   /** A message for an unknown attempt is from an older one, and is dropped. */
   private <T> void routeToAttempt(long attemptId, BiConsumer<Attempt, T> handler, T event) {
     Attempt attempt = context.attempts().get(attemptId);
@@ -267,9 +276,10 @@ public final class Coordinator implements QueryService {
 
   private final class MemberEvents implements MembershipListener {
     @Override
-    public void handleWorkerAvailable() {
+    public void handleViewChange(ClusterView view) {
+      context.tenantSlots().handleViewChange(view);
       for (AttemptSupervisor waiter : List.copyOf(context.workerWaiters().values())) {
-        waiter.getMailbox().submitAction(waiter::beginAttempt);
+        waiter.getMailbox().submitAction(waiter::handleViewChange);
       }
     }
 

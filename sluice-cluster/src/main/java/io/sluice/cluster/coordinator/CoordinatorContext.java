@@ -31,6 +31,8 @@ record CoordinatorContext(
     QueryRegistry queries,
     BackendRegistry backends,
     RetryBudget retryBudget,
+    TenantSlots tenantSlots,
+    Backlogs backlogs,
     Counters counters,
     Map<Long, Attempt> attempts,
     Map<Long, AttemptSupervisor> workerWaiters,

@@ -11,17 +11,18 @@ import io.sluice.cluster.protocol.EndMessage;
 import io.sluice.cluster.protocol.ResultTotals;
 import io.sluice.cluster.protocol.Signal;
 import io.sluice.columnar.BatchBuilder;
+import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.execution.result.ResultChunk;
 import io.sluice.execution.result.ResultEncoder;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import io.sluice.runtime.io.Timer;
 import io.sluice.sql.BackendSignal;
 import io.sluice.sql.PlanRequest;
 import io.sluice.sql.PlannedStatement;
 import io.sluice.sql.ast.ExplainMode;
+import io.sluice.storage.catalog.CatalogSnapshot;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -36,17 +37,55 @@ import org.slf4j.LoggerFactory;
 final class QueryExecution implements QueryHandle {
   private static final Logger LOGGER = LoggerFactory.getLogger(QueryExecution.class);
 
+  private enum State implements MachineState<State> {
+    NEW,
+    /** It waits for a newer snapshot of the catalog. */
+    REFRESHING,
+    /** It is planned, or waits for an input of its plan from other coordinators. */
+    PLANNING,
+    AWAITING_TENANT_SLOT,
+    /** Its supervisor runs attempts. */
+    EXECUTING,
+    ENDED;
+
+    @Override
+    public boolean hasTransitionTo(State next) {
+      return switch (next) {
+        case NEW -> false;
+        case REFRESHING -> this == NEW || this == PLANNING || this == EXECUTING;
+        case PLANNING -> this == NEW || this == REFRESHING;
+        case AWAITING_TENANT_SLOT -> this == PLANNING;
+        case EXECUTING -> this == PLANNING || this == AWAITING_TENANT_SLOT;
+        case ENDED -> this != ENDED;
+      };
+    }
+  }
+
   private final CoordinatorContext context;
   private final SignalRouter signals;
   private final QueryRequest request;
   private final QueryListener listener;
   private final QueryRecord record;
   private final Mailbox mailbox = new Mailbox(this::handleUnexpectedFailure);
+  private final MailboxTimer statementTimer;
+  private final MailboxTimer slotOwnerTimer;
+  private final AdmissionWait admissionWait;
+  private final RetryPolicy retryPolicy;
+  private final long startNanos;
+
+  /** The value of {@code now()} in all attempts. */
+  private final long startEpochMicros;
+
+  /** The planning thread reads it too. */
+  private volatile State state = State.NEW;
+
+  /** The columns that the listener has received. */
+  private @Nullable List<Column> resultColumns;
+
+  private TenantSlots.@Nullable Slot tenantSlot;
   private @Nullable AttemptSupervisor supervisor;
-  private Timer.@Nullable Timeout statementTimer;
   private long demand = INITIAL_DEMAND;
   private boolean isAnalyzed;
-  private volatile boolean hasEnded;
 
   QueryExecution(
       CoordinatorContext context,
@@ -58,6 +97,13 @@ final class QueryExecution implements QueryHandle {
     this.request = request;
     this.listener = listener;
     this.record = new QueryRecord(context.allocateId(), request, context.runtime().clock());
+    this.startNanos = context.runtime().clock().getNanos();
+    this.startEpochMicros = context.runtime().clock().getEpochMicros();
+    this.statementTimer = createTimer(this::failOnStatementTimeout);
+    this.slotOwnerTimer = createTimer(this::checkSlotOwner);
+    this.retryPolicy =
+        new RetryPolicy(context.retryBudget(), context.settings().limits().maxMemoryBytes());
+    this.admissionWait = new AdmissionWait(context, this);
   }
 
   @Override
@@ -93,8 +139,28 @@ final class QueryExecution implements QueryHandle {
     return record;
   }
 
+  RetryPolicy getRetryPolicy() {
+    return retryPolicy;
+  }
+
+  AdmissionWait getAdmissionWait() {
+    return admissionWait;
+  }
+
+  /** Returns the time until the statement timeout, or {@link Long#MAX_VALUE} if there is none. */
+  long getRemainingStatementNanos() {
+    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(request.session().statementTimeoutMillis());
+    return timeoutNanos > 0
+        ? timeoutNanos - (context.runtime().clock().getNanos() - startNanos)
+        : Long.MAX_VALUE;
+  }
+
+  MailboxTimer createTimer(Runnable action) {
+    return new MailboxTimer(context.runtime().eventLoop(), mailbox, action);
+  }
+
   void startQuery() {
-    mailbox.submitAction(this::planQuery);
+    mailbox.submitAction(this::registerQuery);
   }
 
   boolean hasDemand() {
@@ -126,46 +192,96 @@ final class QueryExecution implements QueryHandle {
     }
   }
 
-  private void planQuery() {
+  /**
+   * Plans the query again after a refresh of its tables, because {@code error} reports a changed
+   * file. No row may have been delivered. The query keeps its tenant's slot.
+   */
+  void retryOnNewSnapshot(CachedQuery plan, QueryException error) {
+    if (!retryPolicy.tryChargeRefresh()) {
+      failQuery(error);
+      return;
+    }
+    stopSupervisor();
+    context.counters().retryCount().increment();
+    refreshTables(plan.listTableNames());
+  }
+
+  private void changeState(State next) {
+    State previous = state;
+    state = previous.transitionTo(next);
+  }
+
+  /** Runs {@code action} in the mailbox, unless the query ends first. Any thread may call this. */
+  private void submitUnlessEnded(Runnable action) {
+    mailbox.submitAction(() -> {
+      if (state != State.ENDED) {
+        action.run();
+      }
+    });
+  }
+
+  private void registerQuery() {
     context.queries().registerQuery(this);
     context.retryBudget().recordQuery();
-    SessionState session = request.session();
-    if (session.statementTimeoutMillis() > 0) {
-      statementTimer =
-          context
-              .runtime()
-              .eventLoop()
-              .scheduleAction(
-                  TimeUnit.MILLISECONDS.toNanos(session.statementTimeoutMillis()),
-                  this::cancelOnTimeout);
+    if (request.session().statementTimeoutMillis() > 0) {
+      statementTimer.startTimer(getRemainingStatementNanos());
     }
+    if (context.catalog().isFresh()) {
+      planQuery(context.catalog().getSnapshot());
+    } else {
+      refreshTables(List.of());
+    }
+  }
+
+  private void refreshTables(List<String> tableNames) {
+    changeState(State.REFRESHING);
+    var _ =
+        context
+            .catalog()
+            .refreshTables(tableNames)
+            .thenAccept(snapshot -> submitUnlessEnded(() -> planQuery(snapshot)));
+  }
+
+  private void planQuery(CatalogSnapshot snapshot) {
+    changeState(State.PLANNING);
     PlanRequest planRequest =
         new PlanRequest(
             request.sql(),
             request.parameterTypes(),
             request.parameters(),
-            session,
-            context.catalog().getSnapshot(),
-            context.runtime().clock().getEpochMicros());
+            request.session(),
+            snapshot,
+            startEpochMicros);
     PlannedStatement<CachedQuery> statement = context.planner().findCachedStatement(planRequest);
     if (statement != null && statement.plan().getVirtualTableNames().isEmpty()) {
-      runQuery(prepareQuery(planRequest, statement), statement);
+      prepareAndRunQuery(planRequest, statement);
     } else {
-      context.runtime().planningExecutor().execute(() -> planSlowly(planRequest));
+      context.runtime().planningExecutor().execute(() -> planUncachedStatement(planRequest));
     }
   }
 
   /** Runs outside the mailbox, so that the query can be cancelled meanwhile. */
-  private void planSlowly(PlanRequest planRequest) {
-    if (hasEnded) {
+  private void planUncachedStatement(PlanRequest planRequest) {
+    if (state == State.ENDED) {
       return;
     }
     try {
-      PlannedStatement<CachedQuery> statement = context.planner().planStatement(planRequest);
-      PreparedQuery query = prepareQuery(planRequest, statement);
-      mailbox.submitAction(() -> runQuery(query, statement));
+      prepareAndRunQuery(planRequest, context.planner().planStatement(planRequest));
     } catch (RuntimeException | Error failure) {
       mailbox.submitAction(() -> handleUnexpectedFailure(failure));
+    }
+  }
+
+  private void prepareAndRunQuery(
+      PlanRequest planRequest, PlannedStatement<CachedQuery> statement) {
+    try {
+      PreparedQuery query = prepareQuery(planRequest, statement);
+      submitUnlessEnded(() -> runQuery(query, statement));
+    } catch (QueryException error) {
+      if (error.getSqlState() != SqlState.UNDEFINED_FILE) {
+        throw error;
+      }
+      submitUnlessEnded(() -> retryOnNewSnapshot(statement.plan(), error));
     }
   }
 
@@ -186,24 +302,31 @@ final class QueryExecution implements QueryHandle {
   }
 
   private void runQuery(PreparedQuery query, PlannedStatement<CachedQuery> statement) {
-    if (hasEnded) {
-      return;
-    }
-    context.queries().chargeTenant(record, query);
+
     isAnalyzed = query.isAnalyzed();
     boolean returnsRows = statement.explainMode() == ExplainMode.NONE;
-    listener.onSchema(
-        returnsRows ? query.pruned().statement().getColumns() : PlannedStatement.EXPLAIN_COLUMNS);
+    List<Column> columns =
+        returnsRows ? query.pruned().statement().getColumns() : PlannedStatement.EXPLAIN_COLUMNS;
+    if (resultColumns == null) {
+      context.queries().chargeTenant(record, query);
+      resultColumns = columns;
+      listener.onSchema(columns);
+    } else if (!resultColumns.equals(columns)) {
+      throw new QueryException(
+          SqlState.SERIALIZATION_FAILURE,
+          "a file was replaced during the query, and the result columns have changed");
+    }
     BackendSignal signal = statement.signal();
     if (signal != null) {
       sendSignal(signal, query);
     } else if (returnsRows || isAnalyzed) {
-      startAttempts(query);
+      acquireTenantSlot(query);
     } else {
       completeWithLines(ExplainReport.describePlan(context, query));
     }
   }
 
+  /** The statement takes no tenant slot, which the query that it cancels may hold. */
   private void sendSignal(BackendSignal signal, PreparedQuery query) {
     Signal.Kind kind =
         signal.terminate() ? Signal.Kind.TERMINATE_BACKEND : Signal.Kind.CANCEL_BACKEND;
@@ -211,13 +334,44 @@ final class QueryExecution implements QueryHandle {
         signals
             .routeSignal(new Signal(kind, signal.processId(), request.session().getScope(), null))
             .thenAccept(wasApplied ->
-                mailbox.submitAction(() -> startAttempts(query.withSignalOutcome(wasApplied))));
+                submitUnlessEnded(() -> startAttempts(query.withSignalOutcome(wasApplied))));
+  }
+
+  private void acquireTenantSlot(PreparedQuery query) {
+    if (tenantSlot != null || !context.tenantSlots().isLimited(query.tenant())) {
+      startAttempts(query);
+      return;
+    }
+    changeState(State.AWAITING_TENANT_SLOT);
+    admissionWait.beginWait(new Backlogs.Key(query.tenant(), null));
+    slotOwnerTimer.startTimer(AttemptSupervisor.NO_WORKER_TIMEOUT.toNanos());
+    tenantSlot =
+        context
+            .tenantSlots()
+            .requestSlot(query.tenant(), () -> submitUnlessEnded(() -> startAttempts(query)));
+  }
+
+  /** Without a worker, nothing grants a slot. */
+  private void checkSlotOwner() {
+    if (context.membership().getView().workers().getWorkerCount() == 0) {
+      failQuery(AttemptSupervisor.createNoWorkerError());
+    } else {
+      slotOwnerTimer.startTimer(AttemptSupervisor.NO_WORKER_TIMEOUT.toNanos());
+    }
   }
 
   private void startAttempts(PreparedQuery query) {
-    if (!hasEnded) {
-      supervisor = new AttemptSupervisor(context, this, record, query);
-      supervisor.beginAttempt();
+    slotOwnerTimer.cancelTimer();
+    admissionWait.endWait(true);
+    changeState(State.EXECUTING);
+    supervisor = new AttemptSupervisor(context, this, query);
+    supervisor.beginAttempt();
+  }
+
+  private void stopSupervisor() {
+    if (supervisor != null) {
+      supervisor.stopAttempts();
+      supervisor = null;
     }
   }
 
@@ -235,23 +389,23 @@ final class QueryExecution implements QueryHandle {
 
   /** Releases all that the query holds, and returns false if it had already ended. */
   private boolean endQuery(@Nullable QueryException error) {
-    if (hasEnded) {
+    if (state == State.ENDED) {
       return false;
     }
-    hasEnded = true;
-    if (statementTimer != null) {
-      statementTimer.cancel();
-    }
-    if (supervisor != null) {
-      supervisor.stopAttempts();
-      supervisor = null;
+    changeState(State.ENDED);
+    statementTimer.cancelTimer();
+    slotOwnerTimer.cancelTimer();
+    stopSupervisor();
+    admissionWait.endWait(false);
+    if (tenantSlot != null) {
+      context.tenantSlots().releaseSlot(tenantSlot);
     }
     context.queries().finishQuery(record, error);
     return true;
   }
 
-  private void cancelOnTimeout() {
-    cancelQuery(
+  private void failOnStatementTimeout() {
+    failQuery(
         new QueryException(
             SqlState.QUERY_CANCELED, "canceling statement due to statement timeout"));
   }

@@ -58,10 +58,6 @@ final class ResultBuffer {
     completion = end;
   }
 
-  boolean isComplete() {
-    return completion != null;
-  }
-
   /** Returns whether the buffer can hold no more back. */
   boolean mustDeliver() {
     return completion != null || chunks.size() >= windowChunkCount;
@@ -102,9 +98,10 @@ final class ResultBuffer {
     chunkBytes = newChunkBytes;
     if (memory == null) {
       memory = pool.createQueryMemory().createAccount();
-      boolean isPlentiful = pool.getQueryBytes() < pool.getCapacityBytes() / 4;
+      boolean isMemoryPressureLow = pool.getQueryBytes() < pool.getCapacityBytes() / 4;
       long fullBytes = chunkBytes * (FULL_WINDOW_CHUNKS + QueryHandle.INITIAL_DEMAND);
-      windowChunkCount = isPlentiful && memory.tryReserve(fullBytes) ? FULL_WINDOW_CHUNKS : 1;
+      windowChunkCount =
+          isMemoryPressureLow && memory.tryReserve(fullBytes) ? FULL_WINDOW_CHUNKS : 1;
     }
     memory.resizeReservation(chunkBytes * (windowChunkCount + QueryHandle.INITIAL_DEMAND));
   }

@@ -14,14 +14,18 @@ final class RetryPolicy {
   /** A rolling restart interrupts a long query once for each of its workers. */
   private static final int MAX_PLANNED_FAILURE_COUNT = 256;
 
+  private static final int MAX_REFRESH_COUNT = 8;
+
   private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final RetryBudget budget;
   private final long maxMemoryBytes;
+  private final WorkerLosses workerLosses = new WorkerLosses();
   private int failureCount;
   private int plannedFailureCount;
   private boolean hasRetriedDamage;
   private int memoryFailureCount;
+  private int refreshCount;
 
   RetryPolicy(RetryBudget budget, long maxMemoryBytes) {
     this.maxMemoryBytes = maxMemoryBytes;
@@ -36,9 +40,18 @@ final class RetryPolicy {
     };
   }
 
+  WorkerLosses getWorkerLosses() {
+    return workerLosses;
+  }
+
   /** Returns the attempts that have run out of memory, which raise the next one's minimum. */
   int getMemoryFailureCount() {
     return memoryFailureCount;
+  }
+
+  /** Records that a file has changed, and returns whether to retry on a new snapshot. */
+  boolean tryChargeRefresh() {
+    return ++refreshCount <= MAX_REFRESH_COUNT;
   }
 
   /**

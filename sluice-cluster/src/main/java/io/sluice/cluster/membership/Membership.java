@@ -184,7 +184,6 @@ public final class Membership {
           .execute(() -> {
             isViewRefreshPending = false;
             refreshView();
-            listener.handleWorkerAvailable();
           });
     }
   }
@@ -192,6 +191,7 @@ public final class Membership {
   private void refreshView() {
     view = ClusterView.createView(members.values(), failedLinks);
     ownedBuckets = null;
+    listener.handleViewChange(view);
   }
 
   private Map<Member, OwnedBuckets> getOwnedBuckets() {

@@ -4,8 +4,7 @@ import io.sluice.cluster.protocol.AttemptUsage;
 
 /** Observes the members. Called on the membership's event loop, after the view has changed. */
 public interface MembershipListener {
-  /** Reports that some worker has become usable. */
-  void handleWorkerAvailable();
+  void handleViewChange(ClusterView view);
 
   /** Reports that {@code member} is suspected, or has left for {@code reason}. */
   void handleMemberFailure(Member member, String reason);

@@ -74,6 +74,10 @@ public final class CachedQuery {
     return columns;
   }
 
+  public List<String> listTableNames() {
+    return scans.stream().map(TableScan::tableName).distinct().toList();
+  }
+
   public List<String> getVirtualTableNames() {
     return virtualTableNames;
   }

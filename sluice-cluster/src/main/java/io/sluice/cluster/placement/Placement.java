@@ -1,6 +1,8 @@
 package io.sluice.cluster.placement;
 
 import io.sluice.cluster.membership.Member;
+import io.sluice.cluster.protocol.CostClass;
+import io.sluice.cluster.protocol.ResourceDemand;
 import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.storage.catalog.Split;
 import java.util.List;
@@ -44,6 +46,18 @@ public record Placement(
     public long getWork() {
       return ATTEMPT_COST_ROWS + estimatedRowCount;
     }
+  }
+
+  /** Returns what a worker must grant, after {@code memoryFailureCount} attempts lacked memory. */
+  public ResourceDemand computeDemand(int workerIndex, int memoryFailureCount) {
+    return new ResourceDemand(
+        computeMinimumBytes(workerIndex, memoryFailureCount),
+        estimateCostClass(),
+        Math.ceilDiv(partitionCount, shares.size()));
+  }
+
+  public CostClass estimateCostClass() {
+    return (isInteractive ? CostClass.SHORT : CostClass.MEDIUM).raiseToCover(estimateCpuNanos());
   }
 
   /**
@@ -92,10 +106,16 @@ public record Placement(
    * bound keeps a scan that ends early ahead of the queries that have really run long.
    */
   public int estimateInitialCpuNanos() {
-    if (isInteractive) {
-      return 0;
+    return isInteractive
+        ? 0
+        : (int) Math.min(estimateCpuNanos(), PriorityLevels.BACKGROUND_CPU_NANOS);
+  }
+
+  private long estimateCpuNanos() {
+    long rowCount = 0;
+    for (Share share : shares) {
+      rowCount += share.estimatedRowCount;
     }
-    long rowCount = shares.stream().mapToLong(Share::estimatedRowCount).sum();
-    return (int) Math.min(rowCount * MIN_NANOS_PER_ROW, PriorityLevels.BACKGROUND_CPU_NANOS);
+    return rowCount * MIN_NANOS_PER_ROW;
   }
 }

@@ -8,13 +8,12 @@ import org.jspecify.annotations.Nullable;
  * One worker's part of an attempt.
  *
  * @param workerIndex the position in {@link AttemptDefinition#workers}
- * @param minimumBytes the memory without which the worker does not admit the attempt
  * @param splits by scan id
  * @param result null except on the first worker
  */
 public record Assignment(
     AttemptDefinition attempt,
     int workerIndex,
-    long minimumBytes,
+    ResourceDemand demand,
     List<List<Split>> splits,
     @Nullable ResultDefinition result) {}

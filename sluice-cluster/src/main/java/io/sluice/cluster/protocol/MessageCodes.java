@@ -15,6 +15,7 @@ final class MessageCodes {
   static final int SIGNAL = 26;
   static final int SIGNAL_REPLY = 27;
 
+  static final int TENANT_SLOT = 39;
   static final int CACHE_ADVICE = 40;
   static final int FILL_REPORT = 41;
   static final int SLICE_REQUEST = 42;

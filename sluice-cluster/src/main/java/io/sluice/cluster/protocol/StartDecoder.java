@@ -25,7 +25,7 @@ public final class StartDecoder {
     return new Assignment(
         readAttempt(input),
         input.readInt(),
-        input.readLong(),
+        ResourceDemand.decode(input),
         WireFormat.readList(input, () -> readSplits(input)),
         input.readBoolean() ? ResultDefinition.decode(input) : null);
   }

@@ -49,7 +49,7 @@ public final class StartEncoder {
       dictionaryBytes = 0;
     }
     writeAttempt(output, attempt, encodedPlan);
-    output.writeInt(assignment.workerIndex()).writeLong(assignment.minimumBytes());
+    assignment.demand().encode(output.writeInt(assignment.workerIndex()));
     WireFormat.writeList(output, assignment.splits(), splits -> writeSplits(output, splits));
     ResultDefinition result = assignment.result();
     output.writeBoolean(result != null);

@@ -6,6 +6,7 @@ import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.NodeSettings;
 import io.sluice.cluster.config.QueryLimits;
 import io.sluice.cluster.config.TenantPolicy;
+import io.sluice.cluster.protocol.ResourceDemand;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.memory.MemoryQuota;
 import io.sluice.runtime.memory.QueryMemory;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Admits attempts to one worker, for all coordinators. Thread-safe.
  *
- * <p>Small and large minimums wait in separate queues and have separate budgets, so that large
+ * <p>An attempt needs an execution slot and then its minimum of memory, so the backlog holds no
+ * memory. Small and large minimums wait in separate queues and have separate budgets, so that large
  * attempts can neither delay the small ones nor be starved by them.
  */
 final class AdmissionControl {
@@ -38,97 +40,138 @@ final class AdmissionControl {
   private final FairSemaphore largeMinimums;
   private final FairSemaphore tenantSlots;
   private final Waker memoryWaker;
-  private final TenantPolicy tenants;
+  private final ExecutionSlots executionSlots;
+  private volatile TenantPolicy tenants;
 
   /** The memory of a tenant's queries refers to its quota, and so keeps the entry. */
   private final Cache<String, MemoryQuota> quotas =
       Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
-  /** A granted or waiting claim on memory or on a tenant slot. */
-  final class Reservation extends FairSemaphore.Request {
-    private final FairSemaphore semaphore;
-    private final Runnable grantAction;
-    private volatile @Nullable QueryMemory memory;
+  /** One attempt's claim on an execution slot and on memory. */
+  final class AttemptReservation implements Reservation {
+    private final ExecutionSlots.Slot slot;
+    private final MemoryRequest memoryRequest;
 
-    private Reservation(FairSemaphore semaphore, String tenant, long amount, Runnable grantAction) {
-      super(tenant, amount);
-      this.semaphore = semaphore;
-      this.grantAction = grantAction;
+    AttemptReservation(String tenant, ResourceDemand demand, Runnable grantAction) {
+      memoryRequest = new MemoryRequest(tenant, demand.minimumBytes(), grantAction);
+      slot = executionSlots.new Slot(tenant, demand, memoryRequest::enqueueRequest);
     }
 
-    /** Acquires the resource if that needs no wait. */
+    /** Acquires both resources if that needs no wait. Otherwise it holds nothing, for good. */
     boolean tryAcquire() {
-      return semaphore.tryAcquire(this);
-    }
-
-    /** Waits for the resource, and then runs the grant action. */
-    void enqueueRequest() {
-      semaphore.enqueueRequest(this);
-    }
-
-    /** Returns the memory of a granted memory reservation. */
-    QueryMemory getMemory() {
-      return Objects.requireNonNull(memory, "the reservation is not granted");
-    }
-
-    /** Releases the resource or withdraws the request. Idempotent. */
-    void releaseResource() {
-      // The first call frees the pool for the next request, and the second covers a racing grant.
-      closeMemory();
-      semaphore.releaseRequest(this);
-      closeMemory();
-    }
-
-    @Override
-    boolean tryAcquireResource() {
-      if (semaphore == tenantSlots) {
+      if (slot.tryAcquire() && memoryRequest.tryAcquire()) {
+        slot.markAdmitted();
         return true;
       }
-      MemoryQuota quota = findQuota(tenant);
-      memory = pool.tryAdmitQuery(amount, queryLimitBytes, quota);
-      if (memory == null) {
-        pool.addWaiter(memoryWaker);
-        memory = pool.tryAdmitQuery(amount, queryLimitBytes, quota);
-      }
-      return memory != null;
+      slot.releaseSlot();
+      return false;
     }
 
     @Override
-    void handleGrant() {
-      grantAction.run();
+    public void enqueueRequest() {
+      slot.enqueueRequest();
     }
 
-    private void closeMemory() {
-      QueryMemory grantedMemory = memory;
-      if (grantedMemory != null) {
-        memory = null;
-        grantedMemory.close();
+    /** Returns the memory of a granted reservation. */
+    QueryMemory getMemory() {
+      return Objects.requireNonNull(memoryRequest.memory, "the reservation is not granted");
+    }
+
+    void trackProgress(ExecutionSlots.Progress progress) {
+      slot.trackProgress(progress);
+    }
+
+    @Override
+    public void releaseResources() {
+      // The first call frees the pool for the next request, and the second covers a racing grant.
+      memoryRequest.closeMemory();
+      memoryRequest.releaseResources();
+      memoryRequest.closeMemory();
+      slot.releaseSlot();
+    }
+
+    private final class MemoryRequest extends FairSemaphore.Request {
+      private final Runnable grantAction;
+      private volatile @Nullable QueryMemory memory;
+
+      MemoryRequest(String tenant, long bytes, Runnable grantAction) {
+        super(
+            bytes > pool.getCapacityBytes() * LARGE_MINIMUM_SHARE ? largeMinimums : smallMinimums,
+            tenant,
+            bytes);
+        this.grantAction = grantAction;
+      }
+
+      @Override
+      boolean tryAcquireResource() {
+        MemoryQuota quota = findQuota(tenant);
+        memory = pool.tryAdmitQuery(amount, queryLimitBytes, quota);
+        if (memory == null) {
+          pool.addWaiter(memoryWaker);
+          memory = pool.tryAdmitQuery(amount, queryLimitBytes, quota);
+        }
+        return memory != null;
+      }
+
+      @Override
+      void handleGrant() {
+        slot.markAdmitted();
+        grantAction.run();
+      }
+
+      void closeMemory() {
+        QueryMemory grantedMemory = memory;
+        if (grantedMemory != null) {
+          memory = null;
+          grantedMemory.close();
+        }
       }
     }
   }
 
-  AdmissionControl(NodeSettings settings, NodeRuntime runtime) {
+  AdmissionControl(NodeSettings settings, NodeRuntime runtime, int threadCount) {
     tenants = settings.tenants();
     pool = runtime.pool();
     queryLimitBytes = settings.limits().maxMemoryBytes();
-    smallMinimums = createMemorySemaphore(pool.getCapacityBytes() * SMALL_BUDGET_SHARE, tenants);
-    largeMinimums = createMemorySemaphore(pool.getCapacityBytes() * LARGE_BUDGET_SHARE, tenants);
-    tenantSlots = new FairSemaphore(Long.MAX_VALUE, tenants::getConcurrencyLimit);
+    smallMinimums = createMemorySemaphore(pool.getCapacityBytes() * SMALL_BUDGET_SHARE);
+    largeMinimums = createMemorySemaphore(pool.getCapacityBytes() * LARGE_BUDGET_SHARE);
+    tenantSlots = new FairSemaphore(Long.MAX_VALUE, tenant -> tenants.getConcurrencyLimit(tenant));
+    executionSlots =
+        new ExecutionSlots(runtime.eventLoop(), threadCount, tenant -> tenants.getWeight(tenant));
     memoryWaker = () -> runtime.eventLoop().execute(this::grantWaitingRequests);
   }
 
-  Reservation createMemoryReservation(String tenant, long minimumBytes, Runnable grantAction) {
-    boolean isLarge = minimumBytes > pool.getCapacityBytes() * LARGE_MINIMUM_SHARE;
-    return new Reservation(
-        isLarge ? largeMinimums : smallMinimums, tenant, minimumBytes, grantAction);
+  /** Applies new limits to waiting and future requests. Granted ones are not revoked. */
+  void setTenantPolicy(TenantPolicy policy) {
+    tenants = policy;
+    quotas.asMap().forEach((tenant, quota) -> quota.setLimitBytes(policy.getMemoryLimit(tenant)));
+    tenantSlots.grantWaitingRequests();
+    grantWaitingRequests();
   }
 
-  Reservation createSlotReservation(String tenant, Runnable grantAction) {
-    return new Reservation(tenantSlots, tenant, 1, grantAction);
+  AttemptReservation createAttemptReservation(
+      String tenant, ResourceDemand demand, Runnable grantAction) {
+    return new AttemptReservation(tenant, demand, grantAction);
+  }
+
+  /** Creates a claim on a tenant's concurrency slot, which counts at once if {@code isHeld}. */
+  Reservation createTenantSlot(String tenant, boolean isHeld, Runnable grantAction) {
+    FairSemaphore.Request request =
+        new FairSemaphore.Request(tenantSlots, tenant, 1) {
+          @Override
+          void handleGrant() {
+            grantAction.run();
+          }
+        };
+    if (isHeld) {
+      request.forceAcquire();
+    }
+    return request;
   }
 
   int getWaitingCount() {
-    return smallMinimums.getWaitingCount()
+    return executionSlots.getWaitingCount()
+        + smallMinimums.getWaitingCount()
         + largeMinimums.getWaitingCount()
         + tenantSlots.getWaitingCount();
   }
@@ -145,7 +188,7 @@ final class AdmissionControl {
     smallMinimums.grantWaitingRequests();
   }
 
-  private static FairSemaphore createMemorySemaphore(double budgetBytes, TenantPolicy tenants) {
+  private FairSemaphore createMemorySemaphore(double budgetBytes) {
     long tenantBytes = (long) (budgetBytes * TENANT_SHARE);
     return new FairSemaphore(
         (long) budgetBytes,

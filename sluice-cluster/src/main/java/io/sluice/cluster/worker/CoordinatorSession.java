@@ -23,7 +23,7 @@ final class CoordinatorSession {
   private final long sessionId;
   private final StartDecoder decoder = new StartDecoder();
   private final Map<Long, WorkerAttempt> attempts = new ConcurrentHashMap<>();
-  private final Map<Long, AdmissionControl.Reservation> reservations = new ConcurrentHashMap<>();
+  private final Map<Long, Reservation> reservations = new ConcurrentHashMap<>();
   private final AtomicInteger silentTickCount = new AtomicInteger();
   private volatile boolean isClosed;
 
@@ -76,23 +76,23 @@ final class CoordinatorSession {
   }
 
   /** Queues {@code reservation}, and holds it until it is taken or the session ends. */
-  void addReservation(long reservationId, AdmissionControl.Reservation reservation) {
+  void addReservation(long reservationId, Reservation reservation) {
     reservations.put(reservationId, reservation);
     reservation.enqueueRequest();
     if (isClosed) {
-      reservation.releaseResource();
+      reservation.releaseResources();
     }
   }
 
-  AdmissionControl.@Nullable Reservation takeReservation(long reservationId) {
+  @Nullable Reservation takeReservation(long reservationId) {
     return reservations.isEmpty() ? null : reservations.remove(reservationId);
   }
 
   /** Cancels the attempt or the reservation with {@code id}, if there is one. */
   void cancelWork(long id) {
-    AdmissionControl.Reservation reservation = takeReservation(id);
+    Reservation reservation = takeReservation(id);
     if (reservation != null) {
-      reservation.releaseResource();
+      reservation.releaseResources();
     }
     WorkerAttempt attempt = attempts.get(id);
     if (attempt != null) {

@@ -17,21 +17,47 @@ import org.jspecify.annotations.Nullable;
  */
 final class FairSemaphore {
   /** One request. The semaphore's monitor guards its state. */
-  abstract static class Request {
+  abstract static class Request implements Reservation {
     final String tenant;
     final long amount;
+    private final FairSemaphore semaphore;
     private boolean isGranted;
+    private boolean isReleased;
 
-    Request(String tenant, long amount) {
+    Request(FairSemaphore semaphore, String tenant, long amount) {
+      this.semaphore = semaphore;
       this.tenant = tenant;
       this.amount = amount;
+    }
+
+    /** Grants the request if it need not wait. */
+    final boolean tryAcquire() {
+      return semaphore.tryAcquire(this);
+    }
+
+    /** Counts an amount that is already in use, even beyond the limits. */
+    final void forceAcquire() {
+      semaphore.recordGrant(this);
+    }
+
+    /** Does nothing if the request is already granted or released. */
+    @Override
+    public final void enqueueRequest() {
+      semaphore.enqueueRequest(this);
+    }
+
+    @Override
+    public final void releaseResources() {
+      semaphore.releaseRequest(this);
     }
 
     /**
      * Acquires what backs the amount. Called under the monitor. After a refusal, the owner of the
      * semaphore calls {@link #grantWaitingRequests} when a retry may succeed.
      */
-    abstract boolean tryAcquireResource();
+    boolean tryAcquireResource() {
+      return true;
+    }
 
     /** Reports the grant of a queued request. Called without locks. */
     abstract void handleGrant();
@@ -62,26 +88,27 @@ final class FairSemaphore {
     this.tenantLimits = tenantLimits;
   }
 
-  /** Grants {@code request} if it need not wait. */
-  synchronized boolean tryAcquire(Request request) {
+  private synchronized boolean tryAcquire(Request request) {
     return !isExhausted
         && !queues.containsKey(request.tenant)
         && fitsTenantLimit(request)
         && tryGrant(request);
   }
 
-  /** Queues {@code request}, whose {@link Request#handleGrant} may run before this returns. */
-  void enqueueRequest(Request request) {
+  private void enqueueRequest(Request request) {
     synchronized (this) {
+      if (request.isReleased || request.isGranted) {
+        return;
+      }
       queues.computeIfAbsent(request.tenant, _ -> new LinkedHashSet<>()).add(request);
       waitingCount++;
     }
     grantWaitingRequests();
   }
 
-  /** Releases {@code request} if it is granted, and withdraws it if it waits. Idempotent. */
-  void releaseRequest(Request request) {
+  private void releaseRequest(Request request) {
     synchronized (this) {
+      request.isReleased = true;
       if (request.isGranted) {
         request.isGranted = false;
         grantedAmount -= request.amount;
@@ -152,9 +179,13 @@ final class FairSemaphore {
         || !request.tryAcquireResource()) {
       return false;
     }
+    recordGrant(request);
+    return true;
+  }
+
+  private synchronized void recordGrant(Request request) {
     request.isGranted = true;
     grantedAmount += request.amount;
     tenantAmounts.merge(request.tenant, request.amount, Long::sum);
-    return true;
   }
 }

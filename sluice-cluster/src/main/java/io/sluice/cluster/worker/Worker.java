@@ -3,6 +3,7 @@ package io.sluice.cluster.worker;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.NodeSettings;
+import io.sluice.cluster.config.TenantPolicy;
 import io.sluice.cluster.config.WorkerRuntime;
 import io.sluice.cluster.protocol.Assignment;
 import io.sluice.cluster.protocol.AttemptControlMessage;
@@ -11,11 +12,13 @@ import io.sluice.cluster.protocol.EndMessage;
 import io.sluice.cluster.protocol.GrantMessage;
 import io.sluice.cluster.protocol.ReserveMessage;
 import io.sluice.cluster.protocol.StartMessage;
+import io.sluice.cluster.protocol.TenantSlotMessage;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** Handles the coordinators' requests to reserve, start and stop attempts. Thread-safe. */
 public final class Worker {
@@ -33,13 +36,19 @@ public final class Worker {
     this.runtime = runtime;
     this.services = services;
     this.sessions = sessions;
-    this.admission = new AdmissionControl(settings, runtime);
-    settings.tenants().weights().forEach(services.scheduler()::setTenantWeight);
+    this.admission = new AdmissionControl(settings, runtime, services.scheduler().getThreadCount());
+    services.scheduler().setTenantWeights(settings.tenants().weights());
+  }
+
+  public void setTenantPolicy(TenantPolicy policy) {
+    services.scheduler().setTenantWeights(policy.weights());
+    admission.setTenantPolicy(policy);
   }
 
   public void registerHandlers() {
     runtime.transport().registerHandler(StartMessage.TYPE, this::handleStart);
     runtime.transport().registerHandler(ReserveMessage.TYPE, this::handleReserve);
+    runtime.transport().registerHandler(TenantSlotMessage.TYPE, this::handleTenantSlot);
     runtime.transport().registerHandler(AttemptControlMessage.TYPE, this::handleControl);
   }
 
@@ -89,49 +98,69 @@ public final class Worker {
   }
 
   /** A message of an ended session is dropped; its coordinator learns of the end by itself. */
-  private void handleStart(NodeAddress coordinator, StartMessage message) {
+  private @Nullable CoordinatorSession findSession(NodeAddress coordinator, long sessionId) {
     CoordinatorSession session = sessions.findSession(coordinator);
-    if (session == null || session.getSessionId() != message.getSessionId()) {
+    return session != null && session.getSessionId() == sessionId ? session : null;
+  }
+
+  private void handleStart(NodeAddress coordinator, StartMessage message) {
+    CoordinatorSession session = findSession(coordinator, message.getSessionId());
+    if (session == null) {
       return;
     }
     Assignment assignment = message.readAssignment(session.getDecoder());
     long attemptId = assignment.attempt().attemptId();
-    AdmissionControl.Reservation reservation = session.takeReservation(attemptId);
+    AdmissionControl.AttemptReservation reservation = tryAdmitAttempt(session, assignment);
     if (reservation == null) {
-      reservation =
-          admission.createMemoryReservation(
-              assignment.attempt().tenant(), assignment.minimumBytes(), () -> {});
-      if (!reservation.tryAcquire()) {
-        refusalCount.increment();
-        AttemptUsage usage = AttemptUsage.createEmpty(attemptId, assignment.workerIndex());
-        session.sendMessage(
-            Transport.CONTROL_PRIORITY, new EndMessage(usage, new EndMessage.Refused(), List.of()));
-        return;
-      }
+      refusalCount.increment();
+      AttemptUsage usage = AttemptUsage.createEmpty(attemptId, assignment.workerIndex());
+      session.sendMessage(
+          Transport.CONTROL_PRIORITY, new EndMessage(usage, new EndMessage.Refused(), List.of()));
+      return;
     }
     WorkerAttempt attempt = new WorkerAttempt(this, session, assignment, reservation);
+    reservation.trackProgress(attempt);
     session.addAttempt(attemptId, attempt);
     attempt.startInstances();
   }
 
-  private void handleReserve(NodeAddress coordinator, ReserveMessage message) {
-    CoordinatorSession session = sessions.findSession(coordinator);
-    if (session == null || session.getSessionId() != message.sessionId()) {
-      return;
+  private AdmissionControl.@Nullable AttemptReservation tryAdmitAttempt(
+      CoordinatorSession session, Assignment assignment) {
+    if (session.takeReservation(assignment.attempt().attemptId())
+        instanceof AdmissionControl.AttemptReservation granted) {
+      return granted;
     }
-    // A local grant starts an attempt whose end may grant the next, so each leaves the stack.
-    Runnable grantAction =
-        () ->
-            runtime
-                .eventLoop()
-                .execute(() ->
-                    session.sendMessage(
-                        Transport.CONTROL_PRIORITY, new GrantMessage(message.reservationId())));
-    session.addReservation(
-        message.reservationId(),
-        message.resource() == ReserveMessage.Resource.MEMORY
-            ? admission.createMemoryReservation(message.tenant(), message.amount(), grantAction)
-            : admission.createSlotReservation(message.tenant(), grantAction));
+    AdmissionControl.AttemptReservation reservation =
+        admission.createAttemptReservation(
+            assignment.attempt().tenant(), assignment.demand(), () -> {});
+    return reservation.tryAcquire() ? reservation : null;
+  }
+
+  private void handleReserve(NodeAddress coordinator, ReserveMessage message) {
+    CoordinatorSession session = findSession(coordinator, message.sessionId());
+    if (session != null) {
+      Runnable grantAction = createGrantAction(session, message.attemptId());
+      session.addReservation(
+          message.attemptId(),
+          admission.createAttemptReservation(message.tenant(), message.demand(), grantAction));
+    }
+  }
+
+  private void handleTenantSlot(NodeAddress coordinator, TenantSlotMessage message) {
+    CoordinatorSession session = findSession(coordinator, message.sessionId());
+    if (session != null) {
+      Runnable grantAction = createGrantAction(session, message.reservationId());
+      session.addReservation(
+          message.reservationId(),
+          admission.createTenantSlot(message.tenant(), message.isHeld(), grantAction));
+    }
+  }
+
+  /** A local grant starts an attempt whose end may grant the next, so each leaves the stack. */
+  private Runnable createGrantAction(CoordinatorSession session, long reservationId) {
+    Runnable sendGrant =
+        () -> session.sendMessage(Transport.CONTROL_PRIORITY, new GrantMessage(reservationId));
+    return () -> runtime.eventLoop().execute(sendGrant);
   }
 
   private void handleControl(NodeAddress coordinator, AttemptControlMessage message) {

@@ -44,15 +44,18 @@ import org.slf4j.LoggerFactory;
  * instances. The setup and each instance count in {@code openCount}; whichever ends last releases
  * the attempt's resources and sends its only end message.
  */
-final class WorkerAttempt implements InstanceListener {
+final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerAttempt.class);
   private static final EndMessage.Outcome STOPPED = new EndMessage.Stopped();
+
+  /** An attempt that uses less between two checks, such as that of a slow client, is stalled. */
+  private static final long MAX_STALLED_CPU_NANOS = 200_000;
 
   private final Worker worker;
   private final CoordinatorSession session;
   private final Assignment assignment;
   private final AttemptDefinition attempt;
-  private final AdmissionControl.Reservation reservation;
+  private final AdmissionControl.AttemptReservation reservation;
   private final QueryMemory memory;
   private final TaskGroup taskGroup;
   private final ScanInputs scanInputs;
@@ -63,6 +66,11 @@ final class WorkerAttempt implements InstanceListener {
 
   /** Confined to the thread that handles the session's probes. */
   private long reportedCpuNanos;
+
+  /** The CPU time and the result of the last {@link #checkStalled}. Confined to its caller. */
+  private long checkedCpuNanos = -1;
+
+  private boolean isStalled;
 
   @GuardedBy("this")
   private List<Driver> drivers = List.of();
@@ -77,7 +85,7 @@ final class WorkerAttempt implements InstanceListener {
       Worker worker,
       CoordinatorSession session,
       Assignment assignment,
-      AdmissionControl.Reservation reservation) {
+      AdmissionControl.AttemptReservation reservation) {
     this.worker = worker;
     this.session = session;
     this.assignment = assignment;
@@ -151,6 +159,23 @@ final class WorkerAttempt implements InstanceListener {
   }
 
   @Override
+  public long getTotalCpuNanos() {
+    return taskGroup.getTotalCpuNanos();
+  }
+
+  @Override
+  public boolean checkStalled() {
+    long cpuNanos = taskGroup.getCpuNanos();
+    isStalled =
+        (isStalled && cpuNanos == checkedCpuNanos)
+            || (checkedCpuNanos >= 0
+                && cpuNanos - checkedCpuNanos < MAX_STALLED_CPU_NANOS
+                && waitsOnlyForOtherNodes());
+    checkedCpuNanos = cpuNanos;
+    return isStalled;
+  }
+
+  @Override
   public void handleInstanceEnd(Driver driver, @Nullable QueryException failure) {
     worker.recordInstanceEnd();
     if (failure != null) {
@@ -162,6 +187,17 @@ final class WorkerAttempt implements InstanceListener {
       }
     }
     releaseOpenCount();
+  }
+
+  private synchronized boolean waitsOnlyForOtherNodes() {
+    int waitingCount = 0;
+    for (Driver driver : drivers) {
+      WaitReason reason = driver.getWaitReason();
+      if (reason != null && !reason.isLocalResource()) {
+        waitingCount++;
+      }
+    }
+    return waitingCount >= openCount;
   }
 
   private void runSetup() {
@@ -271,7 +307,7 @@ final class WorkerAttempt implements InstanceListener {
     if (exchanges != null) {
       exchanges.close();
     }
-    reservation.releaseResource();
+    reservation.releaseResources();
     session.removeAttempt(attempt.attemptId());
     // The end of a result must not overtake its chunks.
     int priority =

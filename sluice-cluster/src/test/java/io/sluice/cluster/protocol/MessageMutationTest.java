@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.sluice.cluster.SimulatedCluster;
+import io.sluice.cluster.config.TenantPolicy;
 import io.sluice.runtime.transport.MessageType;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -52,7 +53,7 @@ class MessageMutationTest {
         .getNetwork()
         .setObserver((type, body) ->
             samples.computeIfAbsent(type, _ -> new ArrayList<>()).add(ByteBufUtil.getBytes(body)));
-    cluster.startNodes(2, 3);
+    cluster.setTenants(new TenantPolicy(Map.of(), Map.of("7", 1L), Map.of())).startNodes(2, 3);
     cluster.runQuery("EXPLAIN ANALYZE SELECT label, sum(amount) FROM events GROUP BY 1", 4);
     cluster.runQuery("SELECT * FROM events ORDER BY event_id", 4);
     cluster.runQuery("SELECT 1 / (amount - 1) FROM events WHERE tenant_id = 7", 4);

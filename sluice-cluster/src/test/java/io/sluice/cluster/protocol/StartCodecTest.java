@@ -69,7 +69,9 @@ class StartCodecTest {
         List.of(new Split(sets, null, 5, 100, 6), new Split(sets, Value.fromLong(8), 9, 200, 10));
     ByteBuf buffer = Unpooled.buffer();
     encoder
-        .encodeAssignment(new Assignment(attempt, 1, 4096, List.of(splits), null))
+        .encodeAssignment(
+            new Assignment(
+                attempt, 1, new ResourceDemand(4096, CostClass.SHORT, 1), List.of(splits), null))
         .encode(buffer);
     int byteCount = buffer.readableBytes();
 

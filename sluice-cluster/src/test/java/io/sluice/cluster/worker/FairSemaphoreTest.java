@@ -13,7 +13,7 @@ class FairSemaphoreTest {
 
   private final class Request extends FairSemaphore.Request {
     Request(String tenant, long amount) {
-      super(tenant, amount);
+      super(semaphore, tenant, amount);
     }
 
     @Override
@@ -31,29 +31,29 @@ class FairSemaphoreTest {
   void grantsWaitingTenantsInTurn() {
     Request holder = acquire("holder", 10);
     for (String tenant : List.of("a", "a", "a", "b", "b", "c")) {
-      semaphore.enqueueRequest(new Request(tenant, 1));
+      new Request(tenant, 1).enqueueRequest();
     }
-    semaphore.releaseRequest(holder);
+    holder.releaseResources();
     assertThat(grants).containsExactly("a", "b", "c", "a", "b", "a");
   }
 
   @Test
   void holdsCapacityForALargeRequest() {
     Request holder = acquire("holder", 5);
-    semaphore.enqueueRequest(new Request("large", 8));
-    assertThat(semaphore.tryAcquire(new Request("small", 1))).isFalse();
-    semaphore.releaseRequest(holder);
+    new Request("large", 8).enqueueRequest();
+    assertThat(new Request("small", 1).tryAcquire()).isFalse();
+    holder.releaseResources();
     assertThat(grants).containsExactly("large");
-    assertThat(semaphore.tryAcquire(new Request("small", 1))).isTrue();
+    assertThat(new Request("small", 1).tryAcquire()).isTrue();
   }
 
   @Test
   void skipsATenantAtItsOwnLimit() {
     Request holder = acquire("limited", 2);
-    semaphore.enqueueRequest(new Request("limited", 1));
+    new Request("limited", 1).enqueueRequest();
     acquire("other", 1);
     assertThat(grants).isEmpty();
-    semaphore.releaseRequest(holder);
+    holder.releaseResources();
     assertThat(grants).containsExactly("limited");
   }
 
@@ -61,17 +61,17 @@ class FairSemaphoreTest {
   void grantsTheNextRequestWhenTheFirstIsWithdrawn() {
     acquire("holder", 5);
     Request large = new Request("large", 8);
-    semaphore.enqueueRequest(large);
-    semaphore.enqueueRequest(new Request("small", 1));
-    semaphore.releaseRequest(large);
-    semaphore.releaseRequest(large);
+    large.enqueueRequest();
+    new Request("small", 1).enqueueRequest();
+    large.releaseResources();
+    large.releaseResources();
     assertThat(grants).containsExactly("small");
     assertThat(semaphore.getWaitingCount()).isZero();
   }
 
   private Request acquire(String tenant, long amount) {
     Request request = new Request(tenant, amount);
-    assertThat(semaphore.tryAcquire(request)).isTrue();
+    assertThat(request.tryAcquire()).isTrue();
     return request;
   }
 }

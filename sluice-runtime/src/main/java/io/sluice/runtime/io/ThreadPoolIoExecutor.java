@@ -4,6 +4,8 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.scheduler.KernelScheduling;
 import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.scheduler.TaskGroup;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A fixed pool of threads for blocking operations.
+ * A fixed pool of threads for blocking operations, whose CPU time is charged to their queries.
  *
  * <p>Operations start in order of their query's priority level, and in order of arrival within a
  * level. Every eighth start takes the oldest operation of any level, so none starves. An operation
@@ -23,8 +25,9 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
   private static final int AGING_INTERVAL = 8;
   private static final int LONG_QUERY_LEVEL = PriorityLevels.LOWEST - 1;
 
-  private record Request(Runnable operation, int level, long sequence) {}
+  private record Request(@Nullable TaskGroup group, Runnable operation, int level, long sequence) {}
 
+  private final ThreadMXBean threadClocks = ManagementFactory.getThreadMXBean();
   private final int threadCount;
   private final int maxLongCount;
 
@@ -58,7 +61,7 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
   @Override
   public synchronized void execute(@Nullable TaskGroup group, Runnable operation) {
     int level = group == null ? PriorityLevels.LOWEST : group.getPriority();
-    levels.get(level).add(new Request(operation, level, sequence++));
+    levels.get(level).add(new Request(group, operation, level, sequence++));
     notify();
   }
 
@@ -91,10 +94,14 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
     if (request == null) {
       return false;
     }
+    long startCpuNanos = threadClocks.getCurrentThreadCpuTime();
     try {
       request.operation().run();
     } catch (Throwable failure) {
       LOGGER.error("An I/O operation threw instead of reporting its failure", failure);
+    }
+    if (request.group() != null) {
+      request.group().addCpuNanos(threadClocks.getCurrentThreadCpuTime() - startCpuNanos);
     }
     if (request.level() >= LONG_QUERY_LEVEL) {
       synchronized (this) {

@@ -4,10 +4,15 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** A limit on the memory that several queries hold together. Thread-safe. */
 public final class MemoryQuota {
-  private final long limitBytes;
+  private volatile long limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
 
   public MemoryQuota(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  /** Applies to further reservations. Queries keep what they hold. */
+  public void setLimitBytes(long limitBytes) {
     this.limitBytes = limitBytes;
   }
 

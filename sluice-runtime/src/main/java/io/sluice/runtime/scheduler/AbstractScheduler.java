@@ -1,5 +1,7 @@
 package io.sluice.runtime.scheduler;
 
+import java.util.Map;
+
 /** A scheduler over one {@link RunQueue}, whose monitor guards all scheduling state. */
 abstract sealed class AbstractScheduler implements Scheduler
     permits ThreadPoolScheduler, SteppedScheduler {
@@ -20,13 +22,15 @@ abstract sealed class AbstractScheduler implements Scheduler
   }
 
   @Override
-  public final void setTenantWeight(String tenant, double weight) {
-    if (!(weight > 0)) {
-      throw new IllegalArgumentException(
-          "weight=" + weight + " of tenant=" + tenant + " must be positive");
-    }
+  public final void setTenantWeights(Map<String, Double> weights) {
+    weights.forEach((tenant, weight) -> {
+      if (!(weight > 0)) {
+        throw new IllegalArgumentException(
+            "weight=" + weight + " of tenant=" + tenant + " must be positive");
+      }
+    });
     synchronized (runQueue) {
-      runQueue.setTenantWeight(tenant, weight);
+      runQueue.setTenantWeights(weights);
     }
   }
 

@@ -43,7 +43,7 @@ final class RunQueue {
   private final List<PriorityQueue<TenantQueue>> levels = new ArrayList<>();
   private final long[] levelVirtualNanos = new long[PriorityLevels.COUNT];
   private final Map<String, TenantState> activeTenants = new HashMap<>();
-  private final Map<String, Double> tenantWeights = new HashMap<>();
+  private Map<String, Double> tenantWeights = Map.of();
   private final StarvationFloor floor;
   private final int maxBacklogCount;
   private int waitingMask;
@@ -68,8 +68,9 @@ final class RunQueue {
     return (waitingMask & levelMask) != 0;
   }
 
-  void setTenantWeight(String tenant, double weight) {
-    tenantWeights.put(tenant, weight);
+  void setTenantWeights(Map<String, Double> weights) {
+    tenantWeights = Map.copyOf(weights);
+    activeTenants.forEach((name, tenant) -> tenant.weight = weights.getOrDefault(name, 1.0));
   }
 
   /** Queues {@code task} and returns the level at which it waits. */

@@ -1,6 +1,7 @@
 package io.sluice.runtime.scheduler;
 
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** A task group and its queued tasks. The run queue's lock guards the non-volatile fields. */
@@ -19,7 +20,7 @@ final class ScheduledGroup implements TaskGroup {
   private final String tenant;
   private @Nullable ScheduledTask firstTask;
   private @Nullable ScheduledTask lastTask;
-  private volatile long cpuNanos;
+  private final AtomicLong cpuNanos = new AtomicLong();
   private volatile long remoteCpuNanos;
   private volatile boolean expedited;
 
@@ -40,7 +41,17 @@ final class ScheduledGroup implements TaskGroup {
 
   @Override
   public long getCpuNanos() {
-    return cpuNanos + scheduler.getCurrentRunNanos(this);
+    return cpuNanos.get() + scheduler.getCurrentRunNanos(this);
+  }
+
+  @Override
+  public long getTotalCpuNanos() {
+    return cpuNanos.get() + remoteCpuNanos;
+  }
+
+  @Override
+  public void addCpuNanos(long addedNanos) {
+    cpuNanos.addAndGet(addedNanos);
   }
 
   @Override
@@ -50,7 +61,7 @@ final class ScheduledGroup implements TaskGroup {
 
   @Override
   public int getPriority() {
-    return PriorityLevels.computeLevel(cpuNanos + remoteCpuNanos);
+    return PriorityLevels.computeLevel(getTotalCpuNanos());
   }
 
   @Override
@@ -61,11 +72,6 @@ final class ScheduledGroup implements TaskGroup {
 
   boolean isExpedited() {
     return expedited;
-  }
-
-  void addCpuNanos(long elapsedNanos) {
-    long totalNanos = cpuNanos + elapsedNanos;
-    cpuNanos = totalNanos;
   }
 
   void addTask(ScheduledTask task) {

@@ -12,6 +12,12 @@ public interface TaskGroup {
    */
   long getCpuNanos();
 
+  /** Returns the CPU time of the query's completed runs on all nodes, which sets its priority. */
+  long getTotalCpuNanos();
+
+  /** Charges CPU time that a thread outside the scheduler has used for the query. */
+  void addCpuNanos(long addedNanos);
+
   /** Sets the CPU time that the query has used on other nodes, which counts toward its decay. */
   void setRemoteCpuNanos(long remoteCpuNanos);
 

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /** The scheduling state of a tenant, which exists while it has queued or running tasks. */
 final class TenantState {
   final String name;
-  final double weight;
+  double weight;
 
   /** The tenant's queued and running tasks. */
   int taskCount;

@@ -9,5 +9,10 @@ public enum WaitReason {
   STORAGE_READ,
   SPILL,
   JOIN_BUILD,
-  SPOOL
+  SPOOL;
+
+  /** Returns whether further queries on this node would prolong the wait. */
+  public boolean isLocalResource() {
+    return this == MEMORY || this == STORAGE_READ || this == SPILL;
+  }
 }

@@ -2,6 +2,7 @@ package io.sluice.runtime.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -46,7 +47,7 @@ class SchedulingPolicyTest {
 
   @Test
   void tenantsShareALevelByWeightWhateverTheirQueryCount() {
-    scheduler.setTenantWeight("double", 2);
+    scheduler.setTenantWeights(Map.of("double", 2.0));
     TaskGroup weighted = startLongQuery("double");
     TaskGroup single = startLongQuery("single");
     for (int index = 0; index < 20; index++) {

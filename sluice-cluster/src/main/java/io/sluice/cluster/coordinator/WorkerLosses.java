@@ -1,0 +1,57 @@
+package io.sluice.cluster.coordinator;
+
+import io.sluice.cluster.membership.ClusterView;
+import io.sluice.cluster.membership.Member;
+import io.sluice.cluster.protocol.NodeDescription;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The worker processes that were lost while one query ran on them. The query may be the cause, so
+ * after two it gets no further attempt. Confined to the query's mailbox.
+ */
+final class WorkerLosses {
+  /** A process that has only lost its connection joins again within this time. */
+  static final long REJOIN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A loss that is reported sooner after the start message happened before that arrived. */
+  private static final long MIN_RUN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  private static final long MAX_STALLED_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int MAX_LOSS_COUNT = 2;
+
+  private final List<NodeDescription> lostProcesses = new ArrayList<>();
+
+  /**
+   * Records that {@code worker} has left, unless the query was not running there.
+   *
+   * @param runNanos the time since the attempt's start message
+   * @param stalledNanos the time for which the attempt has only waited for its client
+   */
+  void recordLoss(Member worker, long runNanos, long stalledNanos) {
+    if (!worker.isDraining()
+        && runNanos >= MIN_RUN_NANOS
+        && stalledNanos < MAX_STALLED_NANOS
+        && !lostProcesses.contains(worker.getDescription())) {
+      lostProcesses.add(worker.getDescription());
+    }
+  }
+
+  /** Returns whether the query may start an attempt. A process that is in {@code view} is alive. */
+  boolean allowsAttempt(ClusterView view) {
+    if (lostProcesses.size() >= MAX_LOSS_COUNT) {
+      view.members().forEach(member -> lostProcesses.remove(member.getDescription()));
+    }
+    return lostProcesses.size() < MAX_LOSS_COUNT;
+  }
+
+  QueryException createError() {
+    return new QueryException(
+        SqlState.CONNECTION_FAILURE,
+        "the query is not retried, because several workers failed while it ran on them: node_ids="
+            + lostProcesses.stream().map(NodeDescription::nodeId).toList());
+  }
+}
