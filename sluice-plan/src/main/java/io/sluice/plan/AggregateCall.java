@@ -40,6 +40,10 @@ public record AggregateCall(
     return new AggregateCall(name, List.of(arguments), false, null, List.of(), type);
   }
 
+  public AggregateCall withOrderKeys(List<SortKey> keys) {
+    return new AggregateCall(name, arguments, distinct, filter, keys, type);
+  }
+
   public AggregateCall withoutDistinct() {
     return new AggregateCall(name, arguments, false, filter, orderKeys, type);
   }

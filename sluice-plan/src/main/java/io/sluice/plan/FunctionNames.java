@@ -42,5 +42,11 @@ public final class FunctionNames {
    */
   public static final String NORMALIZE_KEY = "normalize_key";
 
+  /** Maps a value to a byte string that is equal only for indistinguishable values. */
+  public static final String ENCODE_BITS = "bits.encode";
+
+  /** Reverses {@link #ENCODE_BITS}. The second argument is a NULL of the result type. */
+  public static final String DECODE_BITS = "bits.decode";
+
   private FunctionNames() {}
 }

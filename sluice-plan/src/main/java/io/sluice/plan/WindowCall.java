@@ -2,7 +2,9 @@ package io.sluice.plan;
 
 import io.sluice.columnar.DataType;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,15 @@ public record WindowCall(
             mapBound(frame.end(), mapper),
             frame.exclusion()),
         type);
+  }
+
+  /** Returns the arguments, the filter and the frame offsets. */
+  public List<Expression> listOperands() {
+    return Stream.concat(
+            arguments.stream(),
+            Stream.of(filter, frame.start().offset(), frame.end().offset())
+                .filter(Objects::nonNull))
+        .toList();
   }
 
   private static FrameBound mapBound(FrameBound bound, UnaryOperator<Expression> mapper) {

@@ -21,6 +21,7 @@ public final class FunctionCatalog {
     ComparisonFunctions.registerFunctions(REGISTRY);
     RowCounts.registerFunctions(REGISTRY);
     KeyNormalization.registerFunctions(REGISTRY);
+    BitEncoding.registerFunctions(REGISTRY);
     ArithmeticFunctions.registerFunctions(REGISTRY);
     MathFunctions.registerFunctions(REGISTRY);
     DecimalMath.registerFunctions(REGISTRY);

@@ -9,8 +9,8 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.QueryNode.NamedQuery;
 import io.sluice.sql.catalog.VisibleCatalog;
 import io.sluice.sql.logical.ColumnAllocator;
-import java.util.HashSet;
-import java.util.Set;
+import io.sluice.sql.logical.LogicalPlan;
+import java.util.IdentityHashMap;
 import java.util.function.Supplier;
 
 /**
@@ -27,7 +27,7 @@ final class BindContext {
   private final NestedValues nestedValues;
 
   private final ColumnAllocator allocator = new ColumnAllocator();
-  private final Set<Integer> volatileWithPositions = new HashSet<>();
+  private final IdentityHashMap<NamedQuery, Integer> withQueryIds = new IdentityHashMap<>();
   private int volatileCallCount;
   private int relationCount;
   private int expressionCount;
@@ -84,11 +84,15 @@ final class BindContext {
   Relation bindWithReference(NamedQuery definition, Supplier<Relation> binder) {
     int earlierCount = volatileCallCount;
     Relation relation = binder.get();
-    if (volatileCallCount > earlierCount && !volatileWithPositions.add(definition.position())) {
+    if (volatileCallCount > earlierCount && withQueryIds.containsKey(definition)) {
       throw QueryException.createUnsupported(
           "a second reference to a WITH query that calls a volatile function");
     }
-    return relation;
+    int queryId = withQueryIds.computeIfAbsent(definition, _ -> withQueryIds.size());
+    return new Relation(
+        new LogicalPlan.WithReference(relation.plan(), queryId, relation.columns()),
+        relation.columns(),
+        relation.names());
   }
 
   void countRelation() {

@@ -141,7 +141,18 @@ final class ExpressionBinder {
 
   /** Binds an operand that the plan repeats, so that all its copies have the same value. */
   Expression bindShared(ExpressionNode node) {
-    Expression expression = bindExpression(node);
+    return isolateVolatile(bindExpression(node));
+  }
+
+  /** Keeps a volatile {@code expression} from being merged with an equal one that precedes it. */
+  Expression separateRepetition(Expression expression) {
+    return !Expressions.isVolatile(expression) || block.volatileOperands().add(expression)
+        ? expression
+        : isolateVolatile(expression);
+  }
+
+  /** Gives a volatile {@code expression} a column of its own, which equals no other expression. */
+  private Expression isolateVolatile(Expression expression) {
     if (!Expressions.isVolatile(expression)) {
       return expression;
     }

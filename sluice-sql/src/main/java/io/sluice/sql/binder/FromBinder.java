@@ -28,7 +28,6 @@ import io.sluice.sql.parser.SqlParsing;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -104,7 +103,7 @@ final class FromBinder {
     String name = named.parts().getLast();
     Environment.WithItem item = named.parts().size() == 1 ? environment.findWithItem(name) : null;
     if (item != null) {
-      return applyAlias(bindWithItem(item), name, named.alias());
+      return applyAlias(bindWithItem(item, named.position()), name, named.alias());
     }
     CatalogTable table = context.getCatalog().findTable(named.parts());
     if (table == null) {
@@ -139,11 +138,11 @@ final class FromBinder {
         named.alias());
   }
 
-  private Relation bindWithItem(Environment.WithItem item) {
+  private Relation bindWithItem(Environment.WithItem item, int position) {
     NamedQuery definition = item.definition();
     Relation relation =
         item.recursion() != null
-            ? item.recursion().bindReference(environment)
+            ? item.recursion().bindReference(environment, position)
             : context.bindWithReference(
                 definition,
                 () ->
@@ -152,7 +151,7 @@ final class FromBinder {
                         : new QueryBinder(item.environment()).bindQuery(definition.query()));
     List<String> names =
         renameColumns(definition.name(), relation.names(), definition.columnNames());
-    return new Relation(relation.plan(), relation.columns(), names, relation.order(), Map.of());
+    return new Relation(relation.plan(), relation.columns(), names);
   }
 
   private FromItem bindFunction(TableNode.TableFunction function) {
@@ -220,7 +219,7 @@ final class FromBinder {
     Scope scope =
         Scope.createForTable(
             alias == null ? defaultName : alias.name(), names, List.copyOf(columns));
-    return new FromItem(builder.buildPlan(), scope, relation.order());
+    return new FromItem(builder.buildPlan(), scope);
   }
 
   private static List<String> renameColumns(

@@ -9,7 +9,6 @@ import io.sluice.execution.function.FunctionCatalog;
 import io.sluice.execution.window.WindowCatalog;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
-import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
 import io.sluice.runtime.error.QueryException;
@@ -24,9 +23,8 @@ import io.sluice.sql.ast.ExpressionNode.Row;
 import io.sluice.sql.ast.ExpressionNode.Star;
 import io.sluice.sql.ast.TypeName;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds function calls of every kind. */
@@ -48,6 +46,10 @@ final class FunctionBinder {
 
   Expression bindCall(FunctionCall call) {
     String name = call.name();
+    if (name.equals(FunctionNames.DECODE_BITS)) {
+      // It trusts its argument to be a valid representation.
+      throw new QueryException(SqlState.UNDEFINED_FUNCTION, "function " + name + " does not exist");
+    }
     if (call.modifiers().window() != null) {
       requireClause(
           binder.getClause() == Clause.SELECT, SqlState.WINDOWING_ERROR, "window functions");
@@ -76,11 +78,7 @@ final class FunctionBinder {
       throw QueryException.createUnsupported(name + " of a process id that is not constant");
     }
     if (name.equals("grouping")) {
-      requireClause(
-          binder.getClause().followsGrouping(), SqlState.GROUPING_ERROR, "grouping operations");
-      return block
-          .grouping()
-          .bindGroupingMask(call.arguments().stream().map(binder::bindTyped).toList());
+      return bindGroupingMask(call);
     }
     if (call.arguments().size() == 1
         && !FunctionCatalog.hasFunction(name)
@@ -142,20 +140,38 @@ final class FunctionBinder {
     return block.setReturningCalls().addCall(call);
   }
 
+  private Expression bindGroupingMask(FunctionCall call) {
+    OuterScope outerScope = block.environment().outerScope();
+    OuterScope.Checkpoint checkpoint = outerScope == null ? null : outerScope.createCheckpoint();
+    List<Expression> keys = call.arguments().stream().map(binder::bindTyped).toList();
+    if (checkpoint != null
+        && checkpoint.hasNewCaptures()
+        && !readsLocalColumns(keys, List.of(), null)) {
+      return checkpoint.rebindInOuterQuery(call);
+    }
+    requireClause(
+        binder.getClause().followsGrouping(), SqlState.GROUPING_ERROR, "grouping operations");
+    return block.grouping().bindGroupingMask(keys);
+  }
+
   private Expression bindAggregate(FunctionCall call) {
     ExpressionBinder operandBinder = block.createBinder(Clause.AGGREGATE);
     CallModifiers modifiers = call.modifiers();
     OuterScope outerScope = block.environment().outerScope();
-    Runnable rollback = outerScope == null ? null : outerScope.createRollback();
-    List<Expression> arguments = bindAggregateArguments(operandBinder, call);
+    OuterScope.Checkpoint checkpoint = outerScope == null ? null : outerScope.createCheckpoint();
+    List<Expression> arguments =
+        bindAggregateArguments(operandBinder, call).stream()
+            .map(operandBinder::separateRepetition)
+            .toList();
     List<BoundSortItem> order = operandBinder.bindSortItems(modifiers.orderBy());
     Expression filter =
         modifiers.filter() == null
             ? null
             : operandBinder.bindCondition(modifiers.filter(), "FILTER");
-    if (outerScope != null && rollback != null && readsOnlyOuterColumns(arguments, order, filter)) {
-      rollback.run();
-      return outerScope.bindOuterAggregate(call);
+    if (checkpoint != null
+        && checkpoint.hasNewCaptures()
+        && !readsLocalColumns(arguments, order, filter)) {
+      return checkpoint.rebindInOuterQuery(call);
     }
     requireClause(
         binder.getClause().followsGrouping(), SqlState.GROUPING_ERROR, "aggregate functions");
@@ -184,8 +200,6 @@ final class FunctionBinder {
                   key.nullsFirst()));
     } else if (!AggregateCatalog.isOrderSensitive(call.name())) {
       order = List.of();
-    } else if (order.isEmpty() && !modifiers.distinct()) {
-      order = block.inputOrder();
     }
     if (modifiers.distinct()
         && !arguments.containsAll(order.stream().map(BoundSortItem::expression).toList())) {
@@ -238,18 +252,16 @@ final class FunctionBinder {
   }
 
   /** An aggregate belongs to the innermost query whose columns it reads. */
-  private boolean readsOnlyOuterColumns(
+  private boolean readsLocalColumns(
       List<Expression> arguments, List<BoundSortItem> order, @Nullable Expression filter) {
     PlanBuilder builder = block.builder();
-    Set<ColumnReference> columns = new HashSet<>();
-    arguments.forEach(argument -> Expressions.collectColumns(argument, columns));
-    order.forEach(item -> Expressions.collectColumns(item.expression(), columns));
-    if (filter != null) {
-      Expressions.collectColumns(filter, columns);
-    }
-    return !columns.isEmpty()
-        && columns.stream()
-            .noneMatch(column -> builder.hasColumn(column) || builder.isDeferred(column));
+    return Stream.of(
+            arguments.stream(),
+            order.stream().map(BoundSortItem::expression),
+            Stream.ofNullable(filter))
+        .flatMap(operands -> operands)
+        .flatMap(operand -> builder.collectInputColumns(operand).stream())
+        .anyMatch(builder::hasColumn);
   }
 
   private static List<ExpressionNode> orderIntervalArguments(FunctionCall call) {

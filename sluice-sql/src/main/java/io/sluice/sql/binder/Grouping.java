@@ -70,6 +70,10 @@ final class Grouping {
     }
   }
 
+  boolean hasCalls() {
+    return !callColumns.isEmpty();
+  }
+
   boolean isGrouped() {
     return !sets.isEmpty() || !callColumns.isEmpty();
   }
@@ -131,7 +135,7 @@ final class Grouping {
       addExpandedAggregate(setIndex, calls);
     }
     builder.setRewriter(expression ->
-        keyColumns.containsKey(expression)
+        expression instanceof Call && keyColumns.containsKey(expression)
             ? keyColumns.get(expression)
             : replaceKeys(expression, droppedColumns));
   }

@@ -52,7 +52,7 @@ final class OuterScope {
   }
 
   /** Binds an aggregate call that the subquery contains but that belongs to an enclosing query. */
-  Expression bindOuterAggregate(FunctionCall call) {
+  private Expression bindOuterAggregate(FunctionCall call) {
     if (binder == null) {
       if (parent == null) {
         throw new QueryException(
@@ -66,14 +66,33 @@ final class OuterScope {
     return result;
   }
 
-  /** Returns an action that forgets the columns that any enclosing scope hands out from now on. */
-  Runnable createRollback() {
-    int columnCount = capturedColumns.size();
-    Runnable parentRollback = parent == null ? () -> {} : parent.createRollback();
-    return () -> {
+  Checkpoint createCheckpoint() {
+    return new Checkpoint();
+  }
+
+  /** The state of this scope and its parents before the operands of an aggregate are bound. */
+  final class Checkpoint {
+    private final int columnCount = capturedColumns.size();
+    private final @Nullable Checkpoint parentCheckpoint =
+        parent == null ? null : parent.createCheckpoint();
+
+    boolean hasNewCaptures() {
+      return capturedColumns.size() > columnCount
+          || (parentCheckpoint != null && parentCheckpoint.hasNewCaptures());
+    }
+
+    /** Forgets the columns that the operands captured, and binds {@code call} one level up. */
+    Expression rebindInOuterQuery(FunctionCall call) {
+      discardCaptures();
+      return bindOuterAggregate(call);
+    }
+
+    private void discardCaptures() {
       capturedColumns.subList(columnCount, capturedColumns.size()).clear();
-      parentRollback.run();
-    };
+      if (parentCheckpoint != null) {
+        parentCheckpoint.discardCaptures();
+      }
+    }
   }
 
   List<ColumnReference> getCapturedColumns() {

@@ -66,6 +66,9 @@ final class QueryBinder {
       case QueryBody.SetOperation operation -> {
         List<Relation> operands = new ArrayList<>();
         operation.operands().forEach(operand -> operands.add(bindBody(operand)));
+        if (environment.findRecursion() instanceof RecursionBinder recursion) {
+          recursion.validateSetOperation(operation, operands);
+        }
         yield runAtPosition(
             operation.position(),
             () ->

@@ -1,24 +1,23 @@
 package io.sluice.sql.binder;
 
+import io.sluice.plan.Expression;
 import io.sluice.sql.ast.WindowNode;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What the expressions over one FROM clause share: its names, its plan, and the calls that wait for
  * their phase of evaluation.
- *
- * @param inputOrder the order of the FROM clause if that is one sorted subquery. SQL does not
- *     promise to keep it, but PostgreSQL does and applications rely on that
  */
 record QueryBlock(
     Environment environment,
     Scope scope,
     PlanBuilder builder,
-    List<BoundSortItem> inputOrder,
     Grouping grouping,
     WindowCalls windowCalls,
-    SetReturningCalls setReturningCalls) {
+    SetReturningCalls setReturningCalls,
+    Set<Expression> volatileOperands) {
 
   static QueryBlock createBlock(
       Environment environment, FromItem input, Map<String, WindowNode> windows) {
@@ -28,10 +27,10 @@ record QueryBlock(
         environment,
         input.scope(),
         builder,
-        BoundSortItem.convertKeys(input.order()),
         new Grouping(context, builder),
         new WindowCalls(context, builder, windows),
-        new SetReturningCalls(context, builder));
+        new SetReturningCalls(context, builder),
+        new HashSet<>());
   }
 
   /** Creates a block for expressions that see only the columns of enclosing queries. */

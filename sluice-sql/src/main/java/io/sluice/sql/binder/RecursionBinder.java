@@ -12,10 +12,13 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.QueryBody;
 import io.sluice.sql.ast.QueryNode;
 import io.sluice.sql.ast.QueryNode.NamedQuery;
+import io.sluice.sql.ast.TableNode;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.optimizer.Plans;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Binds one reference to a query of WITH RECURSIVE, which need not refer to itself. */
@@ -31,7 +34,7 @@ final class RecursionBinder {
   private @Nullable List<DataType> types;
 
   private List<String> names = List.of();
-  private boolean refersToItself;
+  private final Set<Integer> referencePositions = new HashSet<>();
 
   RecursionBinder(NamedQuery definition, Environment outer) {
     this.definition = definition;
@@ -61,9 +64,10 @@ final class RecursionBinder {
       types = current;
       Relation step = binder.bindBody(union.operands().getLast());
       List<Relation> all = Plans.concatenateLists(operands, List.of(step));
-      if (!refersToItself) {
+      if (referencePositions.isEmpty()) {
         return operations.combineRelations(union.operator(), union.all(), all);
       }
+      validateStep(step.plan());
       List<DataType> widened =
           widenTypes(current, operations.findColumnTypes(union.operator(), all), round);
       if (widened.equals(current)) {
@@ -81,7 +85,7 @@ final class RecursionBinder {
   }
 
   /** Binds the query's name where {@code location}, a part of its own definition, uses it. */
-  Relation bindReference(Environment location) {
+  Relation bindReference(Environment location, int position) {
     if (types == null) {
       throw new QueryException(
           SqlState.INVALID_RECURSION,
@@ -91,9 +95,70 @@ final class RecursionBinder {
     if (location.findRecursion() != this) {
       throw QueryException.createUnsupported("a recursive reference within another WITH RECURSIVE");
     }
-    refersToItself = true;
+    if (referencePositions.add(position) && referencePositions.size() > 1) {
+      throw createInvalidReference("more than once");
+    }
     List<ColumnReference> columns = allocateColumns(types);
     return new Relation(new LogicalPlan.RecursionScan(false, columns), columns, names);
+  }
+
+  /** Throws if {@code tables}, the FROM clause of a query with aggregates, names this query. */
+  void rejectAggregation(List<TableNode> tables) {
+    for (TableNode table : tables) {
+      switch (table) {
+        case TableNode.Join join -> rejectAggregation(List.of(join.left(), join.right()));
+        case TableNode.AliasedJoin aliased -> rejectAggregation(List.of(aliased.join()));
+        case TableNode.NamedTable named when referencePositions.contains(named.position()) ->
+            throw BindErrors.createError(
+                SqlState.INVALID_RECURSION,
+                named.position(),
+                "aggregate functions are not allowed in a recursive query's recursive term");
+        default -> {}
+      }
+    }
+  }
+
+  /** Rejects the positions of the reference in which an empty iteration could produce rows. */
+  private void validateStep(LogicalPlan plan) {
+    if (!Plans.dependsOnIteration(plan)) {
+      return;
+    }
+    if (plan instanceof LogicalPlan.DependentJoin join
+        && join.kind() != LogicalPlan.SubqueryKind.INNER_LATERAL
+        && Plans.dependsOnIteration(join.right())) {
+      throw createInvalidReference(
+          join.kind() == LogicalPlan.SubqueryKind.LEFT_LATERAL
+              ? "within an outer join"
+              : "within a subquery");
+    }
+    if (plan instanceof LogicalPlan.Join join
+        && ((join.type().keepsUnmatchedLeftRows() && Plans.dependsOnIteration(join.right()))
+            || (join.type().keepsUnmatchedRightRows() && Plans.dependsOnIteration(join.left())))) {
+      throw createInvalidReference("within an outer join");
+    }
+    plan.getInputs().forEach(this::validateStep);
+  }
+
+  /**
+   * Throws if an operand whose duplicates or absence {@code operation} observes reads this query.
+   */
+  void validateSetOperation(QueryBody.SetOperation operation, List<Relation> operands) {
+    List<Relation> restricted =
+        switch (operation.operator()) {
+          case UNION -> List.of();
+          case INTERSECT -> operation.all() ? operands : List.of();
+          case EXCEPT -> operation.all() ? operands : List.of(operands.getLast());
+        };
+    if (restricted.stream().map(Relation::plan).anyMatch(Plans::dependsOnIteration)) {
+      throw createInvalidReference("within " + operation.operator());
+    }
+  }
+
+  private QueryException createInvalidReference(String location) {
+    return new QueryException(
+        SqlState.INVALID_RECURSION,
+        "recursive reference to query \"%s\" must not appear %s"
+            .formatted(definition.name(), location));
   }
 
   /**

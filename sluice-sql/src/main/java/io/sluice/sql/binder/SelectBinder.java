@@ -10,15 +10,14 @@ import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
 import io.sluice.plan.SortKey;
-import io.sluice.plan.WindowCall;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.ExpressionNode;
 import io.sluice.sql.ast.QueryBody.Select;
 import io.sluice.sql.ast.QueryBody.SelectItem;
 import io.sluice.sql.ast.QueryNode;
 import io.sluice.sql.ast.SortItem;
-import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.optimizer.Plans;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -27,11 +26,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Binds one SELECT with its ORDER BY and row limit. Nodes are added in the order of evaluation:
- * WHERE, grouping, HAVING, windows, set-returning functions, DISTINCT, ORDER BY, LIMIT.
+ * WHERE, grouping, HAVING, windows, set-returning functions, DISTINCT, ORDER BY, LIMIT. As in
+ * PostgreSQL, set-returning functions follow an ORDER BY and a DISTINCT ON that do not read them.
  */
 final class SelectBinder {
   private final QueryBlock block;
@@ -58,8 +59,7 @@ final class SelectBinder {
   /** Applies the ORDER BY and row limit of {@code query} to its bound {@code body}. */
   static Relation applyClauses(Environment environment, Relation body, QueryNode query) {
     FromItem input =
-        new FromItem(
-            body.plan(), Scope.createForTable(null, body.names(), body.columns()), body.order());
+        new FromItem(body.plan(), Scope.createForTable(null, body.names(), body.columns()));
     Select select = Select.createSelectAll(List.of(), query.position());
     return new SelectBinder(
             QueryBlock.createBlock(environment, input, Map.of()), query, select.items())
@@ -84,20 +84,65 @@ final class SelectBinder {
             .toList();
 
     boolean grouped = block.grouping().isGrouped() || having != null;
+    if (block.grouping().hasCalls()
+        && block.environment().findRecursion() instanceof RecursionBinder recursion) {
+      recursion.rejectAggregation(select.from());
+    }
     if (grouped) {
       block.grouping().addNodes();
     }
     if (having != null) {
       builder.addFilter(having);
     }
-    if (order.isEmpty() && !grouped && !select.distinct()) {
-      order = block.inputOrder();
+    block.windowCalls().addNodes();
+    SetReturningCalls functions = block.setReturningCalls();
+    boolean sortsBeforeFunctions =
+        !order.isEmpty()
+            && !select.distinct()
+            && outputs.stream().anyMatch(functions::readsPendingCall)
+            && Stream.concat(order.stream().map(BoundSortItem::expression), distinctOn.stream())
+                .noneMatch(functions::readsPendingCall);
+    if (!sortsBeforeFunctions) {
+      functions.addNodes();
     }
-    block.windowCalls().addNodes(grouped ? List.of() : block.inputOrder());
-    block.setReturningCalls().addNodes();
+    List<Expression> sortedOutputs =
+        outputs.stream().filter(output -> !functions.readsPendingCall(output)).toList();
+    List<ColumnReference> sortedColumns = builder.projectExpressions(sortedOutputs);
+    List<SortKey> sortKeys = projectOrder(order, sortedOutputs, sortedColumns, select.distinct());
+    addDistinct(
+        select,
+        distinctOn.stream().map(key -> findOutput(key, sortedOutputs, sortedColumns)).toList(),
+        sortedColumns,
+        sortKeys);
 
-    List<ColumnReference> columns = builder.projectExpressions(outputs);
-    List<SortKey> sortKeys = projectOrder(order, outputs, columns, select.distinct());
+    List<ColumnReference> columns = sortedColumns;
+    if (sortsBeforeFunctions) {
+      builder.addNode(input -> new LogicalPlan.Sort(input, sortKeys, sortedColumns));
+      functions.addNodes();
+      columns =
+          outputs.stream()
+              .map(output ->
+                  sortedOutputs.contains(output)
+                      ? sortedColumns.get(sortedOutputs.indexOf(output))
+                      : builder.projectExpression(output))
+              .toList();
+    }
+    addSortAndLimit(sortKeys, columns, sortsBeforeFunctions);
+    return new Relation(
+        builder.buildPlan(), columns, selectList.getNames(), findUntypedValues(select, items));
+  }
+
+  private static Expression findOutput(
+      Expression key, List<Expression> outputs, List<ColumnReference> columns) {
+    int index = outputs.indexOf(key);
+    return index < 0 ? key : columns.get(index);
+  }
+
+  private void addDistinct(
+      Select select,
+      List<Expression> distinctOn,
+      List<ColumnReference> columns,
+      List<SortKey> sortKeys) {
     if (select.distinct() && columns.isEmpty()) {
       throw createError(
           SqlState.SYNTAX_ERROR, select.position(), "SELECT DISTINCT needs a select list");
@@ -111,16 +156,16 @@ final class SelectBinder {
           sortKeys,
           select.distinctOn().getFirst().position());
     }
-    addSortAndLimit(sortKeys, columns);
+  }
 
+  private static Map<Integer, Expression> findUntypedValues(Select select, List<Expression> items) {
     Map<Integer, Expression> untypedValues = new HashMap<>();
     for (int index = 0; index < items.size(); index++) {
       if (TypeResolver.isUntyped(items.get(index)) && select.groupingSets().size() <= 1) {
         untypedValues.put(index, items.get(index));
       }
     }
-    return new Relation(
-        builder.buildPlan(), columns, selectList.getNames(), sortKeys, untypedValues);
+    return untypedValues;
   }
 
   private void bindGroupingSets(Select select) {
@@ -131,12 +176,17 @@ final class SelectBinder {
       for (ExpressionNode node : nodes) {
         set.add(
             keys.computeIfAbsent(
-                node, _ -> runAtPosition(node.position(), () -> selectList.bindGroupingKey(node))));
+                node, _ -> runAtPosition(node.position(), () -> bindGroupingKey(select, node))));
       }
       sets.add(set);
     }
     block.setReturningCalls().addNodes();
     block.grouping().defineSets(select.distinctSets() ? sets.stream().distinct().toList() : sets);
+  }
+
+  private Expression bindGroupingKey(Select select, ExpressionNode node) {
+    Expression key = selectList.bindGroupingKey(node);
+    return select.groupingSets().size() > 1 ? selectList.separateConstantKey(node, key) : key;
   }
 
   private List<BoundSortItem> bindOrder() {
@@ -191,7 +241,8 @@ final class SelectBinder {
         Expressions.createPredicate(FunctionNames.EQUAL, rowNumber, Expressions.createBigint(1)));
   }
 
-  private void addSortAndLimit(List<SortKey> sortKeys, List<ColumnReference> columns) {
+  private void addSortAndLimit(
+      List<SortKey> sortKeys, List<ColumnReference> columns, boolean isSorted) {
     Expression offset = bindRowCount(query.offset(), "OFFSET");
     Expression limit = bindRowCount(query.limit(), "LIMIT");
     if (query.withTies() && query.orderBy().isEmpty()) {
@@ -206,9 +257,13 @@ final class SelectBinder {
             && (computesOffset || query.withTies() || !Expressions.isRowIndependent(limit));
     boolean filtersRanks = computesOffset || computesLimit;
     if (filtersRanks) {
-      addRankFilter(sortKeys, columns, offset, limit);
+      addRankFilter(
+          sortKeys,
+          isSorted || sortKeys.isEmpty() ? List.of() : Plans.appendAscending(sortKeys, columns),
+          offset,
+          limit);
     }
-    if (!sortKeys.isEmpty()) {
+    if (!sortKeys.isEmpty() && !isSorted) {
       builder.addNode(input -> new LogicalPlan.Sort(input, sortKeys, columns));
     }
     if (!filtersRanks && (offset != null || limit != null)) {
@@ -219,13 +274,10 @@ final class SelectBinder {
   /** Applies OFFSET and LIMIT by numbering the rows, for WITH TIES and for computed counts. */
   private void addRankFilter(
       List<SortKey> sortKeys,
-      List<ColumnReference> columns,
+      List<SortKey> totalKeys,
       @Nullable Expression offset,
       @Nullable Expression limit) {
-    List<BoundSortItem> totalOrder = new ArrayList<>(BoundSortItem.convertKeys(sortKeys));
     builder.setRewriter(UnaryOperator.identity());
-    columns.forEach(column -> totalOrder.add(new BoundSortItem(column, false, false)));
-    List<SortKey> totalKeys = builder.projectSortKeys(totalOrder);
     List<Expression> tests = new ArrayList<>();
     Expression skippedCount = offset == null ? null : checkRowCount("offset", offset);
     if (limit != null) {
@@ -255,11 +307,8 @@ final class SelectBinder {
   private ColumnReference addRanking(
       String name, List<ColumnReference> partitionKeys, List<SortKey> orderKeys) {
     ColumnReference column = context.allocateColumn(DataType.BIGINT);
-    WindowCall call =
-        new WindowCall(name, List.of(), null, WindowCall.Frame.DEFAULT, DataType.BIGINT);
-    builder.addNode(input ->
-        new LogicalPlan.Window(
-            input, partitionKeys, orderKeys, List.of(new Assignment<>(column, call))));
+    builder.addNode(
+        input -> LogicalPlan.Window.createRanking(input, partitionKeys, orderKeys, name, column));
     return column;
   }
 

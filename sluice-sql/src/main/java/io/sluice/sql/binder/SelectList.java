@@ -4,6 +4,7 @@ import static io.sluice.sql.binder.BindErrors.createError;
 
 import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -72,6 +73,39 @@ final class SelectList {
         : bindKey(node, Clause.GROUP_BY, "GROUP BY");
   }
 
+  /**
+   * Gives a constant key of grouping sets a column, which only the item that {@code node} denotes
+   * reads. Equal constants elsewhere keep their value in the sets that omit the key.
+   */
+  Expression separateConstantKey(ExpressionNode node, Expression key) {
+    if (key instanceof Expression.Call || key instanceof ColumnReference) {
+      return key;
+    }
+    int index =
+        switch (node) {
+          case Literal literal -> readOrdinal(literal, "GROUP BY") - 1;
+          case ColumnName name -> names.indexOf(name.parts().getFirst());
+          default -> findEquivalentItem(node);
+        };
+    if (index < 0) {
+      return key;
+    }
+    if (expressions.get(index) instanceof ColumnReference column) {
+      return column;
+    }
+    ColumnReference column = block.environment().context().allocateColumn(key);
+    block.builder().assignColumn(column, key);
+    expressions.put(index, column);
+    return column;
+  }
+
+  private int findEquivalentItem(ExpressionNode node) {
+    return IntStream.range(0, nodes.size())
+        .filter(index -> SyntaxEquality.isEquivalent(nodes.get(index), node))
+        .findFirst()
+        .orElse(-1);
+  }
+
   /** Binds an ordinal, the name of an item, or otherwise an expression over the input. */
   Expression bindKey(ExpressionNode node, Clause clause, String construct) {
     Expression item = null;
@@ -94,10 +128,9 @@ final class SelectList {
   private Expression bindExpression(ExpressionNode node, Clause clause) {
     Expression expression = block.createBinder(clause).bindExpression(node);
     if (Expressions.collectColumns(expression).stream().anyMatch(block.builder()::isDeferred)) {
-      for (int index = 0; index < nodes.size(); index++) {
-        if (SyntaxEquality.isEquivalent(nodes.get(index), node)) {
-          return bindItem(index, clause);
-        }
+      int index = findEquivalentItem(node);
+      if (index >= 0) {
+        return bindItem(index, clause);
       }
       for (Map.Entry<ExpressionNode, Expression> key : subqueryKeys) {
         if (SyntaxEquality.isEquivalent(key.getKey(), node)) {
@@ -128,8 +161,9 @@ final class SelectList {
   }
 
   private Expression bindItem(int index, Clause clause) {
+    ExpressionBinder binder = block.createBinder(clause);
     return expressions.computeIfAbsent(
-        index, _ -> block.createBinder(clause).bindExpression(nodes.get(index)));
+        index, _ -> binder.separateRepetition(binder.bindExpression(nodes.get(index))));
   }
 
   private @Nullable Expression findItem(ColumnName name, Clause clause, String construct) {

@@ -1,5 +1,6 @@
 package io.sluice.sql.binder;
 
+import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.sql.logical.Assignment;
@@ -33,12 +34,17 @@ final class SetReturningCalls {
         });
   }
 
+  boolean readsPendingCall(Expression expression) {
+    return !pendingCalls.isEmpty()
+        && !Collections.disjoint(builder.collectInputColumns(expression), pendingCalls.keySet());
+  }
+
   /** Adds the nodes for the calls that were added since the last time. */
   void addNodes() {
     while (!pendingCalls.isEmpty()) {
       List<Assignment<Call>> level = new ArrayList<>();
       pendingCalls.forEach((column, call) -> {
-        if (Collections.disjoint(builder.collectInputColumns(call), pendingCalls.keySet())) {
+        if (!readsPendingCall(call)) {
           level.add(new Assignment<>(column, (Call) builder.prepareExpression(call)));
         }
       });

@@ -114,9 +114,7 @@ final class SubqueryBinder {
   private Expression collectArray(Relation relation) {
     ColumnReference element = relation.columns().getFirst();
     ColumnReference array = context.allocateColumn(DataType.createArray(element.type()));
-    AggregateCall call =
-        new AggregateCall(
-            "array_agg", List.of(element), false, null, relation.order(), array.type());
+    AggregateCall call = AggregateCall.createPlain("array_agg", array.type(), element);
     deferScalar(
         new LogicalPlan.Aggregate(
             relation.plan(), List.of(), List.of(new Assignment<>(array, call))),

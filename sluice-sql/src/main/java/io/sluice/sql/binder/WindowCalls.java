@@ -32,7 +32,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,12 +45,7 @@ final class WindowCalls {
           new WindowNode.Bound(BoundKind.CURRENT_ROW, null),
           WindowNode.Exclusion.NO_OTHERS);
 
-  /** The functions that read the order of rows but not which rows are peers. */
-  private static final Set<String> POSITIONAL_FUNCTIONS =
-      Set.of("row_number", "ntile", "lag", "lead");
-
-  private record Partitioning(
-      List<Expression> keys, List<BoundSortItem> order, boolean followsInputOrder) {}
+  private record Partitioning(List<Expression> keys, List<BoundSortItem> order) {}
 
   /** A call whose operands and frame offsets are not yet columns. */
   private record BoundCall(
@@ -81,7 +75,10 @@ final class WindowCalls {
           "DISTINCT or ORDER BY in the arguments of a window function");
     }
     WindowNode window = mergeBaseWindow(over);
-    List<Expression> arguments = binder.bindAll(FunctionBinder.listArguments(call));
+    List<Expression> arguments =
+        binder.bindAll(FunctionBinder.listArguments(call)).stream()
+            .map(binder::separateRepetition)
+            .toList();
     WindowCatalog.Signature signature = resolveSignature(call, arguments);
     List<BoundSortItem> order = new ArrayList<>(binder.bindSortItems(window.orderBy()));
     BoundCall bound =
@@ -91,34 +88,32 @@ final class WindowCalls {
             modifiers.filter() == null ? null : binder.bindCondition(modifiers.filter(), "FILTER"),
             bindFrame(binder, Objects.requireNonNullElse(window.frame(), DEFAULT_FRAME), order),
             signature.resultType());
-    boolean positional =
-        POSITIONAL_FUNCTIONS.contains(call.name())
-            || (bound.frame().unit() == WindowCall.FrameUnit.ROWS
-                && !bound.frame().excludesPeers()
-                && AggregateCatalog.isAggregate(call.name()));
+
     Partitioning partitioning =
-        new Partitioning(
-            window.partitionBy().stream().map(binder::bindTyped).toList(),
-            order,
-            order.isEmpty() && positional);
+        new Partitioning(window.partitionBy().stream().map(binder::bindTyped).toList(), order);
     return calls
         .computeIfAbsent(partitioning, _ -> new LinkedHashMap<>())
         .computeIfAbsent(bound, _ -> context.allocateColumn(bound.type()));
   }
 
-  /** Adds the windows. One without ORDER BY numbers its rows in {@code inputOrder}. */
-  void addNodes(List<BoundSortItem> inputOrder) {
+  /**
+   * Adds the windows. As in PostgreSQL, {@code OVER ()} comes last and sees the order of the
+   * others.
+   */
+  void addNodes() {
+    Partitioning wholeInput = new Partitioning(List.of(), List.of());
+    if (calls.remove(wholeInput) instanceof Map<BoundCall, ColumnReference> columns) {
+      calls.put(wholeInput, columns);
+    }
     List<UnaryOperator<LogicalPlan>> nodes = new ArrayList<>();
     calls.forEach((partitioning, columns) -> {
       List<ColumnReference> keys =
           builder.projectExpressions(partitioning.keys()).stream().distinct().toList();
-      List<SortKey> order =
-          builder.projectSortKeys(
-              partitioning.followsInputOrder() ? inputOrder : partitioning.order());
+      List<SortKey> order = builder.projectSortKeys(partitioning.order());
       List<Assignment<WindowCall>> assignments = new ArrayList<>();
       columns.forEach(
           (call, column) -> assignments.add(new Assignment<>(column, projectCall(call))));
-      nodes.add(input -> new LogicalPlan.Window(input, keys, order, assignments));
+      nodes.add(input -> new LogicalPlan.Window(input, keys, order, List.of(), assignments));
     });
     nodes.forEach(builder::addNode);
   }

@@ -9,6 +9,7 @@ import io.sluice.plan.SortKey;
 import io.sluice.plan.WindowCall;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +69,20 @@ public sealed interface LogicalPlan {
       LogicalPlan source,
       List<ColumnReference> sourceColumns,
       List<ColumnReference> outputs)
-      implements Leaf {}
+      implements Leaf {
+    /** Ignores {@code source}: a chain of spools has exponentially many paths. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof SpoolScan scan
+          && spoolId == scan.spoolId
+          && outputs.equals(scan.outputs);
+    }
+
+    @Override
+    public int hashCode() {
+      return Objects.hash(spoolId, outputs);
+    }
+  }
 
   /**
    * In the step of a {@link Recursion}: the rows of its previous iteration, or of all earlier ones.
@@ -142,13 +156,41 @@ public sealed interface LogicalPlan {
     }
   }
 
-  /** Adds window functions that share a partitioning and an order. The optimizer breaks ties. */
+  /**
+   * Adds window functions that share a partitioning and an order.
+   *
+   * @param tieBreakers the order among peers, which the optimizer chooses
+   */
   record Window(
       LogicalPlan input,
       List<ColumnReference> partitionKeys,
       List<SortKey> orderKeys,
+      List<SortKey> tieBreakers,
       List<Assignment<WindowCall>> calls)
       implements Unary {
+    /**
+     * A {@code row_number} of which only the order is observed, so that any filter may run before
+     * it.
+     */
+    public static final String ROW_POSITION = "row_position";
+
+    /** Creates a window that assigns the ranking function {@code name} to {@code column}. */
+    public static Window createRanking(
+        LogicalPlan input,
+        List<ColumnReference> partitionKeys,
+        List<SortKey> orderKeys,
+        String name,
+        ColumnReference column) {
+      WindowCall call =
+          new WindowCall(name, List.of(), null, WindowCall.Frame.DEFAULT, column.type());
+      return new Window(
+          input, partitionKeys, orderKeys, List.of(), List.of(new Assignment<>(column, call)));
+    }
+
+    public boolean assignsRowPositions() {
+      return calls.getFirst().value().name().equals(ROW_POSITION);
+    }
+
     @Override
     public List<ColumnReference> getOutputs() {
       return appendColumns(input.getOutputs(), calls);
@@ -159,9 +201,16 @@ public sealed interface LogicalPlan {
    * ORDER BY. The order matters only for the result, and for a {@link Limit}, with nothing but
    * projections and limits above the sort.
    *
-   * @param tieBreakers the select list, in order; those that the query uses break ties
+   * @param tieBreakers the select list, until the optimizer has chosen the columns that break ties
    */
   record Sort(LogicalPlan input, List<SortKey> keys, List<ColumnReference> tieBreakers)
+      implements Unary {}
+
+  /**
+   * One reference to a WITH query, whose result is {@code columns}. The optimizer removes this node
+   * once it has given all references with the same {@code queryId} the same tie-breakers.
+   */
+  record WithReference(LogicalPlan input, int queryId, List<ColumnReference> columns)
       implements Unary {}
 
   /** OFFSET and LIMIT, as row-independent bigints. */
@@ -232,6 +281,10 @@ public sealed interface LogicalPlan {
       Expression condition,
       @Nullable ColumnReference mark)
       implements LogicalPlan {
+    public DependentJoin withInputs(LogicalPlan newLeft, LogicalPlan newRight) {
+      return new DependentJoin(kind, newLeft, newRight, condition, mark);
+    }
+
     @Override
     public List<LogicalPlan> getInputs() {
       return List.of(left, right);

@@ -29,21 +29,30 @@ import io.sluice.sql.logical.LogicalPlan.Sort;
 import io.sluice.sql.logical.LogicalPlan.TableFunction;
 import io.sluice.sql.logical.LogicalPlan.ValuesList;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces every {@link DependentJoin} with ordinary joins, innermost first.
+ * Replaces every {@link DependentJoin} with ordinary joins.
  *
  * <p>Correlated filters near the top of a subquery become the join condition. Any other correlation
  * goes to {@link DomainPushdown}, which handles every plan at the cost of a second evaluation of
  * the outer input.
  */
 final class Decorrelator {
+  /**
+   * A subquery with more subqueries of its own is decorrelated before them. Their outer inputs then
+   * read no enclosing query, and can be spooled.
+   */
+  private static final int MAX_INNER_FIRST_SUBQUERY_COUNT = 2;
+
   private final ColumnAllocator allocator;
+  private final Reevaluation reevaluation;
 
   /** ANY results that a filter only tests for TRUE, so that NULL need not differ from FALSE. */
   private final Set<Expression> testedForTrue = new HashSet<>();
@@ -51,18 +60,74 @@ final class Decorrelator {
   /** ANY results that a filter only tests for FALSE, so that NULL need not differ from TRUE. */
   private final Set<Expression> testedForFalse = new HashSet<>();
 
-  Decorrelator(ColumnAllocator allocator) {
+  Decorrelator(ColumnAllocator allocator, Reevaluation reevaluation) {
+    this.reevaluation = reevaluation;
     this.allocator = allocator;
   }
 
   LogicalPlan decorrelatePlan(LogicalPlan plan) {
-    if (plan instanceof Filter filter) {
-      recordMarkTests(filter);
+    return switch (plan) {
+      case Filter(DependentJoin join, Expression predicate) -> decorrelateFiltered(join, predicate);
+      case DependentJoin join -> decorrelateJoin(join);
+      default -> PlanRewriter.mapInputs(plan, this::decorrelatePlan);
+    };
+  }
+
+  /**
+   * Filters the outer input first, because later push-down cannot reach into its domain or spool.
+   */
+  private LogicalPlan decorrelateFiltered(DependentJoin join, Expression predicate) {
+    List<Expression> conjuncts = PredicatePushdown.simplifyConjuncts(predicate);
+    recordMarkTests(join, conjuncts);
+    Set<ColumnReference> outerColumns = Plans.getOutputSet(join.left());
+    List<Expression> pushed = new ArrayList<>();
+    List<Expression> kept = new ArrayList<>();
+    conjuncts.forEach(conjunct ->
+        (Plans.readsOnly(conjunct, outerColumns) && !Expressions.isVolatile(conjunct)
+                ? pushed
+                : kept)
+            .add(conjunct));
+    return Plans.addFilter(
+        decorrelateJoin(join.withInputs(Plans.addFilter(join.left(), pushed), join.right())), kept);
+  }
+
+  private LogicalPlan decorrelateJoin(DependentJoin original) {
+    DependentJoin join = correlateByBits(original);
+    LogicalPlan left = decorrelatePlan(join.left());
+    return Plans.countNodes(join.right(), DependentJoin.class) > MAX_INNER_FIRST_SUBQUERY_COUNT
+            && !getOuterColumns(left, join.right()).isEmpty()
+        ? decorrelatePlan(replaceJoin(join.withInputs(left, join.right())))
+        : replaceJoin(join.withInputs(left, decorrelatePlan(join.right())));
+  }
+
+  /**
+   * Makes the subquery read outer values through their bits where equal ones can differ, such as
+   * {@code '1 mon'} and {@code '30 days'}. A domain would otherwise merge them.
+   */
+  private DependentJoin correlateByBits(DependentJoin join) {
+    List<Assignment<Expression>> encodings = new ArrayList<>();
+    Map<ColumnReference, Expression> decodings = new HashMap<>();
+    for (ColumnReference column : getOuterColumns(join.left(), join.right())) {
+      if (!column.type().hasBitwiseEquality()) {
+        ColumnReference bits = allocator.allocateColumn(DataType.BYTEA);
+        encodings.add(
+            new Assignment<>(
+                bits, Expressions.createCall(FunctionNames.ENCODE_BITS, DataType.BYTEA, column)));
+        decodings.put(
+            column,
+            Expressions.createCall(
+                FunctionNames.DECODE_BITS, column.type(), bits, createNull(column.type())));
+      }
     }
-    LogicalPlan rewritten = PlanRewriter.mapInputs(plan, this::decorrelatePlan);
-    if (!(rewritten instanceof DependentJoin join)) {
-      return rewritten;
-    }
+    return encodings.isEmpty()
+        ? join
+        : join.withInputs(
+            new Project(join.left(), encodings),
+            PlanRewriter.mapAllExpressions(
+                join.right(), expression -> Plans.substituteColumns(expression, decodings)));
+  }
+
+  private LogicalPlan replaceJoin(DependentJoin join) {
     LogicalPlan left = join.left();
     LogicalPlan right = join.right();
     return switch (join.kind()) {
@@ -79,14 +144,12 @@ final class Decorrelator {
   }
 
   /**
-   * Records the marks directly below {@code filter} that are whole conjuncts of it. A row that
-   * passes the filter has the mark's exact value, so other uses of the mark are unaffected.
+   * Records the marks at the top of {@code plan} that are among the {@code conjuncts} of its
+   * filter. A row that passes the filter has the mark's exact value, so other uses of the mark are
+   * unaffected.
    */
-  private void recordMarkTests(Filter filter) {
-    List<Expression> conjuncts = PredicatePushdown.simplifyConjuncts(filter.predicate());
-    for (LogicalPlan input = filter.input();
-        input instanceof DependentJoin join;
-        input = join.left()) {
+  private void recordMarkTests(LogicalPlan plan, List<Expression> conjuncts) {
+    for (LogicalPlan input = plan; input instanceof DependentJoin join; input = join.left()) {
       ColumnReference mark = join.mark();
       if (mark != null && conjuncts.contains(mark)) {
         testedForTrue.add(mark);
@@ -132,13 +195,12 @@ final class Decorrelator {
     if (!failsOnOuterValues(join)) {
       return joinSubquery(type, left, right, findGuard(join), join.mark());
     }
-    DomainPushdown.Result result =
-        DomainPushdown.createExact(
-                new Filter(left, join.condition()), getOuterColumns(left, join.right()), allocator)
-            .pushDomain(right);
+    DomainPushdown pushdown = createPushdown(left, join.right(), join.condition());
+    DomainPushdown.Result result = pushdown.pushDomain(right);
     List<Expression> conjuncts = result.matchOuterColumns();
     conjuncts.add(join.condition());
-    return new Join(type, left, result.plan(), combineConjuncts(conjuncts), join.mark());
+    return new Join(
+        type, pushdown.getOuterInput(), result.plan(), combineConjuncts(conjuncts), join.mark());
   }
 
   /** Joins each row of {@code left} with the rows of {@code right}, lifting operators above. */
@@ -155,7 +217,7 @@ final class Decorrelator {
       }
       case Sort sort -> joinLateral(left, sort.input());
       case Aggregate aggregate when aggregate.keys().isEmpty() ->
-          new DomainPushdown(left, outerColumns, allocator).joinGlobalAggregate(aggregate);
+          createPushdown(left, right, Expressions.TRUE).joinGlobalAggregate(aggregate);
       default -> joinSubquery(JoinType.INNER, left, right, Expressions.TRUE, null);
     };
   }
@@ -166,18 +228,38 @@ final class Decorrelator {
       LogicalPlan right,
       Expression condition,
       @Nullable ColumnReference mark) {
+    return joinInputs(type, separateInputs(left, right), condition, mark);
+  }
+
+  /** The inputs of a join without correlation, and the conjuncts that replace it. */
+  private record JoinInputs(LogicalPlan left, LogicalPlan right, List<Expression> conjuncts) {}
+
+  private JoinInputs separateInputs(LogicalPlan left, LogicalPlan right) {
     List<Expression> conjuncts = new ArrayList<>();
     LogicalPlan independent = liftCorrelatedFilters(right, Plans.getOutputSet(left), conjuncts);
-    if (!getOuterColumns(left, independent).isEmpty()) {
-      DomainPushdown.Result result =
-          new DomainPushdown(left, getOuterColumns(left, right), allocator).pushDomain(right);
-      independent = result.plan();
-      conjuncts = result.matchOuterColumns();
+    if (getOuterColumns(left, independent).isEmpty()) {
+      return new JoinInputs(left, independent, conjuncts);
     }
-    conjuncts.addAll(splitConjuncts(condition));
-    Join join = new Join(type, left, independent, combineConjuncts(conjuncts), mark);
+    DomainPushdown pushdown = createPushdown(left, right, Expressions.TRUE);
+    DomainPushdown.Result result = pushdown.pushDomain(right);
+    return new JoinInputs(pushdown.getOuterInput(), result.plan(), result.matchOuterColumns());
+  }
+
+  private DomainPushdown createPushdown(LogicalPlan left, LogicalPlan right, Expression guard) {
+    return new DomainPushdown(left, getOuterColumns(left, right), guard, allocator, reevaluation);
+  }
+
+  private static LogicalPlan joinInputs(
+      JoinType type, JoinInputs inputs, Expression condition, @Nullable ColumnReference mark) {
+    Join join =
+        new Join(
+            type,
+            inputs.left(),
+            inputs.right(),
+            combineConjuncts(Plans.concatenateLists(inputs.conjuncts(), splitConjuncts(condition))),
+            mark);
     return type == JoinType.SINGLE && hasAtMostOneMatch(join)
-        ? new Join(JoinType.LEFT, left, independent, join.condition())
+        ? new Join(JoinType.LEFT, join.left(), join.right(), join.condition())
         : join;
   }
 
@@ -226,6 +308,18 @@ final class Decorrelator {
     if (testedForTrue.contains(mark)) {
       return joinSubquery(JoinType.MARK, left, right, condition, mark);
     }
+    if (!Reevaluation.needsSpool(right)) {
+      return joinThreeValued(left, right, condition, mark);
+    }
+    JoinInputs inputs = separateInputs(left, right);
+    LogicalPlan spooled = reevaluation.trySpool(decorrelatePlan(inputs.right()));
+    return joinThreeValued(
+        inputs.left(), Plans.addFilter(spooled, inputs.conjuncts()), condition, mark);
+  }
+
+  /** Reads {@code right} twice: for matches, and for rows on which {@code condition} is NULL. */
+  private LogicalPlan joinThreeValued(
+      LogicalPlan left, LogicalPlan right, Expression condition, ColumnReference mark) {
     ColumnReference hasMatch = allocator.allocateColumn(DataType.BOOLEAN);
     ColumnReference hasUnknown = allocator.allocateColumn(DataType.BOOLEAN);
     LogicalPlan matched = joinSubquery(JoinType.MARK, left, right, condition, hasMatch);

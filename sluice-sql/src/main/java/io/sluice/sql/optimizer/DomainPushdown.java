@@ -13,7 +13,6 @@ import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.SortKey;
-import io.sluice.plan.WindowCall;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.ColumnAllocator;
@@ -52,10 +51,12 @@ import org.jspecify.annotations.Nullable;
  * input is not evaluated again.
  */
 final class DomainPushdown {
-  private final LogicalPlan outer;
+
   private final List<ColumnReference> outerColumns;
   private final ColumnAllocator allocator;
-  private final boolean allowsSuperset;
+  private final Reevaluation reevaluation;
+  private final Expression guard;
+  private LogicalPlan outer;
 
   /** A subquery without correlation, and its column for each outer column. */
   record Result(LogicalPlan plan, Map<ColumnReference, ColumnReference> domain, boolean hasNulls) {
@@ -80,32 +81,34 @@ final class DomainPushdown {
     }
   }
 
-  DomainPushdown(LogicalPlan outer, List<ColumnReference> outerColumns, ColumnAllocator allocator) {
-    this(outer, outerColumns, allocator, true);
-  }
-
-  private DomainPushdown(
+  /**
+   * Unless {@code guard} is TRUE, the subquery is evaluated only for the outer rows that satisfy
+   * it.
+   */
+  DomainPushdown(
       LogicalPlan outer,
       List<ColumnReference> outerColumns,
+      Expression guard,
       ColumnAllocator allocator,
-      boolean allowsSuperset) {
+      Reevaluation reevaluation) {
     this.outer = outer;
     this.outerColumns = outerColumns;
+    this.guard = guard;
     this.allocator = allocator;
-    this.allowsSuperset = allowsSuperset;
+    this.reevaluation = reevaluation;
   }
 
-  /** Creates a rewrite that evaluates the subquery only for values that pass {@code outer}. */
-  static DomainPushdown createExact(
-      Filter outer, List<ColumnReference> outerColumns, ColumnAllocator allocator) {
-    return new DomainPushdown(outer, outerColumns, allocator, false);
+  /** Returns the outer input, which {@link #pushDomain} may have replaced with a spool. */
+  LogicalPlan getOuterInput() {
+    return outer;
   }
 
   /**
    * Adds the results of the correlated {@code aggregate}, which has no keys, to the outer input.
    */
   LogicalPlan joinGlobalAggregate(Aggregate aggregate) {
-    return joinGlobalAggregate(outer, UnaryOperator.identity(), aggregate);
+    Result input = pushDomain(aggregate.input());
+    return joinGlobalAggregate(outer, UnaryOperator.identity(), aggregate, input);
   }
 
   Result pushDomain(LogicalPlan plan) {
@@ -125,20 +128,28 @@ final class DomainPushdown {
         Result input = pushDomain(window.input());
         List<ColumnReference> keys =
             Plans.concatenateLists(input.getDomainColumns(), window.partitionKeys());
-        yield input.withPlan(new Window(input.plan(), keys, window.orderKeys(), window.calls()));
+        yield input.withPlan(
+            new Window(
+                input.plan(), keys, window.orderKeys(), window.tieBreakers(), window.calls()));
       }
       case Sort sort -> pushDomain(sort.input());
       case Limit limit -> pushThroughLimit(limit);
       case LogicalPlan.Unary unary -> rebuildOver(unary, pushDomain(unary.input()));
       case Union union -> pushThroughUnion(union);
       case Join join -> pushThroughJoin(join);
+      case DependentJoin join -> {
+        Result left = pushDomain(join.left());
+        yield left.withPlan(
+            new DependentJoin(
+                join.kind(),
+                left.plan(),
+                PlanRewriter.mapAllExpressions(join.right(), left::translateExpression),
+                left.translateExpression(join.condition()),
+                join.mark()));
+      }
       case LogicalPlan.Recursion _ ->
           throw QueryException.createUnsupported("a correlated recursive WITH query");
-      case Scan _,
-          VirtualScan _,
-          LogicalPlan.SpoolScan _,
-          LogicalPlan.RecursionScan _,
-          DependentJoin _ ->
+      case Scan _, VirtualScan _, LogicalPlan.SpoolScan _, LogicalPlan.RecursionScan _ ->
           throw new IllegalStateException("unexpected correlated " + plan.getClass().getName());
     };
   }
@@ -150,9 +161,10 @@ final class DomainPushdown {
   }
 
   private Result createDomain() {
-    LogicalPlan source =
-        Plans.findSource(
-            outer, outerColumns, node -> node instanceof Filter && !Plans.isNondeterministic(node));
+    if (Reevaluation.needsSpool(findDomainSource())) {
+      outer = reevaluation.trySpool(outer);
+    }
+    LogicalPlan source = findDomainSource();
     if (Plans.isNondeterministic(source)) {
       throw QueryException.createUnsupported(
           "a subquery of this form that is correlated with a volatile function or an unordered LIMIT");
@@ -164,9 +176,18 @@ final class DomainPushdown {
         new Aggregate(copy.plan(), List.copyOf(domain.values()), List.of()), domain, true);
   }
 
+  private LogicalPlan findDomainSource() {
+    return Plans.findSource(
+        Plans.addFilter(outer, Expressions.splitConjuncts(guard)),
+        outerColumns,
+        node -> node instanceof Filter && !Plans.isNondeterministic(node));
+  }
+
   private Result pushThroughFilter(Filter filter) {
     Result bound =
-        !allowsSuperset || isCorrelated(filter.input()) ? null : bindByEqualities(filter);
+        !guard.equals(Expressions.TRUE) || isCorrelated(filter.input())
+            ? null
+            : bindByEqualities(filter);
     return bound != null ? bound : rebuildOver(filter, pushDomain(filter.input()));
   }
 
@@ -208,7 +229,11 @@ final class DomainPushdown {
     if (aggregate.keys().isEmpty()) {
       Result domain = createDomain();
       return domain.withPlan(
-          joinGlobalAggregate(domain.plan(), domain::translateExpression, aggregate));
+          joinGlobalAggregate(
+              domain.plan(),
+              domain::translateExpression,
+              aggregate,
+              pushDomain(aggregate.input())));
     }
     Result input = pushDomain(aggregate.input());
     List<ColumnReference> keys = Plans.concatenateLists(input.getDomainColumns(), aggregate.keys());
@@ -217,8 +242,7 @@ final class DomainPushdown {
 
   /** An outer value without rows has no group, so an outer join restores its empty aggregates. */
   private LogicalPlan joinGlobalAggregate(
-      LogicalPlan left, UnaryOperator<Expression> translator, Aggregate aggregate) {
-    Result input = pushDomain(aggregate.input());
+      LogicalPlan left, UnaryOperator<Expression> translator, Aggregate aggregate, Result input) {
     List<Assignment<AggregateCall>> calls = new ArrayList<>();
     List<Assignment<Expression>> counts = new ArrayList<>();
     for (Assignment<AggregateCall> call : aggregate.calls()) {
@@ -244,20 +268,14 @@ final class DomainPushdown {
 
   private Result pushThroughLimit(Limit limit) {
     Result input = pushDomain(limit.input());
-    List<SortKey> order = new ArrayList<>();
-    if (Plans.findOrder(limit.input()) instanceof Sort sort) {
-      order.addAll(sort.keys());
-      sort.tieBreakers().forEach(column -> order.add(SortKey.createAscending(column)));
-    }
+    List<SortKey> order =
+        limit.input() instanceof Sort sort
+            ? Plans.appendAscending(sort.keys(), sort.tieBreakers())
+            : List.of();
     ColumnReference rowNumber = allocator.allocateColumn(DataType.BIGINT);
-    WindowCall call =
-        new WindowCall("row_number", List.of(), null, WindowCall.Frame.DEFAULT, DataType.BIGINT);
     Window window =
-        new Window(
-            input.plan(),
-            input.getDomainColumns(),
-            order,
-            List.of(new Assignment<>(rowNumber, call)));
+        Window.createRanking(
+            input.plan(), input.getDomainColumns(), order, "row_number", rowNumber);
     Expression offset = replaceNull(limit.offset(), 0);
     Expression position = createCall("-", DataType.BIGINT, rowNumber, offset);
     return input.withPlan(

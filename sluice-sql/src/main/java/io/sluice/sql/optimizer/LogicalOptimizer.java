@@ -3,6 +3,7 @@ package io.sluice.sql.optimizer;
 import io.sluice.sql.logical.BoundQuery;
 import io.sluice.sql.logical.ColumnAllocator;
 import io.sluice.sql.logical.LogicalPlan;
+import java.util.function.UnaryOperator;
 
 /** Applies the logical rewrites in order. */
 public final class LogicalOptimizer {
@@ -20,19 +21,25 @@ public final class LogicalOptimizer {
 
   /** Returns an equivalent plan without dependent joins, whose joins build their right input. */
   public LogicalPlan optimizeQuery(BoundQuery query) {
-    LogicalPlan plan = query.root();
+    LogicalPlan plan =
+        TieBreaking.chooseTieBreakers(RowOrdering.makeOrdersExplicit(query), query.outputs());
     if (appliesRewrites) {
       plan = GroupingSetReduction.reduceGroupingSets(plan, allocator);
     }
-    return optimizeDecorrelated(new Decorrelator(allocator).decorrelatePlan(plan));
+    return optimizeDecorrelated(
+        new Decorrelator(allocator, new Reevaluation(allocator, this::optimizeDecorrelated))
+            .decorrelatePlan(plan));
   }
 
   private LogicalPlan optimizeDecorrelated(LogicalPlan plan) {
     if (!appliesRewrites) {
-      return plan;
+      // Two evaluations of such a limit could keep different rows.
+      return SubplanSharing.shareSubplans(
+          plan, Plans::hasUnorderedLimit, allocator, UnaryOperator.identity());
     }
     return optimizeJoins(
-        SubplanSharing.shareSubplans(PredicatePushdown.pushPredicates(plan), this::optimizeJoins));
+        SubplanSharing.shareSubplans(
+            PredicatePushdown.pushPredicates(plan), _ -> true, allocator, this::optimizeJoins));
   }
 
   private LogicalPlan optimizeJoins(LogicalPlan plan) {

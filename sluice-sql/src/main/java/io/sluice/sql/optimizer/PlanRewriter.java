@@ -59,6 +59,13 @@ final class PlanRewriter {
         .rewriteNode(plan);
   }
 
+  /** Rewrites the expressions of {@code plan} and of its descendants. */
+  static LogicalPlan mapAllExpressions(LogicalPlan plan, UnaryOperator<Expression> mapper) {
+    return new PlanRewriter(
+            input -> mapAllExpressions(input, mapper), mapper, UnaryOperator.identity())
+        .rewriteNode(plan);
+  }
+
   /** Renames every column that {@code plan} and its descendants define or use. */
   static LogicalPlan renameColumns(LogicalPlan plan, UnaryOperator<ColumnReference> mapper) {
     return new PlanRewriter(
@@ -120,9 +127,13 @@ final class PlanRewriter {
               mapInput(window),
               mapColumns(window.partitionKeys()),
               mapSortKeys(window.orderKeys()),
+              mapSortKeys(window.tieBreakers()),
               mapAssignments(window.calls(), call -> call.mapExpressions(expressionMapper)));
       case Sort sort ->
           new Sort(mapInput(sort), mapSortKeys(sort.keys()), mapColumns(sort.tieBreakers()));
+      case LogicalPlan.WithReference reference ->
+          new LogicalPlan.WithReference(
+              mapInput(reference), reference.queryId(), mapColumns(reference.columns()));
       case Limit limit ->
           new Limit(mapInput(limit), mapOptional(limit.offset()), mapOptional(limit.limit()));
       case Union union ->

@@ -8,6 +8,7 @@ import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.JoinType;
+import io.sluice.plan.SortKey;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Aggregate;
@@ -22,6 +23,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +31,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Constructors and structural properties of logical plans. */
 public final class Plans {
@@ -41,6 +42,15 @@ public final class Plans {
     List<T> elements = new ArrayList<>(first);
     elements.addAll(second);
     return elements;
+  }
+
+  /** Returns {@code keys} followed by {@code columns}, with each column only once. */
+  public static List<SortKey> appendAscending(
+      List<SortKey> keys, Collection<ColumnReference> columns) {
+    Map<ColumnReference, SortKey> order = new LinkedHashMap<>();
+    keys.forEach(key -> order.putIfAbsent(key.column(), key));
+    columns.forEach(column -> order.computeIfAbsent(column, SortKey::createAscending));
+    return List.copyOf(order.values());
   }
 
   public static Set<ColumnReference> getOutputSet(LogicalPlan plan) {
@@ -109,6 +119,19 @@ public final class Plans {
             && plan.getInputs().stream().anyMatch(Plans::dependsOnIteration));
   }
 
+  /** Returns whether {@code plan} reads a column of an enclosing query. */
+  static boolean isCorrelated(LogicalPlan plan) {
+    return !collectDefinedColumns(plan).containsAll(collectReadColumns(plan));
+  }
+
+  static int countNodes(LogicalPlan plan, Class<? extends LogicalPlan> nodeClass) {
+    int nodeCount = nodeClass.isInstance(plan) ? 1 : 0;
+    for (LogicalPlan input : plan.getInputs()) {
+      nodeCount += countNodes(input, nodeClass);
+    }
+    return nodeCount;
+  }
+
   /** Returns whether a second evaluation of {@code plan} could return other rows. */
   static boolean isNondeterministic(LogicalPlan plan) {
     return isVolatile(plan) || hasUnorderedLimit(plan);
@@ -126,20 +149,9 @@ public final class Plans {
     return expressions;
   }
 
-  private static boolean hasUnorderedLimit(LogicalPlan plan) {
-    return (plan instanceof Limit limit && findOrder(limit.input()) == null)
+  static boolean hasUnorderedLimit(LogicalPlan plan) {
+    return (plan instanceof Limit limit && !RowOrdering.isProducedInOrder(limit.input()))
         || plan.getInputs().stream().anyMatch(Plans::hasUnorderedLimit);
-  }
-
-  /** Returns the sort that determines the order of the rows of {@code plan}, if there is one. */
-  static @Nullable Sort findOrder(LogicalPlan plan) {
-    return switch (plan) {
-      case Sort sort -> sort;
-      case Project project -> findOrder(project.input());
-      case Filter filter -> findOrder(filter.input());
-      case Limit limit -> findOrder(limit.input());
-      default -> null;
-    };
   }
 
   static boolean hasExactlyOneRow(LogicalPlan plan) {

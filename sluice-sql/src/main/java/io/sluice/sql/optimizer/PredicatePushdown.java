@@ -50,9 +50,9 @@ final class PredicatePushdown {
       case Union union -> pushIntoUnion(union, conjuncts);
       case Aggregate aggregate when !aggregate.keys().isEmpty() ->
           pushOnColumns(aggregate, conjuncts, getBitwiseColumns(aggregate.keys()));
-      case Window window ->
+      case Window window when !window.assignsRowPositions() ->
           pushOnColumns(window, conjuncts, getBitwiseColumns(window.partitionKeys()));
-      case Sort _, Expand _, TableFunction _ ->
+      case Window _, Sort _, Expand _, TableFunction _ ->
           pushOnColumns(
               (LogicalPlan.Unary) plan, conjuncts, Plans.getOutputSet(plan.getInputs().getFirst()));
       default ->

@@ -1,10 +1,12 @@
 package io.sluice.sql.optimizer;
 
 import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.sql.logical.ColumnAllocator;
 import io.sluice.sql.logical.LogicalPlan;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -12,14 +14,14 @@ import org.jspecify.annotations.Nullable;
  * Evaluates equal subplans once, such as the references to a WITH query. It runs after predicate
  * pushdown, so references with different filters stay apart and each reads only its own rows.
  *
- * <p>Only aggregations, windows and limits are shared: they consume their whole input anyway. The
- * choice uses no statistics, because the columns that a shared window keeps break its ties.
+ * <p>Only aggregations, windows and limits are shared: they consume their whole input anyway.
  */
 final class SubplanSharing {
+  private final Predicate<LogicalPlan> isCandidate;
+  private final ColumnAllocator allocator;
   private final UnaryOperator<LogicalPlan> sourceOptimizer;
   private final IdentityHashMap<LogicalPlan, Subplan> subplansByNode = new IdentityHashMap<>();
   private final Map<LogicalPlan, Subplan> subplansByCanonicalForm = new HashMap<>();
-  private int spoolCount;
 
   /** The occurrences of one subplan. */
   private static final class Subplan {
@@ -27,20 +29,29 @@ final class SubplanSharing {
     LogicalPlan.@Nullable SpoolScan firstScan;
   }
 
-  private SubplanSharing(UnaryOperator<LogicalPlan> sourceOptimizer) {
+  private SubplanSharing(
+      Predicate<LogicalPlan> isCandidate,
+      ColumnAllocator allocator,
+      UnaryOperator<LogicalPlan> sourceOptimizer) {
+    this.isCandidate = isCandidate;
+    this.allocator = allocator;
     this.sourceOptimizer = sourceOptimizer;
   }
 
   /** {@code sourceOptimizer} applies the remaining rewrites to each shared subplan. */
-  static LogicalPlan shareSubplans(LogicalPlan plan, UnaryOperator<LogicalPlan> sourceOptimizer) {
-    SubplanSharing sharing = new SubplanSharing(sourceOptimizer);
+  static LogicalPlan shareSubplans(
+      LogicalPlan plan,
+      Predicate<LogicalPlan> isCandidate,
+      ColumnAllocator allocator,
+      UnaryOperator<LogicalPlan> sourceOptimizer) {
+    SubplanSharing sharing = new SubplanSharing(isCandidate, allocator, sourceOptimizer);
     sharing.countUses(plan);
     return sharing.replaceUses(plan);
   }
 
   /** Only the first occurrence of a subplan runs, so only its inputs count. */
   private void countUses(LogicalPlan plan) {
-    if (isShareable(plan)) {
+    if (isShareable(plan) && isCandidate.test(plan)) {
       Subplan subplan =
           subplansByCanonicalForm.computeIfAbsent(createCanonicalForm(plan), _ -> new Subplan());
       subplansByNode.put(plan, subplan);
@@ -59,7 +70,9 @@ final class SubplanSharing {
     LogicalPlan.SpoolScan first = subplan.firstScan;
     if (first == null) {
       LogicalPlan source = sourceOptimizer.apply(PlanRewriter.mapInputs(plan, this::replaceUses));
-      first = new LogicalPlan.SpoolScan(spoolCount++, source, plan.getOutputs(), plan.getOutputs());
+      first =
+          new LogicalPlan.SpoolScan(
+              allocator.allocateSpoolId(), source, plan.getOutputs(), plan.getOutputs());
       subplan.firstScan = first;
     }
     return new LogicalPlan.SpoolScan(

@@ -48,10 +48,12 @@ final class AggregatePlanner {
     for (ColumnReference key : new LinkedHashSet<>(aggregate.keys())) {
       inputColumns.add(key);
       keys.add(keyColumns.addKey(key));
-      if (!key.type().hasBitwiseEquality() && !key.type().isFloatingPoint()) {
+      if (!key.type().hasBitwiseEquality() && required.contains(key)) {
         // The normalized key prints differently, so one of the group's values represents it.
         outputs.add(keys.getLast());
-        results.add(new Assignment<>(key, AggregateCall.createPlain("min", key.type(), key)));
+        // Of -0 and 0, max selects 0.
+        String selector = key.type().isFloatingPoint() ? "max" : "min";
+        results.add(new Assignment<>(key, AggregateCall.createPlain(selector, key.type(), key)));
       } else {
         outputs.add(key);
       }

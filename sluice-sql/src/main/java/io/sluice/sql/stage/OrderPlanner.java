@@ -1,5 +1,6 @@
 package io.sluice.sql.stage;
 
+import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
@@ -16,20 +17,18 @@ import io.sluice.sql.optimizer.ColumnTest;
 import io.sluice.sql.optimizer.Plans;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plans sorts, limits and windows. Every sort gets all its columns as keys, in an order that does
- * not depend on the form of the plan, so its result does not depend on partitioning or arrival.
+ * Plans sorts, limits and windows. Every sort gets all its columns as keys, the optimizer's
+ * tie-breakers first, so its result does not depend on partitioning or arrival.
  */
 final class OrderPlanner {
   private static final Set<String> RANK_FUNCTIONS = Set.of("row_number", "rank");
+  private static final WindowCall ROW_NUMBER =
+      new WindowCall("row_number", List.of(), null, WindowCall.Frame.DEFAULT, DataType.BIGINT);
   private static final Set<Comparison> UPPER_BOUNDS =
       Set.of(Comparison.LESS, Comparison.LESS_OR_EQUAL, Comparison.EQUAL);
 
@@ -63,12 +62,10 @@ final class OrderPlanner {
   /** Returns one partition with the sorted rows, or with those that {@code limit} needs. */
   Fragment planSort(Sort sort, Set<ColumnReference> required, @Nullable Limit limit) {
     Set<ColumnReference> columns = StagePlanner.addRequired(required, getColumns(sort.keys()));
-    if (limit != null) {
-      // Which rows survive must not depend on the columns that an enclosing query reads.
-      columns.addAll(sort.tieBreakers());
-    }
+    columns.addAll(sort.tieBreakers());
     Fragment input = planner.planInput(sort.input(), columns).retainColumns(columns);
-    List<SortKey> keys = completeOrder(sort.keys(), sort.tieBreakers(), input);
+    List<SortKey> keys =
+        completeOrder(Plans.appendAscending(sort.keys(), sort.tieBreakers()), input);
     Fragment sorted = addSort(input, keys, limit);
     if (!sorted.isParallel()) {
       return sorted;
@@ -85,8 +82,9 @@ final class OrderPlanner {
       return planner.planInput(window.input(), required);
     }
     List<Expression> read = new ArrayList<>(window.partitionKeys());
-    read.addAll(getColumns(window.orderKeys()));
-    calls.forEach(call -> read.addAll(listExpressions(call.value())));
+    List<SortKey> rowOrder = Plans.concatenateLists(window.orderKeys(), window.tieBreakers());
+    read.addAll(getColumns(rowOrder));
+    calls.forEach(call -> read.addAll(call.value().listOperands()));
     Set<ColumnReference> columns = StagePlanner.addRequired(required, read);
     KeyColumns keyColumns = new KeyColumns(planner.getAllocator());
     List<ColumnReference> partitionKeys = keyColumns.addKeys(window.partitionKeys());
@@ -103,8 +101,8 @@ final class OrderPlanner {
 
     List<SortKey> order =
         Plans.concatenateLists(
-            partitionKeys.stream().map(SortKey::createAscending).toList(), window.orderKeys());
-    List<SortKey> keys = completeOrder(order, List.of(), input);
+            partitionKeys.stream().map(SortKey::createAscending).toList(), rowOrder);
+    List<SortKey> keys = completeOrder(order, input);
     Fragment sorted =
         partitionKeys.isEmpty() && !keys.isEmpty()
             ? stages.mergeRows(addSort(input, keys, null), keys)
@@ -115,7 +113,10 @@ final class OrderPlanner {
             sorted.getIndexes(partitionKeys),
             sorted.resolveSortKeys(window.orderKeys()),
             calls.stream()
-                .map(call -> call.value().mapExpressions(sorted::resolveExpression))
+                .map(call ->
+                    window.assignsRowPositions()
+                        ? ROW_NUMBER
+                        : call.value().mapExpressions(sorted::resolveExpression))
                 .toList());
     return new Fragment(
         node,
@@ -156,27 +157,14 @@ final class OrderPlanner {
             limit != null ? limit.limit() : null));
   }
 
-  /** Extends {@code keys} with {@code preferred} and then with the other columns of the input. */
-  private static List<SortKey> completeOrder(
-      List<SortKey> keys, List<ColumnReference> preferred, Fragment input) {
-    Map<ColumnReference, SortKey> order = new LinkedHashMap<>();
-    keys.forEach(key -> order.putIfAbsent(key.column(), key));
-    Stream.concat(
-            preferred.stream().filter(input.columns()::contains),
-            input.columns().stream().sorted(Comparator.comparingInt(ColumnReference::index)))
-        .forEach(column -> order.putIfAbsent(column, SortKey.createAscending(column)));
-    return List.copyOf(order.values());
+  /** Extends {@code keys} with the other columns of the input, which only rewrites have added. */
+  private static List<SortKey> completeOrder(List<SortKey> keys, Fragment input) {
+    return Plans.appendAscending(
+        keys,
+        input.columns().stream().sorted(Comparator.comparingInt(ColumnReference::index)).toList());
   }
 
   private static List<ColumnReference> getColumns(List<SortKey> keys) {
     return keys.stream().map(SortKey::column).toList();
-  }
-
-  private static List<Expression> listExpressions(WindowCall call) {
-    List<Expression> expressions = new ArrayList<>(call.arguments());
-    Stream.of(call.filter(), call.frame().start().offset(), call.frame().end().offset())
-        .filter(Objects::nonNull)
-        .forEach(expressions::add);
-    return expressions;
   }
 }

@@ -138,14 +138,15 @@ public final class StagePlanner {
       case TableFunction function -> planTableFunction(function, required, ordered);
       case Aggregate aggregate -> new AggregatePlanner(this, aggregate, required).planAggregate();
       case Join join -> new JoinPlanner(this).planJoin(join, required);
-      case Union union -> planUnion(union, required);
+      case Union union -> planUnion(union, required, ordered);
       case Window window -> new OrderPlanner(this).planWindow(window, required, Expressions.TRUE);
       case Limit limit -> new OrderPlanner(this).planLimit(limit, required);
       case Sort sort ->
           ordered
               ? new OrderPlanner(this).planSort(sort, required, null)
               : planInput(sort.input(), required);
-      case DependentJoin _ -> throw new IllegalStateException("plan is not decorrelated");
+      case DependentJoin _, LogicalPlan.WithReference _ ->
+          throw new IllegalStateException("plan is not optimized");
     };
   }
 
@@ -217,7 +218,7 @@ public final class StagePlanner {
         input.partitioning());
   }
 
-  private Fragment planUnion(Union union, Set<ColumnReference> required) {
+  private Fragment planUnion(Union union, Set<ColumnReference> required, boolean ordered) {
     List<ColumnReference> outputs = union.outputs().stream().filter(required::contains).toList();
     List<Fragment> inputs = new ArrayList<>();
     for (int index = 0; index < union.inputs().size(); index++) {
@@ -225,7 +226,7 @@ public final class StagePlanner {
       List<ColumnReference> sources =
           outputs.stream().map(output -> all.get(union.outputs().indexOf(output))).toList();
       inputs.add(
-          planInput(union.inputs().get(index), Set.copyOf(sources))
+          planNode(union.inputs().get(index), Set.copyOf(sources), ordered)
               .projectColumns(outputs, sources));
     }
     boolean parallel = inputs.stream().anyMatch(Fragment::isParallel);

@@ -1,0 +1,259 @@
+package io.sluice.sql.optimizer;
+
+import io.sluice.columnar.DataType;
+import io.sluice.plan.AggregateCall;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.JoinType;
+import io.sluice.plan.SortKey;
+import io.sluice.sql.logical.Assignment;
+import io.sluice.sql.logical.ColumnAllocator;
+import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.logical.LogicalPlan.Aggregate;
+import io.sluice.sql.logical.LogicalPlan.DependentJoin;
+import io.sluice.sql.logical.LogicalPlan.Expand;
+import io.sluice.sql.logical.LogicalPlan.Filter;
+import io.sluice.sql.logical.LogicalPlan.Join;
+import io.sluice.sql.logical.LogicalPlan.Limit;
+import io.sluice.sql.logical.LogicalPlan.Project;
+import io.sluice.sql.logical.LogicalPlan.Recursion;
+import io.sluice.sql.logical.LogicalPlan.RecursionScan;
+import io.sluice.sql.logical.LogicalPlan.Sort;
+import io.sluice.sql.logical.LogicalPlan.TableFunction;
+import io.sluice.sql.logical.LogicalPlan.Union;
+import io.sluice.sql.logical.LogicalPlan.ValuesList;
+import io.sluice.sql.logical.LogicalPlan.Window;
+import io.sluice.sql.logical.LogicalPlan.WithReference;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the {@link InputOrder} of one consumer, and adds the ordinals that express it. */
+final class OrderDerivation {
+  private final ColumnAllocator allocator;
+  private final Function<Window, @Nullable InputOrder> windowOrders;
+  private final @Nullable List<ColumnReference> groupKeys;
+
+  /**
+   * @param windowOrders the order of the result of each window whose input has one
+   * @param groupKeys the consumer compares only rows that agree on these columns. Null if the order
+   *     only breaks its ties, so that the rows that stem from different input rows of a function
+   *     may interleave
+   */
+  OrderDerivation(
+      ColumnAllocator allocator,
+      Function<Window, @Nullable InputOrder> windowOrders,
+      @Nullable List<ColumnReference> groupKeys) {
+    this.allocator = allocator;
+    this.windowOrders = windowOrders;
+    this.groupKeys = groupKeys;
+  }
+
+  InputOrder deriveOrder(LogicalPlan plan) {
+    return switch (plan) {
+      case ValuesList values when values.rows().size() > 1 -> numberValues(values);
+      case Sort sort -> new InputOrder(sort, sort.keys(), false, !sort.keys().isEmpty());
+      case Filter _, Project _, Expand _, Limit _, WithReference _ -> {
+        InputOrder input = deriveOrder(plan.getInputs().getFirst());
+        yield input.withPlan(Plans.replaceInput((LogicalPlan.Unary) plan, input.plan()));
+      }
+      case Window window when windowOrders.apply(window) instanceof InputOrder order -> order;
+      case TableFunction function -> numberFunction(function);
+      case DependentJoin join -> deriveSubqueryOrder(join);
+      case Join join -> deriveJoinOrder(join);
+      case Union union -> numberBranches(union);
+      case Recursion recursion -> numberIterations(recursion);
+      default -> InputOrder.createUnordered(plan);
+    };
+  }
+
+  private InputOrder numberValues(ValuesList values) {
+    ColumnReference ordinal = allocateOrdinal();
+    List<List<Expression>> rows = new ArrayList<>();
+    values
+        .rows()
+        .forEach(row -> rows.add(appendElement(row, Expressions.createBigint(rows.size()))));
+    return InputOrder.createNumbered(
+        new ValuesList(rows, appendElement(values.outputs(), ordinal)), ordinal);
+  }
+
+  private InputOrder numberFunction(TableFunction function) {
+    InputOrder input = makeUnique(deriveOrder(function.input()));
+    ColumnReference ordinal =
+        Objects.requireNonNullElseGet(function.ordinality(), this::allocateOrdinal);
+    LogicalPlan numbered = new TableFunction(input.plan(), function.calls(), ordinal);
+    return input.nestOrder(InputOrder.createNumbered(numbered, ordinal), numbered);
+  }
+
+  private InputOrder deriveSubqueryOrder(DependentJoin join) {
+    InputOrder left = deriveOrder(join.left());
+    InputOrder right =
+        switch (join.kind()) {
+          case INNER_LATERAL, LEFT_LATERAL -> deriveOrder(join.right());
+          case SCALAR, EXISTS, ANY -> new InputOrder(join.right(), List.of(), true, true);
+        };
+    if (!right.keys().isEmpty()) {
+      left = makeUnique(left);
+    }
+    return left.nestOrder(right, join.withInputs(left.plan(), right.plan()));
+  }
+
+  /** Returns the order of a nested loop whose outer input is the preserved one. */
+  private InputOrder deriveJoinOrder(Join join) {
+    InputOrder left = deriveOrder(join.left());
+    InputOrder right = deriveOrder(join.right());
+    Join joined = new Join(join.type(), left.plan(), right.plan(), join.condition());
+    InputOrder nested =
+        join.type() == JoinType.RIGHT
+            ? right.nestOrder(left, joined)
+            : left.nestOrder(right, joined);
+    return new InputOrder(
+        joined,
+        nested.keys(),
+        nested.isUnique() && join.type() != JoinType.FULL,
+        nested.isGuaranteed() && (left.keys().isEmpty() || right.keys().isEmpty()));
+  }
+
+  /** Orders by branch, and then by each branch's keys, which are NULL in the other branches. */
+  private InputOrder numberBranches(Union union) {
+    List<InputOrder> branches = union.inputs().stream().map(this::deriveOrder).toList();
+    if (branches.stream().allMatch(branch -> branch.keys().isEmpty() && !branch.isUnique())) {
+      return InputOrder.createUnordered(union);
+    }
+    List<KeySlot> slots =
+        branches.stream()
+            .flatMap(branch -> assignSlots(branch).keySet().stream())
+            .distinct()
+            .sorted(Comparator.comparingInt(KeySlot::keyIndex))
+            .toList();
+    List<SortKey> keys = new ArrayList<>(List.of(SortKey.createAscending(allocateOrdinal())));
+    slots.forEach(slot ->
+        keys.add(
+            new SortKey(
+                allocator.allocateColumn(slot.type()), slot.descending(), slot.nullsFirst())));
+
+    List<LogicalPlan> inputs = new ArrayList<>();
+    List<List<ColumnReference>> inputColumns = new ArrayList<>();
+    for (InputOrder branch : branches) {
+      Map<KeySlot, Expression> values = assignSlots(branch);
+      List<Assignment<Expression>> assignments = new ArrayList<>();
+      assignments.add(new Assignment<>(allocateOrdinal(), Expressions.createBigint(inputs.size())));
+      slots.forEach(slot ->
+          assignments.add(
+              new Assignment<>(
+                  allocator.allocateColumn(slot.type()),
+                  values.getOrDefault(slot, Expressions.createNull(slot.type())))));
+      inputColumns.add(
+          Plans.concatenateLists(
+              union.inputColumns().get(inputs.size()),
+              assignments.stream().map(Assignment::column).toList()));
+      inputs.add(new Project(branch.plan(), assignments));
+    }
+    return new InputOrder(
+        new Union(
+            inputs,
+            inputColumns,
+            Plans.concatenateLists(union.outputs(), keys.stream().map(SortKey::column).toList())),
+        keys,
+        branches.stream().allMatch(InputOrder::isUnique),
+        branches.stream().allMatch(InputOrder::isGuaranteed));
+  }
+
+  /** A sort key of a union, which all branches with such a key share. */
+  private record KeySlot(int keyIndex, DataType type, boolean descending, boolean nullsFirst) {}
+
+  private static Map<KeySlot, Expression> assignSlots(InputOrder branch) {
+    Map<KeySlot, Expression> columns = new LinkedHashMap<>();
+    for (SortKey key : branch.keys()) {
+      columns.put(
+          new KeySlot(columns.size(), key.column().type(), key.descending(), key.nullsFirst()),
+          key.column());
+    }
+    return columns;
+  }
+
+  private InputOrder numberIterations(Recursion recursion) {
+    List<ColumnReference> scannedOrdinals = new ArrayList<>();
+    LogicalPlan step = addScanOrdinals(recursion.step(), scannedOrdinals);
+    scannedOrdinals.retainAll(step.getOutputs());
+    ColumnReference previous =
+        scannedOrdinals.isEmpty() ? allocateOrdinal() : scannedOrdinals.getFirst();
+    if (scannedOrdinals.isEmpty()) {
+      step =
+          new Join(
+              JoinType.INNER, step, readPreviousOrdinal(recursion, previous), Expressions.TRUE);
+    }
+    ColumnReference first = allocateOrdinal();
+    ColumnReference next = allocateOrdinal();
+    ColumnReference ordinal = allocateOrdinal();
+    Recursion numbered =
+        new Recursion(
+            Plans.addColumn(recursion.anchor(), first, Expressions.createBigint(0)),
+            appendElement(recursion.anchorColumns(), first),
+            Plans.addColumn(
+                step,
+                next,
+                Expressions.createCall(
+                    "+", DataType.BIGINT, previous, Expressions.createBigint(1))),
+            appendElement(recursion.stepColumns(), next),
+            appendElement(recursion.outputs(), ordinal));
+    return new InputOrder(numbered, List.of(SortKey.createAscending(ordinal)), false, false);
+  }
+
+  /** Adds a column to each scan of a step, and lists those that read the previous iteration. */
+  private LogicalPlan addScanOrdinals(LogicalPlan plan, List<ColumnReference> ordinals) {
+    if (plan instanceof RecursionScan scan) {
+      ColumnReference ordinal = allocateOrdinal();
+      if (!scan.readsAllRows()) {
+        ordinals.add(ordinal);
+      }
+      return new RecursionScan(scan.readsAllRows(), appendElement(scan.outputs(), ordinal));
+    }
+    return plan instanceof Recursion
+        ? plan
+        : PlanRewriter.mapInputs(plan, input -> addScanOrdinals(input, ordinals));
+  }
+
+  private LogicalPlan readPreviousOrdinal(Recursion recursion, ColumnReference result) {
+    ColumnReference ordinal = allocateOrdinal();
+    List<ColumnReference> columns =
+        recursion.outputs().stream()
+            .map(column -> allocator.allocateColumn(column.type()))
+            .toList();
+    return new Aggregate(
+        new RecursionScan(false, appendElement(columns, ordinal)),
+        List.of(),
+        List.of(
+            new Assignment<>(result, AggregateCall.createPlain("max", DataType.BIGINT, ordinal))));
+  }
+
+  /** Numbers rows that may tie, so that the rows that stem from each of them stay adjacent. */
+  private InputOrder makeUnique(InputOrder order) {
+    if (order.isUnique() || groupKeys == null) {
+      return order;
+    }
+    ColumnReference position = allocateOrdinal();
+    List<ColumnReference> partitionKeys =
+        groupKeys.stream().filter(Plans.getOutputSet(order.plan())::contains).toList();
+    return new InputOrder(
+        Window.createRanking(
+            order.plan(), partitionKeys, order.keys(), Window.ROW_POSITION, position),
+        List.of(SortKey.createAscending(position)),
+        true,
+        order.isGuaranteed());
+  }
+
+  private ColumnReference allocateOrdinal() {
+    return allocator.allocateColumn(DataType.BIGINT);
+  }
+
+  private static <T> List<T> appendElement(List<T> elements, T last) {
+    return Plans.concatenateLists(elements, List.of(last));
+  }
+}

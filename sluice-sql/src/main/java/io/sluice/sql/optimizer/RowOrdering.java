@@ -1,0 +1,155 @@
+package io.sluice.sql.optimizer;
+
+import io.sluice.execution.aggregate.AggregateCatalog;
+import io.sluice.plan.AggregateCall;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.SortKey;
+import io.sluice.sql.logical.Assignment;
+import io.sluice.sql.logical.BoundQuery;
+import io.sluice.sql.logical.ColumnAllocator;
+import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.logical.LogicalPlan.Aggregate;
+import io.sluice.sql.logical.LogicalPlan.Filter;
+import io.sluice.sql.logical.LogicalPlan.Limit;
+import io.sluice.sql.logical.LogicalPlan.Project;
+import io.sluice.sql.logical.LogicalPlan.Scan;
+import io.sluice.sql.logical.LogicalPlan.Sort;
+import io.sluice.sql.logical.LogicalPlan.TableFunction;
+import io.sluice.sql.logical.LogicalPlan.Union;
+import io.sluice.sql.logical.LogicalPlan.ValuesList;
+import io.sluice.sql.logical.LogicalPlan.Window;
+import io.sluice.sql.logical.LogicalPlan.WithReference;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the implicit order of VALUES, set-returning functions and sorted subqueries into sort keys
+ * of the nodes that observe it: collections, windows, limits and the result. No later rewrite or
+ * exchange then needs to preserve an order.
+ */
+final class RowOrdering {
+  private final ColumnAllocator allocator;
+  private final IdentityHashMap<Window, InputOrder> windowOrders = new IdentityHashMap<>();
+
+  private RowOrdering(ColumnAllocator allocator) {
+    this.allocator = allocator;
+  }
+
+  static LogicalPlan makeOrdersExplicit(BoundQuery query) {
+    RowOrdering ordering = new RowOrdering(query.allocator());
+    return ordering.sortIfOrdered(ordering.rewritePlan(query.root()), query.outputs());
+  }
+
+  /** Returns whether the stages of {@code plan} return its rows in order without a further sort. */
+  static boolean isProducedInOrder(LogicalPlan plan) {
+    return switch (plan) {
+      case Sort _, ValuesList _ -> true;
+      case Filter _, Project _, TableFunction _, WithReference _, Union _ ->
+          plan.getInputs().stream().allMatch(RowOrdering::isProducedInOrder);
+      // A limit over a table may become a spool, which has no order.
+      case Limit limit ->
+          Plans.countNodes(limit, Scan.class) == 0 && isProducedInOrder(limit.input());
+      default -> false;
+    };
+  }
+
+  private LogicalPlan rewritePlan(LogicalPlan plan) {
+    return switch (PlanRewriter.mapInputs(plan, this::rewritePlan)) {
+      case Window window -> orderWindow(window);
+      case Aggregate aggregate -> orderCollections(aggregate);
+      case Limit limit -> Plans.replaceInput(limit, orderLimitInput(limit.input()));
+      case LogicalPlan other -> other;
+    };
+  }
+
+  private LogicalPlan sortIfOrdered(LogicalPlan plan, List<ColumnReference> tieBreakers) {
+    if (isProducedInOrder(plan)) {
+      return plan;
+    }
+    InputOrder order = deriveOrder(plan, List.of());
+    return order.isGuaranteed() && !order.keys().isEmpty()
+        ? new Sort(order.plan(), order.keys(), tieBreakers)
+        : plan;
+  }
+
+  /** A correlated limit becomes a window, which always sorts. */
+  private LogicalPlan orderLimitInput(LogicalPlan input) {
+    if (input instanceof Sort || !Plans.isCorrelated(input)) {
+      return sortIfOrdered(input, List.of());
+    }
+    InputOrder order = deriveOrder(input, List.of());
+    return new Sort(order.plan(), order.keys(), List.of());
+  }
+
+  private LogicalPlan orderWindow(Window window) {
+    InputOrder input =
+        deriveOrder(window.input(), window.orderKeys().isEmpty() ? window.partitionKeys() : null);
+    Window ordered =
+        new Window(
+            input.plan(), window.partitionKeys(), window.orderKeys(), input.keys(), window.calls());
+    if (!input.keys().isEmpty()) {
+      List<SortKey> keys =
+          Plans.concatenateLists(
+              Plans.appendAscending(List.of(), window.partitionKeys()), window.orderKeys());
+      keys.addAll(input.keys());
+      windowOrders.put(
+          ordered,
+          new InputOrder(
+              ordered,
+              Plans.appendAscending(keys, List.of()),
+              input.isUnique(),
+              input.isGuaranteed()));
+    }
+    return ordered;
+  }
+
+  /**
+   * Gives the collections of a group one order: that of the input, and then that of all their
+   * arguments. A call needs only the arguments of the calls before it, because rows that tie on
+   * those and on its own are the same to it.
+   */
+  private LogicalPlan orderCollections(Aggregate aggregate) {
+    List<AggregateCall> collections =
+        aggregate.calls().stream()
+            .map(Assignment::value)
+            .filter(RowOrdering::observesOrder)
+            .toList();
+    if (collections.isEmpty()) {
+      return aggregate;
+    }
+    boolean hasUnorderedCall = collections.stream().anyMatch(call -> call.orderKeys().isEmpty());
+    InputOrder input = deriveOrder(aggregate.input(), hasUnorderedCall ? aggregate.keys() : null);
+    Set<ColumnReference> earlierArguments = new LinkedHashSet<>();
+    List<Assignment<AggregateCall>> calls = new ArrayList<>();
+    for (Assignment<AggregateCall> assignment : aggregate.calls()) {
+      AggregateCall call = assignment.value();
+      if (observesOrder(call)) {
+        call =
+            call.withOrderKeys(
+                Plans.appendAscending(
+                    Plans.concatenateLists(call.orderKeys(), input.keys()), earlierArguments));
+        if (!input.isUnique()) {
+          call.arguments()
+              .forEach(argument -> Expressions.collectColumns(argument, earlierArguments));
+        }
+      }
+      calls.add(new Assignment<>(assignment.column(), call));
+    }
+    return new Aggregate(input.plan(), aggregate.keys(), calls);
+  }
+
+  private static boolean observesOrder(AggregateCall call) {
+    return AggregateCatalog.isOrderSensitive(call.name())
+        && !AggregateCatalog.isOrderedSet(call.name())
+        && !call.distinct();
+  }
+
+  private InputOrder deriveOrder(LogicalPlan plan, @Nullable List<ColumnReference> groupKeys) {
+    return new OrderDerivation(allocator, windowOrders::get, groupKeys).deriveOrder(plan);
+  }
+}
