@@ -9,6 +9,9 @@ public final class Dictionary {
   private final FlatVector values;
   private final boolean distinct;
 
+  /** Negative until it is computed. Threads that race write the same value. */
+  private int maxStringBytes = -1;
+
   /**
    * Creates a dictionary over {@code values}, which nobody may modify afterwards.
    *
@@ -25,6 +28,22 @@ public final class Dictionary {
 
   public int getEntryCount() {
     return values.getRowCount();
+  }
+
+  /** Returns the length of the longest entry, or 0 if the entries have a fixed width. */
+  public int getMaxStringBytes() {
+    int maxLength = maxStringBytes;
+    if (maxLength < 0) {
+      maxLength = 0;
+      if (values instanceof BytesVector strings) {
+        int[] offsets = strings.getOffsets();
+        for (int code = 0, count = strings.getRowCount(); code < count; code++) {
+          maxLength = Math.max(maxLength, offsets[code + 1] - offsets[code]);
+        }
+      }
+      maxStringBytes = maxLength;
+    }
+    return maxLength;
   }
 
   public boolean isDistinct() {

@@ -1,5 +1,6 @@
 package io.sluice.execution.expression;
 
+import io.sluice.execution.operator.BatchSlicer;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.RowSelector;

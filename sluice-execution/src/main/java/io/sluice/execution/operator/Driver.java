@@ -33,6 +33,10 @@ public final class Driver implements Task, OperatorContext {
   private final @Nullable Operator[] operators;
 
   private @Nullable Map<Integer, ScanFilter> scanFilters;
+  
+  /** By position, the rest of an output that is passed on in parts. Null until there is one. */
+  private @Nullable WideBatchSplitter @Nullable [] splitters;
+
   private boolean opened;
   private volatile boolean cancelled;
   private volatile @Nullable WaitReason waitReason;
@@ -124,6 +128,7 @@ public final class Driver implements Task, OperatorContext {
       failure = QueryException.wrapFailure(exception);
     }
     scanFilters = null;
+    splitters = null;
     QueryException closeFailure = closeOperators(0);
     listener.handleInstanceEnd(this, failure != null ? failure : closeFailure);
     return TaskStatus.FINISHED;
@@ -143,7 +148,8 @@ public final class Driver implements Task, OperatorContext {
     int position = 0;
     while (!cancelled) {
       Operator operator = getOperator(position);
-      OperatorStatus status = operator.advance();
+      WideBatchSplitter splitter = splitters == null ? null : splitters[position];
+      OperatorStatus status = splitter == null ? operator.advance() : OperatorStatus.HAS_OUTPUT;
       if (profile != null) {
         profile.recordTime(position);
       }
@@ -153,7 +159,7 @@ public final class Driver implements Task, OperatorContext {
           position = tree.getInput(position, operator.getRequestedInput());
           continue;
         }
-        case HAS_OUTPUT -> position = passOutput(position, operator.getOutput());
+        case HAS_OUTPUT -> position = passOutput(position, takeOutput(position, splitter));
         case IN_PROGRESS -> {}
         case BLOCKED -> {
           if (!advanceIdleSpills(position)) {
@@ -186,6 +192,24 @@ public final class Driver implements Task, OperatorContext {
       }
     }
     return false;
+  }
+
+  /** Returns the output of the operator at {@code position}, or its next part if it is too wide. */
+  private Batch takeOutput(int position, @Nullable WideBatchSplitter startedSplitter) {
+    WideBatchSplitter splitter = startedSplitter;
+    if (splitter == null) {
+      Batch output = getOperator(position).getOutput();
+      if (!WideBatchSplitter.isTooWide(output)) {
+        return output;
+      }
+      splitter = new WideBatchSplitter(output);
+    }
+    if (splitters == null) {
+      splitters = new WideBatchSplitter[operators.length];
+    }
+    Batch part = splitter.takePart();
+    splitters[position] = splitter.hasRows() ? splitter : null;
+    return part;
   }
 
   private int passOutput(int position, Batch batch) {

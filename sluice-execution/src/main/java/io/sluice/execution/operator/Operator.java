@@ -19,7 +19,8 @@ public interface Operator {
   }
 
   /**
-   * After NEEDS_INPUT, supplies a batch with at least one row. The operator may process it now or
+   * After NEEDS_INPUT, supplies a batch with at least one row. Unless that is the only one, the decoded
+   * strings have at most {@link WideBatchSplitter#MAX_DECODED_BYTES}. The operator may process it now or
    * in {@link #advance}. It must not modify the batch, which stays valid until the next
    * NEEDS_INPUT.
    */

@@ -1,5 +1,8 @@
 package io.sluice.execution.state;
 
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.Batch;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.memory.PagePool;
@@ -47,6 +50,15 @@ public final class StateArena {
     boolean reserved = memory.tryReserve(bytes);
     reservedBytes += reserved ? bytes : 0;
     return reserved;
+  }
+
+  /** Creates a vector for at most a batch of rows, which reserves its strings before it grows. */
+  public FlatVector createVector(DataType type) {
+    FlatVector vector = type.createVector();
+    if (vector instanceof BytesVector strings) {
+      strings.setGrowthListener((_, addedBytes) -> reserveBytes(addedBytes));
+    }
+    return vector;
   }
 
   /** Returns a pooled page with arbitrary contents. */

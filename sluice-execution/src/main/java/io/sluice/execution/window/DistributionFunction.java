@@ -34,9 +34,9 @@ final class DistributionFunction implements WindowFunction {
   }
 
   @Override
-  public boolean appendResults(WindowBlock block, FlatVector results) {
-    Int64Vector values = (Int64Vector) results;
-    for (int offset = results.getRowCount(); offset < block.getRowCount(); offset++) {
+  public boolean appendResults(WindowBlock block, WindowResults target) {
+    Int64Vector values = (Int64Vector) target.getValues();
+    for (int offset = target.getEndOffset(); target.needsResult(block); offset++) {
       long end = partitionEnd.findEdge(block, offset);
       if (end == FrameEdge.SUSPENDED) {
         return false;

@@ -1,5 +1,8 @@
 package io.sluice.execution.window;
 
+import io.sluice.execution.hash.VectorRows;
+import io.sluice.columnar.RowSelector;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.execution.aggregate.GroupAssignment;
 import io.sluice.execution.operator.QueryContext;
@@ -12,11 +15,41 @@ import java.util.stream.IntStream;
  * states.
  */
 final class ExcludingAggregate implements WindowFunction {
-  private final List<SlidingAggregate> parts;
-  private final List<FlatVector[]> partStates;
+  private final List<FramePart> parts;
   private final RangeAggregator merger;
   private final GroupAssignment groups = new GroupAssignment();
-  private final MemoryAccount memory;
+
+  /** One contiguous part of the frames, with its states for the rows before {@code endRow}. */
+  private static final class FramePart {
+    final SlidingAggregate aggregate;
+    final FlatVector[] states;
+    final RowSelector[] selectors;
+    long endRow;
+
+    FramePart(SlidingAggregate aggregate) {
+      this.aggregate = aggregate;
+      this.states = aggregate.createStates();
+      this.selectors = RowSelector.createSelectors(states.length);
+    }
+
+    /** Makes the states include that of {@code row}; false means: suspend. */
+    boolean advanceTo(WindowBlock block, long row) {
+      if (row == endRow && aggregate.computeStates(block, block.getOffset(row), states)) {
+        endRow += states[0].getRowCount();
+      }
+      return row < endRow;
+    }
+
+    ColumnVector[] readStates(long row, int count) {
+      int start = states[0].getRowCount() - (int) (endRow - row);
+      ColumnVector[] columns = new ColumnVector[states.length];
+      for (int index = 0; index < columns.length; index++) {
+        columns[index] =
+            selectors[index].selectRows(states[index], VectorRows.getIdentity(), start, count);
+      }
+      return columns;
+    }
+  }
 
   ExcludingAggregate(
       WindowAggregate aggregate,
@@ -24,42 +57,41 @@ final class ExcludingAggregate implements WindowFunction {
       WindowBuffer buffer,
       QueryContext query) {
     this.parts =
-        frames.stream().map(part -> new SlidingAggregate(aggregate, part, buffer, query)).toList();
-    this.partStates = parts.stream().map(SlidingAggregate::createStates).toList();
+        frames.stream()
+            .map(part -> new FramePart(new SlidingAggregate(aggregate, part, buffer, query)))
+            .toList();
     this.merger = new RangeAggregator(aggregate, buffer, query);
-    this.memory = query.getMemory().createAccount();
   }
 
   @Override
-  public boolean appendResults(WindowBlock block, FlatVector results) {
-    boolean complete = true;
-    for (int index = 0; complete && index < parts.size(); index++) {
-      complete = parts.get(index).appendStates(block, partStates.get(index));
-    }
-    memory.resizeReservation(
-        partStates.stream().mapToLong(SlidingAggregate::getRetainedBytes).sum());
-    if (complete) {
-      int rowCount = block.getRowCount();
-      merger.resetGroups(rowCount, 0);
-      groups.setGroupIds(IntStream.range(0, rowCount).toArray(), rowCount);
-      for (FlatVector[] states : partStates) {
-        merger.getAggregator().mergeStates(states, groups);
-        SlidingAggregate.clearStates(states);
+  public boolean appendResults(WindowBlock block, WindowResults target) {
+    while (target.needsResult(block)) {
+      long row = block.startRow + target.getEndOffset();
+      int count = Integer.MAX_VALUE;
+      for (FramePart part : parts) {
+        if (!part.advanceTo(block, row)) {
+          return false;
+        }
+        count = Math.min(count, (int) (part.endRow - row));
       }
-      merger.getAggregator().appendResults(0, rowCount, results);
+      merger.resetGroups(count, 0);
+      groups.setGroupIds(VectorRows.getIdentity(), count);
+      for (FramePart part : parts) {
+        merger.getAggregator().mergeStates(part.readStates(row, count), groups);
+      }
+      merger.getAggregator().appendResults(0, count, target.getValues());
     }
-    return complete;
+    return true;
   }
 
   @Override
   public long getFirstNeededRow(WindowBlock block) {
-    return parts.stream().mapToLong(part -> part.getFirstNeededRow(block)).min().orElseThrow();
+    return parts.stream().mapToLong(part -> part.aggregate.getFirstNeededRow(block)).min().orElseThrow();
   }
 
   @Override
   public void close() {
-    parts.forEach(SlidingAggregate::close);
+    parts.forEach(part -> part.aggregate.close());
     merger.close();
-    memory.releaseAll();
   }
 }

@@ -33,8 +33,9 @@ final class FrameValueFunction implements WindowFunction {
   }
 
   @Override
-  public boolean appendResults(WindowBlock block, FlatVector results) {
-    for (int offset = results.getRowCount(); offset < block.getRowCount(); offset++) {
+  public boolean appendResults(WindowBlock block, WindowResults target) {
+    FlatVector results = target.getValues();
+    for (int offset = target.getEndOffset(); target.needsResult(block); offset++) {
       if (!buffer.chargeCost(3) || !FrameFinder.findParts(parts, block, offset)) {
         return false;
       }

@@ -29,8 +29,9 @@ final class GrowingAggregate implements WindowFunction {
   }
 
   @Override
-  public boolean appendResults(WindowBlock block, FlatVector results) {
-    for (int offset = results.getRowCount(); offset < block.getRowCount(); offset++) {
+  public boolean appendResults(WindowBlock block, WindowResults target) {
+    FlatVector results = target.getValues();
+    for (int offset = target.getEndOffset(); target.needsResult(block); offset++) {
       if (!frames.findFrame(block, offset)) {
         return false;
       }
@@ -38,7 +39,7 @@ final class GrowingAggregate implements WindowFunction {
         range.resetGroups(1, frames.getStart());
         hasResult = false;
       }
-      if (hasResult && offset > 0 && frames.getEnd() == range.getEnd()) {
+      if (hasResult && results.getRowCount() > 0 && frames.getEnd() == range.getEnd()) {
         repeatLastRow(results);
         continue;
       }

@@ -31,8 +31,9 @@ final class OffsetFunction implements WindowFunction {
   }
 
   @Override
-  public boolean appendResults(WindowBlock block, FlatVector results) {
-    for (int offset = results.getRowCount(); offset < block.getRowCount(); offset++) {
+  public boolean appendResults(WindowBlock block, WindowResults target) {
+    FlatVector results = target.getValues();
+    for (int offset = target.getEndOffset(); target.needsResult(block); offset++) {
       if (!buffer.chargeCost(2)) {
         return false;
       }

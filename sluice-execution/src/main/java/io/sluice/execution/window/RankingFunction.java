@@ -14,8 +14,8 @@ final class RankingFunction implements WindowFunction {
   }
 
   @Override
-  public boolean appendResults(WindowBlock block, FlatVector results) {
-    long[] values = ((Int64Vector) results).resetRows(block.getRowCount());
+  public boolean appendResults(WindowBlock block, WindowResults target) {
+    long[] values = ((Int64Vector) target.getValues()).resetRows(block.getRowCount());
     for (int offset = 0; offset < block.getRowCount(); offset++) {
       long origin =
           position == Position.PEER_GROUP ? 0 : block.getPosition(Position.PARTITION_START, offset);

@@ -1,5 +1,6 @@
 package io.sluice.execution.window;
 
+import io.sluice.execution.state.StateArena;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.execution.aggregate.GroupAssignment;
@@ -36,6 +37,7 @@ final class SlidingAggregate implements WindowFunction {
   private final WindowBuffer buffer;
   private final WindowBuffer.Cursor cursor;
   private final MemoryAccount memory;
+  private final StateArena arena;
   private final RangeAggregator back;
   private final RangeAggregator front;
   private final RangeAggregator merger;
@@ -76,6 +78,7 @@ final class SlidingAggregate implements WindowFunction {
     this.buffer = buffer;
     this.cursor = buffer.createCursor();
     this.memory = query.getMemory().createAccount();
+    this.arena = new StateArena(memory, query.getMemory().getPool().getPagePool());
     this.back = new RangeAggregator(aggregate, buffer, query);
     this.front = new RangeAggregator(aggregate, buffer, query);
     this.merger = new RangeAggregator(aggregate, buffer, query);
@@ -85,15 +88,28 @@ final class SlidingAggregate implements WindowFunction {
   }
 
   @Override
-  public boolean appendResults(WindowBlock block, FlatVector results) {
-    return appendOutputs(
-        block, results, count -> merger.getAggregator().appendResults(0, count, results));
+  public boolean appendResults(WindowBlock block, WindowResults target) {
+    while (target.needsResult(block)) {
+      int count = mergeFrames(block, target.getEndOffset());
+      if (count == 0) {
+        return false;
+      }
+      merger.getAggregator().appendResults(0, count, target.getValues());
+    }
+    return true;
   }
 
-  /** Like {@link #appendResults}, but appends the state of each frame to {@code states}. */
-  boolean appendStates(WindowBlock block, FlatVector[] states) {
-    return appendOutputs(
-        block, states[0], count -> merger.getAggregator().appendStates(0, count, states));
+  /**
+   * Replaces {@code states} with those of the frames of one or more rows from {@code startOffset};
+   * false means: suspend.
+   */
+  boolean computeStates(WindowBlock block, int startOffset, FlatVector[] states) {
+    int count = mergeFrames(block, startOffset);
+    if (count > 0) {
+      clearStates(states);
+      merger.getAggregator().appendStates(0, count, states);
+    }
+    return count > 0;
   }
 
   @Override
@@ -109,19 +125,22 @@ final class SlidingAggregate implements WindowFunction {
     memory.releaseAll();
   }
 
-  /** {@code writer} appends the given number of the merger's groups to {@code output}. */
-  private boolean appendOutputs(WindowBlock block, FlatVector output, IntConsumer writer) {
-    while (output.getRowCount() < block.getRowCount()) {
-      int offset = output.getRowCount() + pendingCount;
-      if (pendingCount == MERGE_ROW_COUNT || offset == block.getRowCount()) {
-        writePendingGroups(block, writer);
-      } else if (!buffer.chargeCost(STATE_COST)
-          || !frames.findFrame(block, offset)
+  /**
+   * Makes the frames of some rows from {@code startOffset} the merger's groups, and returns their
+   * count; 0 means: suspend.
+   */
+  private int mergeFrames(WindowBlock block, int startOffset) {
+    int maxCount = Math.min(MERGE_ROW_COUNT, block.getRowCount() - startOffset);
+    while (pendingCount < maxCount
+        && !WindowResults.isFull(pendingFronts[0])
+        && !WindowResults.isFull(pendingBacks[0])) {
+      if (!buffer.chargeCost(STATE_COST)
+          || !frames.findFrame(block, startOffset + pendingCount)
           || !addFrame(block)) {
-        return false;
+        return 0;
       }
     }
-    return true;
+    return mergePendingGroups(block);
   }
 
   /** Makes the current frame the next group of the merger; false means: suspend. */
@@ -171,6 +190,7 @@ final class SlidingAggregate implements WindowFunction {
   private void moveSplit(long start) {
     back.resetGroups(1, frames.getEnd());
     blockStates.clear();
+    memory.release(blockStateBytes);
     blockStateBytes = 0;
     totalsEnd = start;
     totalCount = 0;
@@ -228,10 +248,10 @@ final class SlidingAggregate implements WindowFunction {
       long end = Math.min(block.endRow, back.getStart());
       // One block is added at once.
       front.extendRange(end);
-      FlatVector[] state = createStates();
-      front.getAggregator().appendStates(0, 1, state);
+      FlatVector[] state = stateTypes.stream().map(DataType::createVector).toArray(FlatVector[]::new);
+      reserveBlockState(getRetainedBytes(state));
+      storeFrontState(state);
       blockStates.add(new BlockState(totalsEnd, state));
-      blockStateBytes += getRetainedBytes(state);
       totalCount = blockStates.size();
       totalsEnd = end;
       if (!buffer.chargeCost(STATE_COST)) {
@@ -242,13 +262,24 @@ final class SlidingAggregate implements WindowFunction {
       resetFront(totalCount--);
       FlatVector[] state = blockStates.get(totalCount).state();
       front.mergeState(state);
-      clearStates(state);
-      front.getAggregator().appendStates(0, 1, state);
+      storeFrontState(state);
       if (!buffer.chargeCost(4 * STATE_COST)) {
         return false;
       }
     }
     return true;
+  }
+
+  private void storeFrontState(FlatVector[] state) {
+    long previousBytes = getRetainedBytes(state);
+    clearStates(state);
+    front.getAggregator().appendStates(0, 1, state);
+    reserveBlockState(getRetainedBytes(state) - previousBytes);
+  }
+
+  private void reserveBlockState(long byteCount) {
+    memory.reserve(byteCount);
+    blockStateBytes += byteCount;
   }
 
   /** Makes the front equal to element {@code index} of {@code blockStates}, if that exists. */
@@ -259,7 +290,7 @@ final class SlidingAggregate implements WindowFunction {
     }
   }
 
-  private void writePendingGroups(WindowBlock block, IntConsumer writer) {
+  private int mergePendingGroups(WindowBlock block) {
     merger.flushListedRows(block);
     int stateCount = pendingBacks[0].getRowCount();
     if (stateCount > 0) {
@@ -267,19 +298,15 @@ final class SlidingAggregate implements WindowFunction {
       merger.getAggregator().mergeStates(pendingFronts, groups);
       merger.getAggregator().mergeStates(pendingBacks, groups);
     }
-    writer.accept(pendingCount);
-    memory.resizeReservation(
-        blockStateBytes
-            + getRetainedBytes(rowStates)
-            + getRetainedBytes(pendingFronts)
-            + getRetainedBytes(pendingBacks));
     clearStates(pendingFronts);
     clearStates(pendingBacks);
+    int groupCount = pendingCount;
     pendingCount = 0;
+    return groupCount;
   }
 
   FlatVector[] createStates() {
-    return stateTypes.stream().map(DataType::createVector).toArray(FlatVector[]::new);
+    return stateTypes.stream().map(arena::createVector).toArray(FlatVector[]::new);
   }
 
   static void clearStates(FlatVector[] states) {
@@ -288,7 +315,7 @@ final class SlidingAggregate implements WindowFunction {
     }
   }
 
-  static long getRetainedBytes(FlatVector[] states) {
+  private static long getRetainedBytes(FlatVector[] states) {
     long byteCount = 0;
     for (FlatVector column : states) {
       byteCount += column.getRetainedBytes();

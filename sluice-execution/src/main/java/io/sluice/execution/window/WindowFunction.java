@@ -5,11 +5,11 @@ import io.sluice.columnar.FlatVector;
 /** Computes the results of one call, for one block after the other. */
 interface WindowFunction {
   /**
-   * Appends results to {@code results} until it has one for each row of {@code block}. Returns
-   * false if it must suspend for the reason that the {@link WindowBuffer} gives; the caller then
-   * repeats the call later with the same arguments.
+   * Appends results for as long as {@code target} {@linkplain WindowResults#needsResult needs one}.
+   * Returns false if it must suspend for the reason that the {@link WindowBuffer} gives; the caller
+   * then repeats the call later with the same arguments.
    */
-  boolean appendResults(WindowBlock block, FlatVector results);
+  boolean appendResults(WindowBlock block, WindowResults target);
 
   /** Returns the first row that the function may read for the rows after {@code block}. */
   long getFirstNeededRow(WindowBlock block);

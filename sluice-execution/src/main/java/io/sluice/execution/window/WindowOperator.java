@@ -1,5 +1,7 @@
 package io.sluice.execution.window;
 
+import io.sluice.execution.operator.BatchSlicer;
+import io.sluice.execution.state.StateArena;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.FlatVector;
 import io.sluice.execution.operator.Operator;
@@ -11,7 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Emits each block of its input with the results of all calls, as soon as those are known. */
+/** Emits the rows of its input with the results of all calls, as soon as those are known. */
 final class WindowOperator implements Operator {
   private final WindowFactory window;
   private final OperatorContext context;
@@ -71,25 +73,27 @@ final class WindowOperator implements Operator {
         new BlockBuilder(window.inputTypes, window.partitionIndexes, window.orderIndexes);
     final MemoryAccount resultMemory = context.createMemoryAccount();
     final List<WindowFunction> functions = new ArrayList<>();
-    final List<FlatVector> results = new ArrayList<>();
+    final List<WindowResults> results = new ArrayList<>();
+    final BatchSlicer slicer = new BatchSlicer();
     final Batch output = new Batch(inputColumnCount + window.resultTypes.size());
     long nextRow;
     int finishedFunctionCount;
 
-    /** The block that was last emitted, until the next call. */
+    /** The block whose rows before {@code nextRow} were last emitted, until the next call. */
     @Nullable WindowBlock emittedBlock;
 
     void createFunctions() {
+      StateArena arena =
+          new StateArena(resultMemory, context.getQuery().getMemory().getPool().getPagePool());
       for (int index = 0; index < window.resultTypes.size(); index++) {
         functions.add(window.functionFactories.get(index).apply(buffer, context.getQuery()));
-        results.add(window.resultTypes.get(index).createVector());
-        output.setColumn(inputColumnCount + index, results.getLast());
+        results.add(new WindowResults(window.resultTypes.get(index), arena));
       }
     }
 
     OperatorStatus advance() {
       if (emittedBlock != null) {
-        finishBlock(emittedBlock);
+        discardEmittedRows(emittedBlock);
       }
       if (buffer.isBeyondEnd(nextRow)) {
         return OperatorStatus.FINISHED;
@@ -103,39 +107,60 @@ final class WindowOperator implements Operator {
       if (block == null || !computeResults(block)) {
         return buffer.getSuspension();
       }
-      for (int index = 0; index < inputColumnCount; index++) {
-        output.setColumn(index, block.getBatch().getColumn(index));
-      }
-      output.setRowCount(block.getRowCount());
+      assembleOutput(block);
       emittedBlock = block;
       return OperatorStatus.HAS_OUTPUT;
     }
 
     boolean computeResults(WindowBlock block) {
-      while (finishedFunctionCount < functions.size()
-          && functions
-              .get(finishedFunctionCount)
-              .appendResults(block, results.get(finishedFunctionCount))) {
-        finishedFunctionCount++;
+      for (; finishedFunctionCount < functions.size(); finishedFunctionCount++) {
+        WindowResults target = results.get(finishedFunctionCount);
+        if (target.needsResult(block)
+            && !functions.get(finishedFunctionCount).appendResults(block, target)) {
+          return false;
+        }
       }
-      long resultBytes = 0;
-      for (FlatVector result : results) {
-        resultBytes += result.getRetainedBytes();
-      }
-      resultMemory.resizeReservation(resultBytes);
-      return finishedFunctionCount == functions.size();
+      return true;
     }
 
-    void finishBlock(WindowBlock block) {
-      nextRow = block.endRow;
+    /** Sets the output to the rows from {@code nextRow} for which every call has a result. */
+    void assembleOutput(WindowBlock block) {
+      int start = block.getOffset(nextRow);
+      int end = block.getRowCount();
+      for (WindowResults result : results) {
+        end = Math.min(end, result.getEndOffset());
+      }
+      slicer.startBatch(block.getBatch());
+      slicer.skipRows(start);
+      Batch rows = slicer.peekSlice(end - start);
+      for (int index = 0; index < inputColumnCount; index++) {
+        output.setColumn(index, rows.getColumn(index));
+      }
+      for (int index = 0; index < results.size(); index++) {
+        output.setColumn(inputColumnCount + index, results.get(index).readRange(start, end));
+      }
+      output.setRowCount(end - start);
+      nextRow += end - start;
+    }
+
+    void discardEmittedRows(WindowBlock block) {
+      int endOffset = block.getOffset(nextRow);
+      for (WindowResults result : results) {
+        if (result.getEndOffset() == endOffset) {
+          result.restartAt(endOffset % block.getRowCount());
+        }
+      }
+      finishedFunctionCount = 0;
+      emittedBlock = null;
+      if (nextRow < block.endRow) {
+        return;
+      }
       long firstNeededRow = nextRow;
       for (WindowFunction function : functions) {
         firstNeededRow = Math.min(firstNeededRow, function.getFirstNeededRow(block));
       }
       buffer.discardBefore(firstNeededRow);
-      results.forEach(FlatVector::clear);
-      finishedFunctionCount = 0;
-      emittedBlock = null;
+      
     }
   }
 }

@@ -1,4 +1,4 @@
-package io.sluice.execution.expression;
+package io.sluice.execution.operator;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
@@ -8,22 +8,22 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a batch in consecutive slices. A slice of all rows is the batch itself. */
-final class BatchSlicer {
+public final class BatchSlicer {
   private @Nullable Batch batch;
   private RowSelector @Nullable [] selectors;
   private int nextRow;
 
-  void startBatch(Batch newBatch) {
+  public void startBatch(Batch newBatch) {
     batch = newBatch;
     nextRow = 0;
   }
 
-  boolean hasRows() {
+  public boolean hasRows() {
     return batch != null;
   }
 
   /** Returns up to {@code rowLimit} of the next rows, which are valid until the next call. */
-  Batch peekSlice(int rowLimit) {
+  public Batch peekSlice(int rowLimit) {
     Batch source = Objects.requireNonNull(batch);
     int rowCount = Math.min(rowLimit, source.getRowCount() - nextRow);
     if (rowCount == source.getRowCount()) {
@@ -41,7 +41,7 @@ final class BatchSlicer {
     return new Batch(rowCount, columns);
   }
 
-  void skipRows(int rowCount) {
+  public void skipRows(int rowCount) {
     nextRow += rowCount;
     if (nextRow == Objects.requireNonNull(batch).getRowCount()) {
       batch = null;
