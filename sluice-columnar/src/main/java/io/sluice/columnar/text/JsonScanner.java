@@ -106,6 +106,14 @@ public final class JsonScanner {
     return valueEnd;
   }
 
+  int getKeyStart() {
+    return keyStart;
+  }
+
+  int getKeyEnd() {
+    return keyEnd;
+  }
+
   /** Returns the decoded key of the current member. */
   public String getKey() {
     return (String) JsonTree.parseJson(data, keyStart, keyEnd - keyStart);

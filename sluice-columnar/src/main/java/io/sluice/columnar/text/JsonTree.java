@@ -45,6 +45,21 @@ public final class JsonTree {
     return parseJson(bytes, 0, bytes.length);
   }
 
+  /** Returns an upper bound of the values in the document {@code data[start, end)}. */
+  public static long countNodes(byte[] data, int start, int end) {
+    long count = 1;
+    boolean inString = false;
+    for (int index = start; index < end; index++) {
+      switch (data[index]) {
+        case '"' -> inString = !inString;
+        case '\\' -> index++;
+        case ',', '[', '{' -> count += inString ? 0 : 1;
+        default -> {}
+      }
+    }
+    return count;
+  }
+
   public static Map<String, Object> createObject() {
     return new TreeMap<>(JsonTree::compareKeys);
   }

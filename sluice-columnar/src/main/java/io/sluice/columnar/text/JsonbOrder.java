@@ -15,17 +15,11 @@ public final class JsonbOrder {
   /** Compares {@code left[leftStart, leftEnd)} with {@code right[rightStart, rightEnd)}. */
   public static int compareDocuments(
       byte[] left, int leftStart, int leftEnd, byte[] right, int rightStart, int rightEnd) {
-    if (Arrays.equals(left, leftStart, leftEnd, right, rightStart, rightEnd)) {
-      return 0;
-    }
-    if (isPlainString(left, leftStart, leftEnd) && isPlainString(right, rightStart, rightEnd)) {
-      return Arrays.compareUnsigned(left, leftStart, leftEnd - 1, right, rightStart, rightEnd - 1);
-    }
-    Object leftTree = JsonTree.parseJson(left, leftStart, leftEnd - leftStart);
-    Object rightTree = JsonTree.parseJson(right, rightStart, rightEnd - rightStart);
+    Node leftRoot = new Node(left, leftStart, leftEnd);
+    Node rightRoot = new Node(right, rightStart, rightEnd);
     // At the top level only, an empty array precedes every other value.
-    int order = Boolean.compare(rightTree.equals(List.of()), leftTree.equals(List.of()));
-    return order != 0 ? order : compareNodes(leftTree, rightTree);
+    int order = Boolean.compare(rightRoot.isEmptyArray(), leftRoot.isEmptyArray());
+    return order != 0 ? order : compareNodes(leftRoot, rightRoot);
   }
 
   /**
@@ -54,52 +48,89 @@ public final class JsonbOrder {
     target.appendBytes(data, copiedEnd, end - copiedEnd);
   }
 
-  private static boolean isPlainString(byte[] data, int start, int end) {
-    return data[start] == '"' && !JsonScanner.hasEscape(data, start, end);
+  private static int compareNodes(Node left, Node right) {
+    if (Arrays.equals(left.data, left.start, left.end, right.data, right.start, right.end)) {
+      return 0;
+    }
+    int order = Integer.compare(left.getTypeRank(), right.getTypeRank());
+    if (order != 0) {
+      return order;
+    }
+    return switch (left.data[left.start]) {
+      case '"' -> compareStrings(left.decodeString(), right.decodeString());
+      case '[', '{' -> compareItems(left, right);
+      default -> left.parseNumber().compareTo(right.parseNumber());
+    };
   }
 
-  private static int compareNodes(Object left, Object right) {
-    int order = Integer.compare(getTypeRank(left), getTypeRank(right));
-    return order != 0
-        ? order
-        : switch (left) {
-          case String text ->
-              Arrays.compareUnsigned(
-                  text.getBytes(StandardCharsets.UTF_8),
-                  ((String) right).getBytes(StandardCharsets.UTF_8));
-          case BigDecimal number -> number.compareTo((BigDecimal) right);
-          case Boolean value -> value.compareTo((Boolean) right);
-          case List<?> elements -> compareItems(elements, (List<?>) right);
-          case Map<?, ?> members ->
-              compareItems(members.entrySet(), ((Map<?, ?>) right).entrySet());
-          case Map.Entry<?, ?> member ->
-              compareItems(listParts(member), listParts((Map.Entry<?, ?>) right));
-          default -> 0;
-        };
+  private static int compareStrings(Node left, Node right) {
+    return Arrays.compareUnsigned(
+        left.data, left.start, left.end, right.data, right.start, right.end);
   }
 
   /** The container with fewer items comes first. */
-  private static int compareItems(Collection<?> left, Collection<?> right) {
-    int order = Integer.compare(left.size(), right.size());
-    Iterator<?> rightItems = right.iterator();
-    for (Iterator<?> leftItems = left.iterator(); order == 0 && leftItems.hasNext(); ) {
-      order = compareNodes(leftItems.next(), rightItems.next());
+  private static int compareItems(Node left, Node right) {
+    JsonScanner leftItems = left.openItems();
+    JsonScanner rightItems = right.openItems();
+    int order = 0;
+    while (leftItems.advanceItem()) {
+      if (!rightItems.advanceItem()) {
+        return 1;
+      }
+      if (order == 0 && left.data[left.start] == '{') {
+        order = compareNodes(left.getKey(leftItems), right.getKey(rightItems));
+      }
+      if (order == 0) {
+        order = compareNodes(left.getValue(leftItems), right.getValue(rightItems));
+      }
     }
-    return order;
+    return rightItems.advanceItem() ? -1 : order;
   }
 
-  private static List<Object> listParts(Map.Entry<?, ?> member) {
-    return List.of(member.getKey(), member.getValue());
-  }
+  /** A value that is read in place, so that a comparison needs no memory for large documents. */
+  private record Node(byte[] data, int start, int end) {
+    boolean isEmptyArray() {
+      return end - start == 2 && data[start] == '[';
+    }
 
-  private static int getTypeRank(Object node) {
-    return switch (node) {
-      case String _ -> 1;
-      case BigDecimal _ -> 2;
-      case Boolean _ -> 3;
-      case List<?> _ -> 4;
-      case Map<?, ?> _ -> 5;
-      default -> 0;
-    };
+    int getTypeRank() {
+      return switch (data[start]) {
+        case 'n' -> 0;
+        case '"' -> 1;
+        case 'f' -> 3;
+        case 't' -> 4;
+        case '[' -> 5;
+        case '{' -> 6;
+        default -> 2;
+      };
+    }
+
+    /** Returns the bytes of a string's characters. */
+    Node decodeString() {
+      if (!JsonScanner.hasEscape(data, start, end)) {
+        return new Node(data, start + 1, end - 1);
+      }
+      byte[] bytes =
+          ((String) JsonTree.parseJson(data, start, end - start)).getBytes(StandardCharsets.UTF_8);
+      return new Node(bytes, 0, bytes.length);
+    }
+
+    BigDecimal parseNumber() {
+      return new BigDecimal(new String(data, start, end - start, StandardCharsets.US_ASCII));
+    }
+
+    JsonScanner openItems() {
+      JsonScanner scanner = new JsonScanner();
+      scanner.openDocument(data, start, end);
+      return scanner;
+    }
+
+    Node getKey(JsonScanner items) {
+      return new Node(data, items.getKeyStart(), items.getKeyEnd());
+    }
+
+    Node getValue(JsonScanner items) {
+      return new Node(data, items.getValueStart(), items.getValueEnd());
+    }
   }
 }

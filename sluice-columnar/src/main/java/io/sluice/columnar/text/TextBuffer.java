@@ -1,5 +1,7 @@
 package io.sluice.columnar.text;
 
+import org.jspecify.annotations.Nullable;
+import io.sluice.columnar.BytesVector.GrowthListener;
 import io.sluice.columnar.LittleEndian;
 import io.sluice.columnar.decimal.Decimals;
 import io.sluice.runtime.error.QueryException;
@@ -18,6 +20,12 @@ public final class TextBuffer {
 
   private byte[] bytes = EMPTY;
   private int length;
+
+  private @Nullable GrowthListener growthListener;
+
+  public void setGrowthListener(GrowthListener listener) {
+    growthListener = listener;
+  }
 
   /** Returns the backing array, which is replaced on growth. */
   public byte[] getBytes() {
@@ -163,6 +171,10 @@ public final class TextBuffer {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "text of byte_count=%d exceeds the limit of %d".formatted(capacity, MAX_LENGTH));
     }
-    bytes = Arrays.copyOf(bytes, Math.clamp(2L * bytes.length + 64, (int) capacity, MAX_LENGTH));
+    int newLength = Math.clamp(2L * bytes.length + 64, (int) capacity, MAX_LENGTH);
+    if (growthListener != null) {
+      growthListener.prepareGrowth((int) capacity, newLength - bytes.length);
+    }
+    bytes = Arrays.copyOf(bytes, newLength);
   }
 }

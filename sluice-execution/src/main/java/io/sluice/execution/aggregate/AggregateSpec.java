@@ -1,5 +1,6 @@
 package io.sluice.execution.aggregate;
 
+import io.sluice.execution.expression.ConstantContext;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
@@ -73,7 +74,7 @@ public final class AggregateSpec {
   }
 
   static Value evaluateConstant(Expression expression, QueryContext query) {
-    return ConstantEvaluator.evaluate(expression, query.getParameters(), query.getFormatSettings());
+    return ConstantContext.evaluate(expression, query);
   }
 
   private static AccumulatorFactory createFactory(AggregateFunction function, AggregateCall call) {

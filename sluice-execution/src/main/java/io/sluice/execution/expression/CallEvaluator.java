@@ -1,5 +1,7 @@
 package io.sluice.execution.expression;
 
+import org.jspecify.annotations.Nullable;
+import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.execution.function.Invocation;
@@ -12,6 +14,11 @@ final class CallEvaluator extends Evaluator {
   private final Evaluator[] arguments;
   private final Invocation invocation;
 
+  /** The result for the resumable row {@link #resultRowId}. */
+  private @Nullable FlatVector result;
+
+  private long resultRowId;
+
   CallEvaluator(
       CompiledExpression expression, EvaluationContext context, CallSite site, Kernel kernel) {
     super(expression, context);
@@ -23,8 +30,13 @@ final class CallEvaluator extends Evaluator {
 
   @Override
   public ColumnVector evaluate(Batch batch) {
-    return site.evaluateArguments(arguments, batch, invocation)
-        ? kernel.computeRows(invocation)
-        : invocation.createNullResult();
+    long rowId = context.getResumableRowId();
+    if (result == null || rowId == EvaluationContext.NOT_RESUMABLE || rowId != resultRowId) {
+      boolean hasValues = site.evaluateArguments(arguments, batch, invocation);
+      context.startCall();
+      result = hasValues ? invocation.applyKernel(kernel) : invocation.createNullResult();
+      resultRowId = rowId;
+    }
+    return result;
   }
 }

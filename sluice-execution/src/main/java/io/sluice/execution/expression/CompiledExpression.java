@@ -48,7 +48,14 @@ public final class CompiledExpression {
 
   /** Creates an evaluator whose memory remains in {@code arena}. */
   public Evaluator createEvaluator(QueryContext query, StateArena arena) {
-    return createEvaluator(new EvaluationContext(query, arena::reserveBytes));
+    return new UndividedEvaluator(this, new EvaluationContext(query, arena::reserveBytes));
+  }
+
+  /** Returns the value of an expression that reads no column, within the query's memory. */
+  public Value evaluateConstant(QueryContext query) {
+    try (ConstantContext constants = new ConstantContext(query)) {
+      return constants.evaluate(this);
+    }
   }
 
   /** Returns the value of an expression that reads no column. */

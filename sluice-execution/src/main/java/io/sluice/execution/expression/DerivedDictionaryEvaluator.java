@@ -52,6 +52,7 @@ final class DerivedDictionaryEvaluator extends PerCodeEvaluator {
     Dictionary source = column.getDictionary();
     if (derived == null
         && !abandoned
+        && context.getResumableRowId() == EvaluationContext.NOT_RESUMABLE
         && source.getEntryCount() <= seenRowCount * MAX_ENTRIES_PER_ROW) {
       FlatVector mapped =
           mappedEntries != null ? mappedEntries : expression.getType().createVector();

@@ -1,5 +1,7 @@
 package io.sluice.execution.expression;
 
+import java.util.function.Supplier;
+import io.sluice.columnar.text.TextBuffer;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
@@ -24,10 +26,20 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The caller of a <em>sliced</em> context passes at most {@link #getRowLimit} rows. If they need
  * too many bytes or too much time, an evaluator throws, and the caller passes the exception to
- * {@link #reduceRowLimit} and repeats those rows with new evaluators.
+ * {@link #reduceRowLimit} and repeats those rows with new evaluators. A single row that needs too
+ * much time is instead suspended between two calls, and the caller evaluates it again in its next
+ * step. In any other context, too much time is an error.
  */
 public final class EvaluationContext implements CallBudget {
+  static final long NOT_RESUMABLE = 0;
+
   private static final int MAX_SLICE_BYTES = 2 * Batch.TARGET_BYTE_COUNT;
+
+  /** The work after which a batch is divided or a row suspended, in units of roughly 10 ns. */
+  private static final long MAX_STEP_WORK = 500_000;
+
+  /** The work after which no further call starts, if the step cannot end early. */
+  private static final long MAX_UNDIVIDED_WORK = 20_000_000;
 
   private final List<Value> parameters;
   private final FormatSettings formatSettings;
@@ -36,6 +48,14 @@ public final class EvaluationContext implements CallBudget {
   private final List<FlatVector> buffers = new ArrayList<>();
   private long cacheBytes;
   private long reservedBytes;
+  private long stepWork;
+  private boolean isDivisible;
+  private boolean isSuspended;
+  private long startedSliceCount;
+  private long resumableRowId = NOT_RESUMABLE;
+
+  /** The buffers and caches that existed at some time. */
+  record MemoryMark(int bufferCount, long cacheBytes) {}
 
   /** Creates a context for constants, which reserves nothing. */
   EvaluationContext(List<Value> parameters, FormatSettings formatSettings) {
@@ -63,9 +83,70 @@ public final class EvaluationContext implements CallBudget {
         query.getParameters(), query.getFormatSettings(), reserver, new AdaptiveRowLimit());
   }
 
+  /** Starts the evaluation of {@code rowCount} rows, or resumes that of a suspended row. */
+  void startStep(int rowCount) {
+    stepWork = 0;
+    isDivisible = rowLimit != null && rowCount > 1;
+    if (!isSuspended) {
+      resumableRowId = rowLimit != null && rowCount == 1 ? ++startedSliceCount : NOT_RESUMABLE;
+    }
+    isSuspended = false;
+  }
+
+  /** Identifies the current row, whose calls keep their results, or is {@link #NOT_RESUMABLE}. */
+  long getResumableRowId() {
+    return resumableRowId;
+  }
+
+  
+
+  /** Throws if the step has no time for another call. */
+  void startCall() {
+    if (stepWork > MAX_STEP_WORK && resumableRowId != NOT_RESUMABLE) {
+      isSuspended = true;
+      throw new EvaluationSuspendedException();
+    }
+    checkWork(MAX_UNDIVIDED_WORK);
+  }
+
+  /** Returns the result of {@code evaluation}, which is not for the current row. */
+  FlatVector evaluateWithoutSuspension(Supplier<FlatVector> evaluation) {
+    long rowId = resumableRowId;
+    resumableRowId = NOT_RESUMABLE;
+    try {
+      return evaluation.get();
+    } finally {
+      resumableRowId = rowId;
+    }
+  }
+
+  MemoryMark markMemory() {
+    return new MemoryMark(buffers.size(), cacheBytes);
+  }
+
+  /** Lets other evaluators use the memory of those that were created after {@code mark}. */
+  void releaseMemory(MemoryMark mark) {
+    buffers.subList(mark.bufferCount(), buffers.size()).clear();
+    cacheBytes = mark.cacheBytes();
+  }
+
   @Override
-  public boolean isDivisible() {
-    return rowLimit != null && rowLimit.getRowCount() > 1;
+  public void chargeWork(long stepCount) {
+    stepWork += stepCount;
+    if (isDivisible) {
+      checkWork(MAX_STEP_WORK);
+    }
+  }
+
+  @Override
+  public TextBuffer createTextBuffer() {
+    TextBuffer buffer = new TextBuffer();
+    buffer.setGrowthListener(
+        (requiredBytes, addedBytes) -> {
+          reserveStringBytes(requiredBytes, addedBytes);
+          cacheBytes += addedBytes;
+        });
+    return buffer;
   }
 
   @Override
@@ -103,6 +184,11 @@ public final class EvaluationContext implements CallBudget {
       throw exception;
     }
     rowLimit.recordFailure();
+    discardEvaluators();
+  }
+
+  void discardEvaluators() {
+    isSuspended = false;
     buffers.clear();
     cacheBytes = 0;
   }
@@ -122,12 +208,21 @@ public final class EvaluationContext implements CallBudget {
     return formatSettings;
   }
 
+  private void checkWork(long maxWork) {
+    if (stepWork > maxWork) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "expressions that are evaluated together need step_count=%d, above the limit of %d"
+              .formatted(stepWork, maxWork));
+    }
+  }
+
   private boolean asksForFewerRows(QueryException exception) {
-    return exception.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED && isDivisible();
+    return exception.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED && isDivisible;
   }
 
   private void reserveStringBytes(int requiredBytes, int addedBytes) {
-    if (requiredBytes > MAX_SLICE_BYTES && isDivisible()) {
+    if (requiredBytes > MAX_SLICE_BYTES && isDivisible) {
       throw new QueryException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a slice needs byte_count=%d, above the limit of %d"

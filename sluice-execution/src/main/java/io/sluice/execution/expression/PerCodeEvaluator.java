@@ -63,7 +63,8 @@ abstract class PerCodeEvaluator extends Evaluator {
     }
     entryBatch.setColumn(columnIndex, values);
     entryBatch.setRowCount(values.getRowCount());
-    return rowEvaluator.evaluateFlat(entryBatch);
+    Batch batch = entryBatch;
+    return context.evaluateWithoutSuspension(() -> rowEvaluator.evaluateFlat(batch));
   }
 
   final void setCacheBytes(long byteCount) {

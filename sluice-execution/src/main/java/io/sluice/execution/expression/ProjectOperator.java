@@ -43,8 +43,11 @@ final class ProjectOperator implements Operator {
       slicer.startBatch(input);
     }
     Batch slice = slicer.peekSlice(evaluation.getRowLimit());
+    evaluation.startStep(slice.getRowCount());
     try {
       output = projectors.get(nextIndex).apply(slice);
+    } catch (EvaluationSuspendedException _) {
+      return OperatorStatus.IN_PROGRESS;
     } catch (QueryException exception) {
       evaluation.reduceRowLimit(exception);
       projectors.clear();

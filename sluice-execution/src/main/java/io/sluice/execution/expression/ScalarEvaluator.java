@@ -1,5 +1,6 @@
 package io.sluice.execution.expression;
 
+import io.sluice.runtime.error.QueryException;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
@@ -17,9 +18,13 @@ final class ScalarEvaluator extends Evaluator {
   static final Batch ONE_ROW = new Batch(1, new ColumnVector[0]);
 
   private final @Nullable CompiledExpression call;
+  private @Nullable RunningCall runningCall;
   private @Nullable FlatVector scalar;
   private @Nullable FlatVector repeated;
   private @Nullable DictionaryVector encoded;
+
+  /** The evaluators of {@link #call}, which exist until it has a value. */
+  private record RunningCall(EvaluationContext.MemoryMark mark, Evaluator evaluator) {}
 
   /** Creates the evaluator of a constant or a parameter. */
   ScalarEvaluator(CompiledExpression expression, EvaluationContext context) {
@@ -66,17 +71,44 @@ final class ScalarEvaluator extends Evaluator {
   @Override
   FlatVector evaluateOperand(Batch batch) {
     if (scalar == null) {
-      Value value = computeValue();
-      scalar = expression.getType().createVector();
-      scalar.appendValue(value);
+      scalar = call == null ? copyLiteral() : evaluateCall(call);
     }
     return scalar;
   }
 
-  private Value computeValue() {
-    if (call != null) {
-      return call.createEvaluator(context).evaluateOperand(ONE_ROW).getValue(0);
+  private FlatVector evaluateCall(CompiledExpression source) {
+    if (runningCall == null) {
+      runningCall = new RunningCall(context.markMemory(), source.createEvaluator(context));
     }
+    RunningCall running = runningCall;
+    FlatVector result;
+    try {
+      result = running.evaluator().evaluateOperand(ONE_ROW);
+    } catch (QueryException exception) {
+      // A caller may ignore the error and create other evaluators, which invalidates the mark.
+      runningCall = null;
+      throw exception;
+    }
+    runningCall = null;
+    context.addCacheBytes(result.getUsedBytes());
+    FlatVector copy = expression.getType().createVector();
+    copy.appendRow(result, 0);
+    context.releaseMemory(running.mark());
+    context.addCacheBytes(copy.getUsedBytes());
+    return copy;
+  }
+
+  private FlatVector copyLiteral() {
+    Value value = getLiteral();
+    if (value instanceof Value.Bytes(byte[] bytes)) {
+      context.addCacheBytes(bytes.length);
+    }
+    FlatVector copy = expression.getType().createVector();
+    copy.appendValue(value);
+    return copy;
+  }
+
+  private Value getLiteral() {
     return expression.getSource() instanceof Parameter parameter
         ? context.getParameter(parameter.index())
         : ((Constant) expression.getSource()).value();

@@ -62,6 +62,7 @@ final class TableFunctionOperator implements Operator {
   public void addInput(Batch input) {
     this.input = encodeStrings(input);
     inputRow = 0;
+    evaluation.startStep(input.getRowCount());
     maxRowCount = computeMaxRowCount(input);
     for (SetCall call : calls) {
       call.startBatch(input);

@@ -1,5 +1,8 @@
 package io.sluice.execution.expression;
 
+import io.sluice.columnar.FlatVector;
+import org.jspecify.annotations.Nullable;
+import io.sluice.plan.Expression;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.DataType;
@@ -13,18 +16,26 @@ import java.util.List;
 
 /** Emits rows of expressions without columns. */
 final class ValuesOperator implements Operator {
-  private final QueryContext query;
   private final BufferReservation reservation;
+  private final EvaluationContext evaluation;
   private final List<List<CompiledExpression>> rows;
-  private final BatchBuilder builder;
+  private final FlatVector[] columns;
+  private final Batch output;
+  private final EvaluationContext.MemoryMark mark;
   private int nextRow;
+  private int nextColumn;
+
+  /** The evaluator of the next value, if that was suspended. */
+  private @Nullable Evaluator evaluator;
 
   ValuesOperator(
       OperatorContext context, List<DataType> types, List<List<CompiledExpression>> rows) {
-    this.query = context.getQuery();
     this.reservation = new BufferReservation(context);
+    this.evaluation = EvaluationContext.createSliced(context.getQuery(), reservation::reserveBytes);
     this.rows = rows;
-    this.builder = new BatchBuilder(types);
+    this.columns = types.stream().map(evaluation::createBuffer).toArray(FlatVector[]::new);
+    this.output = new Batch(0, columns);
+    this.mark = evaluation.markMemory();
   }
 
   @Override
@@ -32,29 +43,52 @@ final class ValuesOperator implements Operator {
     if (nextRow == rows.size()) {
       return OperatorStatus.FINISHED;
     }
-    long previousBytes = nextRow == 0 ? 0 : builder.getRetainedBytes();
-    builder.clear();
-    List<Value> values = new ArrayList<>();
-    while (nextRow < rows.size()
-        && builder.getRowCount() < Batch.MAX_ROW_COUNT
-        && builder.getUsedBytes() < Batch.TARGET_BYTE_COUNT) {
-      values.clear();
-      for (CompiledExpression expression : rows.get(nextRow++)) {
-        values.add(expression.evaluateConstant(query.getParameters(), query.getFormatSettings()));
+    if (isOutputFull() && nextColumn == 0) {
+      output.setRowCount(0);
+      for (FlatVector column : columns) {
+        column.clear();
       }
-      builder.appendValues(values);
     }
-    reservation.reserveBytes(builder.getRetainedBytes() - previousBytes);
+    evaluation.startStep(1);
+    try {
+      do {
+        appendRow(rows.get(nextRow));
+      } while (++nextRow < rows.size() && !isOutputFull());
+    } catch (EvaluationSuspendedException _) {
+      return OperatorStatus.IN_PROGRESS;
+    }
+    evaluation.finishBatch(0);
     return OperatorStatus.HAS_OUTPUT;
   }
 
   @Override
   public Batch getOutput() {
-    return builder.viewBatch();
+    return output;
   }
 
   @Override
   public void close() {
     reservation.release();
+  }
+
+  private void appendRow(List<CompiledExpression> row) {
+    for (; nextColumn < columns.length; nextColumn++) {
+      if (evaluator == null) {
+        evaluator = row.get(nextColumn).createEvaluator(evaluation);
+      }
+      columns[nextColumn].appendRow(evaluator.evaluateOperand(ScalarEvaluator.ONE_ROW), 0);
+      evaluator = null;
+      evaluation.releaseMemory(mark);
+    }
+    nextColumn = 0;
+    output.setRowCount(output.getRowCount() + 1);
+  }
+
+  private boolean isOutputFull() {
+    long byteCount = 0;
+    for (FlatVector column : columns) {
+      byteCount += column.getUsedBytes();
+    }
+    return output.getRowCount() == Batch.MAX_ROW_COUNT || byteCount >= Batch.TARGET_BYTE_COUNT;
   }
 }

@@ -1,23 +1,20 @@
 package io.sluice.execution.function;
 
+import io.sluice.columnar.text.TextBuffer;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 
-/** The memory and time that an {@link Invocation} may use. The defaults reserve nothing. */
+/** The memory and time that an {@link Invocation} may use. */
 public interface CallBudget {
-  /** For a call within one row of another call, which bounds its size. */
-  CallBudget NESTED = new CallBudget() {};
+  /** Creates a vector that lives as long as the invocation, and reserves its growth. */
+  FlatVector createBuffer(DataType type);
 
-  /** Returns whether SQLSTATE 54000 makes the caller repeat the batch with fewer rows. */
-  default boolean isDivisible() {
-    return false;
-  }
+  /** Creates a buffer that lives as long as the invocation, and reserves its growth. */
+  TextBuffer createTextBuffer();
 
-  /** Creates a vector that lives as long as the invocation. */
-  default FlatVector createBuffer(DataType type) {
-    return type.createVector();
-  }
+  /** Counts steps of roughly 10 ns, and throws 54000 if the caller is to divide its batch. */
+  void chargeWork(long stepCount);
 
   /** Reserves {@code byteCount} more bytes for a cache or workspace; negative to free them. */
-  default void addCacheBytes(long byteCount) {}
+  void addCacheBytes(long byteCount);
 }

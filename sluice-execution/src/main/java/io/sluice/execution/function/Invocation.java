@@ -1,5 +1,7 @@
 package io.sluice.execution.function;
 
+import io.sluice.columnar.text.TextBuffer;
+import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
@@ -22,11 +24,13 @@ public final class Invocation {
   /** Bounds the memory of one result vector. */
   static final int MAX_RESULT_BYTES = 32 << 20;
 
-  /** Bounds the time of a batch that cannot be divided, in steps of roughly 10 ns. */
+  /** Bounds the time of one call, in steps of roughly 10 ns. */
   private static final long MAX_WORK_STEPS = 100_000_000;
 
-  /** A batch that needs more steps is divided, so that the instance yields and can be cancelled. */
-  private static final long MAX_SLICE_WORK_STEPS = 500_000;
+  /** A function reads or writes about this many bytes in one step. */
+  private static final int BYTES_PER_STEP = 16;
+
+  private static final int ROWS_PER_STEP = 8;
 
   private final List<DataType> argumentTypes;
   private final DataType resultType;
@@ -70,6 +74,20 @@ public final class Invocation {
 
   public void setArgument(int index, FlatVector vector) {
     arguments[index] = vector;
+  }
+
+  /** Applies {@code kernel} to the arguments, and counts the work that is linear in their size. */
+  public FlatVector applyKernel(Kernel kernel) {
+    long byteCount = 0;
+    for (int index = 0; index < arguments.length; index++) {
+      if (!scalars[index] || rowCount == 1) {
+        byteCount += getStringBytes(arguments[index]);
+      }
+    }
+    budget.chargeWork(byteCount / BYTES_PER_STEP + rowCount / ROWS_PER_STEP);
+    FlatVector values = kernel.computeRows(this);
+    budget.chargeWork(getStringBytes(values) / BYTES_PER_STEP);
+    return values;
   }
 
   /** Returns a cursor over the rows of the arguments. */
@@ -200,10 +218,24 @@ public final class Invocation {
     return merged;
   }
 
-  /** Counts work that is more than linear in the input, and throws 54000 past the limit. */
+  /** Counts the work of a kernel that may read its scalar arguments again for each row. */
+  void chargeScalarReads() {
+    long byteCount = 0;
+    for (int index = 0; index < arguments.length; index++) {
+      byteCount += scalars[index] ? getStringBytes(arguments[index]) : 0;
+    }
+    budget.chargeWork(byteCount * (rowCount - 1) / BYTES_PER_STEP);
+  }
+
+  TextBuffer createTextBuffer() {
+    return budget.createTextBuffer();
+  }
+
+  /** Counts work beyond reading the arguments, and throws 54000 past the limit. */
   void chargeWork(long stepCount) {
     workSteps += stepCount;
-    if (workSteps > MAX_SLICE_WORK_STEPS && (workSteps > MAX_WORK_STEPS || budget.isDivisible())) {
+    budget.chargeWork(stepCount);
+    if (workSteps > MAX_WORK_STEPS) {
       throw new QueryException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a function needs step_count=%d for one batch of rows, above the limit of %d"
@@ -218,6 +250,10 @@ public final class Invocation {
       budget.addCacheBytes(addedBytes);
       workspaceBytes += addedBytes;
     }
+  }
+
+  private static int getStringBytes(FlatVector vector) {
+    return vector instanceof BytesVector strings ? strings.getDataLength() : 0;
   }
 
   private boolean[] mergeNulls(boolean[] first, boolean[] second) {

@@ -1,5 +1,6 @@
 package io.sluice.execution.function;
 
+import java.util.HashSet;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.text.JsonScanner;
@@ -44,17 +45,17 @@ final class JsonFunctions {
     }
     registry.addRowFunction("json.elements(json) text[]", JsonFunctions::collectElements);
     registry.addRowFunction(
-        "@>(jsonb, jsonb) bool", row -> row.returnBoolean(containsArgument(row, 0, 1)));
+        "@>(jsonb, jsonb) bool", row -> row.returnBoolean(JsonContainment.containsArgument(row, 0, 1)));
     registry.addRowFunction(
-        "<@(jsonb, jsonb) bool", row -> row.returnBoolean(containsArgument(row, 1, 0)));
+        "<@(jsonb, jsonb) bool", row -> row.returnBoolean(JsonContainment.containsArgument(row, 1, 0)));
     registry.addRowFunction("?; jsonb_exists(jsonb, text) bool", JsonFunctions::testKey);
     registry.addRowFunction(
         TEXT_PREFIX + "@>(text, jsonb) bool",
-        row -> row.returnBoolean(containsArgument(row, 0, 1)));
+        row -> row.returnBoolean(JsonContainment.containsArgument(row, 0, 1)));
     registry.addRowFunction(TEXT_PREFIX + "?(text, text) bool", JsonFunctions::testKey);
     registry.addRowFunction(
         "?|; jsonb_exists_any(jsonb, text[]) bool",
-        row -> row.returnBoolean(!Collections.disjoint(getKeys(getTree(row, 0)), getNames(row))));
+        row -> row.returnBoolean(getNames(row).stream().anyMatch(getKeys(getTree(row, 0))::contains)));
     registry.addRowFunction(
         "?&; jsonb_exists_all(jsonb, text[]) bool",
         row -> row.returnBoolean(getKeys(getTree(row, 0)).containsAll(getNames(row))));
@@ -93,7 +94,7 @@ final class JsonFunctions {
     } else if (isCanonicalScalar(data, start, end)) {
       row.returnBytes(data, start, end);
     } else {
-      returnTree(row, JsonTree.parseJson(data, start, end - start));
+      returnTree(row, row.parseJson(data, start, end));
     }
   }
 
@@ -117,8 +118,7 @@ final class JsonFunctions {
         index,
         Object.class,
         current ->
-            JsonTree.parseJson(
-                current.getData(index), current.getStart(index), current.getLength(index)));
+            current.parseJson(current.getData(index), current.getStart(index), current.getEnd(index)));
   }
 
   private static void describeType(Row row) {
@@ -139,7 +139,7 @@ final class JsonFunctions {
       throw new QueryException(
           SqlState.INVALID_PARAMETER_VALUE,
           "expected a JSON %s, but found %.40s"
-              .formatted(bracket == '[' ? "array" : "object", row.getText(0)));
+              .formatted(bracket == '[' ? "array" : "object", row.getTextPrefix(0)));
     }
     return scanner;
   }
@@ -191,27 +191,6 @@ final class JsonFunctions {
         scanner::advanceItem, target -> ((BytesVector) target).appendText(scanner.getKey()));
   }
 
-  /** Against an object, only the members that it names are parsed. */
-  private static boolean containsArgument(Row row, int outerIndex, int innerIndex) {
-    Object inner = getTree(row, innerIndex);
-    if (!(inner instanceof Map<?, ?> members) || members.isEmpty()) {
-      return containsDocument(getTree(row, outerIndex), inner);
-    }
-    JsonScanner scanner = new JsonScanner();
-    byte[] data = row.getData(outerIndex);
-    for (Map.Entry<?, ?> member : members.entrySet()) {
-      byte[] key = ((String) member.getKey()).getBytes(StandardCharsets.UTF_8);
-      if (!scanner.findMember(data, row.getStart(outerIndex), row.getEnd(outerIndex), key)
-          || !containsNode(
-              JsonTree.parseJson(
-                  data, scanner.getValueStart(), scanner.getValueEnd() - scanner.getValueStart()),
-              member.getValue())) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   private static void testKey(Row row) {
     JsonScanner scanner = new JsonScanner();
     row.returnBoolean(
@@ -221,33 +200,9 @@ final class JsonFunctions {
             : getElements(getTree(row, 0)).contains(row.getText(1)));
   }
 
-  /** At the top level only, an array also contains each of its scalar elements. */
-  private static boolean containsDocument(Object outer, Object inner) {
-    boolean wraps =
-        outer instanceof List<?> && !(inner instanceof List<?>) && !(inner instanceof Map<?, ?>);
-    return containsNode(outer, wraps ? List.of(inner) : inner);
-  }
-
-  private static boolean containsNode(@Nullable Object outer, Object inner) {
-    return switch (inner) {
-      case Map<?, ?> members ->
-          outer instanceof Map<?, ?> candidates
-              && members.entrySet().stream()
-                  .allMatch(
-                      member -> containsNode(candidates.get(member.getKey()), member.getValue()));
-      case List<?> elements ->
-          outer instanceof List<?> candidates
-              && elements.stream()
-                  .allMatch(element ->
-                      candidates.stream().anyMatch(candidate -> containsNode(candidate, element)));
-      case BigDecimal number -> outer instanceof BigDecimal other && number.compareTo(other) == 0;
-      default -> inner.equals(outer);
-    };
-  }
-
   /** Returns the keys of an object, the elements of an array, or a scalar itself. */
-  private static Collection<?> getKeys(Object tree) {
-    return tree instanceof Map<?, ?> members ? members.keySet() : getElements(tree);
+  private static Set<?> getKeys(Object tree) {
+    return tree instanceof Map<?, ?> members ? members.keySet() : new HashSet<>(getElements(tree));
   }
 
   private static List<?> getElements(Object tree) {

@@ -1,5 +1,6 @@
 package io.sluice.execution.function;
 
+import io.sluice.columnar.text.JsonTree;
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
@@ -21,16 +22,33 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A cursor over the arguments of an {@link Invocation}, which appends one result for each row. */
+/**
+ * A cursor over the arguments of an {@link Invocation}, which appends one result for each row.
+ *
+ * <p>A function reads bytes in place for free. Every method that turns a large argument into
+ * objects first reserves them, together with what a function typically derives from them, and
+ * counts the work. A function that needs more calls {@link #reserveObjects}.
+ */
 public final class Row {
-  /** A function may build its value in a buffer that doubles, which is reserved from this size. */
-  private static final int LARGE_VALUE_BYTES = 16 << 10;
+  /** The objects of a smaller value are short-lived garbage, and are not reserved. */
+  private static final int LARGE_VALUE_BYTES = 4 << 10;
+
+  /** The UTF-16 string, a builder that doubles, its string, and that string's bytes. */
+  private static final int BYTES_PER_DECODED_BYTE = 10;
+
+  /** A byte can be an element, in vectors that double, with a slot in a set. */
+  private static final int BYTES_PER_ELEMENT_BYTE = 16;
+
+  /** A member of an object: a map entry, two strings and their arrays. */
+  private static final int BYTES_PER_JSON_NODE = 144;
+
+  private static final int STEPS_PER_JSON_NODE = 32;
 
   private final Invocation call;
   private final FlatVector[] arguments;
   private final int[] rowMasks;
   private final FlatVector result;
-  private final TextBuffer buffer = new TextBuffer();
+  private final TextBuffer buffer;
   private final MutableInt128 number = new MutableInt128();
   private final @Nullable FlatVector[] elementBuffers;
   private final @Nullable TextFormatter[] formatters;
@@ -43,10 +61,17 @@ public final class Row {
 
   private int rowIndex;
 
+  /** The objects of the current row, and those of the scalars, which remain. */
+  private long rowObjectBytes;
+
+  private long scalarObjectBytes;
+  private boolean hasStartedElements;
+
   Row(Invocation call, FlatVector[] arguments, boolean[] scalars, FlatVector result) {
     this.call = call;
     this.arguments = arguments;
     this.result = result;
+    this.buffer = call.createTextBuffer();
     this.rowMasks = new int[arguments.length];
     this.elementBuffers = new FlatVector[arguments.length];
     this.formatters = new TextFormatter[arguments.length];
@@ -62,6 +87,8 @@ public final class Row {
 
   public void moveTo(int rowIndex) {
     this.rowIndex = rowIndex;
+    rowObjectBytes = 0;
+    hasStartedElements = false;
   }
 
   public boolean hasNullArgument() {
@@ -160,7 +187,31 @@ public final class Row {
     return ((BytesVector) arguments[index]).getLength(getPosition(index));
   }
 
+  /** Returns the beginning of an argument, for an error message. */
+  String getTextPrefix(int index) {
+    int length = Math.min(getLength(index), LARGE_VALUE_BYTES);
+    return new String(getData(index), getStart(index), length, StandardCharsets.UTF_8);
+  }
+
+  /** Parses {@code data[start, end)} as {@link JsonTree#parseJson} does. */
+  Object parseJson(byte[] data, int start, int end) {
+    if (end - start > LARGE_VALUE_BYTES) {
+      long nodeCount = JsonTree.countNodes(data, start, end);
+      call.chargeWork(STEPS_PER_JSON_NODE * nodeCount);
+      reserveObjects(BYTES_PER_JSON_NODE * nodeCount + 6L * (end - start));
+    }
+    call.chargeWork((end - start) / 2);
+    return JsonTree.parseJson(data, start, end - start);
+  }
+
+  /** Reserves {@code byteCount} bytes for objects that the current row is about to allocate. */
+  void reserveObjects(long byteCount) {
+    rowObjectBytes += byteCount;
+    call.reserveWorkspace(scalarObjectBytes + rowObjectBytes);
+  }
+
   String getText(int index) {
+    prepareConversion(index, BYTES_PER_DECODED_BYTE);
     return ((BytesVector) arguments[index]).getText(getPosition(index));
   }
 
@@ -170,6 +221,7 @@ public final class Row {
   }
 
   Value getValue(int index) {
+    prepareConversion(index, BYTES_PER_DECODED_BYTE);
     return arguments[index].getValue(getPosition(index));
   }
 
@@ -185,6 +237,7 @@ public final class Row {
     }
     elements.clear();
     if (!isNull(index)) {
+      prepareConversion(index, BYTES_PER_ELEMENT_BYTE);
       ArrayCodec.appendElements(getData(index), getStart(index), elements);
     }
     return elements;
@@ -224,7 +277,12 @@ public final class Row {
     if (changed || prepared == null) {
       // The keys are already those of this row, even if the compiler throws.
       preparedValues[firstIndex] = null;
+      long previousBytes = rowObjectBytes;
       prepared = compiler.apply(this);
+      if (areScalarsFrom(firstIndex)) {
+        scalarObjectBytes += rowObjectBytes - previousBytes;
+        rowObjectBytes = previousBytes;
+      }
       preparedValues[firstIndex] = prepared;
     }
     return type.cast(prepared);
@@ -242,6 +300,13 @@ public final class Row {
       resultElements =
           (type.kind() == TypeKind.ARRAY ? type.getElementType() : type).createVector();
     }
+    // Array arguments were reserved when they were decoded, and a set calls this for each value.
+    for (int index = 0; index < arguments.length && !hasStartedElements; index++) {
+      if (elementBuffers[index] == null) {
+        prepareConversion(index, BYTES_PER_ELEMENT_BYTE);
+      }
+    }
+    hasStartedElements = true;
     resultElements.clear();
     return resultElements;
   }
@@ -261,9 +326,7 @@ public final class Row {
           "a function returns byte_count=%d for one batch of rows, above the limit of %d"
               .formatted(totalBytes, Invocation.MAX_RESULT_BYTES));
     }
-    if (byteCount > LARGE_VALUE_BYTES) {
-      call.reserveWorkspace(2 * byteCount);
-    }
+    
   }
 
   void returnNull() {
@@ -354,10 +417,43 @@ public final class Row {
             resultType,
             resultType.createVector(),
             call.getFormatSettings(),
-            CallBudget.NESTED);
+            new ElementBudget());
+    // The widest conversion, from a 128-bit value to text, in a buffer that doubles.
+    reserveObjects(128L * elements.getRowCount());
+    call.chargeWork(16L * elements.getRowCount());
     elementCall.startBatch(elements.getRowCount());
     elementCall.setArgument(0, elements);
     returnArray(elements.getRowCount() == 0 ? elements : kernel.computeRows(elementCall));
+  }
+
+  /** The budget of a call on the elements of an array, which counts against the array's row. */
+  private final class ElementBudget implements CallBudget {
+    @Override
+    public FlatVector createBuffer(DataType type) {
+      return type.createVector();
+    }
+
+    @Override
+    public TextBuffer createTextBuffer() {
+      return startBuffer();
+    }
+
+    @Override
+    public void chargeWork(long stepCount) {
+      call.chargeWork(stepCount);
+    }
+
+    @Override
+    public void addCacheBytes(long byteCount) {
+      reserveObjects(byteCount);
+    }
+  }
+
+  private void prepareConversion(int index, long bytesPerByte) {
+    if (arguments[index] instanceof BytesVector && getLength(index) > LARGE_VALUE_BYTES) {
+      call.chargeWork(getLength(index));
+      reserveObjects(bytesPerByte * getLength(index));
+    }
   }
 
   private boolean updatePreparedKey(int index) {
@@ -367,6 +463,7 @@ public final class Row {
             || Arrays.equals(key, 0, key.length, getData(index), getStart(index), getEnd(index)))) {
       return false;
     }
+    prepareConversion(index, 1);
     preparedKeys[index] = Arrays.copyOfRange(getData(index), getStart(index), getEnd(index));
     return true;
   }

@@ -16,6 +16,7 @@ final class RowKernel implements Kernel {
   }
 
   static FlatVector applyFunction(Invocation call, RowFunction function) {
+    call.chargeScalarReads();
     Row row = call.getRow();
     FlatVector result = call.startAppendedResult();
     boolean[] nulls = call.findNullRows();

@@ -1,5 +1,6 @@
 package io.sluice.execution.function;
 
+import java.util.stream.IntStream;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
@@ -8,7 +9,10 @@ import io.sluice.columnar.ValueOrder;
 import io.sluice.columnar.VectorHasher;
 import java.util.Arrays;
 
-/** A hash set over the rows of a vector, for IN lists and {@code = ANY}. */
+/**
+ * A set over the rows of a vector, for IN lists and {@code = ANY}. It is a hash table, or a sorted
+ * list if equal values can have different bytes.
+ */
 final class ValueSet {
   private static final int MAX_LINEAR_COUNT = 24;
 
@@ -20,20 +24,32 @@ final class ValueSet {
   /** Open addressing: a row of {@link #values} plus one, or 0 for an empty slot. */
   private final int[] slots;
 
+  /** The rows in ascending order, if there are no slots. */
+  private final int[] sortedRows;
+
   ValueSet(DataType type, FlatVector values) {
     this.type = type;
     this.values = values;
     this.hashed = type.hasBitwiseEquality() && type.kind() != TypeKind.ARRAY;
-    this.slots = new int[8 * Integer.highestOneBit(values.getRowCount() + 1)];
-    boolean foundNull = false;
-    for (int row = 0; row < values.getRowCount(); row++) {
-      if (values.isNull(row)) {
-        foundNull = true;
-      } else {
+    int rowCount = values.getRowCount();
+    this.hasNull = values.mayHaveNulls() && IntStream.range(0, rowCount).anyMatch(values::isNull);
+    if (!hashed && !type.isFloatingPoint()) {
+      this.slots = new int[0];
+      this.sortedRows =
+          IntStream.range(0, rowCount)
+              .boxed()
+              .sorted((left, right) -> ValueOrder.compareRows(type, values, left, values, right))
+              .mapToInt(Integer::intValue)
+              .toArray();
+      return;
+    }
+    this.slots = new int[8 * Integer.highestOneBit(rowCount + 1)];
+    this.sortedRows = new int[0];
+    for (int row = 0; row < rowCount; row++) {
+      if (!values.isNull(row)) {
         slots[findSlot(values, row)] = row + 1;
       }
     }
-    this.hasNull = foundNull;
   }
 
   /** Returns the set of the elements of a non-NULL array argument. */
@@ -48,7 +64,7 @@ final class ValueSet {
 
   /** Returns whether the value in {@code row} is not NULL and is in the set. */
   boolean containsRow(FlatVector column, int row) {
-    return !column.isNull(row) && slots[findSlot(column, row)] != 0;
+    return !column.isNull(row) && (slots.length > 0 ? slots[findSlot(column, row)] != 0 : searchSortedRows(column, row));
   }
 
   /** Sets each row of {@code result} to the three-valued membership of that row of a column. */
@@ -84,6 +100,21 @@ final class ValueSet {
     }
   }
 
+  private boolean searchSortedRows(FlatVector column, int row) {
+    for (int low = 0, high = sortedRows.length; low < high; ) {
+      int middle = (low + high) >>> 1;
+      int order = ValueOrder.compareRows(type, column, row, values, sortedRows[middle]);
+      if (order == 0) {
+        return true;
+      } else if (order < 0) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return false;
+  }
+
   /** Returns the slot that holds the value, or the empty slot where it belongs. */
   private int findSlot(FlatVector column, int row) {
     int mask = slots.length - 1;
@@ -100,6 +131,6 @@ final class ValueSet {
       return VectorHasher.hashLong(
           ValueOrder.getDoubleSortKey(((Int64Vector) column).getLong(row)));
     }
-    return hashed ? VectorHasher.hashRow(column, row) : 0;
+    return VectorHasher.hashRow(column, row);
   }
 }

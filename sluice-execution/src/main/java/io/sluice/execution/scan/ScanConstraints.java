@@ -1,5 +1,13 @@
 package io.sluice.execution.scan;
 
+import java.util.HashMap;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import io.sluice.plan.Expression;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.expression.ConstantContext;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
@@ -13,37 +21,54 @@ import java.util.List;
 
 /** The compiled predicates of a scan, from which coordinators prune and workers filter. */
 public final class ScanConstraints {
-  private final List<CompiledPredicate> predicates;
+  private final PlanNode.Scan scan;
 
-  private record CompiledPredicate(
-      Column column, ScanPredicate.Comparison comparison, List<CompiledExpression> operands) {}
+  /** Literals are read from the plan, so the scans under one long IN list share its operands. */
+  private final Map<Expression, CompiledExpression> compiledCalls = new HashMap<>();
 
-  private ScanConstraints(List<CompiledPredicate> predicates) {
-    this.predicates = predicates;
+  private ScanConstraints(PlanNode.Scan scan) {
+    this.scan = scan;
+    for (ScanPredicate predicate : scan.predicates()) {
+      for (Expression operand : predicate.operands()) {
+        if (operand instanceof Expression.Call) {
+          compiledCalls.computeIfAbsent(operand, ExpressionCompiler::compile);
+        }
+      }
+    }
   }
 
   /** Compiles the predicates of {@code scan}, once for each cached plan. */
   public static ScanConstraints compile(PlanNode.Scan scan) {
-    return new ScanConstraints(
-        scan.predicates().stream()
-            .map(predicate ->
-                new CompiledPredicate(
-                    scan.columns().get(predicate.columnIndex()),
-                    predicate.comparison(),
-                    predicate.operands().stream().map(ExpressionCompiler::compile).toList()))
-            .toList());
+    return new ScanConstraints(scan);
   }
 
   /** Evaluates the operands for one execution. */
-  public List<ColumnConstraint> bindConstraints(
-      List<Value> parameters, FormatSettings formatSettings) {
-    List<ColumnConstraint> constraints = new ArrayList<>(predicates.size());
-    for (CompiledPredicate predicate : predicates) {
+  public List<ColumnConstraint> bindConstraints(List<Value> parameters, FormatSettings settings) {
+    return bindOperands(parameters, call -> call.evaluateConstant(parameters, settings));
+  }
+
+  /** Evaluates the operands within the memory of {@code query}. */
+  List<ColumnConstraint> bindConstraints(QueryContext query) {
+    try (ConstantContext constants = new ConstantContext(query)) {
+      return bindOperands(query.getParameters(), constants::evaluate);
+    }
+  }
+
+  private List<ColumnConstraint> bindOperands(
+      List<Value> parameters, Function<CompiledExpression, Value> evaluator) {
+    List<ColumnConstraint> constraints = new ArrayList<>(scan.predicates().size());
+    for (ScanPredicate predicate : scan.predicates()) {
       List<Value> values = new ArrayList<>(predicate.operands().size());
-      for (CompiledExpression operand : predicate.operands()) {
-        values.add(operand.evaluateConstant(parameters, formatSettings));
+      for (Expression operand : predicate.operands()) {
+        values.add(
+            switch (operand) {
+              case Expression.Constant constant -> constant.value();
+              case Expression.Parameter parameter -> parameters.get(parameter.index());
+              default -> evaluator.apply(Objects.requireNonNull(compiledCalls.get(operand)));
+            });
       }
-      constraints.add(new ColumnConstraint(predicate.column(), predicate.comparison(), values));
+      Column column = scan.columns().get(predicate.columnIndex());
+      constraints.add(new ColumnConstraint(column, predicate.comparison(), values));
     }
     return constraints;
   }

@@ -55,7 +55,7 @@ public final class ScanOperatorFactory implements OperatorFactory {
                 inputs.getSplits(scan.scanId()),
                 new ScanConditions(
                     scan.columns(),
-                    constraints.bindConstraints(query.getParameters(), query.getFormatSettings())),
+                    constraints.bindConstraints(query)),
                 isDescending,
                 query.getMemory(),
                 query.getIoExecutor(),

@@ -75,7 +75,7 @@ public final class RankFilterOperator implements Operator {
       QueryContext query = context.getQuery();
       return new RankFilterOperator(
           definition,
-          limit.evaluateConstant(query.getParameters(), query.getFormatSettings()),
+          limit.evaluateConstant(query),
           context);
     };
   }

@@ -38,6 +38,6 @@ final class RowLimit {
   private static Value evaluateCount(@Nullable CompiledExpression expression, QueryContext query) {
     return expression == null
         ? Values.NULL
-        : expression.evaluateConstant(query.getParameters(), query.getFormatSettings());
+        : expression.evaluateConstant(query);
   }
 }

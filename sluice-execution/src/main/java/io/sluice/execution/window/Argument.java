@@ -1,5 +1,6 @@
 package io.sluice.execution.window;
 
+import io.sluice.execution.expression.ConstantContext;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.execution.expression.ConstantEvaluator;
@@ -20,7 +21,7 @@ final class Argument {
       columnIndex = -1;
       constant = expression.type().createVector();
       constant.appendValue(
-          ConstantEvaluator.evaluate(expression, query.getParameters(), query.getFormatSettings()));
+          ConstantContext.evaluate(expression, query));
     }
   }
 

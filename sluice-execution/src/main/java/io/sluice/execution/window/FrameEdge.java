@@ -1,5 +1,6 @@
 package io.sluice.execution.window;
 
+import io.sluice.execution.expression.ConstantContext;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
@@ -167,7 +168,7 @@ final class FrameEdge {
 
   private long evaluateOffset(Expression offset, QueryContext query) {
     Value value =
-        ConstantEvaluator.evaluate(offset, query.getParameters(), query.getFormatSettings());
+        ConstantContext.evaluate(offset, query);
     if (value.isNull()) {
       throw createNullOffsetError();
     }

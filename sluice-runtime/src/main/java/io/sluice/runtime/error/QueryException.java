@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 public final class QueryException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
+  /** A message may quote a value of many megabytes, and is kept in the history of queries. */
+  private static final int MAX_MESSAGE_LENGTH = 8192;
+
   private final SqlState sqlState;
   private final int position;
 
@@ -19,7 +22,11 @@ public final class QueryException extends RuntimeException {
 
   private QueryException(
       SqlState sqlState, String message, int position, @Nullable Throwable cause) {
-    super(message, cause);
+    super(
+        message.length() > MAX_MESSAGE_LENGTH
+            ? message.substring(0, message.offsetByCodePoints(MAX_MESSAGE_LENGTH, -1)) + "..."
+            : message,
+        cause);
     this.sqlState = sqlState;
     this.position = position;
   }
