@@ -71,12 +71,12 @@ final class ScalarEvaluator extends Evaluator {
   @Override
   FlatVector evaluateOperand(Batch batch) {
     if (scalar == null) {
-      scalar = call == null ? copyLiteral() : evaluateCall(call);
+      scalar = copyValue(call == null ? getLiteral() : evaluateCall(call));
     }
     return scalar;
   }
 
-  private FlatVector evaluateCall(CompiledExpression source) {
+  private Value evaluateCall(CompiledExpression source) {
     if (runningCall == null) {
       runningCall = new RunningCall(context.markMemory(), source.createEvaluator(context));
     }
@@ -91,15 +91,12 @@ final class ScalarEvaluator extends Evaluator {
     }
     runningCall = null;
     context.addCacheBytes(result.getUsedBytes());
-    FlatVector copy = expression.getType().createVector();
-    copy.appendRow(result, 0);
+    Value value = result.getValue(0);
     context.releaseMemory(running.mark());
-    context.addCacheBytes(copy.getUsedBytes());
-    return copy;
+    return value;
   }
 
-  private FlatVector copyLiteral() {
-    Value value = getLiteral();
+  private FlatVector copyValue(Value value) {
     if (value instanceof Value.Bytes(byte[] bytes)) {
       context.addCacheBytes(bytes.length);
     }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** All scalar and set-returning functions and operators, with PostgreSQL's overload resolution. */
 public final class FunctionCatalog {
-  private static final Registry REGISTRY = new Registry();
+  static final Registry REGISTRY = new Registry();
 
   static {
     ComparisonFunctions.registerFunctions(REGISTRY);

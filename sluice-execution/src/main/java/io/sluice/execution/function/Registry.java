@@ -1,5 +1,7 @@
 package io.sluice.execution.function;
 
+import java.util.TreeSet;
+import java.util.SortedSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -64,6 +66,10 @@ final class Registry {
     for (String name : signature.substring(0, open).split(";")) {
       overloads.computeIfAbsent(name.strip(), _ -> new ArrayList<>()).addAll(added);
     }
+  }
+
+  SortedSet<String> listNames() {
+    return new TreeSet<>(overloads.keySet());
   }
 
   List<Overload> getOverloads(String name) {
