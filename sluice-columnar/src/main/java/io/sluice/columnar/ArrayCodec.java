@@ -84,6 +84,54 @@ public final class ArrayCodec {
     return elements;
   }
 
+  /** Compares two encoded arrays in place, in the order of {@link ValueOrder}. */
+  static int compareArrays(
+      DataType elementType, byte[] left, int leftOffset, byte[] right, int rightOffset) {
+    int leftCount = readInt(left, leftOffset);
+    int rightCount = readInt(right, rightOffset);
+    int leftStart = leftOffset + 2 * Integer.BYTES;
+    int rightStart = rightOffset + 2 * Integer.BYTES;
+    for (int index = 0; index < Math.min(leftCount, rightCount); index++) {
+      int order = compareElements(elementType, left, leftStart, right, rightStart);
+      if (order != 0) {
+        return order;
+      }
+      leftStart += Integer.BYTES + Math.max(readInt(left, leftStart - Integer.BYTES), 0);
+      rightStart += Integer.BYTES + Math.max(readInt(right, rightStart - Integer.BYTES), 0);
+    }
+    return Integer.compare(leftCount, rightCount);
+  }
+
+  /** Compares the elements whose bytes begin at the given offsets, after their lengths. */
+  private static int compareElements(
+      DataType type, byte[] left, int leftStart, byte[] right, int rightStart) {
+    int leftLength = readInt(left, leftStart - Integer.BYTES);
+    int rightLength = readInt(right, rightStart - Integer.BYTES);
+    if (leftLength == NULL_LENGTH || rightLength == NULL_LENGTH) {
+      return Boolean.compare(leftLength == NULL_LENGTH, rightLength == NULL_LENGTH);
+    }
+    return switch (type.getLayout()) {
+      case INT64 ->
+          ValueOrder.compareInt64(type, readLong(left, leftStart), readLong(right, rightStart));
+      case INT128 ->
+          ValueOrder.compareInt128(
+              type,
+              readLong(left, leftStart),
+              readLong(left, leftStart + Long.BYTES),
+              readLong(right, rightStart),
+              readLong(right, rightStart + Long.BYTES));
+      case BYTES ->
+          ValueOrder.compareBytes(
+              type,
+              left,
+              leftStart,
+              leftStart + leftLength,
+              right,
+              rightStart,
+              rightStart + rightLength);
+    };
+  }
+
   /** Appends the element at {@code position}, and returns the position of the next one. */
   private static int readElement(byte[] data, int position, FlatVector target) {
     int length = readInt(data, position);

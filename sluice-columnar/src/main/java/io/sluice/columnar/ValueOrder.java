@@ -100,23 +100,7 @@ public final class ValueOrder {
       return Arrays.compareUnsigned(left, leftStart, leftEnd, right, rightStart, rightEnd);
     }
     return type.kind() == TypeKind.ARRAY
-        ? compareArrays(type.getElementType(), left, leftStart, right, rightStart)
+        ? ArrayCodec.compareArrays(type.getElementType(), left, leftStart, right, rightStart)
         : JsonbOrder.compareDocuments(left, leftStart, leftEnd, right, rightStart, rightEnd);
-  }
-
-  private static int compareArrays(
-      DataType elementType, byte[] left, int leftStart, byte[] right, int rightStart) {
-    FlatVector leftElements = elementType.createVector();
-    FlatVector rightElements = elementType.createVector();
-    ArrayCodec.appendElements(left, leftStart, leftElements);
-    ArrayCodec.appendElements(right, rightStart, rightElements);
-    int commonCount = Math.min(leftElements.getRowCount(), rightElements.getRowCount());
-    for (int row = 0; row < commonCount; row++) {
-      int order = compareRows(elementType, leftElements, row, rightElements, row);
-      if (order != 0) {
-        return order;
-      }
-    }
-    return Integer.compare(leftElements.getRowCount(), rightElements.getRowCount());
   }
 }

@@ -35,15 +35,17 @@ public final class StepMeter {
   /** No bounded step comes near this on any machine, and a quadratic one takes minutes. */
   private static final long MAX_STEP_CPU_NANOS = 10_000_000_000L;
 
-  /** Allocation includes garbage, such as the earlier arrays of a buffer that doubles. */
-  private static final int ALLOCATED_BYTES_PER_RESERVED_BYTE = 6;
-
   private QueryException failure;
 
   private StepMeter() {}
 
-  /** The pool, the bytes that a step may allocate without a reservation, and the steps to run. */
-  public record Limits(long poolBytes, long unreservedBytes, int stepCount) {}
+  /**
+   * The conditions of a run.
+   *
+   * @param unreservedBytes what a step may allocate without a reservation
+   * @param garbageFactor what it may allocate for each reserved byte, short-lived objects included
+   */
+  public record Limits(long poolBytes, long unreservedBytes, int garbageFactor, int stepCount) {}
 
   /** Describes the first violation by {@code plan}, whose sources each return {@code input}. */
   public static Optional<String> findViolation(PlanNode plan, List<Batch> input, Limits limits) {
@@ -71,11 +73,15 @@ public final class StepMeter {
       long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes() - startBytes;
       if (cpuNanos > MAX_STEP_CPU_NANOS
           || allocatedBytes
-              > limits.unreservedBytes + ALLOCATED_BYTES_PER_RESERVED_BYTE * memory.getPeakBytes()) {
+              > limits.unreservedBytes + limits.garbageFactor * memory.getPeakBytes()) {
         return Optional.of(
             "step=%d, cpu_millis=%d, allocated_bytes=%d, reserved_bytes=%d, pool_bytes=%d"
                 .formatted(
-                    step, cpuNanos / 1_000_000, allocatedBytes, memory.getPeakBytes(), limits.poolBytes));
+                    step,
+                    cpuNanos / 1_000_000,
+                    allocatedBytes,
+                    memory.getPeakBytes(),
+                    limits.poolBytes));
       }
     }
     return failure != null && failure.getSqlState() == SqlState.INTERNAL_ERROR

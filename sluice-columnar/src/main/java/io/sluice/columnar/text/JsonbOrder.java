@@ -3,10 +3,6 @@ package io.sluice.columnar.text;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.Iterator;
-import java.util.List;
-import java.util.Map;
 
 /** PostgreSQL's order and equality of jsonb values, which are in their canonical text. */
 public final class JsonbOrder {

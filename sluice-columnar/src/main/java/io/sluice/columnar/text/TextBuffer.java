@@ -1,6 +1,5 @@
 package io.sluice.columnar.text;
 
-import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.BytesVector.GrowthListener;
 import io.sluice.columnar.LittleEndian;
 import io.sluice.columnar.decimal.Decimals;
@@ -8,6 +7,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A growable buffer of UTF-8 bytes. */
 public final class TextBuffer {

@@ -1,7 +1,6 @@
 package io.sluice.columnar.text;
 
 import io.sluice.columnar.LittleEndian;
-import java.nio.charset.StandardCharsets;
 
 /** Character positions in UTF-8 bytes. */
 public final class Utf8 {
@@ -86,12 +85,24 @@ public final class Utf8 {
       target.setLength(offset + end - start);
       return;
     }
-    StringBuilder converted = new StringBuilder(end - start);
-    new String(data, start, end - start, StandardCharsets.UTF_8)
-        .codePoints()
-        .map(uppercase ? Character::toUpperCase : Character::toLowerCase)
-        .forEach(converted::appendCodePoint);
-    target.appendText(converted.toString());
+    for (int index = start; index < end; index = skipCharacters(data, index, end, 1)) {
+      int character = decodeCharacter(data, index, end);
+      appendCharacter(
+          uppercase ? Character.toUpperCase(character) : Character.toLowerCase(character), target);
+    }
+  }
+
+  /** Appends the UTF-8 bytes of the code point {@code character}. */
+  public static void appendCharacter(int character, TextBuffer target) {
+    if (character < 0x80) {
+      target.appendByte(character);
+      return;
+    }
+    int continuationCount = character < 0x800 ? 1 : character < 0x1_0000 ? 2 : 3;
+    target.appendByte(0xFF80 >> continuationCount | character >> (6 * continuationCount));
+    for (int shift = 6 * (continuationCount - 1); shift >= 0; shift -= 6) {
+      target.appendByte(0x80 | ((character >> shift) & 0x3F));
+    }
   }
 
   /** Converts the case of ASCII text, eight bytes at a time. */

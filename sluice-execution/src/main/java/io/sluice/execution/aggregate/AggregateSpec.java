@@ -1,11 +1,10 @@
 package io.sluice.execution.aggregate;
 
-import io.sluice.execution.expression.ConstantContext;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
 import io.sluice.execution.aggregate.AggregateFunction.Family;
-import io.sluice.execution.expression.ConstantEvaluator;
+import io.sluice.execution.expression.ConstantContext;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.state.StateArena;
 import io.sluice.plan.AggregateCall;

@@ -1,11 +1,11 @@
 package io.sluice.execution.expression;
 
-import org.jspecify.annotations.Nullable;
-import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.FlatVector;
 import io.sluice.execution.function.Invocation;
 import io.sluice.execution.function.Kernel;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates the arguments of a function and applies its kernel. */
 final class CallEvaluator extends Evaluator {

@@ -32,7 +32,10 @@ public final class ConstantContext implements AutoCloseable {
       memory = query.getMemory().createAccount();
       evaluation = new EvaluationContext(query, memory::reserve);
     }
-    return expression.createEvaluator(evaluation).evaluateOperand(ScalarEvaluator.ONE_ROW).getValue(0);
+    return expression
+        .createEvaluator(evaluation)
+        .evaluateOperand(ScalarEvaluator.ONE_ROW)
+        .getValue(0);
   }
 
   @Override

@@ -1,13 +1,12 @@
 package io.sluice.execution.expression;
 
-import java.util.function.Supplier;
-import io.sluice.columnar.text.TextBuffer;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
+import io.sluice.columnar.text.TextBuffer;
 import io.sluice.execution.function.CallBudget;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.runtime.error.QueryException;
@@ -15,6 +14,7 @@ import io.sluice.runtime.error.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,8 +98,6 @@ public final class EvaluationContext implements CallBudget {
     return resumableRowId;
   }
 
-  
-
   /** Throws if the step has no time for another call. */
   void startCall() {
     if (stepWork > MAX_STEP_WORK && resumableRowId != NOT_RESUMABLE) {
@@ -141,11 +139,10 @@ public final class EvaluationContext implements CallBudget {
   @Override
   public TextBuffer createTextBuffer() {
     TextBuffer buffer = new TextBuffer();
-    buffer.setGrowthListener(
-        (requiredBytes, addedBytes) -> {
-          reserveStringBytes(requiredBytes, addedBytes);
-          cacheBytes += addedBytes;
-        });
+    buffer.setGrowthListener((requiredBytes, addedBytes) -> {
+      reserveStringBytes(requiredBytes, addedBytes);
+      cacheBytes += addedBytes;
+    });
     return buffer;
   }
 

@@ -1,7 +1,7 @@
 package io.sluice.execution.expression;
 
-import io.sluice.execution.operator.BatchSlicer;
 import io.sluice.columnar.Batch;
+import io.sluice.execution.operator.BatchSlicer;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;

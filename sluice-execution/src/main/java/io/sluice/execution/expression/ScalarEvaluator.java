@@ -1,6 +1,5 @@
 package io.sluice.execution.expression;
 
-import io.sluice.runtime.error.QueryException;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
@@ -11,6 +10,7 @@ import io.sluice.columnar.Value;
 import io.sluice.execution.function.Vectors;
 import io.sluice.plan.Expression.Constant;
 import io.sluice.plan.Expression.Parameter;
+import io.sluice.runtime.error.QueryException;
 import org.jspecify.annotations.Nullable;
 
 /** Computes a row-independent expression when the first row needs it. */

@@ -1,17 +1,20 @@
 package io.sluice.execution.expression;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
-import java.util.List;
-import io.sluice.columnar.Value;
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.Value;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.runtime.error.QueryException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A predicate that spends bounded time and memory on a batch, or else asks for a smaller one. */
 public final class SlicedPredicate {
-  /** The result of {@link #trySelectRows} for a batch that must be repeated within the new row limit. */
+  /**
+   * The result of {@link #trySelectRows} for a batch that must be repeated within the new row
+   * limit.
+   */
   public static final int TOO_MANY_ROWS = -1;
 
   private final CompiledExpression expression;

@@ -28,6 +28,7 @@ final class TableFunctionOperator implements Operator {
   private @Nullable Batch output;
   private int inputRow;
   private int maxRowCount;
+  private long encodedBytes;
 
   /** The rows emitted for {@link #inputRow}; 0 if its calls have not started. */
   private long ordinal;
@@ -60,6 +61,9 @@ final class TableFunctionOperator implements Operator {
 
   @Override
   public void addInput(Batch input) {
+    long stringBytes = countStringBytes(input);
+    evaluation.addCacheBytes(stringBytes - encodedBytes);
+    encodedBytes = stringBytes;
     this.input = encodeStrings(input);
     inputRow = 0;
     evaluation.startStep(input.getRowCount());
@@ -128,13 +132,19 @@ final class TableFunctionOperator implements Operator {
    * Limits the output so that long input rows stay near the target size if a consumer decodes them.
    */
   private static int computeMaxRowCount(Batch batch) {
-    long inputBytes = 1;
+    return Math.clamp(
+        (long) Batch.TARGET_BYTE_COUNT * batch.getRowCount() / (countStringBytes(batch) + 1),
+        1,
+        Batch.MAX_ROW_COUNT);
+  }
+
+  private static long countStringBytes(Batch batch) {
+    long byteCount = 0;
     for (int index = 0; index < batch.getColumnCount(); index++) {
-      inputBytes +=
+      byteCount +=
           batch.getColumn(index) instanceof BytesVector strings ? strings.getDataLength() : 0;
     }
-    return Math.clamp(
-        (long) Batch.TARGET_BYTE_COUNT * batch.getRowCount() / inputBytes, 1, Batch.MAX_ROW_COUNT);
+    return byteCount;
   }
 
   /** Appends rows for the current input row after {@code rowCount}; returns the new row count. */

@@ -1,18 +1,13 @@
 package io.sluice.execution.expression;
 
-import io.sluice.columnar.FlatVector;
-import org.jspecify.annotations.Nullable;
-import io.sluice.plan.Expression;
 import io.sluice.columnar.Batch;
-import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.DataType;
-import io.sluice.columnar.Value;
+import io.sluice.columnar.FlatVector;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
-import io.sluice.execution.operator.QueryContext;
-import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Emits rows of expressions without columns. */
 final class ValuesOperator implements Operator {

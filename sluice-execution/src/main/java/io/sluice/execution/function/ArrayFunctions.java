@@ -138,6 +138,9 @@ final class ArrayFunctions {
   }
 
   private static void flattenArray(Row row) {
+    if (row.getType(0).getElementType().kind() != TypeKind.ARRAY) {
+      throw QueryException.createUnsupported("flattening type " + row.getType(0));
+    }
     BytesVector subarrays = (BytesVector) row.getElements(0);
     FlatVector elements = row.startElements();
     for (int index = 0; index < subarrays.getRowCount(); index++) {

@@ -1,8 +1,8 @@
 package io.sluice.execution.function;
 
-import io.sluice.columnar.text.TextBuffer;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.text.TextBuffer;
 
 /** The memory and time that an {@link Invocation} may use. */
 public interface CallBudget {

@@ -88,8 +88,7 @@ final class Casts {
 
   private static void convertJsonScalar(Row row) {
     DataType type = row.getCall().getResultType();
-    Object node =
-        JsonTree.parseJson(row.getData(0), row.getStart(0), row.getEnd(0) - row.getStart(0));
+    Object node = row.parseJson(row.getData(0), row.getStart(0), row.getEnd(0));
     if (node == JsonTree.NULL) {
       row.returnNull();
     } else if (node instanceof Boolean value && !type.isNumeric()) {

@@ -1,11 +1,11 @@
 package io.sluice.execution.function;
 
-import io.sluice.columnar.text.TextBuffer;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.text.FormatSettings;
+import io.sluice.columnar.text.TextBuffer;
 import io.sluice.columnar.time.ZoneConverter;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;

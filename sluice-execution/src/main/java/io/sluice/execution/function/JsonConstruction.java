@@ -34,12 +34,7 @@ final class JsonConstruction {
 
   private static void convertValue(Row row) {
     TextBuffer buffer = row.startBuffer();
-    appendValue(
-        row.getType(0),
-        row.getVector(0),
-        row.getPosition(0),
-        row.getCall().getFormatSettings(),
-        buffer);
+    appendArgument(row, 0, buffer);
     returnDocument(row, buffer);
   }
 
@@ -72,21 +67,28 @@ final class JsonConstruction {
                           || Double.isFinite(row.getDouble(index))))
                   || row.getType(index).kind() == TypeKind.BOOLEAN);
       buffer.appendText(addsQuotes ? "\"" : "");
-      appendValue(
-          row.getType(index),
-          row.getVector(index),
-          row.getPosition(index),
-          row.getCall().getFormatSettings(),
-          buffer);
+      appendArgument(row, index, buffer);
       buffer.appendText(addsQuotes ? "\"" : "");
     }
     buffer.appendByte(object ? '}' : ']');
     returnDocument(row, buffer);
   }
 
+  private static void appendArgument(Row row, int index, TextBuffer target) {
+    if (!row.getType(index).equals(DataType.TEXT)) {
+      row.prepareFormatting(index);
+    }
+    appendValue(
+        row.getType(index),
+        row.getVector(index),
+        row.getPosition(index),
+        row.getCall().getFormatSettings(),
+        target);
+  }
+
   private static void returnDocument(Row row, TextBuffer buffer) {
     if (row.getCall().getResultType().kind() == TypeKind.JSONB) {
-      JsonFunctions.returnTree(row, JsonTree.parseJson(buffer.getBytes(), 0, buffer.getLength()));
+      JsonFunctions.returnTree(row, row.parseJson(buffer.getBytes(), 0, buffer.getLength()));
     } else {
       row.returnBuffer();
     }
@@ -98,9 +100,15 @@ final class JsonConstruction {
       target.appendText("null");
       return;
     }
+    if (type.equals(DataType.TEXT) && vector instanceof BytesVector texts) {
+      JsonTree.appendString(
+          texts.getData(), texts.getOffset(position), texts.getLength(position), target);
+      return;
+    }
     switch (type.kind()) {
       case BOOLEAN ->
           target.appendText(((Int64Vector) vector).getLong(position) != 0 ? "true" : "false");
+
       case ARRAY -> {
         FlatVector elements = type.getElementType().createVector();
         ArrayCodec.appendElements((BytesVector) vector, position, elements);

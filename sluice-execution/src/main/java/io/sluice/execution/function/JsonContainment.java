@@ -91,13 +91,12 @@ final class JsonContainment {
       }
     }
     return elements.stream()
-        .allMatch(
-            element ->
-                element instanceof BigDecimal number
-                    ? numbers.contains(number)
-                    : isContainer(element)
-                        ? containsElement(call, containers, element)
-                        : otherScalars.contains(element));
+        .allMatch(element ->
+            element instanceof BigDecimal number
+                ? numbers.contains(number)
+                : isContainer(element)
+                    ? containsElement(call, containers, element)
+                    : otherScalars.contains(element));
   }
 
   private static boolean containsElement(Invocation call, List<?> candidates, Object element) {

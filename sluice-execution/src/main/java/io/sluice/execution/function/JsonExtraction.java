@@ -8,6 +8,7 @@ import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.JsonScanner;
 import io.sluice.columnar.text.JsonTree;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -77,6 +78,8 @@ final class JsonExtraction implements Kernel, RowFunction {
     } else if (data[start] == 'n') {
       target.appendNull();
     } else if (JsonScanner.hasEscape(data, start, end)) {
+      // The decoded string is garbage at once, but needs memory like the result does.
+      target.reserveData(end - start);
       target.appendText((String) JsonTree.parseJson(data, start, end - start));
     } else {
       target.appendBytes(data, start + 1, end - start - 2);
@@ -114,10 +117,10 @@ final class JsonExtraction implements Kernel, RowFunction {
           selectElement(data, row.getLong(1));
         }
       }
-      case ARRAY -> followPath(data, (BytesVector) row.getElements(1));
+      case ARRAY -> followPath(row, (BytesVector) row.getElements(1));
       case ARGUMENTS -> {
         for (int index = 1; index < row.getArgumentCount() && start >= 0; index++) {
-          followStep(data, (BytesVector) row.getVector(index), row.getPosition(index));
+          followStep(row, (BytesVector) row.getVector(index), row.getPosition(index));
         }
       }
     }
@@ -144,24 +147,29 @@ final class JsonExtraction implements Kernel, RowFunction {
         : List.of();
   }
 
-  private void followPath(byte[] data, BytesVector path) {
+  private void followPath(Row row, BytesVector path) {
     if (path.getRowCount() == 0) {
-      scanner.validateDocument(data, start, end);
+      scanner.validateDocument(row.getData(0), start, end);
       selectCurrentValue();
     }
     for (int index = 0; index < path.getRowCount() && start >= 0; index++) {
-      followStep(data, path, index);
+      followStep(row, path, index);
     }
   }
 
-  private void followStep(byte[] data, BytesVector steps, int position) {
+  private void followStep(Row row, BytesVector steps, int position) {
+    byte[] data = row.getData(0);
     int container = scanner.openDocument(data, start, end);
     if (steps.isNull(position)) {
       start = -1;
-    } else if (container == '[' && ARRAY_INDEX.matcher(steps.getText(position)).matches()) {
-      selectElement(data, Integer.parseInt(steps.getText(position).strip()));
+      return;
+    }
+    byte[] key = row.copyBytes(steps, position);
+    String index = container == '[' ? new String(key, StandardCharsets.UTF_8) : "";
+    if (ARRAY_INDEX.matcher(index).matches()) {
+      selectElement(data, Integer.parseInt(index.strip()));
     } else {
-      selectMember(data, steps.getValue(position).toBytes());
+      selectMember(data, key);
     }
   }
 

@@ -1,23 +1,18 @@
 package io.sluice.execution.function;
 
-import java.util.HashSet;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.text.JsonScanner;
 import io.sluice.columnar.text.JsonTree;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import java.math.BigDecimal;
-import java.nio.charset.StandardCharsets;
-import java.util.Collection;
-import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Functions that inspect, expand, compare and modify JSON documents. */
 final class JsonFunctions {
@@ -45,9 +40,11 @@ final class JsonFunctions {
     }
     registry.addRowFunction("json.elements(json) text[]", JsonFunctions::collectElements);
     registry.addRowFunction(
-        "@>(jsonb, jsonb) bool", row -> row.returnBoolean(JsonContainment.containsArgument(row, 0, 1)));
+        "@>(jsonb, jsonb) bool",
+        row -> row.returnBoolean(JsonContainment.containsArgument(row, 0, 1)));
     registry.addRowFunction(
-        "<@(jsonb, jsonb) bool", row -> row.returnBoolean(JsonContainment.containsArgument(row, 1, 0)));
+        "<@(jsonb, jsonb) bool",
+        row -> row.returnBoolean(JsonContainment.containsArgument(row, 1, 0)));
     registry.addRowFunction("?; jsonb_exists(jsonb, text) bool", JsonFunctions::testKey);
     registry.addRowFunction(
         TEXT_PREFIX + "@>(text, jsonb) bool",
@@ -55,7 +52,8 @@ final class JsonFunctions {
     registry.addRowFunction(TEXT_PREFIX + "?(text, text) bool", JsonFunctions::testKey);
     registry.addRowFunction(
         "?|; jsonb_exists_any(jsonb, text[]) bool",
-        row -> row.returnBoolean(getNames(row).stream().anyMatch(getKeys(getTree(row, 0))::contains)));
+        row ->
+            row.returnBoolean(getNames(row).stream().anyMatch(getKeys(getTree(row, 0))::contains)));
     registry.addRowFunction(
         "?&; jsonb_exists_all(jsonb, text[]) bool",
         row -> row.returnBoolean(getKeys(getTree(row, 0)).containsAll(getNames(row))));
@@ -118,7 +116,8 @@ final class JsonFunctions {
         index,
         Object.class,
         current ->
-            current.parseJson(current.getData(index), current.getStart(index), current.getEnd(index)));
+            current.parseJson(
+                current.getData(index), current.getStart(index), current.getEnd(index)));
   }
 
   private static void describeType(Row row) {

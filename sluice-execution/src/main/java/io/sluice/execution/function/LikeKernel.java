@@ -11,7 +11,7 @@ final class LikeKernel implements Kernel {
   private final boolean negated;
 
   private LikeKernel(boolean ignoresCase, boolean negated) {
-    this.compiler = row -> new LikePattern(row.getText(1), row.getText(2, "\\"), ignoresCase);
+    this.compiler = row -> new LikePattern(row.getText(1), row.getText(2, "\\"), ignoresCase, row);
     this.negated = negated;
   }
 

@@ -18,6 +18,9 @@ final class LikePattern {
   /** The byte that stands for an underscore. It never occurs in UTF-8. */
   private static final byte ANY_CHARACTER = (byte) 0xFF;
 
+  /** A segment, its searcher and their array, which a single percent sign can start. */
+  private static final int SEGMENT_BYTES = 96;
+
   /** The bytes of a segment, and a searcher if it has no underscore. */
   private record Segment(byte[] bytes, @Nullable ByteSearcher searcher) {
     /** Returns the end of the match that begins at {@code start}, or -1. */
@@ -67,7 +70,9 @@ final class LikePattern {
   private final @Nullable TextBuffer lowercaseText;
 
   /** Compiles {@code pattern}; {@code escape} is one character, or empty for none. */
-  LikePattern(String pattern, String escape, boolean ignoresCase) {
+  LikePattern(String pattern, String escape, boolean ignoresCase, Row row) {
+    row.reserveObjects(
+        SEGMENT_BYTES * (1 + pattern.chars().filter(character -> character == '%').count()));
     int escapeCharacter = parseEscape(escape);
     List<Segment> parsed = new ArrayList<>();
     TextBuffer segment = new TextBuffer();
@@ -84,14 +89,13 @@ final class LikePattern {
       } else if (!escaped && character == '_') {
         segment.appendByte(ANY_CHARACTER);
       } else {
-        segment.appendText(
-            Character.toString(ignoresCase ? Character.toLowerCase(character) : character));
+        Utf8.appendCharacter(ignoresCase ? Character.toLowerCase(character) : character, segment);
       }
     }
     parsed.add(takeSegment(segment));
     this.segments = parsed.toArray(Segment[]::new);
     this.patternLength = characters.length;
-    this.lowercaseText = ignoresCase ? new TextBuffer() : null;
+    this.lowercaseText = ignoresCase ? row.startBuffer() : null;
   }
 
   /** Returns the code point of an ESCAPE clause, or -1 if it is empty. */

@@ -5,6 +5,7 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.ValueOrder;
 import io.sluice.execution.regex.Regex;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Function;
 
@@ -71,7 +72,7 @@ final class QuantifiedComparisons {
               elements,
               index,
               LikePattern.class,
-              text -> new LikePattern(text, "\\", ignoresCase));
+              text -> new LikePattern(text, "\\", ignoresCase, row));
       row.getCall().chargeWork(pattern.estimateWork(row.getLength(0)));
       return pattern.matches(row.getData(0), row.getStart(0), row.getEnd(0)) != negated;
     };
@@ -95,8 +96,12 @@ final class QuantifiedComparisons {
     Object[] patterns =
         row.getPrepared(1, 1, Object[].class, _ -> new Object[elements.getRowCount()]);
     if (patterns[index] == null) {
-      patterns[index] = compiler.apply(((BytesVector) elements).getText(index));
+      patterns[index] =
+          compiler.apply(
+              new String(row.copyBytes((BytesVector) elements, index), StandardCharsets.UTF_8));
     }
+    // Each pattern reads the text again.
+    row.getCall().chargeWork(index == 0 ? 0 : row.getLength(0) / 4);
     return type.cast(patterns[index]);
   }
 

@@ -131,6 +131,7 @@ final class QuotingFunctions {
           matcher.group(1) != null ? Integer.parseInt(matcher.group(1)) : argumentIndex + 1;
       String value = convertArgument(row, argumentIndex, matcher.group(4));
       int width = matcher.group(3).isEmpty() ? 0 : Integer.parseInt(matcher.group(3));
+      row.reserveObjects(10L * Math.max(width, value.length()));
       String padding = " ".repeat(Math.max(0, width - value.codePointCount(0, value.length())));
       text.append(matcher.group(2).isEmpty() ? padding + value : value + padding);
       row.checkResultSize(text.length());

@@ -60,7 +60,7 @@ final class RegexFunctions {
   }
 
   static Regex compileRegex(Row row, String pattern, String flags) {
-    return new Regex(pattern, flags, row.getCall()::chargeWork, row.getCall()::reserveWorkspace);
+    return new Regex(pattern, flags, row.getCall()::chargeWork, row::reservePreparedObjects);
   }
 
   static boolean matchText(Row row, Regex regex) {

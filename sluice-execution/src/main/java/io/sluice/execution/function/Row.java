@@ -1,6 +1,5 @@
 package io.sluice.execution.function;
 
-import io.sluice.columnar.text.JsonTree;
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
@@ -11,6 +10,7 @@ import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.decimal.Decimals;
 import io.sluice.columnar.decimal.MutableInt128;
+import io.sluice.columnar.text.JsonTree;
 import io.sluice.columnar.text.TextBuffer;
 import io.sluice.columnar.text.TextFormatter;
 import io.sluice.runtime.error.QueryException;
@@ -61,10 +61,14 @@ public final class Row {
 
   private int rowIndex;
 
-  /** The objects of the current row, and those of the scalars, which remain. */
   private long rowObjectBytes;
 
+  /** What was derived from scalars, which remains. */
   private long scalarObjectBytes;
+
+  /** What the latest result of {@link #getPrepared} has added since its creation began. */
+  private long preparedObjectBytes;
+
   private boolean hasStartedElements;
 
   Row(Invocation call, FlatVector[] arguments, boolean[] scalars, FlatVector result) {
@@ -207,7 +211,13 @@ public final class Row {
   /** Reserves {@code byteCount} bytes for objects that the current row is about to allocate. */
   void reserveObjects(long byteCount) {
     rowObjectBytes += byteCount;
-    call.reserveWorkspace(scalarObjectBytes + rowObjectBytes);
+    call.reserveWorkspace(scalarObjectBytes + preparedObjectBytes + rowObjectBytes);
+  }
+
+  /** Like {@link #reserveObjects}, for objects that last until the function prepares again. */
+  void reservePreparedObjects(long byteCount) {
+    preparedObjectBytes += byteCount;
+    reserveObjects(0);
   }
 
   String getText(int index) {
@@ -249,6 +259,17 @@ public final class Row {
     target.appendBytes(getData(index), getStart(index), getLength(index));
   }
 
+  /** Reserves what converting an argument to text needs, besides that text. */
+  void prepareFormatting(int index) {
+    prepareConversion(index, BYTES_PER_DECODED_BYTE);
+  }
+
+  /** Returns a copy of the bytes in {@code position} of {@code strings}, which may be decoded. */
+  byte[] copyBytes(BytesVector strings, int position) {
+    prepareBytes(strings.getLength(position), BYTES_PER_DECODED_BYTE);
+    return strings.getValue(position).toBytes();
+  }
+
   /** Appends the text form of a non-NULL argument to {@code target}. */
   void formatArgument(int index, TextBuffer target) {
     TextFormatter formatter = formatters[index];
@@ -256,6 +277,7 @@ public final class Row {
       formatter = TextFormatter.create(getType(index), call.getFormatSettings());
       formatters[index] = formatter;
     }
+    prepareFormatting(index);
     formatter.appendValue(arguments[index], getPosition(index), target);
     checkResultSize(target.getLength());
   }
@@ -277,6 +299,7 @@ public final class Row {
     if (changed || prepared == null) {
       // The keys are already those of this row, even if the compiler throws.
       preparedValues[firstIndex] = null;
+      preparedObjectBytes = 0;
       long previousBytes = rowObjectBytes;
       prepared = compiler.apply(this);
       if (areScalarsFrom(firstIndex)) {
@@ -326,7 +349,6 @@ public final class Row {
           "a function returns byte_count=%d for one batch of rows, above the limit of %d"
               .formatted(totalBytes, Invocation.MAX_RESULT_BYTES));
     }
-    
   }
 
   void returnNull() {
@@ -450,9 +472,15 @@ public final class Row {
   }
 
   private void prepareConversion(int index, long bytesPerByte) {
-    if (arguments[index] instanceof BytesVector && getLength(index) > LARGE_VALUE_BYTES) {
-      call.chargeWork(getLength(index));
-      reserveObjects(bytesPerByte * getLength(index));
+    if (arguments[index] instanceof BytesVector) {
+      prepareBytes(getLength(index), bytesPerByte);
+    }
+  }
+
+  private void prepareBytes(int byteCount, long bytesPerByte) {
+    if (byteCount > LARGE_VALUE_BYTES) {
+      call.chargeWork(byteCount);
+      reserveObjects(bytesPerByte * byteCount);
     }
   }
 

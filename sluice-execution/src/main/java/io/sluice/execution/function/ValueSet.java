@@ -1,6 +1,5 @@
 package io.sluice.execution.function;
 
-import java.util.stream.IntStream;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
@@ -8,6 +7,7 @@ import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.ValueOrder;
 import io.sluice.columnar.VectorHasher;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * A set over the rows of a vector, for IN lists and {@code = ANY}. It is a hash table, or a sorted
@@ -64,7 +64,8 @@ final class ValueSet {
 
   /** Returns whether the value in {@code row} is not NULL and is in the set. */
   boolean containsRow(FlatVector column, int row) {
-    return !column.isNull(row) && (slots.length > 0 ? slots[findSlot(column, row)] != 0 : searchSortedRows(column, row));
+    return !column.isNull(row)
+        && (slots.length > 0 ? slots[findSlot(column, row)] != 0 : searchSortedRows(column, row));
   }
 
   /** Sets each row of {@code result} to the three-valued membership of that row of a column. */

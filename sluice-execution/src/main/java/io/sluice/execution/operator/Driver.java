@@ -33,7 +33,7 @@ public final class Driver implements Task, OperatorContext {
   private final @Nullable Operator[] operators;
 
   private @Nullable Map<Integer, ScanFilter> scanFilters;
-  
+
   /** By position, the rest of an output that is passed on in parts. Null until there is one. */
   private @Nullable WideBatchSplitter @Nullable [] splitters;
 

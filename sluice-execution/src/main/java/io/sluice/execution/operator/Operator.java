@@ -19,10 +19,10 @@ public interface Operator {
   }
 
   /**
-   * After NEEDS_INPUT, supplies a batch with at least one row. Unless that is the only one, the decoded
-   * strings have at most {@link WideBatchSplitter#MAX_DECODED_BYTES}. The operator may process it now or
-   * in {@link #advance}. It must not modify the batch, which stays valid until the next
-   * NEEDS_INPUT.
+   * After NEEDS_INPUT, supplies a batch with at least one row. Unless that is the only one, the
+   * decoded strings have at most {@link WideBatchSplitter#MAX_DECODED_BYTES}. The operator may
+   * process it now or in {@link #advance}. It must not modify the batch, which stays valid until
+   * the next NEEDS_INPUT.
    */
   default void addInput(Batch input) {
     throw new IllegalStateException(getClass().getSimpleName() + " has no input");

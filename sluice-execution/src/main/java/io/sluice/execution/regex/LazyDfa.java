@@ -29,6 +29,8 @@ final class LazyDfa {
   private static final int MATCHED = -1;
   private static final int FAILED = -2;
   private static final int START_ROW = ROW_LENGTH;
+  private static final int NON_ASCII_SLOT_BITS = 12;
+  private static final int CODE_POINT_BITS = 21;
 
   /** The instructions that follow the last character, and a character of the same kind. */
   private record State(BitSet threads, int previous) {}
@@ -38,7 +40,10 @@ final class LazyDfa {
   private final LongConsumer growthMeter;
   private final List<State> states = new ArrayList<>();
   private final Map<State, Integer> rowsByState = new HashMap<>();
-  private final Map<Long, Integer> nonAsciiTransitions = new HashMap<>();
+
+  /** A direct-mapped cache. An entry has a state and a character above their target. */
+  private long[] nonAsciiTransitions = {};
+
   private int[] table = new int[0];
 
   LazyDfa(RegexProgram program, LongConsumer workMeter, LongConsumer growthMeter) {
@@ -73,20 +78,26 @@ final class LazyDfa {
   }
 
   private int findTransition(int row, int character) {
-    long key = (long) row << Integer.SIZE | character;
-    Integer cached = character >= END_COLUMN ? nonAsciiTransitions.get(key) : null;
-    if (cached != null) {
-      return cached;
+    int key = (row / ROW_LENGTH) << CODE_POINT_BITS | character;
+    int slot = (key * 0x9E37_79B9) >>> (Integer.SIZE - NON_ASCII_SLOT_BITS);
+    if (character >= END_COLUMN) {
+      if (nonAsciiTransitions.length == 0) {
+        growthMeter.accept(Long.BYTES << NON_ASCII_SLOT_BITS);
+        nonAsciiTransitions = new long[1 << NON_ASCII_SLOT_BITS];
+      }
+      if (nonAsciiTransitions[slot] >> Integer.SIZE == key) {
+        return (int) nonAsciiTransitions[slot];
+      }
     }
     State state = states.get(row / ROW_LENGTH - 1);
     int stateUnits = 1 + program.getInstructionCount() / 4_096;
-    if (states.size() * stateUnits + nonAsciiTransitions.size() / 16 >= MAX_CACHE_UNITS) {
+    if (states.size() * stateUnits >= MAX_CACHE_UNITS) {
       clearCache();
       return findTransition(findRow(state), character);
     }
     int target = computeTransition(state, character);
     if (character >= END_COLUMN) {
-      nonAsciiTransitions.put(key, target);
+      nonAsciiTransitions[slot] = (long) key << Integer.SIZE | Integer.toUnsignedLong(target);
     } else {
       table[row + (character < 0 ? END_COLUMN : character)] = target;
     }
@@ -154,7 +165,7 @@ final class LazyDfa {
   private void clearCache() {
     states.clear();
     rowsByState.clear();
-    nonAsciiTransitions.clear();
+    Arrays.fill(nonAsciiTransitions, 0);
     Arrays.fill(table, UNKNOWN);
     findRow(new State(new BitSet(), Assertion.NO_CHARACTER));
   }

@@ -8,13 +8,16 @@ import org.jspecify.annotations.Nullable;
 public final class Regex {
   private static final int INSTRUCTION_BYTES = 64;
 
+  /** The syntax tree of one character of a pattern. */
+  private static final int NODE_BYTES = 64;
+
   private final LazyDfa dfa;
   private final Backtracker backtracker;
   private final @Nullable GroupResolver groupResolver;
   private final int groupCount;
   private final boolean global;
   private boolean groupsResolved;
-  private long retainedBytes;
+
   private byte[] data = {};
   private int start;
   private int end;
@@ -23,17 +26,18 @@ public final class Regex {
    * Compiles {@code pattern} with PostgreSQL's single-letter {@code flags}.
    *
    * @param workMeter receives the work done, in steps of about 10 ns, and may throw to end it
-   * @param memoryMeter receives the total bytes of the automaton and workspace before they grow
+   * @param growthMeter receives the bytes by which the automaton or workspace is about to grow
    */
-  public Regex(String pattern, String flags, LongConsumer workMeter, LongConsumer memoryMeter) {
+  public Regex(String pattern, String flags, LongConsumer workMeter, LongConsumer growthMeter) {
     workMeter.accept(200L * pattern.length());
+    growthMeter.accept((long) NODE_BYTES * pattern.length());
     RegexParser parser = new RegexParser(pattern, flags);
     RegexNode root = parser.parsePattern();
     RegexProgram program = new RegexProgram(root);
     workMeter.accept(50L * program.getInstructionCount());
     groupCount = parser.getGroupCount();
     global = flags.contains("g");
-    LongConsumer growthMeter = addedBytes -> memoryMeter.accept(retainedBytes += addedBytes);
+
     growthMeter.accept((long) INSTRUCTION_BYTES * program.getInstructionCount());
     dfa = new LazyDfa(program, workMeter, growthMeter);
     backtracker = new Backtracker(program, groupCount, root.isGreedy(), workMeter, growthMeter);

@@ -1,23 +1,22 @@
 package io.sluice.execution.scan;
 
-import java.util.HashMap;
-import java.util.Objects;
-import java.util.function.Function;
-import java.util.IdentityHashMap;
-import java.util.Map;
-import io.sluice.plan.Expression;
-import io.sluice.execution.operator.QueryContext;
-import io.sluice.execution.expression.ConstantContext;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
 import io.sluice.execution.expression.CompiledExpression;
+import io.sluice.execution.expression.ConstantContext;
 import io.sluice.execution.expression.ExpressionCompiler;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.plan.Expression;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.ScanPredicate;
 import io.sluice.storage.source.ColumnConstraint;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 
 /** The compiled predicates of a scan, from which coordinators prune and workers filter. */
 public final class ScanConstraints {

@@ -53,9 +53,7 @@ public final class ScanOperatorFactory implements OperatorFactory {
             new TableScan(
                 inputs.getCache(),
                 inputs.getSplits(scan.scanId()),
-                new ScanConditions(
-                    scan.columns(),
-                    constraints.bindConstraints(query)),
+                new ScanConditions(scan.columns(), constraints.bindConstraints(query)),
                 isDescending,
                 query.getMemory(),
                 query.getIoExecutor(),

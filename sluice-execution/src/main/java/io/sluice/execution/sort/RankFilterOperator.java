@@ -73,10 +73,7 @@ public final class RankFilterOperator implements Operator {
             new DescendingHint(keySource.columnIndex()));
       }
       QueryContext query = context.getQuery();
-      return new RankFilterOperator(
-          definition,
-          limit.evaluateConstant(query),
-          context);
+      return new RankFilterOperator(definition, limit.evaluateConstant(query), context);
     };
   }
 

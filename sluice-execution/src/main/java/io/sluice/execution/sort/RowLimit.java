@@ -36,8 +36,6 @@ final class RowLimit {
   }
 
   private static Value evaluateCount(@Nullable CompiledExpression expression, QueryContext query) {
-    return expression == null
-        ? Values.NULL
-        : expression.evaluateConstant(query);
+    return expression == null ? Values.NULL : expression.evaluateConstant(query);
   }
 }

@@ -1,9 +1,9 @@
 package io.sluice.execution.state;
 
-import io.sluice.columnar.FlatVector;
-import io.sluice.columnar.DataType;
-import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.memory.PagePool;
 import java.util.ArrayList;

@@ -1,9 +1,8 @@
 package io.sluice.execution.window;
 
-import io.sluice.execution.expression.ConstantContext;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
-import io.sluice.execution.expression.ConstantEvaluator;
+import io.sluice.execution.expression.ConstantContext;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.plan.Expression;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +19,7 @@ final class Argument {
     } else {
       columnIndex = -1;
       constant = expression.type().createVector();
-      constant.appendValue(
-          ConstantContext.evaluate(expression, query));
+      constant.appendValue(ConstantContext.evaluate(expression, query));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.sluice.execution.window;
 
-import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.window.WindowBlock.Position;

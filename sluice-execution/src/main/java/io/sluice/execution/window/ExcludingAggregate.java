@@ -1,14 +1,12 @@
 package io.sluice.execution.window;
 
-import io.sluice.execution.hash.VectorRows;
-import io.sluice.columnar.RowSelector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.RowSelector;
 import io.sluice.execution.aggregate.GroupAssignment;
+import io.sluice.execution.hash.VectorRows;
 import io.sluice.execution.operator.QueryContext;
-import io.sluice.runtime.memory.MemoryAccount;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * An aggregate over frames with EXCLUDE. It slides over each contiguous part and merges their
@@ -86,7 +84,10 @@ final class ExcludingAggregate implements WindowFunction {
 
   @Override
   public long getFirstNeededRow(WindowBlock block) {
-    return parts.stream().mapToLong(part -> part.aggregate.getFirstNeededRow(block)).min().orElseThrow();
+    return parts.stream()
+        .mapToLong(part -> part.aggregate.getFirstNeededRow(block))
+        .min()
+        .orElseThrow();
   }
 
   @Override

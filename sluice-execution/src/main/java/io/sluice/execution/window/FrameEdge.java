@@ -1,12 +1,11 @@
 package io.sluice.execution.window;
 
-import io.sluice.execution.expression.ConstantContext;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.ValueOrder;
-import io.sluice.execution.expression.ConstantEvaluator;
+import io.sluice.execution.expression.ConstantContext;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.sort.SortOrder;
 import io.sluice.execution.window.WindowBlock.Position;
@@ -167,8 +166,7 @@ final class FrameEdge {
   }
 
   private long evaluateOffset(Expression offset, QueryContext query) {
-    Value value =
-        ConstantContext.evaluate(offset, query);
+    Value value = ConstantContext.evaluate(offset, query);
     if (value.isNull()) {
       throw createNullOffsetError();
     }

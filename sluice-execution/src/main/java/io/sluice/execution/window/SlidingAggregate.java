@@ -1,14 +1,13 @@
 package io.sluice.execution.window;
 
-import io.sluice.execution.state.StateArena;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.execution.aggregate.GroupAssignment;
 import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.state.StateArena;
 import io.sluice.runtime.memory.MemoryAccount;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntConsumer;
 
 /**
  * An aggregate over frames whose start moves, in amortized constant time for each row and without
@@ -248,7 +247,8 @@ final class SlidingAggregate implements WindowFunction {
       long end = Math.min(block.endRow, back.getStart());
       // One block is added at once.
       front.extendRange(end);
-      FlatVector[] state = stateTypes.stream().map(DataType::createVector).toArray(FlatVector[]::new);
+      FlatVector[] state =
+          stateTypes.stream().map(DataType::createVector).toArray(FlatVector[]::new);
       reserveBlockState(getRetainedBytes(state));
       storeFrontState(state);
       blockStates.add(new BlockState(totalsEnd, state));

@@ -1,7 +1,5 @@
 package io.sluice.execution.window;
 
-import io.sluice.columnar.FlatVector;
-
 /** Computes the results of one call, for one block after the other. */
 interface WindowFunction {
   /**

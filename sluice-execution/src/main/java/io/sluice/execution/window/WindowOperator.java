@@ -1,12 +1,11 @@
 package io.sluice.execution.window;
 
-import io.sluice.execution.operator.BatchSlicer;
-import io.sluice.execution.state.StateArena;
 import io.sluice.columnar.Batch;
-import io.sluice.columnar.FlatVector;
+import io.sluice.execution.operator.BatchSlicer;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
+import io.sluice.execution.state.StateArena;
 import io.sluice.runtime.memory.MemoryAccount;
 import java.util.ArrayList;
 import java.util.List;
@@ -160,7 +159,6 @@ final class WindowOperator implements Operator {
         firstNeededRow = Math.min(firstNeededRow, function.getFirstNeededRow(block));
       }
       buffer.discardBefore(firstNeededRow);
-      
     }
   }
 }

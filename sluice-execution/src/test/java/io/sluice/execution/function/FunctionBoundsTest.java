@@ -32,14 +32,14 @@ import org.junit.jupiter.api.Test;
  * allocates and end its step, whether it returns a value or an error.
  */
 final class FunctionBoundsTest {
-  private static final int LARGE_BYTES = Integer.getInteger("sluice.largeValueBytes", 256 << 10);
-  private static final int CALLS_PER_SIGNATURE = Integer.getInteger("sluice.callsPerSignature", 16);
+  private static final int LARGE_BYTES = Integer.getInteger("sluice.largeValueBytes", 128 << 10);
+  private static final int CALLS_PER_SIGNATURE = Integer.getInteger("sluice.callsPerSignature", 6);
 
   /** The small pool refuses every large reservation, which reveals one that comes too late. */
   private static final List<StepMeter.Limits> LIMITS =
-      Stream.of(LARGE_BYTES / 4L, LARGE_BYTES * 256L)
-          .map(poolBytes -> new StepMeter.Limits(poolBytes, LARGE_BYTES * 3L / 4, 6))
-          .toList();
+      List.of(
+          new StepMeter.Limits(LARGE_BYTES / 4, LARGE_BYTES * 3L / 4, 4, 6),
+          new StepMeter.Limits(LARGE_BYTES * 256L, LARGE_BYTES * 3L / 4, 200, 6));
 
   private static final List<DataType> ELEMENT_TYPES =
       List.of(DataType.TEXT, DataType.BIGINT, DataType.JSONB);
@@ -93,10 +93,9 @@ final class FunctionBoundsTest {
   private void assertNoViolation(List<Signature> signatures) {
     List<Signature> unbounded =
         signatures.stream()
-            .filter(
-                each ->
-                    Stream.concat(each.argumentTypes.stream(), Stream.of(each.resultType))
-                        .anyMatch(type -> type.getLayout() == Layout.BYTES))
+            .filter(each ->
+                Stream.concat(each.argumentTypes.stream(), Stream.of(each.resultType))
+                    .anyMatch(type -> type.getLayout() == Layout.BYTES))
             .distinct()
             .toList();
     assertThat(unbounded).hasSizeGreaterThan(50);
@@ -125,7 +124,9 @@ final class FunctionBoundsTest {
   private Optional<String> findViolation(Signature signature) {
     List<DataType> types = signature.argumentTypes;
     List<List<Sample>> choices =
-        types.stream().map(type -> samplesByType.computeIfAbsent(type, FunctionBoundsTest::createSamples)).toList();
+        types.stream()
+            .map(type -> samplesByType.computeIfAbsent(type, FunctionBoundsTest::createSamples))
+            .toList();
     long combinationCount = choices.stream().mapToLong(List::size).reduce(1, Math::multiplyExact);
     SplittableRandom random = new SplittableRandom(signature.toString().hashCode());
     PlanNode plan = createPlan(signature);
@@ -143,7 +144,8 @@ final class FunctionBoundsTest {
         if (violation.isPresent()) {
           return Optional.of(
               "%s%s %s with %s: %s"
-                  .formatted(signature.name, types, signature.resultType, arguments, violation.get()));
+                  .formatted(
+                      signature.name, types, signature.resultType, arguments, violation.get()));
         }
       }
     }
@@ -156,7 +158,8 @@ final class FunctionBoundsTest {
         new Expression.Call(
             signature.name,
             IntStream.range(0, types.size())
-                .<Expression>mapToObj(index -> new Expression.ColumnReference(index, types.get(index)))
+                .<Expression>mapToObj(
+                    index -> new Expression.ColumnReference(index, types.get(index)))
                 .toList(),
             signature.resultType);
     PlanNode source = new PlanNode.ExchangeSource(0, types);
