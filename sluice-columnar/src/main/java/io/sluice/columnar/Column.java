@@ -6,10 +6,28 @@ import org.jspecify.annotations.Nullable;
  * A named column of a table or a result.
  *
  * @param nestedType only for a table's column that contains structs or maps
+ * @param catalogType only for a value of {@code pg_catalog}: PostgreSQL's type of it or its
+ *     elements
  */
-public record Column(String name, DataType type, @Nullable NestedType nestedType) {
+public record Column(
+    String name,
+    DataType type,
+    @Nullable NestedType nestedType,
+    @Nullable PostgresType catalogType) {
+  public Column(String name, DataType type, @Nullable NestedType nestedType) {
+    this(name, type, nestedType, null);
+  }
+
   public Column(String name, DataType type) {
     this(name, type, null);
+  }
+
+  /** Returns the OID that describes the column's type to clients. */
+  public int findOid() {
+    if (catalogType == null) {
+      return PostgresType.findOid(type);
+    }
+    return type.kind() == TypeKind.ARRAY ? catalogType.getArrayOid() : catalogType.getOid();
   }
 
   public static Column createNested(String name, NestedType type) {

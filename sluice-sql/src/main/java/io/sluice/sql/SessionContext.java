@@ -30,4 +30,8 @@ public interface SessionContext {
 
   /** Returns the values of {@code current_setting}, by lowercase name. */
   Map<String, String> settings();
+
+  default StatementContext statement() {
+    return StatementContext.STANDALONE;
+  }
 }

@@ -15,6 +15,7 @@ import io.sluice.sql.binder.SignalStatement;
 import io.sluice.sql.cache.ShapeCache;
 import io.sluice.sql.cache.StatementShape;
 import io.sluice.sql.catalog.CatalogRows;
+import io.sluice.sql.catalog.CatalogTypes;
 import io.sluice.sql.catalog.TenantRestriction;
 import io.sluice.sql.catalog.VirtualTables;
 import io.sluice.sql.catalog.VisibleCatalog;
@@ -26,7 +27,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -179,10 +179,7 @@ public final class StatementPlanner<P> {
     List<Column> columns =
         parsed.explainMode() != ExplainMode.NONE
             ? PlannedStatement.EXPLAIN_COLUMNS
-            : IntStream.range(0, query.outputs().size())
-                .mapToObj(index ->
-                    new Column(query.outputNames().get(index), query.outputs().get(index).type()))
-                .toList();
+            : CatalogTypes.describeOutputs(query);
     return new ShapeCache.Variant<>(
         new StatementTypes(bound.placeholderTypes(), columns),
         bound.pinnedLiterals(),

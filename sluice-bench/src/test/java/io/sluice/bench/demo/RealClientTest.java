@@ -21,6 +21,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs real clients against a cluster of processes. A test is skipped if its client is not
@@ -32,6 +34,10 @@ class RealClientTest {
 
   /** The interpreter for which Debian's packages install their modules. */
   private static final String PYTHON = "/usr/bin/python3";
+
+  /** The interpreter of the conda-forge environment that {@code .ci/run} creates. */
+  private static final Path CONDA_PYTHON =
+      Path.of(System.getProperty("sluice.home"), ".sluice", "clients", "bin", "python");
 
   @TempDir private static Path directory;
   private static ManagedCluster cluster;
@@ -101,6 +107,13 @@ class RealClientTest {
   void servesSqlAlchemy() throws Exception {
     requirePythonModules("sqlalchemy, psycopg2");
     runClient(PYTHON, "check_sqlalchemy.py");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"check_asyncpg.py", "check_django.py", "check_adbc.py"})
+  void servesPythonClient(String script) throws Exception {
+    requireClient(Files.isExecutable(CONDA_PYTHON), CONDA_PYTHON.toString());
+    runClient(CONDA_PYTHON.toString(), script);
   }
 
   @Test

@@ -1,13 +1,13 @@
 package io.sluice.cluster.api;
 
 import io.sluice.sql.SessionContext;
+import io.sluice.sql.StatementContext;
 import java.time.ZoneId;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of a client's session that affects a query. A session reuses one instance until a
- * setting changes.
+ * The part of a client's session that affects a query.
  *
  * @param tenant the only tenant whose rows and queries the session may see, or null for all
  * @param tenantBound whether the user is bound to {@code tenant} and cannot change it
@@ -25,8 +25,43 @@ public record SessionState(
     int partitionCount,
     long statementTimeoutMillis,
     int processId,
-    Map<String, String> settings)
+    Map<String, String> settings,
+    StatementContext statement)
     implements SessionContext {
+
+  public SessionState(
+      String user,
+      @Nullable String tenant,
+      boolean tenantBound,
+      ZoneId timeZone,
+      int partitionCount,
+      long statementTimeoutMillis,
+      int processId,
+      Map<String, String> settings) {
+    this(
+        user,
+        tenant,
+        tenantBound,
+        timeZone,
+        partitionCount,
+        statementTimeoutMillis,
+        processId,
+        settings,
+        StatementContext.STANDALONE);
+  }
+
+  public SessionState withStatement(StatementContext context) {
+    return new SessionState(
+        user,
+        tenant,
+        tenantBound,
+        timeZone,
+        partitionCount,
+        statementTimeoutMillis,
+        processId,
+        settings,
+        context);
+  }
 
   public AccessScope getScope() {
     return tenant == null ? AccessScope.UNRESTRICTED : new AccessScope(tenant, tenantBound);

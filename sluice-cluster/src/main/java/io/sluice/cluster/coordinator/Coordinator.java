@@ -162,7 +162,7 @@ public final class Coordinator implements QueryService {
   @Override
   public CompletableFuture<StatementDescription> describeStatement(
       SessionState session, String sql, List<DataType> declaredTypes) {
-    CatalogSnapshot snapshot = context.catalog().getSnapshot();
+    CatalogSnapshot snapshot = session.statement().selectSnapshot(context.catalog().getSnapshot());
     CompletableFuture<StatementDescription> description = new CompletableFuture<>();
     completeDescription(
         description,

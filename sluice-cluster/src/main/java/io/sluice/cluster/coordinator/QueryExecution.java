@@ -186,7 +186,15 @@ final class QueryExecution implements QueryHandle {
     }
   }
 
-  void failQuery(QueryException error) {
+  void failQuery(QueryException cause) {
+    QueryException error =
+        cause.getSqlState() == SqlState.UNDEFINED_FILE
+                && request.session().statement().pinsSnapshot()
+            ? new QueryException(
+                SqlState.SERIALIZATION_FAILURE,
+                "cannot read the transaction's snapshot: " + cause.getMessage(),
+                cause)
+            : cause;
     if (endQuery(error)) {
       listener.onError(error);
     }
@@ -202,6 +210,13 @@ final class QueryExecution implements QueryHandle {
       return;
     }
     stopSupervisor();
+    if (request.session().statement().pinsSnapshot()) {
+      // Only the client can retry, and its next transaction must get the new snapshot.
+      changeState(State.REFRESHING);
+      var _ =
+          context.catalog().refreshTables(plan.listTableNames()).thenRun(() -> cancelQuery(error));
+      return;
+    }
     context.counters().retryCount().increment();
     refreshTables(plan.listTableNames());
   }
@@ -250,7 +265,7 @@ final class QueryExecution implements QueryHandle {
             request.parameterTypes(),
             request.parameters(),
             request.session(),
-            snapshot,
+            request.session().statement().selectSnapshot(snapshot),
             startEpochMicros);
     PlannedStatement<CachedQuery> statement = context.planner().findCachedStatement(planRequest);
     if (statement != null && statement.plan().getVirtualTableNames().isEmpty()) {

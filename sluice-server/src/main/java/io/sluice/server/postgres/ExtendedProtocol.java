@@ -16,6 +16,7 @@ import io.sluice.sql.parser.SqlParsing;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Handles Parse, Bind, Describe, Execute and Close. */
@@ -50,12 +51,7 @@ final class ExtendedProtocol {
     }
     Statement statement = statements.isEmpty() ? null : statements.getFirst();
     session.checkRunnable(statement);
-    Statement.QueryText query =
-        switch (statement) {
-          case Statement.QueryText text -> text;
-          case Statement.DeclareCursor declaration -> declaration.query();
-          case null, default -> null;
-        };
+    Statement.QueryText query = PreparedStatement.findQuery(statement);
     if (query == null) {
       completeParse(name, statement, sql, declaredOids, declaredTypes, null);
       return Operation.COMPLETED;
@@ -86,6 +82,10 @@ final class ExtendedProtocol {
       @Nullable List<Column> columns) {
     int[] oids = new int[Math.max(declaredOids.length, resolvedTypes.size())];
     List<DataType> types = new ArrayList<>(oids.length);
+    Set<String> oidArrays =
+        resolvedTypes.stream().anyMatch(OidArrays::hasEngineType)
+            ? OidArrays.findPlaceholders(sql)
+            : Set.of();
     for (int index = 0; index < oids.length; index++) {
       DataType type =
           index < declaredOids.length
@@ -96,7 +96,10 @@ final class ExtendedProtocol {
       } else {
         type = index < resolvedTypes.size() ? resolvedTypes.get(index) : type;
         type = type.kind() == TypeKind.UNKNOWN ? DataType.TEXT : type;
-        oids[index] = PostgresType.findOid(type);
+        oids[index] =
+            OidArrays.hasEngineType(type) && oidArrays.contains("$" + (index + 1))
+                ? PostgresType.OID.getArrayOid()
+                : PostgresType.findOid(type);
       }
       types.add(type);
     }
@@ -132,7 +135,10 @@ final class ExtendedProtocol {
     BitSet binaryColumns = readFormats(body, columns == null ? 0 : columns.size(), "result");
     body.expectEnd();
     ResultFormat format = new ResultFormat(ResultFormat.Protocol.POSTGRES, binaryColumns);
-    session.objects.addPortal(portalName, new Portal(prepared, parameters, format, state));
+    session.objects.addPortal(
+        portalName,
+        new Portal(
+            prepared, parameters, format, session.transaction.createContext(prepared.statement())));
     writer.writeEmptyMessage(MessageWriter.BIND_COMPLETE);
   }
 

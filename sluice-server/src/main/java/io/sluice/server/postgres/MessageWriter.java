@@ -78,7 +78,7 @@ record MessageWriter(SocketWriter socket) {
       writeString(column.name());
       // The table's OID and the attribute number stay 0, as for a computed column.
       buffer.writeInt(0).writeShort(0);
-      buffer.writeInt(PostgresType.findOid(column.type()));
+      buffer.writeInt(column.findOid());
       buffer.writeShort(PostgresType.findLength(column.type()));
       buffer.writeInt(hasModifiers ? PostgresType.findModifier(column.type()) : -1);
       buffer.writeShort(format.binaryColumns().get(index) ? 1 : 0);
@@ -138,11 +138,12 @@ record MessageWriter(SocketWriter socket) {
     buffer.writeByte(0);
   }
 
-  private int beginMessage(char type) {
+  /** Starts a message, and returns the index that {@link #endMessage} needs. */
+  int beginMessage(char type) {
     return socket.getBuffer().writeByte(type).writeInt(0).writerIndex() - Integer.BYTES;
   }
 
-  private void endMessage(int lengthIndex) {
+  void endMessage(int lengthIndex) {
     ByteBuf buffer = socket.getBuffer();
     buffer.setInt(lengthIndex, buffer.writerIndex() - lengthIndex);
   }

@@ -1,6 +1,5 @@
 package io.sluice.server.postgres;
 
-import io.sluice.cluster.api.SessionState;
 import io.sluice.columnar.Value;
 import io.sluice.execution.result.ResultFormat;
 import io.sluice.runtime.error.QueryException;
@@ -15,7 +14,7 @@ final class Portal {
   private final PreparedStatement prepared;
   private final List<ParameterValue> parameters;
   private final ResultFormat format;
-  private final SessionState state;
+  private final PortalContext context;
   private @Nullable RowSender rows;
   private boolean isHoldable;
   private boolean isCommitted;
@@ -23,16 +22,16 @@ final class Portal {
   /** The rows that a FETCH statement has yet to take from its cursor, or -1 before it starts. */
   private long remainingFetchCount = -1;
 
-  /** Creates a portal whose query runs with {@code state}, whatever the session sets later. */
+  /** Creates a portal whose query runs with {@code context}, whatever the session sets later. */
   Portal(
       PreparedStatement prepared,
       List<ParameterValue> parameters,
       ResultFormat format,
-      SessionState state) {
+      PortalContext context) {
     this.prepared = prepared;
     this.parameters = parameters;
     this.format = format;
-    this.state = state;
+    this.context = context;
   }
 
   PreparedStatement getPrepared() {
@@ -51,8 +50,8 @@ final class Portal {
     return format;
   }
 
-  SessionState getState() {
-    return state;
+  PortalContext getContext() {
+    return context;
   }
 
   /** Returns the portal's result, or null if it has not started. */

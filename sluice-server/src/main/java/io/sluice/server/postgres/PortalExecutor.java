@@ -10,6 +10,7 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.server.session.ParameterValue;
 import io.sluice.server.session.QueryGateway;
 import io.sluice.server.session.ResultStream;
+import io.sluice.sql.ast.CopyOptions;
 import io.sluice.sql.ast.Statement;
 import io.sluice.sql.ast.Statement.QueryText;
 import io.sluice.sql.parser.SqlParsing;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes portals, for both the simple and the extended protocol. */
 final class PortalExecutor {
+  /** A COPY fixes its format before its columns are known. */
+  private static final ResultFormat ALL_COLUMNS_BINARY = createFormat(Short.MAX_VALUE, true);
+
   private final Session session;
   private final MessageWriter writer;
 
@@ -53,6 +57,9 @@ final class PortalExecutor {
       case QueryText _, Statement.ShowSetting _ -> {
         return sendResult(portal, statement, rowLimit, isSimple);
       }
+      case Statement.CopyOut _ -> {
+        return sendResult(portal, statement, Long.MAX_VALUE, false);
+      }
       case Statement.FetchCursor fetch -> {
         return fetchFromCursor(portal, fetch, rowLimit, isSimple);
       }
@@ -68,9 +75,13 @@ final class PortalExecutor {
       Portal portal, Statement statement, long rowLimit, boolean isSimple) {
     // The query may read pg_stat_activity as soon as it starts.
     session.setRunningPortal(portal);
-    RowSender rows = openRows(portal, portal.getFormat());
+    boolean isBinaryCopy =
+        statement instanceof Statement.CopyOut copy
+            && copy.options().format() == CopyOptions.Format.BINARY;
+    RowSender rows = openRows(portal, isBinaryCopy ? ALL_COLUMNS_BINARY : portal.getFormat());
     rows.beginRun(isSimple);
     return runRows(
+        portal,
         rows,
         rowLimit,
         false,
@@ -83,6 +94,7 @@ final class PortalExecutor {
               switch (statement) {
                 case QueryText query when SqlParsing.isExplain(query.sql()) -> "EXPLAIN";
                 case Statement.ShowSetting _ -> "SHOW";
+                case Statement.CopyOut _ -> "COPY " + rows.getRunRowCount();
                 default -> "SELECT " + rows.getRunRowCount();
               });
         });
@@ -112,6 +124,7 @@ final class PortalExecutor {
     session.setRunningPortal(cursor);
     rows.beginRun(false);
     return runRows(
+        cursor,
         rows,
         fetch.move() ? fetchCount : Math.min(rowLimit, fetchCount),
         fetch.move(),
@@ -128,13 +141,21 @@ final class PortalExecutor {
 
   /** Returns the operation that sends one run of rows, and the end marker if they are the last. */
   private Operation runRows(
-      RowSender rows, long rowLimit, boolean isSkipping, Consumer<RowSender.Progress> completion) {
+      Portal portal,
+      RowSender rows,
+      long rowLimit,
+      boolean isSkipping,
+      Consumer<RowSender.Progress> completion) {
     ResultStream stream = rows.getStream();
     boolean wasComplete = stream.isComplete();
+    boolean isFirstRun = stream.getRowCount() == 0;
     return () -> {
       RowSender.Progress progress = rows.sendRows(writer, rowLimit, isSkipping);
       if (progress == RowSender.Progress.WAITING) {
         return false;
+      }
+      if (isFirstRun) {
+        portal.getContext().listStagedChanges().forEach(new SessionCommands(session)::runCommand);
       }
       session.setRunningPortal(null);
       String queryId = stream.getQueryId();
@@ -148,12 +169,7 @@ final class PortalExecutor {
 
   /** Returns the portal's rows, after starting its statement in {@code format} if necessary. */
   private RowSender openRows(Portal portal, ResultFormat format) {
-    String tenant = session.getSessionState().tenant();
-    if (tenant != null && !tenant.equals(portal.getState().tenant())) {
-      throw new QueryException(
-          SqlState.INSUFFICIENT_PRIVILEGE,
-          "the cursor or portal was opened with another value of sluice.tenant");
-    }
+    portal.getContext().checkTenant(session.getSessionState().tenant());
     RowSender rows = portal.getRows();
     if (rows != null) {
       return rows;
@@ -161,12 +177,12 @@ final class PortalExecutor {
     QueryGateway gateway = session.server.gateway();
     EventLoop eventLoop = session.connection.getChannel().eventLoop();
     Statement statement = portal.getStatement();
-    QueryText query = statement instanceof QueryText text ? text : null;
+    QueryText query = PreparedStatement.findQuery(statement);
     ResultStream stream;
     if (query != null) {
       QueryRequest request =
           new QueryRequest(
-              portal.getState(),
+              portal.getContext().createState(),
               query.sql(),
               ParameterValue.listTypes(portal.getParameters()),
               ParameterValue.listValues(portal.getParameters()),
@@ -176,7 +192,15 @@ final class PortalExecutor {
       String key = statement instanceof Statement.ShowSetting show ? show.name() : null;
       stream = gateway.showSetting(session.transaction.getSettings(), key, format, eventLoop);
     }
-    rows = new RowSender(stream, format, query, findColumns(portal.getPrepared()));
+    rows =
+        new RowSender(
+            stream,
+            format,
+            query,
+            findColumns(portal.getPrepared()),
+            statement instanceof Statement.CopyOut copy
+                ? new CopyWriter(writer, copy.options())
+                : null);
     portal.setRows(rows);
     return rows;
   }
@@ -195,10 +219,15 @@ final class PortalExecutor {
         });
   }
 
+  private static ResultFormat createFormat(int columnCount, boolean isBinary) {
+    BitSet binaryColumns = new BitSet();
+    binaryColumns.set(0, columnCount, isBinary);
+    return new ResultFormat(ResultFormat.Protocol.POSTGRES, binaryColumns);
+  }
+
   private static Portal createCursor(
       Portal portal, Statement.DeclareCursor declaration, StatementDescription description) {
-    BitSet binaryColumns = new BitSet();
-    binaryColumns.set(0, description.columns().size(), declaration.binary());
+
     // Positions refer to the text of the FETCH that reports an error, so the offset is dropped.
     QueryText query = new QueryText(declaration.query().sql(), 0);
     Portal cursor =
@@ -210,8 +239,8 @@ final class PortalExecutor {
                 ParameterValue.listTypes(portal.getParameters()),
                 description.columns()),
             portal.getParameters(),
-            new ResultFormat(ResultFormat.Protocol.POSTGRES, binaryColumns),
-            portal.getState());
+            createFormat(description.columns().size(), declaration.binary()),
+            portal.getContext());
     if (declaration.withHold()) {
       cursor.markHoldable();
     }

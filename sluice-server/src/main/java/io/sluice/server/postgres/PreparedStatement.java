@@ -29,6 +29,16 @@ record PreparedStatement(
     return new PreparedStatement(statement, sql, NO_OIDS, List.of(), null);
   }
 
+  /** Returns the query that {@code statement} is or contains, or null. */
+  static Statement.@Nullable QueryText findQuery(@Nullable Statement statement) {
+    return switch (statement) {
+      case Statement.QueryText text -> text;
+      case Statement.DeclareCursor declaration -> declaration.query();
+      case Statement.CopyOut copy -> copy.query();
+      case null, default -> null;
+    };
+  }
+
   /** Returns whether the digits of decimal columns are the same for all parameter values. */
   boolean hasFixedDecimalTypes() {
     for (DataType type : parameterTypes) {

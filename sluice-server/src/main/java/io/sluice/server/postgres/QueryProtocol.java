@@ -131,12 +131,13 @@ final class QueryProtocol {
         } else if (!session.writer.socket().checkCapacity()) {
           return false;
         }
+        Statement statement = statements.get(nextIndex++);
         Portal portal =
             new Portal(
-                PreparedStatement.createSimple(statements.get(nextIndex++), text),
+                PreparedStatement.createSimple(statement, text),
                 List.of(),
                 ResultFormat.POSTGRES_TEXT,
-                session.getSessionState());
+                session.transaction.createContext(statement));
         session.objects.addPortal("", portal);
         session.transaction.setQueryPending(findPendingQuery());
         current = executor.executePortal(portal, Long.MAX_VALUE, true);
@@ -151,7 +152,7 @@ final class QueryProtocol {
         settingsEndIndex++;
       }
       return settingsEndIndex < statements.size()
-          && statements.get(settingsEndIndex) instanceof Statement.QueryText;
+          && PreparedStatement.findQuery(statements.get(settingsEndIndex)) != null;
     }
   }
 }

@@ -10,6 +10,7 @@ import io.sluice.server.net.SocketWriter;
 import io.sluice.server.session.ResultStream;
 import io.sluice.sql.ast.Statement.QueryText;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,8 @@ final class RowSender {
   private final ResultStream stream;
   private final ResultFormat format;
   private final @Nullable QueryText source;
+  private final @Nullable CopyWriter copyWriter;
+  private final BitSet oidArrayColumns;
   private @Nullable List<Column> expectedColumns;
   private ResultChunk chunk = ResultChunk.EMPTY;
   private int chunkOffset;
@@ -37,12 +40,16 @@ final class RowSender {
   /**
    * @param source the query's offset in the client's text, to which error positions refer
    * @param expectedColumns the columns that the client was told, if any
+   * @param copyWriter converts the rows of a COPY
    */
   RowSender(
       ResultStream stream,
       ResultFormat format,
       @Nullable QueryText source,
-      @Nullable List<Column> expectedColumns) {
+      @Nullable List<Column> expectedColumns,
+      @Nullable CopyWriter copyWriter) {
+    this.copyWriter = copyWriter;
+    this.oidArrayColumns = OidArrays.findBinaryColumns(expectedColumns, format);
     this.stream = stream;
     this.format = format;
     this.source = source;
@@ -60,7 +67,7 @@ final class RowSender {
   /** Begins a run of rows, with a RowDescription before it if {@code isDescribed}. */
   void beginRun(boolean isDescribed) {
     runRowCount = 0;
-    isDescriptionPending = isDescribed;
+    isDescriptionPending = isDescribed || copyWriter != null;
   }
 
   long getRunRowCount() {
@@ -76,11 +83,16 @@ final class RowSender {
         return Progress.WAITING;
       }
       if (chunkRowCount == 0 && !takeChunk(writer)) {
+        if (copyWriter != null && stream.isComplete()) {
+          copyWriter.endCopy();
+        }
         return stream.isComplete() ? Progress.END_OF_RESULT : Progress.WAITING;
       }
       int rowCount = (int) Math.min(chunkRowCount, rowLimit - runRowCount);
       int endOffset = rowCount == chunkRowCount ? chunk.length() : findRowOffset(rowCount);
-      if (!isSkipping) {
+      if (copyWriter != null) {
+        copyWriter.writeRows(chunk.data(), chunkOffset, endOffset);
+      } else if (!isSkipping) {
         socket.reserveCapacity(endOffset - chunkOffset);
         socket.getBuffer().writeBytes(chunk.data(), chunkOffset, endOffset - chunkOffset);
       }
@@ -110,8 +122,15 @@ final class RowSender {
       checkColumns(columns);
       if (isDescriptionPending) {
         isDescriptionPending = false;
-        writer.writeRowDescription(columns, format, true);
+        if (copyWriter != null) {
+          copyWriter.beginCopy(columns);
+        } else {
+          writer.writeRowDescription(columns, format, true);
+        }
       }
+    }
+    if (!oidArrayColumns.isEmpty()) {
+      chunk = OidArrays.convertChunk(chunk, oidArrayColumns);
     }
     return chunkRowCount > 0;
   }

@@ -39,7 +39,7 @@ final class Session implements Backend {
     this.connection = connection;
     this.server = server;
     this.writer = connection.getWriter();
-    this.transaction = new Transaction(settings);
+    this.transaction = new Transaction(settings, connection.getChannel().eventLoop());
     this.objects = new NamedObjects(server.limits());
     this.secretKey = new byte[keyLength];
     RANDOM.nextBytes(secretKey);
@@ -56,6 +56,7 @@ final class Session implements Backend {
 
   void closeSession() {
     objects.closeAll();
+    transaction.endTransaction(false);
     server.gateway().getService().unregisterBackend(getSessionState().processId());
   }
 
@@ -109,7 +110,8 @@ final class Session implements Backend {
             server
                 .gateway()
                 .getService()
-                .describeStatement(getSessionState(), query.sql(), declaredTypes),
+                .describeStatement(
+                    transaction.createContext(query).createState(), query.sql(), declaredTypes),
             connection::scheduleWakeUp,
             consumer);
     return () -> {

@@ -44,6 +44,7 @@ record SessionCommands(Session session) {
       }
       case Statement.Discard(String target) -> discardState(target);
       case Statement.Deallocate deallocate -> deallocateStatement(deallocate.name());
+      case Statement.Unlisten _ -> "UNLISTEN";
       case Statement.CloseCursor close -> closeCursor(close.name());
       default -> throw new IllegalArgumentException("not a session command: " + statement);
     };
@@ -57,6 +58,12 @@ record SessionCommands(Session session) {
             .withValue(key, value, isLocal || key.startsWith("transaction_"));
     if (isLocal && key.equals(Setting.TENANT) && !session.transaction.acceptsLocalTenant()) {
       session.transaction.requireBlock("SET LOCAL " + key);
+    }
+    if (key.equals(Setting.TRANSACTION_ISOLATION)
+        && !session.transaction.keepsIsolation(settings)) {
+      throw new QueryException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "SET TRANSACTION ISOLATION LEVEL must be called before any query");
     }
     session.transaction.setSettings(settings);
   }

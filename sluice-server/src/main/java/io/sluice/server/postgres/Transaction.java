@@ -1,10 +1,18 @@
 package io.sluice.server.postgres;
 
+import io.netty.util.concurrent.EventExecutor;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.server.session.SessionSettings;
+import io.sluice.server.session.Setting;
+import io.sluice.sql.ast.Statement;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A session's transaction state. Sluice writes no data, so only settings commit and roll back.
@@ -28,15 +36,22 @@ final class Transaction {
 
   private record Savepoint(String name, SessionSettings settings) {}
 
+  private final EventExecutor eventLoop;
   private final List<Savepoint> savepoints = new ArrayList<>();
   private Status status = Status.IDLE;
   private SessionSettings committedSettings;
   private boolean isQueryPending;
+  private TransactionSnapshot snapshot = new TransactionSnapshot();
+  private @Nullable Future<?> expiryTimer;
+
+  /** The isolation level of the transaction's first query, or null before it. */
+  private @Nullable String usedIsolation;
 
   /** Other threads read it for {@code pg_stat_activity} and tenant checks. */
   private volatile SessionSettings settings;
 
-  Transaction(SessionSettings settings) {
+  Transaction(SessionSettings settings, EventExecutor eventLoop) {
+    this.eventLoop = eventLoop;
     this.settings = settings;
     this.committedSettings = settings;
   }
@@ -49,8 +64,35 @@ final class Transaction {
     return settings;
   }
 
+  /** Replaces the settings, except for an isolation level that a query has already used. */
   void setSettings(SessionSettings settings) {
-    this.settings = settings;
+    this.settings =
+        keepsIsolation(settings)
+            ? settings
+            : settings.withValue(Setting.TRANSACTION_ISOLATION, usedIsolation, true);
+  }
+
+  boolean keepsIsolation(SessionSettings changed) {
+    return usedIsolation == null
+        || usedIsolation.equals(changed.getValue(Setting.TRANSACTION_ISOLATION));
+  }
+
+  /** Creates the context in which {@code statement} is described or runs. */
+  PortalContext createContext(@Nullable Statement statement) {
+    PortalContext context = new PortalContext(settings, snapshot);
+    if (usedIsolation == null
+        && PreparedStatement.findQuery(statement) != null
+        && (status != Status.IDLE || context.pinsSnapshot())) {
+      usedIsolation = settings.getValue(Setting.TRANSACTION_ISOLATION);
+      if (context.pinsSnapshot()) {
+        expiryTimer =
+            eventLoop.schedule(
+                snapshot::expireSnapshot,
+                TransactionSnapshot.MAX_PIN_DURATION.toNanos(),
+                TimeUnit.NANOSECONDS);
+      }
+    }
+    return context;
   }
 
   /** Declares whether a query follows in the implicit transaction of a simple query. */
@@ -64,6 +106,7 @@ final class Transaction {
   }
 
   void beginBlock() {
+    snapshot.fixStartMicros(ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
     status = Status.IN_BLOCK;
   }
 
@@ -80,6 +123,12 @@ final class Transaction {
     }
     status = Status.IDLE;
     savepoints.clear();
+    snapshot = new TransactionSnapshot();
+    usedIsolation = null;
+    if (expiryTimer != null) {
+      expiryTimer.cancel(false);
+      expiryTimer = null;
+    }
   }
 
   void addSavepoint(String name) {

@@ -29,6 +29,7 @@ public record Setting(
   public static final String SESSION_AUTHORIZATION = "session_authorization";
   public static final String CLIENT_MIN_MESSAGES = "client_min_messages";
   public static final String TRANSACTION_ISOLATION = "transaction_isolation";
+  public static final String REPEATABLE_READ = "repeatable read";
   public static final String TRANSACTION_READ_ONLY = "transaction_read_only";
 
   /** The settings whose changes the PostgreSQL protocol reports to the client. */
@@ -170,12 +171,12 @@ public record Setting(
     };
   }
 
-  /** Each statement takes its own snapshot, so the levels that share one are refused. */
+  /** Tables refresh independently, so a snapshot of several need not be serializable. */
   private static String acceptIsolationLevel(String text) {
     String level =
-        acceptOneOf("read committed", "read uncommitted", "repeatable read", "serializable")
+        acceptOneOf("read committed", "read uncommitted", REPEATABLE_READ, "serializable")
             .apply(text);
-    if (!level.startsWith("read ")) {
+    if (level.equals("serializable")) {
       throw QueryException.createUnsupported("isolation level " + level);
     }
     return level;

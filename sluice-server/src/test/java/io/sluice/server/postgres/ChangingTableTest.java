@@ -2,10 +2,12 @@ package io.sluice.server.postgres;
 
 import static io.sluice.server.node.TestNode.runStatement;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.server.node.TestNode;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,45 @@ class ChangingTableTest {
       appendRow(2, "SELECT 2 AS id, 'a' AS label");
       assertThat(statement.executeQuery().getMetaData().getColumnCount()).isEqualTo(2);
     }
+  }
+
+  @Test
+  void pinsSnapshotUnderRepeatableRead() throws Exception {
+    connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+    connection.setAutoCommit(false);
+    String startTime = runStatement(connection, "SELECT now()");
+    appendRow(2, "SELECT 2 AS id, 'a' AS label");
+    runStatement(connection, "RESET ALL");
+    assertThat(runStatement(connection, ROW_COUNT)).isEqualTo("1");
+    assertThat(runStatement(connection, "SELECT * FROM events")).isEqualTo("1");
+    assertThat(runStatement(connection, "SELECT now() WHERE statement_timestamp() > now()"))
+        .isEqualTo(startTime);
+    connection.commit();
+    assertThat(runStatement(connection, ROW_COUNT)).isEqualTo("2");
+  }
+
+  @Test
+  void failsPinnedSnapshotWhoseFileIsGone() throws Exception {
+    connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+    connection.setAutoCommit(false);
+    runStatement(connection, "SELECT 1");
+    TestNode.writeFile(directory, "events/1.parquet", "SELECT 1000 AS id");
+    assertThatThrownBy(() -> runStatement(connection, "SELECT id FROM events"))
+        .isInstanceOfSatisfying(
+            SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("40001"));
+    connection.rollback();
+    assertThat(runStatement(connection, "SELECT id FROM events")).isEqualTo("1000");
+  }
+
+  @Test
+  void readsNewFilesUnderReadCommitted() throws Exception {
+    connection.setAutoCommit(false);
+    assertThat(runStatement(connection, ROW_COUNT)).isEqualTo("1");
+    appendRow(2, "SELECT 2 AS id");
+    assertThat(runStatement(connection, ROW_COUNT)).isEqualTo("2");
+    assertThatThrownBy(
+            () -> runStatement(connection, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ"))
+        .hasMessageContaining("before any query");
   }
 
   /** Adds a file with one row, and waits until the table has {@code rowCount} rows. */

@@ -51,32 +51,42 @@ class TenantSessionTest {
       quoteCharacter = '`',
       textBlock =
           """
-          SET sluice.tenant = 7, READ, RESET sluice.tenant, READ | 7, 7 8 9
-          SET sluice.tenant = 7, DISCARD ALL, READ | 7 8 9
-          SET sluice.tenant = 7, SET sluice.tenant = '', READ | 22023, 7
-          SET LOCAL sluice.tenant = 7 | 25P01
-          SET LOCAL sluice.tenant = 7; SET jit = off | 25P01
-          SET LOCAL sluice.tenant = 7; COMMIT; READ | 25P01
-          SET LOCAL sluice.tenant = 7; SET jit = off; READ | 7
-          BEGIN, SET LOCAL sluice.tenant = 7, READ, ROLLBACK, READ | 7, 7 8 9
-          BEGIN, SET sluice.tenant = 7, COMMIT, BEGIN, ROLLBACK, READ | 7
-          BEGIN, SET sluice.tenant = 7, ROLLBACK, READ, SELECT 1, RESET ALL, READ | 55000, 1, 7 8 9
-          SET sluice.tenant = 8, BEGIN, SET sluice.tenant = 7, SELECT x, COMMIT, READ | 42703, 55000
-          SET sluice.tenant = 7; SELECT x, READ, SET sluice.tenant = 7, READ | 42703, 55000, 7
-          SET sluice.tenant = 7; SELECT x, SELECT count(*) FROM system.queries, TABLE renamed | 42703, 0, 42501
-          BEGIN, SAVEPOINT s, SET LOCAL sluice.tenant = 7, ROLLBACK TO s, READ, ROLLBACK, READ | 55000, 7 8 9
-          BEGIN, SAVEPOINT s, SET sluice.tenant = 7, ROLLBACK TO s, ROLLBACK TO s, ROLLBACK, READ | 55000
-          BEGIN, SET LOCAL sluice.tenant = 7, SAVEPOINT s, SELECT x, ROLLBACK TO s, READ | 42703, 7
-          SET sluice.tenant = 7, BEGIN, RESET sluice.tenant, ROLLBACK, READ | 7
-          SET sluice.tenant = 7, DECLARE c CURSOR WITH HOLD FOR READ, SET sluice.tenant = 8, FETCH c | 42501
-          BEGIN, DECLARE c CURSOR FOR READ, SET LOCAL sluice.tenant = 8, FETCH c | 42501
-          SET sluice.tenant = 007, READ, TABLE texts | 22023, 007
-          SET sluice.tenant = ' 7', READ | 22023
-          SET sluice.tenant = '+7', READ | 22023
-          SET sluice.tenant = 7.4, TABLE decimals, READ | 22023, 22P02
-          TABLE renamed, SET sluice.tenant = 7, TABLE renamed, TABLE countries | 8, 42501, NO
-          SET sluice.tenant = 7, SELECT count(*) FROM system.tables | 0
-          SET sluice.tenant_id = 7 | 42704
+              SET sluice.tenant = 7, READ, RESET sluice.tenant, READ | 7, 7 8 9
+              SET sluice.tenant = 7, DISCARD ALL, READ | 7 8 9
+              SET sluice.tenant = 7, SET sluice.tenant = '', READ | 22023, 7
+              SET LOCAL sluice.tenant = 7 | 25P01
+              SET LOCAL sluice.tenant = 7; SET jit = off | 25P01
+              SET LOCAL sluice.tenant = 7; COMMIT; READ | 25P01
+              SET LOCAL sluice.tenant = 7; SET jit = off; READ | 7
+              BEGIN, SET LOCAL sluice.tenant = 7, READ, ROLLBACK, READ | 7, 7 8 9
+              BEGIN, SET sluice.tenant = 7, COMMIT, BEGIN, ROLLBACK, READ | 7
+              BEGIN, SET sluice.tenant = 7, ROLLBACK, READ, SELECT 1, RESET ALL, READ | 55000, 1, 7 8 9
+              SET sluice.tenant = 8, BEGIN, SET sluice.tenant = 7, SELECT x, COMMIT, READ | 42703, 55000
+              SET sluice.tenant = 7; SELECT x, READ, SET sluice.tenant = 7, READ | 42703, 55000, 7
+              SET sluice.tenant = 7; SELECT x, SELECT count(*) FROM system.queries, TABLE renamed | 42703, 0, 42501
+              BEGIN, SAVEPOINT s, SET LOCAL sluice.tenant = 7, ROLLBACK TO s, READ, ROLLBACK, READ | 55000, 7 8 9
+              BEGIN, SAVEPOINT s, SET sluice.tenant = 7, ROLLBACK TO s, ROLLBACK TO s, ROLLBACK, READ | 55000
+              BEGIN, SET LOCAL sluice.tenant = 7, SAVEPOINT s, SELECT x, ROLLBACK TO s, READ | 42703, 7
+              SET sluice.tenant = 7, BEGIN, RESET sluice.tenant, ROLLBACK, READ | 7
+              SET sluice.tenant = 7, DECLARE c CURSOR WITH HOLD FOR READ, SET sluice.tenant = 8, FETCH c | 42501
+              BEGIN, DECLARE c CURSOR FOR READ, SET LOCAL sluice.tenant = 8, FETCH c | 42501
+              SET sluice.tenant = 007, READ, TABLE texts | 22023, 007
+              SET sluice.tenant = ' 7', READ | 22023
+              SET sluice.tenant = '+7', READ | 22023
+              SET sluice.tenant = 7.4, TABLE decimals, READ | 22023, 22P02
+              TABLE renamed, SET sluice.tenant = 7, TABLE renamed, TABLE countries | 8, 42501, NO
+              SET sluice.tenant = 7, SELECT count(*) FROM system.tables | 0
+              SET sluice.tenant_id = 7 | 42704
+          SELECT set_config('Sluice.Tenant','7',false), READ | 7, 7
+          BEGIN, SELECT set_config('sluice.tenant','7',true), READ, COMMIT, READ | 7, 7, 7 8 9
+          BEGIN, SELECT set_config('sluice.tenant','7',false), ROLLBACK, READ | 7, 55000
+          SELECT set_config('sluice.tenant','7',true) | 25P01
+          SELECT set_config('sluice.tenant',NULL,false) | 22023
+          SELECT set_config('sluice.tenant','7',false),(READ) | 0A000
+          SELECT set_config('sluice.tenant','7',false) WHERE false | 0A000
+          SELECT CASE WHEN false THEN set_config('sluice.tenant','7',false) END | 0A000
+          SELECT set_config('sluice.tenant',(SELECT '7'),false) | 0A000
+          WITH t AS (SELECT set_config('sluice.tenant','7',false)) READ CROSS JOIN t | 0A000
           """)
   void returnsOwnRowsOrError(String script, String expected) throws SQLException {
     List<String> outcomes = new ArrayList<>();

@@ -65,6 +65,12 @@ public sealed interface Statement {
   /** A forward FETCH, or MOVE if {@code move}; {@code rowCount} is Long.MAX_VALUE for ALL. */
   record FetchCursor(String name, long rowCount, boolean move) implements Statement {}
 
+  /** {@code COPY ... TO STDOUT}. */
+  record CopyOut(QueryText query, CopyOptions options) implements Statement {}
+
+  /** UNLISTEN, which connection pools send. No session can listen, so it has no effect. */
+  record Unlisten() implements Statement {}
+
   /** CLOSE; {@code name} is null for ALL. */
   record CloseCursor(@Nullable String name) implements Statement {}
 }

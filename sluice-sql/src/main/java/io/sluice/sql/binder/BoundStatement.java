@@ -3,6 +3,7 @@ package io.sluice.sql.binder;
 import io.sluice.columnar.DataType;
 import io.sluice.sql.ast.ExpressionNode.Literal;
 import io.sluice.sql.ast.QueryNode;
+import io.sluice.sql.catalog.AttributeOrder;
 import io.sluice.sql.catalog.VisibleCatalog;
 import io.sluice.sql.logical.BoundQuery;
 import java.util.List;
@@ -43,9 +44,14 @@ public record BoundStatement(
         signal != null
             ? SignalStatement.createResult(query, context)
             : new QueryBinder(environment).bindQuery(query);
+    SessionFunctions.checkSettingChanges(
+        query, relation.plan(), parameters.getSettingChangeCount());
     return new BoundStatement(
         new BoundQuery(
-            relation.plan(), relation.columns(), relation.names(), context.getAllocator()),
+            AttributeOrder.orderAttributes(relation.plan(), relation.columns()),
+            relation.columns(),
+            relation.names(),
+            context.getAllocator()),
         parameters.getSources(),
         parameters.listPinnedLiterals(),
         parameters.listPlaceholderTypes(),

@@ -10,6 +10,7 @@ import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.ExpressionNode;
 import io.sluice.sql.binder.ParameterSource.SessionValue;
 import io.sluice.sql.catalog.VisibleCatalog;
 import java.util.Collection;
@@ -30,6 +31,8 @@ final class CatalogFunctions {
   private static final Set<String> OBJECT_IDENTIFIER_TYPES =
       Set.of("regclass", "regtype", "regnamespace", "regproc", "regrole");
 
+  private static final Set<String> REGPROC_COLUMNS =
+      Set.of("typinput", "typoutput", "typreceive", "typsend");
   private static final Expression UNKNOWN_SIZE = Expressions.createNull(DataType.BIGINT);
 
   private final BindContext context;
@@ -108,6 +111,19 @@ final class CatalogFunctions {
           UNKNOWN_SIZE;
       default -> null;
     };
+  }
+
+  /**
+   * Returns whether {@code operands} have the form of {@code typreceive <> 0}. Catalog columns of
+   * type regproc hold the function's name, which is "-" for OID 0.
+   */
+  static boolean comparesRegprocWithZero(List<ExpressionNode> operands) {
+    return operands.size() == 2
+        && operands.getFirst() instanceof ExpressionNode.ColumnName column
+        && REGPROC_COLUMNS.contains(column.parts().getLast())
+        && operands.getLast() instanceof ExpressionNode.Literal literal
+        && literal.numeric()
+        && literal.text().equals("0");
   }
 
   Expression castObjectIdentifier(Expression operand, String typeName) {

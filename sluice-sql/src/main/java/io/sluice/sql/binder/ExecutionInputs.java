@@ -18,8 +18,10 @@ import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param literals the number and string tokens of the statement, in order
  * @param placeholders the values of {@code $1..$n}
- * @param nowMicros the value of {@code now()}, in microseconds since 1970
+ * @param nowMicros the start of the statement, in microseconds since 1970
  */
 public record ExecutionInputs(
     List<Literal> literals, List<Value> placeholders, SessionContext session, long nowMicros) {
@@ -36,29 +38,59 @@ public record ExecutionInputs(
   /** Returns the values of a plan's parameters, given their {@code sources}. */
   public List<Value> evaluateParameters(List<ParameterSource> sources) {
     List<Value> values = new ArrayList<>(sources.size());
+    Map<String, String> changedSettings = new HashMap<>(0);
     for (ParameterSource source : sources) {
-      values.add(evaluateSource(source, values));
+      values.add(evaluateSource(source, values, changedSettings));
     }
     return values;
   }
 
-  private Value evaluateSource(ParameterSource source, List<Value> earlierValues) {
+  private Value evaluateSource(
+      ParameterSource source, List<Value> earlierValues, Map<String, String> changedSettings) {
     return switch (source) {
       case ParameterSource.LiteralToken(int index, DataType type) ->
           parseLiteral(literals.get(index), type);
       case ParameterSource.PlaceholderValue(int index, _) -> placeholders.get(index);
       case ParameterSource.Tenant(DataType type) ->
           TenantValues.parseTenant(type, Objects.requireNonNull(session.tenant()));
-      case ParameterSource.SessionValue.NOW -> Value.fromLong(nowMicros);
+      case ParameterSource.SessionValue.STATEMENT_START -> Value.fromLong(nowMicros);
+      case ParameterSource.SessionValue.TRANSACTION_START ->
+          Value.fromLong(getTransactionStartMicros());
       case ParameterSource.SessionValue.USER -> Value.fromText(session.user());
       case ParameterSource.SessionValue.PROCESS_ID -> Value.fromLong(session.processId());
       case ParameterSource.SessionValue.SIGNAL_OUTCOME -> Values.NULL;
       case ParameterSource.SessionValue.SETTING_NAMES -> encodeTexts(session.settings().keySet());
       case ParameterSource.SessionValue.SETTING_VALUES -> encodeTexts(session.settings().values());
-      case ParameterSource.Setting(Expression name, boolean optional) ->
-          readSetting(
-              ConstantEvaluator.evaluate(name, earlierValues, session.formatSettings()), optional);
+      case ParameterSource.Setting(Expression name, boolean optional, _) ->
+          readSetting(evaluateExpression(name, earlierValues), optional, changedSettings);
+      case ParameterSource.SettingChange change ->
+          changeSetting(change, earlierValues, changedSettings);
     };
+  }
+
+  private long getTransactionStartMicros() {
+    return session.statement().getTransactionStartMicros(nowMicros);
+  }
+
+  private Value evaluateExpression(Expression expression, List<Value> earlierValues) {
+    return ConstantEvaluator.evaluate(expression, earlierValues, session.formatSettings());
+  }
+
+  private Value changeSetting(
+      ParameterSource.SettingChange change,
+      List<Value> earlierValues,
+      Map<String, String> changedSettings) {
+    Value name = evaluateExpression(change.name(), earlierValues);
+    if (name.isNull()) {
+      throw new QueryException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+    }
+    String key = name.toText().toLowerCase(Locale.ROOT);
+    Value value = evaluateExpression(change.value(), earlierValues);
+    boolean isLocal = Values.TRUE.equals(evaluateExpression(change.local(), earlierValues));
+    String newValue =
+        session.statement().stageSetting(key, value.isNull() ? null : value.toText(), isLocal);
+    changedSettings.put(key, newValue);
+    return Value.fromText(newValue);
   }
 
   private Value parseLiteral(Literal literal, DataType type) {
@@ -73,14 +105,19 @@ public record ExecutionInputs(
     }
   }
 
-  /** Returns the text of a date or time that is relative to the start of the statement, or null. */
+  /**
+   * Returns the text of a date or time that is relative to the start of the transaction, or null.
+   */
   private @Nullable String resolveRelativeTime(String text) {
     LocalDate today =
-        LocalDate.ofInstant(Instant.EPOCH.plus(nowMicros, ChronoUnit.MICROS), session.timeZone());
+        LocalDate.ofInstant(
+            Instant.EPOCH.plus(getTransactionStartMicros(), ChronoUnit.MICROS), session.timeZone());
     return switch (text.strip().toLowerCase(Locale.ROOT)) {
       case "now" ->
           TextFormatter.formatValue(
-              DataType.TIMESTAMPTZ, Value.fromLong(nowMicros), session.timeZone());
+              DataType.TIMESTAMPTZ,
+              Value.fromLong(getTransactionStartMicros()),
+              session.timeZone());
       case "yesterday" -> today.minusDays(1).toString();
       case "today" -> today.toString();
       case "tomorrow" -> today.plusDays(1).toString();
@@ -88,11 +125,12 @@ public record ExecutionInputs(
     };
   }
 
-  private Value readSetting(Value name, boolean optional) {
+  private Value readSetting(Value name, boolean optional, Map<String, String> changedSettings) {
     if (name.isNull()) {
       return name;
     }
-    String value = session.settings().get(name.toText().toLowerCase(Locale.ROOT));
+    String key = name.toText().toLowerCase(Locale.ROOT);
+    String value = changedSettings.getOrDefault(key, session.settings().get(key));
     if (value == null && !optional) {
       throw new QueryException(
           SqlState.UNDEFINED_OBJECT,

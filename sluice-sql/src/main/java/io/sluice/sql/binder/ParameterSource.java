@@ -19,11 +19,17 @@ public sealed interface ParameterSource {
    *
    * @param name an expression over parameters with lower indexes
    * @param optional whether an unknown name gives NULL instead of an error
+   * @param changeCount the number of {@link SettingChange}s that precede it
    */
-  record Setting(Expression name, boolean optional) implements ParameterSource {}
+  record Setting(Expression name, boolean optional, int changeCount) implements ParameterSource {}
+
+  /** The statement's call of {@code set_config} at {@code index}, over earlier parameters. */
+  record SettingChange(int index, Expression name, Expression value, Expression local)
+      implements ParameterSource {}
 
   enum SessionValue implements ParameterSource {
-    NOW,
+    TRANSACTION_START,
+    STATEMENT_START,
     USER,
     PROCESS_ID,
     /** The array of the names of all settings. */

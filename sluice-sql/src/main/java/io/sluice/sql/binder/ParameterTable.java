@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,8 @@ final class ParameterTable {
   private final List<ParameterSource> sources = new ArrayList<>();
   private final List<ParameterSource> untypedSources = new ArrayList<>();
   private final Map<ParameterSource, Parameter> parameters = new HashMap<>();
+
+  private int settingChangeCount;
 
   ParameterTable(List<Literal> literals, List<DataType> declaredTypes) {
     this.literals = literals;
@@ -164,6 +167,18 @@ final class ParameterTable {
     return constant instanceof Constant(Value value, _)
         ? value
         : ConstantEvaluator.evaluate(constant, List.of(), FormatSettings.DEFAULT);
+  }
+
+  Parameter addSettingChange(Expression name, Expression value, Expression local) {
+    if (!Stream.of(name, value, local).allMatch(Expressions::isRowIndependent)) {
+      throw QueryException.createUnsupported("set_config of a value that is not constant");
+    }
+    return addParameter(
+        new ParameterSource.SettingChange(settingChangeCount++, name, value, local), DataType.TEXT);
+  }
+
+  int getSettingChangeCount() {
+    return settingChangeCount;
   }
 
   List<ParameterSource> getSources() {

@@ -61,6 +61,12 @@ final class PredicateBinder {
           : compareRows(
               call.symbol(), bindFields(operands.getFirst()), bindFields(operands.getLast()));
     }
+    if (CatalogFunctions.comparesRegprocWithZero(operands)) {
+      Expression name = binder.bindExpression(operands.getFirst());
+      if (name.type().equals(DataType.TEXT)) {
+        return applyOperator(call.symbol(), List.of(name, TypeResolver.createText("-")));
+      }
+    }
     Expression rangeTest = new RangePredicates(binder).bindOperator(call);
     return rangeTest != null ? rangeTest : applyOperator(call.symbol(), binder.bindAll(operands));
   }

@@ -8,8 +8,12 @@ import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.ast.ExpressionNode;
+import io.sluice.sql.ast.QueryBody;
+import io.sluice.sql.ast.QueryNode;
 import io.sluice.sql.binder.ParameterSource.SessionValue;
 import io.sluice.sql.catalog.VisibleCatalog;
+import io.sluice.sql.logical.LogicalPlan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +30,10 @@ final class SessionFunctions {
   /** Returns the value of the call, or null if it is not one of these functions. */
   @Nullable Expression bindCall(String name, List<Expression> arguments) {
     return switch (name + "/" + arguments.size()) {
-      case "now/0",
-          "current_timestamp/0",
-          "transaction_timestamp/0",
-          "statement_timestamp/0",
-          "clock_timestamp/0" ->
+      case "now/0", "current_timestamp/0", "transaction_timestamp/0" ->
           bindNow(DataType.TIMESTAMPTZ);
+      case "statement_timestamp/0", "clock_timestamp/0" ->
+          parameters.addParameter(SessionValue.STATEMENT_START, DataType.TIMESTAMPTZ);
       case "localtimestamp/0" -> bindNow(DataType.TIMESTAMP);
       case "current_date/0" -> bindNow(DataType.DATE);
       case "localtime/0", "current_time/0" -> bindNow(DataType.TIME);
@@ -64,13 +66,55 @@ final class SessionFunctions {
               Values.TRUE.equals(
                   parameters.readConstant(
                       types.requireType(arguments.getLast(), DataType.BOOLEAN, name))));
-      case "set_config/3" -> throw QueryException.createUnsupported("set_config (use SET)");
+      case "set_config/3" ->
+          parameters.addSettingChange(
+              types.requireType(arguments.get(0), DataType.TEXT, name),
+              types.requireType(arguments.get(1), DataType.TEXT, name),
+              types.requireType(arguments.get(2), DataType.BOOLEAN, name));
+      // Connection pools call it. No session can hold a lock, and a void result prints as "".
+      case "pg_advisory_unlock_all/0" -> TypeResolver.createText("");
       default -> null;
     };
   }
 
+  /**
+   * Requires that the {@code changeCount} calls of {@code set_config} in {@code query} are
+   * evaluated exactly once, and that {@code plan} reads no table, which it would do with the old
+   * tenant.
+   */
+  static void checkSettingChanges(QueryNode query, LogicalPlan plan, int changeCount) {
+    if (changeCount > 0 && (countUnconditionalChanges(query) != changeCount || readsTable(plan))) {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "set_config is supported only as an item of a SELECT that reads no table");
+    }
+  }
+
+  private static long countUnconditionalChanges(QueryNode query) {
+    if (!(query.body() instanceof QueryBody.Select select
+        && query.limit() == null
+        && query.offset() == null
+        && select.from().isEmpty()
+        && select.where() == null
+        && select.having() == null)) {
+      return 0;
+    }
+    return select.items().stream()
+        .filter(item ->
+            item.expression() instanceof ExpressionNode.FunctionCall call
+                && call.name().equals("set_config"))
+        .count();
+  }
+
+  private static boolean readsTable(LogicalPlan plan) {
+    return plan instanceof LogicalPlan.Scan
+        || plan instanceof LogicalPlan.VirtualScan
+        || plan.getInputs().stream().anyMatch(SessionFunctions::readsTable);
+  }
+
   private Expression bindNow(DataType type) {
-    return types.convertType(parameters.addParameter(SessionValue.NOW, DataType.TIMESTAMPTZ), type);
+    return types.convertType(
+        parameters.addParameter(SessionValue.TRANSACTION_START, DataType.TIMESTAMPTZ), type);
   }
 
   private Expression bindRoundedNow(DataType type, Expression precision) {
@@ -105,6 +149,8 @@ final class SessionFunctions {
           parameters.addParameter(SessionValue.SETTING_NAMES, type),
           parameters.addParameter(SessionValue.SETTING_VALUES, type));
     }
-    return parameters.addParameter(new ParameterSource.Setting(text, optional), DataType.TEXT);
+    return parameters.addParameter(
+        new ParameterSource.Setting(text, optional, parameters.getSettingChangeCount()),
+        DataType.TEXT);
   }
 }

@@ -153,15 +153,33 @@ public final class CatalogRows {
   }
 
   private static Map<String, Object> describeType(PostgresType type) {
+    String prefix =
+        switch (type) {
+          case JSON, JSONB, DATE, TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL, NUMERIC, UUID ->
+              type.getTypeName() + "_";
+          default -> type.getTypeName();
+        };
     return Map.of(
-        "oid", type.getOid(),
-        "typname", type.getTypeName(),
-        "typlen", type.getLength(),
-        "typbyval", type.getLength() > 0 && type.getLength() <= Long.BYTES,
-        "typcategory", type.getCategory(),
-        "typarray", type.getArrayOid(),
-        "typinput", type.getTypeName() + "in",
-        "typreceive", type.getTypeName() + "recv");
+        "oid",
+        type.getOid(),
+        "typname",
+        type.getTypeName(),
+        "typlen",
+        type.getLength(),
+        "typbyval",
+        type.getLength() > 0 && type.getLength() <= Long.BYTES,
+        "typcategory",
+        type.getCategory(),
+        "typarray",
+        type.getArrayOid(),
+        "typinput",
+        prefix + "in",
+        "typoutput",
+        prefix + "out",
+        "typreceive",
+        prefix + "recv",
+        "typsend",
+        prefix + "send");
   }
 
   private static Map<String, Object> describeArrayType(PostgresType element) {
@@ -177,7 +195,11 @@ public final class CatalogRows {
         "typinput",
         "array_in",
         "typreceive",
-        "array_recv");
+        "array_recv",
+        "typoutput",
+        "array_out",
+        "typsend",
+        "array_send");
   }
 
   private static void putAll(Map<String, Object> row, Object value, String... columnNames) {

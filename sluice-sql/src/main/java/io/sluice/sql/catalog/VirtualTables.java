@@ -102,7 +102,16 @@ public final class VirtualTables {
           Objects.requireNonNull(PostgresType.findByName(parts[1].replace("[]", "")), word)
               .getDataType();
       DataType type = parts[1].endsWith("[]") ? DataType.createArray(baseType) : baseType;
-      columns.add(new Column(parts[0], type));
+      columns.add(
+          new Column(
+              parts[0],
+              type,
+              null,
+              switch (parts[1]) {
+                case "char" -> PostgresType.CHAR;
+                case "oid", "oid[]" -> PostgresType.OID;
+                default -> null;
+              }));
       defaults.add(
           parts.length == 3 ? TextParser.parseValue(type, parts[2], ZoneOffset.UTC) : Values.NULL);
     }

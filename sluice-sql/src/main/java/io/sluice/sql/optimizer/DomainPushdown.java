@@ -147,8 +147,11 @@ final class DomainPushdown {
                 left.translateExpression(join.condition()),
                 join.mark()));
       }
-      case LogicalPlan.Recursion _ ->
-          throw QueryException.createUnsupported("a correlated recursive WITH query");
+      case LogicalPlan.Recursion recursion
+          when CorrelatedRecursion.startsFromCatalog(recursion)
+              && !isCorrelated(recursion.step()) ->
+          CorrelatedRecursion.pushDomain(recursion, pushDomain(recursion.anchor()), allocator);
+      case LogicalPlan.Recursion _ -> throw CorrelatedRecursion.createUnsupportedError();
       case Scan _, VirtualScan _, LogicalPlan.SpoolScan _, LogicalPlan.RecursionScan _ ->
           throw new IllegalStateException("unexpected correlated " + plan.getClass().getName());
     };

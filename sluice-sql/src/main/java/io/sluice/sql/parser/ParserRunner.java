@@ -66,7 +66,7 @@ final class ParserRunner {
     return parser;
   }
 
-  private static QueryException createSyntaxError(String sql, Token token) {
+  static QueryException createSyntaxError(String sql, Token token) {
     int start = token.getStartIndex();
     int end = Math.min(token.getStopIndex() + 1, start + MAX_QUOTED_TOKEN_LENGTH);
     String location =

@@ -44,15 +44,13 @@ public final class SqlParsing {
           "ANALYZE",
           "CALL",
           "CHECKPOINT",
-          "COPY",
           "DO",
           "EXECUTE",
           "LISTEN",
           "LOAD",
           "LOCK",
           "NOTIFY",
-          "PREPARE",
-          "UNLISTEN");
+          "PREPARE");
 
   private SqlParsing() {}
 
@@ -146,15 +144,24 @@ public final class SqlParsing {
 
   private static Statement parseStatement(String sql, int startIndex, int offset) {
     try {
-      rejectUnsupportedCommand(sql);
-      return new StatementBuilder(new QueryText(sql, offset))
-          .visit(ParserRunner.parseRule(sql, SqlParser::singleStatement).statement());
+      QueryText source = new QueryText(sql, offset);
+      return switch (readCommand(sql)) {
+        case "COPY" -> CopyParser.parseCopy(source);
+        case "UNLISTEN" -> {
+          ParserRunner.parseRule(sql, SqlParser::unlisten);
+          yield new Statement.Unlisten();
+        }
+        default ->
+            new StatementBuilder(source)
+                .visit(ParserRunner.parseRule(sql, SqlParser::singleStatement).statement());
+      };
     } catch (QueryException e) {
       throw e.getPosition() == 0 ? e : moveError(e, e.getPosition() + startIndex);
     }
   }
 
-  private static void rejectUnsupportedCommand(String sql) {
+  /** Returns the first word of {@code sql} in upper case, or throws if it is unsupported. */
+  private static String readCommand(String sql) {
     SqlScanner scanner = new SqlScanner(sql);
     scanner.scanSignificantToken();
     String command = scanner.getTokenText().toUpperCase(Locale.ROOT);
@@ -165,6 +172,7 @@ public final class SqlParsing {
     if (UNSUPPORTED_COMMANDS.contains(command)) {
       throw QueryException.createUnsupported(command);
     }
+    return command;
   }
 
   private static QueryException moveError(QueryException error, int position) {

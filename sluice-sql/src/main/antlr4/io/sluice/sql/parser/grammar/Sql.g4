@@ -53,6 +53,9 @@ statement
   | CLOSE (ALL | identifier)                                                           #close
   ;
 
+// The first word has already selected this rule.
+unlisten: IDENTIFIER ('*' | identifier) EOF;
+
 transactionWord: IDENTIFIER | ONLY | NOT | ',';
 
 settingName: ALL | qualifiedName identifier*;

@@ -1,0 +1,67 @@
+package io.sluice.server.postgres;
+
+import io.sluice.cluster.api.SessionState;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.server.session.SessionSettings;
+import io.sluice.server.session.Setting;
+import io.sluice.sql.StatementContext;
+import io.sluice.sql.ast.Statement;
+import io.sluice.storage.catalog.CatalogSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the query of a portal reads from its transaction, and the settings that it changes. */
+final class PortalContext implements StatementContext {
+  private final SessionSettings settings;
+  private final TransactionSnapshot snapshot;
+  private final List<Statement.SetSetting> stagedChanges = new ArrayList<>(0);
+
+  PortalContext(SessionSettings settings, TransactionSnapshot snapshot) {
+    this.settings = settings;
+    this.snapshot = snapshot;
+  }
+
+  SessionState createState() {
+    return settings.getState().withStatement(this);
+  }
+
+  /** Throws if a session that has {@code tenant} by now may not read the portal's rows. */
+  synchronized void checkTenant(@Nullable String tenant) {
+    // A query that changes settings reads no table.
+    if (tenant != null && !tenant.equals(settings.getState().tenant()) && stagedChanges.isEmpty()) {
+      throw new QueryException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "the cursor or portal was opened with another value of sluice.tenant");
+    }
+  }
+
+  synchronized List<Statement.SetSetting> listStagedChanges() {
+    return List.copyOf(stagedChanges);
+  }
+
+  @Override
+  public long getTransactionStartMicros(long statementStartMicros) {
+    return snapshot.fixStartMicros(statementStartMicros);
+  }
+
+  @Override
+  public CatalogSnapshot selectSnapshot(CatalogSnapshot latest) {
+    return pinsSnapshot() ? snapshot.pinSnapshot(latest) : latest;
+  }
+
+  @Override
+  public boolean pinsSnapshot() {
+    return settings.getValue(Setting.TRANSACTION_ISOLATION).equals(Setting.REPEATABLE_READ);
+  }
+
+  @Override
+  public synchronized String stageSetting(String key, @Nullable String value, boolean isLocal) {
+    // An application's missing tenant is an error, not a reset.
+    String newValue = value == null && key.equals(Setting.TENANT) ? "" : value;
+    String result = settings.withValue(key, newValue, isLocal).getValue(key);
+    stagedChanges.add(new Statement.SetSetting(key, newValue, isLocal));
+    return result;
+  }
+}
