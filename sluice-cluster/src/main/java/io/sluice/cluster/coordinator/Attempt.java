@@ -183,8 +183,12 @@ final class Attempt {
     if (workerIndex >= 0) {
       recordUsage(clearMemory(Objects.requireNonNull(usages[workerIndex])));
       removeWorker(workerIndex);
-      long nowNanos = context.runtime().clock().getNanos();
-      supervisor.recordWorkerLoss(member, nowNanos - startNanos, nowNanos - lastProgressNanos);
+      supervisor
+          .getWorkerLosses()
+          .recordLoss(
+              member,
+              context.runtime().clock().getNanos() - startNanos,
+              member.getLastStatusNanos() - lastProgressNanos);
     }
     if (state == State.RESERVING || state == State.RUNNING) {
       String message =
@@ -272,6 +276,7 @@ final class Attempt {
     state = state.transitionTo(State.RUNNING);
     startNanos = context.runtime().clock().getNanos();
     lastProgressNanos = startNanos;
+
     try {
       for (int index = 0; index < usages.length; index++) {
         Member worker = getWorker(index);

@@ -2,7 +2,6 @@ package io.sluice.cluster.coordinator;
 
 import io.sluice.cluster.config.QueryLimits;
 import io.sluice.cluster.membership.ClusterView;
-import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.PlanForm;
 import io.sluice.cluster.placement.QueryPlacer;
@@ -136,11 +135,8 @@ final class AttemptSupervisor {
     }
   }
 
-  /** Records the loss of a worker, {@code idleNanos} after its attempt last used CPU time. */
-  void recordWorkerLoss(Member worker, long runNanos, long idleNanos) {
-    retryPolicy
-        .getWorkerLosses()
-        .recordLoss(worker, runNanos, execution.hasDemand() ? 0 : idleNanos);
+  WorkerLosses getWorkerLosses() {
+    return retryPolicy.getWorkerLosses();
   }
 
   /** Passes buffered chunks to the client while it has demand, and then the end of the result. */
@@ -157,6 +153,7 @@ final class AttemptSupervisor {
       }
       deliveredTotals = deliveredTotals.addChunk(chunk);
       deliveredForm = attempt.getPlacement().form();
+
       execution.deliverChunk(chunk);
     }
     EndMessage.Completed completion = result.findCompletion();

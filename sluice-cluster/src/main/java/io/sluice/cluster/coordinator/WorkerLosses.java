@@ -20,7 +20,7 @@ final class WorkerLosses {
   /** A loss that is reported sooner after the start message happened before that arrived. */
   private static final long MIN_RUN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  private static final long MAX_STALLED_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_STALLED_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int MAX_LOSS_COUNT = 2;
 
   private final List<NodeDescription> lostProcesses = new ArrayList<>();
@@ -29,7 +29,8 @@ final class WorkerLosses {
    * Records that {@code worker} has left, unless the query was not running there.
    *
    * @param runNanos the time since the attempt's start message
-   * @param stalledNanos the time for which the attempt has only waited for its client
+   * @param stalledNanos the time for which the worker has answered probes while the attempt was
+   *     parked
    */
   void recordLoss(Member worker, long runNanos, long stalledNanos) {
     if (!worker.isDraining()

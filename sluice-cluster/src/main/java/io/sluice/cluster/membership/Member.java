@@ -56,6 +56,7 @@ public final class Member {
   volatile boolean isDraining;
 
   private volatile NodeUsage usage = NodeUsage.NONE;
+  private volatile long lastStatusNanos;
   private volatile boolean hasNewActivity;
   private boolean isUsageChanging;
 
@@ -114,6 +115,10 @@ public final class Member {
   /** Returns whether the member is the coordinator's own node. */
   public boolean isLocal() {
     return encoder == null;
+  }
+
+  public long getLastStatusNanos() {
+    return lastStatusNanos;
   }
 
   public NodeUsage getUsage() {
@@ -194,7 +199,8 @@ public final class Member {
         && (attemptCount.get() > 0 || usage.liveInstanceCount() > 0);
   }
 
-  void recordStatus(StatusMessage status) {
+  void recordStatus(StatusMessage status, long nowNanos) {
+    lastStatusNanos = nowNanos;
     detector.recordAnswer();
     isUsageChanging =
         !status.attempts().isEmpty()

@@ -99,7 +99,7 @@ public final class Membership {
     if (member == null || member.sessionId != status.sessionId()) {
       return;
     }
-    member.recordStatus(status);
+    member.recordStatus(status, runtime.clock().getNanos());
     status.attempts().forEach(listener::handleProgress);
     Member.State state = status.isDraining() ? Member.State.DRAINING : Member.State.ACTIVE;
     if (member.state != state) {

@@ -67,10 +67,10 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
   /** Confined to the thread that handles the session's probes. */
   private long reportedCpuNanos;
 
-  /** The CPU time and the result of the last {@link #checkStalled}. Confined to its caller. */
+  /** The CPU time at the last {@link #checkStalled}. Confined to its caller. */
   private long checkedCpuNanos = -1;
 
-  private boolean isStalled;
+  private volatile boolean isStalled;
 
   @GuardedBy("this")
   private List<Driver> drivers = List.of();
@@ -149,10 +149,12 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
     }
   }
 
-  /** Adds the attempt's usage to {@code progress} if it has run since the previous report. */
+  /**
+   * Adds the attempt's usage to {@code progress} unless it has been parked since the last report.
+   */
   void reportProgress(List<AttemptUsage> progress) {
     long cpuNanos = taskGroup.getCpuNanos();
-    if (cpuNanos != reportedCpuNanos) {
+    if (cpuNanos != reportedCpuNanos || !isStalled) {
       reportedCpuNanos = cpuNanos;
       progress.add(measureUsage(memory.getReservedBytes()));
     }
@@ -166,8 +168,9 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
   @Override
   public boolean checkStalled() {
     long cpuNanos = taskGroup.getCpuNanos();
+    boolean wasStalled = isStalled;
     isStalled =
-        (isStalled && cpuNanos == checkedCpuNanos)
+        (wasStalled && cpuNanos == checkedCpuNanos)
             || (checkedCpuNanos >= 0
                 && cpuNanos - checkedCpuNanos < MAX_STALLED_CPU_NANOS
                 && waitsOnlyForOtherNodes());
