@@ -1,12 +1,16 @@
 package io.sluice.runtime.scheduler;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.util.BitSet;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,9 +20,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class KernelScheduling {
   /**
-   * Allows {@code SCHED_IDLE}, which keeps long queries from delaying short ones
-   * (journal/isolation.md). The launcher sets it for every node. It is off for a node inside
-   * another program, whose busy threads would starve the long queries.
+   * Allows {@code SCHED_IDLE}, which keeps long queries from delaying short ones: beside 32 heavy
+   * clients, 99.1% instead of 96.0% stay within 3 times their idle latency (journal/isolation.md).
+   * It is off by default, because the busy threads of a program that embeds a node would starve the
+   * long queries. Turn it on for a node that has a process of its own, as the launcher does.
    */
   public static final String IDLE_PRIORITY_PROPERTY = "sluice.scheduler.idle";
 
@@ -37,6 +42,18 @@ public final class KernelScheduling {
   private static final int NICE_OFFSET = 16;
   private static final int RUNTIME_OFFSET = 24;
 
+  private static final int CORE_MASK_BYTES = 1024;
+
+  private static final @Nullable SystemCalls SYSTEM_CALLS =
+      switch (System.getProperty("os.name") + "/" + System.getProperty("os.arch")) {
+        case "Linux/amd64" -> new SystemCalls(314, 315, 204);
+        case "Linux/aarch64" -> new SystemCalls(274, 275, 123);
+        default -> null;
+      };
+
+  /** The numbers of {@code sched_setattr}, {@code sched_getattr} and {@code sched_getaffinity}. */
+  private record SystemCalls(long setAttributes, long getAttributes, long getAffinity) {}
+
   private KernelScheduling() {}
 
   /**
@@ -53,10 +70,25 @@ public final class KernelScheduling {
    * thread that has just run waits up to a timer tick behind a busy one; see journal/isolation.md.
    */
   public static void lowerPriority() {
-    updateAttributes(attributes -> {
-      int nice = attributes.get(ValueLayout.JAVA_INT, NICE_OFFSET) + NICE_INCREMENT;
-      attributes.set(ValueLayout.JAVA_INT, NICE_OFFSET, Math.min(nice, MAX_NICE));
-    });
+    addNice(NICE_INCREMENT);
+  }
+
+  /** Keeps nearly the normal priority; see {@link CpuContentionMonitor} for the difference. */
+  static void requestForegroundPriority() {
+    addNice(1);
+  }
+
+  static boolean usesIdlePriority() {
+    return SYSTEM_CALLS != null && Boolean.getBoolean(IDLE_PRIORITY_PROPERTY);
+  }
+
+  /** Returns the cores on which the calling thread may run. */
+  static BitSet getAllowedCores() {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment mask = arena.allocate(CORE_MASK_BYTES, Long.BYTES);
+      tryCallKernel(SystemCalls::getAffinity, 0, CORE_MASK_BYTES, mask.address());
+      return BitSet.valueOf(mask.toArray(ValueLayout.JAVA_LONG));
+    }
   }
 
   /**
@@ -65,38 +97,45 @@ public final class KernelScheduling {
    * the same as {@link #lowerPriority}.
    */
   static void requestIdlePriority() {
-    if (Boolean.getBoolean(IDLE_PRIORITY_PROPERTY)) {
+    lowerPriority();
+    if (usesIdlePriority()) {
       updateAttributes(
           attributes -> attributes.set(ValueLayout.JAVA_INT, POLICY_OFFSET, SCHED_IDLE));
-    } else {
-      lowerPriority();
     }
+  }
+
+  private static void addNice(int increment) {
+    updateAttributes(attributes -> {
+      int nice = attributes.get(ValueLayout.JAVA_INT, NICE_OFFSET) + increment;
+      attributes.set(ValueLayout.JAVA_INT, NICE_OFFSET, Math.min(nice, MAX_NICE));
+    });
   }
 
   /** Applies {@code update} to the calling thread's {@code struct sched_attr}. */
   private static void updateAttributes(Consumer<MemorySegment> update) {
-    long setNumber =
-        switch (System.getProperty("os.name") + "/" + System.getProperty("os.arch")) {
-          case "Linux/amd64" -> 314;
-          case "Linux/aarch64" -> 274;
-          default -> -1;
-        };
-    if (setNumber < 0) {
-      return;
-    }
     try (Arena arena = Arena.ofConfined()) {
-      MethodHandle syscall = linkSyscall();
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
-      // sched_getattr follows sched_setattr on both architectures; it supplies policy and nice
-      // value.
-      if ((long) syscall.invokeExact(setNumber + 1, 0L, attributes, (long) ATTRIBUTES_BYTES, 0L)
-          == 0) {
+      if (tryCallKernel(SystemCalls::getAttributes, 0, attributes.address(), ATTRIBUTES_BYTES)) {
         update.accept(attributes);
-        long result = (long) syscall.invokeExact(setNumber, 0L, attributes, 0L, 0L);
-        LOGGER.debug("sched_setattr returned result={}", result);
+        tryCallKernel(SystemCalls::setAttributes, 0, attributes.address(), 0);
       }
+    }
+  }
+
+  /** Makes a system call for a thread, of which 0 is the calling one. Returns its success. */
+  @CanIgnoreReturnValue
+  private static boolean tryCallKernel(
+      ToLongFunction<SystemCalls> call, long threadId, long firstArgument, long secondArgument) {
+    if (SYSTEM_CALLS == null) {
+      return false;
+    }
+    long number = call.applyAsLong(SYSTEM_CALLS);
+    try {
+      return (long) linkSyscall().invokeExact(number, threadId, firstArgument, secondArgument, 0L)
+          >= 0;
     } catch (Throwable failure) {
-      LOGGER.debug("Could not set the thread's scheduling attributes", failure);
+      LOGGER.debug("System call number={} failed", number, failure);
+      return false;
     }
   }
 
@@ -108,7 +147,7 @@ public final class KernelScheduling {
             ValueLayout.JAVA_LONG,
             ValueLayout.JAVA_LONG,
             ValueLayout.JAVA_LONG,
-            ValueLayout.ADDRESS,
+            ValueLayout.JAVA_LONG,
             ValueLayout.JAVA_LONG,
             ValueLayout.JAVA_LONG),
         Linker.Option.firstVariadicArg(1));

@@ -12,16 +12,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * The scheduling policy. Not thread-safe, except for {@link #isPreempted}.
  *
- * <p>The most urgent level runs, subject to the {@link StarvationFloor}. Within a level, tenants
- * get CPU time in proportion to their weights (start-time fair queueing); a tenant's groups take
- * turns, and so do a group's tasks.
+ * <p>The highest waiting level, which has the lowest number, runs, subject to the {@link
+ * StarvationFloor}. Within a level, tenants get CPU time in proportion to their weights (start-time
+ * fair queueing). A tenant's groups run by earliest virtual deadline, which is the group's arrival
+ * plus a multiple of its CPU time: a new group overtakes an old one only for a time proportional to
+ * that one's size. At the lowest level they take turns, as a group's tasks always do.
  *
- * <p>A tenant with a long backlog could fill the urgent levels with new queries forever, so its
- * groups are queued at {@link #BACKLOG_LEVEL}, where they keep their order among themselves.
+ * <p>A tenant with a long backlog could fill the foreground levels with new queries forever, so its
+ * groups are queued at {@link #BACKLOG_LEVEL}.
  */
 final class RunQueue {
   private static final int BACKLOG_LEVEL = PriorityLevels.LOWEST - 1;
-  private static final int SEQUENCE_BITS = 56;
+  private static final int DEADLINE_STRETCH = 8;
 
   /** A dequeued task and what is needed to charge its run. Each thread reuses one instance. */
   static final class Turn {
@@ -33,8 +35,8 @@ final class RunQueue {
      */
     final ArrayDeque<ScheduledTask> followers = new ArrayDeque<>();
 
-    /** The most urgent waiting level when the turn began. Only a more urgent one preempts it. */
-    int urgentLevel;
+    /** The highest waiting level when the turn began. Only a higher one preempts it. */
+    int topLevel;
 
     /** The levels that end the turn when they have a queued task. */
     int preemptingMask;
@@ -48,6 +50,10 @@ final class RunQueue {
   private final int maxBacklogCount;
   private int waitingMask;
   private long sequence;
+
+  /** The CPU time of all turns, which is the clock of the deadlines. */
+  private long totalRunNanos;
+
   private volatile int publishedMask;
 
   RunQueue(int threadCount, long quantumNanos) {
@@ -55,10 +61,10 @@ final class RunQueue {
       levels.add(new PriorityQueue<>());
     }
     floor = new StarvationFloor(threadCount, quantumNanos);
-    maxBacklogCount = 12 + 4 * threadCount;
+    maxBacklogCount = 12 + threadCount;
   }
 
-  /** Returns whether a task waits that is more urgent than {@code turn}. */
+  /** Returns whether a task waits at a higher level than that of {@code turn}. */
   boolean isPreempted(Turn turn) {
     return (publishedMask & turn.preemptingMask) != 0;
   }
@@ -106,9 +112,10 @@ final class RunQueue {
 
   /** Fills {@code turn} with the next task of the levels in {@code levelMask}, which have one. */
   void startTurn(Turn turn, int levelMask) {
-    turn.urgentLevel = Integer.numberOfTrailingZeros(waitingMask & levelMask);
-    turn.preemptingMask = levelMask & ((1 << turn.urgentLevel) - 1);
-    int level = floor.chooseLevel(waitingMask & levelMask);
+    turn.topLevel = Integer.numberOfTrailingZeros(waitingMask & levelMask);
+    turn.preemptingMask = levelMask & ((1 << turn.topLevel) - 1);
+    int level =
+        floor.chooseLevel(waitingMask & levelMask, levelMask != PriorityLevels.ALL_LEVELS_MASK);
     TenantQueue queue = levels.get(level).remove();
     levelVirtualNanos[level] = Math.max(levelVirtualNanos[level], queue.startNanos);
     ScheduledGroup group = queue.groups.remove();
@@ -137,7 +144,8 @@ final class RunQueue {
     turn.task = null;
     task.group.addCpuNanos(elapsedNanos);
     queue.virtualNanos += (long) (elapsedNanos / tenant.weight);
-    floor.recordRun(queue.level, turn.urgentLevel, elapsedNanos, waitingMask);
+    totalRunNanos += elapsedNanos;
+    floor.recordRun(queue.level, queue.level != turn.topLevel, elapsedNanos, waitingMask);
     if (requeue) {
       queueTask(task, tenant);
     } else if (--tenant.taskCount == 0) {
@@ -153,16 +161,26 @@ final class RunQueue {
   }
 
   private void attachGroup(ScheduledGroup group, TenantState tenant) {
-    int ownLevel = group.isExpedited() ? 0 : group.getPriority();
-    int level = ownLevel;
-    if (ownLevel < PriorityLevels.LOWEST
-        && ++tenant.backlogCount > maxBacklogCount * Math.max(1, tenant.weight)
+    int level = group.isExpedited() ? 0 : group.getPriority();
+    group.countsInBacklog = level < PriorityLevels.FIRST_BACKGROUND && !group.isExpedited();
+    tenant.backlogCount += group.countsInBacklog ? 1 : 0;
+    if (tenant.backlogCount > maxBacklogCount * Math.max(1, tenant.weight)
         && !group.isExpedited()) {
-      level = BACKLOG_LEVEL;
+      level = Math.max(level, BACKLOG_LEVEL);
+    }
+    if (group.arrivalNanos < 0) {
+      group.arrivalNanos = totalRunNanos++;
     }
     TenantQueue queue = tenant.getQueue(level);
     group.queue = queue;
-    group.sortKey = ((long) ownLevel << SEQUENCE_BITS) | sequence++;
+    if (level == PriorityLevels.LOWEST) {
+      group.sortKey = sequence++;
+    } else {
+      group.sortKey =
+          group.isExpedited()
+              ? 0
+              : group.arrivalNanos + DEADLINE_STRETCH * group.getTotalCpuNanos();
+    }
     queue.groups.add(group);
     if (queue.groups.size() == 1) {
       activateQueue(queue);
@@ -170,7 +188,7 @@ final class RunQueue {
   }
 
   private static void detachGroup(ScheduledGroup group, TenantState tenant) {
-    if (group.sortKey >>> SEQUENCE_BITS < PriorityLevels.LOWEST) {
+    if (group.countsInBacklog) {
       tenant.backlogCount--;
     }
     group.queue = null;

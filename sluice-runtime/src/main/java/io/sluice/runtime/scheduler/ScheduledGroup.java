@@ -11,8 +11,14 @@ final class ScheduledGroup implements TaskGroup {
   /** The queue that holds this group; null exactly when the group has no queued task. */
   @Nullable TenantQueue queue;
 
-  /** The position in {@link #queue}: the group's own level, then its order of arrival. */
+  /** The position in {@link #queue}. */
   long sortKey;
+
+  /** The run queue's clock when the group was first queued, or -1 before that. */
+  long arrivalNanos = -1;
+
+  /** Whether the queued group is included in {@link TenantState#backlogCount}. */
+  boolean countsInBacklog;
 
   /** How many of the group's queued tasks one turn takes. */
   int burstLength = 1;

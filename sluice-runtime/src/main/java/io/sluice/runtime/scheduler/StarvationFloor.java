@@ -1,78 +1,58 @@
 package io.sluice.runtime.scheduler;
 
-import java.util.Arrays;
-
 /**
- * Gives less urgent levels a minimum share of the CPU.
+ * Gives each level a minimum share of the CPU.
  *
- * <p>A level that runs while a less urgent one waits accrues debt, which it repays by giving up a
- * turn. Time that long queries get anyway cancels debt and builds a bounded allowance, so a burst
- * of short queries on an otherwise available node never gives up a turn.
+ * <p>A waiting level earns credit in proportion to the run time of the levels above it, and spends
+ * it whenever it runs. With enough credit it takes a turn out of order. A foreground thread needs
+ * more credit for that than a background thread, so a burst of short queries on a node with spare
+ * capacity never gives up a turn.
  */
 final class StarvationFloor {
-  /** Debt per unit of run time. The floor is 3 / (3 + 17) = 15% of the CPU. */
-  private static final double DEBT_RATIO = 3.0 / 17;
+  /** The lowest level gets 0.16 / 1.16 = 14% of the CPU. */
+  private static final double LOWEST_LEVEL_RATIO = 0.16;
 
-  /** Run time at this level or a less urgent one cancels the debt of more urgent levels. */
-  private static final int LONG_QUERY_LEVEL = PriorityLevels.LOWEST - 1;
-
-  /** One turn in this many goes to the level that has waited longest instead of the lowest one. */
-  private static final int AGING_INTERVAL = 8;
+  /**
+   * A query passes through any other level in bounded CPU time, so this ratio decides its latency
+   * under saturation rather than its share (journal/admission.md).
+   */
+  private static final double OTHER_LEVEL_RATIO = 0.25;
 
   private final long quantumNanos;
-  private final long allowanceNanos;
-  private final long[] debtNanos = new long[PriorityLevels.COUNT];
-  private final long[] lastTurns = new long[PriorityLevels.COUNT];
-  private long turnCount;
-  private long floorTurnCount;
+  private final long foregroundThresholdNanos;
+  private final long[] creditNanos = new long[PriorityLevels.COUNT];
 
   StarvationFloor(int threadCount, long quantumNanos) {
     this.quantumNanos = quantumNanos;
-    this.allowanceNanos = 2L * threadCount * quantumNanos;
-    Arrays.fill(debtNanos, -allowanceNanos);
+    this.foregroundThresholdNanos = 2L * threadCount * quantumNanos;
   }
 
-  /** Returns the level that runs next, among those whose bits are set in {@code waitingMask}. */
-  int chooseLevel(int waitingMask) {
-    int urgentLevel = Integer.numberOfTrailingZeros(waitingMask);
-    int level = urgentLevel;
-    if (debtNanos[urgentLevel] >= quantumNanos && hasWaitingBelow(waitingMask, urgentLevel)) {
-      debtNanos[urgentLevel] -= quantumNanos;
-      level = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(waitingMask);
-      if (++floorTurnCount % AGING_INTERVAL == 0) {
-        for (int candidate = level - 1; candidate > urgentLevel; candidate--) {
-          if ((waitingMask & (1 << candidate)) != 0 && lastTurns[candidate] < lastTurns[level]) {
-            level = candidate;
-          }
-        }
+  /** Returns the level that runs next, among those whose bits are set in {@code levelMask}. */
+  int chooseLevel(int levelMask, boolean isBackground) {
+    long thresholdNanos = isBackground ? quantumNanos : foregroundThresholdNanos;
+    int topLevel = Integer.numberOfTrailingZeros(levelMask);
+    for (int level = PriorityLevels.LOWEST; level > topLevel; level--) {
+      if ((levelMask & (1 << level)) != 0 && creditNanos[level] >= thresholdNanos) {
+        // The advance charge keeps other threads from spending the same credit.
+        creditNanos[level] -= quantumNanos;
+        return level;
       }
     }
-    lastTurns[level] = ++turnCount;
-    return level;
+    return topLevel;
   }
 
-  /**
-   * Records a run at {@code level} that was chosen while {@code urgentLevel} was the most urgent.
-   */
-  void recordRun(int level, int urgentLevel, long elapsedNanos, int waitingMask) {
-    if (level != urgentLevel) {
-      debtNanos[urgentLevel] += quantumNanos - elapsedNanos;
-      debtNanos[urgentLevel] = Math.max(debtNanos[urgentLevel], -allowanceNanos);
-      return;
+  /** Records a run at {@code level}, during which the levels of {@code waitingMask} waited. */
+  void recordRun(int level, boolean wasOutOfOrder, long elapsedNanos, int waitingMask) {
+    long chargeNanos = elapsedNanos - (wasOutOfOrder ? quantumNanos : 0);
+    creditNanos[level] =
+        Math.max(wasOutOfOrder ? -foregroundThresholdNanos : 0, creditNanos[level] - chargeNanos);
+    for (int mask = waitingMask & (-2 << level); mask != 0; mask &= mask - 1) {
+      int waitingLevel = Integer.numberOfTrailingZeros(mask);
+      double ratio = waitingLevel == PriorityLevels.LOWEST ? LOWEST_LEVEL_RATIO : OTHER_LEVEL_RATIO;
+      creditNanos[waitingLevel] =
+          Math.min(
+              creditNanos[waitingLevel] + (long) (elapsedNanos * ratio),
+              2 * foregroundThresholdNanos);
     }
-    boolean delayedOthers = hasWaitingBelow(waitingMask, level);
-    if (delayedOthers) {
-      long totalNanos = debtNanos[level] + (long) (elapsedNanos * DEBT_RATIO);
-      debtNanos[level] = Math.min(totalNanos, allowanceNanos);
-    }
-    if (!delayedOthers || level >= LONG_QUERY_LEVEL) {
-      for (int index = 0; index < level; index++) {
-        debtNanos[index] = Math.max(debtNanos[index] - elapsedNanos, -allowanceNanos);
-      }
-    }
-  }
-
-  private static boolean hasWaitingBelow(int waitingMask, int level) {
-    return waitingMask >>> (level + 1) != 0;
   }
 }

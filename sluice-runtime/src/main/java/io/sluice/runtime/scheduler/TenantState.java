@@ -10,7 +10,7 @@ final class TenantState {
   /** The tenant's queued and running tasks. */
   int taskCount;
 
-  /** The tenant's queued groups above the lowest level. */
+  /** The tenant's queued groups whose own level is a foreground level. */
   int backlogCount;
 
   private final @Nullable TenantQueue[] queues = new TenantQueue[PriorityLevels.COUNT];

@@ -13,23 +13,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs tasks on two fixed sets of threads that share one {@link RunQueue}.
  *
- * <p>Foreground threads run the urgent levels, and the floor of the others. Background threads run
- * the other levels on the cores that the foreground threads leave free. The kernel treats those
- * cores as idle, so a short query preempts a long one in the middle of a step, and never waits for
- * a timer tick behind it (journal/isolation.md).
+ * <p>Foreground threads run the levels of short queries, and the floor of the others. Background
+ * threads run the other levels on the cores that the foreground threads leave free. The kernel
+ * treats those cores as idle, so a short query preempts a long one in the middle of a step, and
+ * never waits for a timer tick behind it (journal/isolation.md).
  *
  * <p>A thread takes the queue's monitor once per turn, to charge the last task and take the next. A
  * thread without work joins a stack of idle threads and parks; each enqueued task unparks the most
- * recently idle one, whose caches are warmest. If none is idle, every running task of a less urgent
- * level sees its slice end, and the first to return takes the new task.
+ * recently idle one, whose caches are warmest. If none is idle, every running task of a lower level
+ * sees its slice end, and the first to return takes the new task.
  */
 public final class ThreadPoolScheduler extends AbstractScheduler implements AutoCloseable {
   public static final long DEFAULT_QUANTUM_NANOS = 1_000_000;
 
-  private static final int URGENT_MASK =
-      (1 << PriorityLevels.computeLevel(PriorityLevels.BACKGROUND_CPU_NANOS)) - 1;
+  private static final int SHORT_QUERY_MASK = (1 << PriorityLevels.FIRST_BACKGROUND) - 1;
 
-  /** A background run that waits this long for a core shows that other threads take them all. */
+  /**
+   * A background run that waits this long for a core starves, although the monitor saw no cause.
+   */
   private static final long STARVATION_NANOS = 500_000_000;
 
   /**
@@ -49,8 +50,11 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
   /** While readings of the clock are this close, only every fourth step reads it. */
   private static final long SHORT_STEP_NANOS = 10_000;
 
+  private static final long NOT_SUSPENDED = -1;
+
   private final long quantumNanos;
   private final LongSupplier wallClockMillis;
+  private final CpuContentionMonitor contention = new CpuContentionMonitor();
   private final List<ComputeThread> threads = new ArrayList<>();
 
   @GuardedBy("runQueue")
@@ -61,10 +65,10 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
 
   /** The levels of the foreground threads. All others belong to the background threads. */
   @GuardedBy("runQueue")
-  private int foregroundMask = URGENT_MASK;
+  private int foregroundMask = SHORT_QUERY_MASK;
 
   @GuardedBy("runQueue")
-  private long suspendedPeriodIndex;
+  private long suspendedPeriodIndex = NOT_SUSPENDED;
 
   private volatile boolean closed;
 
@@ -86,12 +90,14 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
       threads.add(new BackgroundThread(index));
     }
     threads.forEach(Thread::start);
+    contention.startSampling();
   }
 
   /** Stops each thread after its current run. Queued tasks never run. */
   @Override
   public void close() {
     closed = true;
+    contention.close();
     threads.forEach(LockSupport::unpark);
   }
 
@@ -118,6 +124,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
   /** Queues {@code task}, and removes an idle thread for it if there is one. */
   @GuardedBy("runQueue")
   private @Nullable ComputeThread addTask(ScheduledTask task) {
+    updateForegroundMask();
     int level = runQueue.addTask(task);
     return (foregroundMask & (1 << level)) != 0 ? claimForegroundThread() : claimBackgroundThread();
   }
@@ -135,8 +142,27 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
   /** Gives all levels to the foreground threads for the rest of the current period. */
   private void suspendBackgroundThreads() {
     synchronized (runQueue) {
-      foregroundMask = PriorityLevels.ALL_LEVELS_MASK;
       suspendedPeriodIndex = getPeriodIndex();
+    }
+  }
+
+  /** Moves the background levels between the two sets, and wakes the set that receives them. */
+  @GuardedBy("runQueue")
+  private void updateForegroundMask() {
+    if (suspendedPeriodIndex != NOT_SUSPENDED && suspendedPeriodIndex != getPeriodIndex()) {
+      suspendedPeriodIndex = NOT_SUSPENDED;
+    }
+    int mask =
+        suspendedPeriodIndex != NOT_SUSPENDED || contention.isContended()
+            ? PriorityLevels.ALL_LEVELS_MASK
+            : SHORT_QUERY_MASK;
+    if (mask != foregroundMask) {
+      foregroundMask = mask;
+      ArrayDeque<ComputeThread> idleThreads =
+          mask == SHORT_QUERY_MASK ? idleBackgroundThreads : idleForegroundThreads;
+      while (!idleThreads.isEmpty()) {
+        wakeThread(idleThreads.pollLast());
+      }
     }
   }
 
@@ -296,11 +322,15 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     }
 
     @Override
+    public void run() {
+      KernelScheduling.requestForegroundPriority();
+      super.run();
+    }
+
+    @Override
     @GuardedBy("runQueue")
     @Nullable ComputeThread startTurn() {
-      if (foregroundMask != URGENT_MASK && suspendedPeriodIndex != getPeriodIndex()) {
-        foregroundMask = URGENT_MASK;
-      }
+      updateForegroundMask();
       if (runQueue.hasTasks(foregroundMask)) {
         runQueue.startTurn(turn, PriorityLevels.ALL_LEVELS_MASK);
       } else {
@@ -334,6 +364,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     @Override
     @GuardedBy("runQueue")
     @Nullable ComputeThread startTurn() {
+      updateForegroundMask();
       // Parking for every short query would leave cores idle until the next wake-up.
       boolean lacksCore = wasPreempted && countActiveThreads() > getThreadCount();
       if (runQueue.hasTasks(~foregroundMask) && !lacksCore) {

@@ -70,6 +70,34 @@ class SchedulingPolicyTest {
   }
 
   @Test
+  void newQueriesOfABacklogDoNotStarveAnOlderOne() {
+    for (int index = 0; index < 24; index++) {
+      startClient("tenant", 12, new AtomicInteger());
+    }
+    AtomicInteger completedCount = new AtomicInteger();
+    startClient("tenant", 134, completedCount);
+
+    runTurns(2_000);
+
+    assertThat(completedCount).hasPositiveValue();
+  }
+
+  @Test
+  void newQueryRunsBeforeTheStartingLongQueriesOfItsTenant() {
+    for (int index = 0; index < 64; index++) {
+      TaskGroup group = scheduler.createGroup("tenant");
+      group.setRemoteCpuNanos(PriorityLevels.BACKGROUND_CPU_NANOS);
+      group.createTask(_ -> TaskStatus.YIELDED).wake();
+    }
+    TaskHandle light = scheduler.createGroup("tenant").createTask(_ -> TaskStatus.FINISHED);
+    light.wake();
+
+    runTurns(1);
+
+    assertThat(light.isFinished()).isTrue();
+  }
+
+  @Test
   void expeditedGroupRunsNext() {
     startClient("light", 5, new AtomicInteger());
     TaskGroup cancelled = startLongQuery("heavy");
