@@ -29,14 +29,16 @@ async def check_pool() -> None:
         assert await pool.fetchval("SELECT $1::jsonb -> 'a'", {"a": [1]}) == [1]
         assert await pool.fetchval("SELECT typtype FROM pg_type WHERE oid = $1", 23) == b"b"
         assert await pool.fetchval("SELECT array_agg(oid ORDER BY oid) FROM pg_type WHERE oid = ANY($1::oid[])", [23, 20]) == [20, 23]
+        tenants = await pool.fetchval("SELECT ARRAY[min(tenant_id), max(tenant_id)] FROM events")
+        first, last = map(str, tenants)
         async with pool.acquire() as connection:
             async with connection.transaction(isolation="repeatable_read", readonly=True):
-                assert await connection.fetchval("SELECT set_config('sluice.tenant', $1, true)", "2") == "2"
-                assert await connection.fetchval(VISIBLE_TENANTS, [1, 2]) == [2]
+                assert await connection.fetchval("SELECT set_config('sluice.tenant', $1, true)", last) == last
+                assert await connection.fetchval(VISIBLE_TENANTS, tenants) == tenants[1:]
                 assert [row[0] async for row in connection.cursor("SELECT generate_series(1, 3)", prefetch=2)] == [1, 2, 3]
-            await connection.execute("SELECT set_config('sluice.tenant', $1, false)", "1")
-            assert await connection.fetchval(VISIBLE_TENANTS, [1, 2]) == [1]
-        assert await pool.fetchval(VISIBLE_TENANTS, [1, 2]) == [1, 2]
+            await connection.execute("SELECT set_config('sluice.tenant', $1, false)", first)
+            assert await connection.fetchval(VISIBLE_TENANTS, tenants) == tenants[:1]
+        assert await pool.fetchval(VISIBLE_TENANTS, tenants) == tenants
         output = io.BytesIO()
         status = await pool.copy_from_query("SELECT $1::int AS n, 'a,b' AS s", 5, output=output, format="csv", header=True)
         assert (status, output.getvalue()) == ("COPY 1", b'n,s\n5,"a,b"\n'), (status, output.getvalue())

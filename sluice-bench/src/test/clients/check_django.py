@@ -26,18 +26,19 @@ class Event(models.Model):
         managed = False
 
 
+tenant = Event.objects.aggregate(first=models.Min("tenant_id"))["first"]
 with connection.cursor() as cursor:
-    cursor.execute("SELECT current_setting('TimeZone'), count(*) FROM events WHERE tenant_id = %s", [2])
+    cursor.execute("SELECT current_setting('TimeZone'), count(*) FROM events WHERE tenant_id = %s", [tenant])
     zone, row_count = cursor.fetchone()
     assert zone == ZONE, zone
     with transaction.atomic():
-        cursor.execute("SELECT set_config('sluice.tenant', %s, true)", ["2"])
+        cursor.execute("SELECT set_config('sluice.tenant', %s, true)", [str(tenant)])
         assert Event.objects.count() == row_count > 0
         assert sum(1 for _ in Event.objects.iterator(chunk_size=500)) == row_count
 assert Event.objects.count() > row_count
 
 instant = models.Value(datetime.datetime(2026, 3, 9, 3, tzinfo=datetime.timezone.utc))
-event = Event.objects.filter(tenant_id__in=[1, 2], country__icontains="").annotate(day=TruncDay(instant)).first()
+event = Event.objects.filter(tenant_id__in=[0, tenant], country__icontains="").annotate(day=TruncDay(instant)).first()
 assert event.day.isoformat() == "2026-03-08T00:00:00-05:00", event.day
 
 source = io.StringIO()

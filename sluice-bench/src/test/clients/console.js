@@ -1,35 +1,101 @@
-// Drives the web console in headless Chromium. Arguments: the console's URL and Chromium's path.
+// Drives the web console in headless Chromium, through a load balancer that alternates between two coordinators.
+// Arguments: Chromium's path and the coordinators' URLs.
 import assert from "node:assert/strict";
-import { chromium } from "playwright-core";
+import { once } from "node:events";
+import http from "node:http";
+import { openConsole } from "./browser.js";
 
-const [url, executablePath] = process.argv.slice(2);
-const browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
-try {
-  const page = await browser.newPage();
-  page.setDefaultTimeout(120_000);
-  const problems = [];
-  page.on("pageerror", (error) => problems.push(error.message));
-  page.on("request", (request) => request.url().startsWith(url) || problems.push(`request to ${request.url()}`));
-  const runStatement = async (sql) => {
+const ENDLESS_QUERY = "SELECT count(*) FROM generate_series(1, 1000000000000000) AS n WHERE n % 7 = 1";
+
+const [executablePath, ...coordinatorUrls] = process.argv.slice(2);
+
+let requestCount = 0;
+const balancer = http.createServer((request, response) => {
+  const target = coordinatorUrls[requestCount++ % coordinatorUrls.length] + request.url;
+  const forwarded = http.request(target, { method: request.method, headers: request.headers }, (reply) => reply.pipe(response.writeHead(reply.statusCode, reply.headers)));
+  request.pipe(forwarded);
+});
+await once(balancer.listen(0, "127.0.0.1"), "listening");
+
+/** Returns the last line of the query's response. */
+async function runQuery(coordinatorIndex, tenant, sql) {
+  const response = await fetch(`${coordinatorUrls[coordinatorIndex]}/v1/query`, { method: "POST", body: JSON.stringify({ sql, settings: { "sluice.tenant": tenant } }) });
+  return JSON.parse((await response.text()).trim().split("\n").at(-1));
+}
+
+/** Returns after the page has shown a status that was requested after this call. */
+async function waitForRefresh(page) {
+  for (let count = 0; count < 2; count++) await page.waitForRequest(/v1\/status/);
+}
+
+async function checkEditor(page) {
+  const runStatement = async (sql, expectedStatus) => {
     await page.fill("#sql", sql);
     await page.click("#run");
+    await page.locator("#result-status", { hasText: expectedStatus }).waitFor();
   };
-
-  await page.goto(url);
-  await page.locator("#nodes td", { hasText: "worker-3" }).waitFor();
-
   const markup = "<img src=x onerror=alert(1)>";
-  await runStatement(`SELECT '${markup}' AS "<b>name</b>", 9007199254740993 AS exact`);
-  await page.locator("#result-status", { hasText: "checksum" }).waitFor();
-  assert.deepEqual(await page.locator("#result :is(th, td)").allTextContents(), ["<b>name</b>", "exact", markup, "9007199254740993"]);
+  await runStatement(`SELECT '${markup}' AS "<b>name</b>", 9007199254740993 AS exact, E' a  b\\nc' AS text`, "checksum");
+  assert.deepEqual(await page.locator("#result :is(th, td)").allInnerTexts(), ["<b>name</b>", "exact", "text", markup, "9007199254740993", " a  b\nc"]);
   await page.locator("#queries td", { hasText: markup }).waitFor();
   assert.equal(await page.locator("main img").count(), 0);
 
-  await runStatement("SELECT count(*) FROM events a, events b, events c WHERE a.event_id + b.event_id < c.event_id");
-  await page.locator("#stages .stage", { hasText: "Scan" }).first().waitFor();
-  await page.click("#queries button.cancel");
-  await page.locator("#result-status", { hasText: "57014" }).waitFor();
-  assert.deepEqual(problems, []);
-} finally {
-  await browser.close();
+  await runStatement("SELECT '😀',\n  missing FROM events", "42703");
+  assert.equal(await page.innerText("#error-location"), "Line 2, column 3:\n  missing FROM events\n  ^");
+  assert.equal(await page.$eval("#sql", (input) => input.value.slice(input.selectionStart, input.selectionEnd)), "missing");
 }
+
+async function checkSearch(page) {
+  await runQuery(1, "5", "SELECT 1 / 0 AS rare_failure");
+  for (let index = 0; index < 300; index++) await runQuery(1, "6", "SELECT 1 / 0 AS frequent_failure");
+  await page.getByLabel("State", { exact: true }).selectOption("failed");
+  await page.getByLabel("Search").fill("RARE_fail");
+  await page.locator("#queries tbody tr:only-child", { hasText: "division by zero" }).getByRole("link").click();
+  await page.reload();
+  await page.locator("#detail", { hasText: /tenant 5, on coordinator-2 · started \d{4}-.*22012.*rare_failure/s }).waitFor();
+  await page.locator("#queries tbody tr:only-child", { hasText: "rare_failure" }).waitFor();
+  await page.getByLabel("Search").fill("");
+  await page.getByLabel("State", { exact: true }).selectOption("active");
+}
+
+async function checkRunawayQueries(page) {
+  await page.hover("h1");
+  const outcomes = [0, 1].map((index) => runQuery(index, "2", ENDLESS_QUERY));
+  const rows = page.locator("#queries tbody tr");
+  await page.locator("#queries button.cancel").nth(1).waitFor();
+  await page.locator("#tenants tbody tr:first-child a", { hasText: /^2$/ }).waitFor();
+
+  const link = rows.first().getByRole("link");
+  const queryId = await link.innerText();
+  await link.click();
+  const usage = page.locator("#stages .usage", { hasText: /[1-9][\d.]* m?s CPU/ });
+  await page.locator("#detail-summary", { hasText: queryId }).waitFor();
+  await usage.first().waitFor();
+  const stageText = await page.innerText("#stages");
+  await page.waitForFunction((text) => document.getElementById("stages").innerText !== text, stageText);
+
+  const selectElapsedTime = (cell) => (getSelection().selectAllChildren(cell), getSelection().toString());
+  const selection = await rows.first().locator("td.number").first().evaluate(selectElapsedTime);
+  await waitForRefresh(page);
+  assert.deepEqual(await page.evaluate(() => [getSelection().toString(), document.activeElement.textContent]), [selection, queryId]);
+  await page.evaluate(() => getSelection().empty());
+
+  const box = await rows.first().getByRole("button").boundingBox();
+  await page.mouse.click(box.x + 5, box.y + 5);
+  assert.equal((await Promise.race(outcomes)).sqlstate, "57014");
+  await waitForRefresh(page);
+  await page.mouse.click(box.x + 5, box.y + 5);
+  await waitForRefresh(page);
+  assert.match(await rows.first().innerText(), new RegExp(`${queryId}.*canceled`, "s"));
+  assert.match(await rows.last().innerText(), /running/);
+  await rows.last().getByRole("button").click();
+  await Promise.all(outcomes);
+}
+
+await openConsole(executablePath, `http://127.0.0.1:${balancer.address().port}`, {}, async (page) => {
+  await page.locator("#health", { hasText: "2 coordinators and 2 workers active" }).waitFor();
+  await checkEditor(page);
+  await checkSearch(page);
+  await checkRunawayQueries(page);
+});
+balancer.close().closeAllConnections();

@@ -1,7 +1,8 @@
-// Plots the coordinator's throughput and latency from the differences between its counters.
+// Plots the cluster's throughput and latency from the differences between each coordinator's counters.
 import { formatCount, formatMillis } from "./elements.js";
 
 const WINDOW_MILLIS = 60_000;
+const MIN_SAMPLE_MILLIS = 800;
 const MARGIN = { left: 52, right: 8, top: 16, bottom: 18 };
 
 const samples = [];
@@ -9,14 +10,17 @@ let previous = null;
 
 export function updateCharts(totals, latencyBounds) {
   const time = performance.now();
-  // A smaller count means that the coordinator restarted.
-  if (previous && totals.finished_count >= previous.totals.finished_count) {
+  if (previous && time - previous.time < MIN_SAMPLE_MILLIS) return;
+  if (previous) {
+    // A smaller count means that the coordinator restarted.
+    const nodeIds = Object.keys(totals).filter((id) => totals[id].finished_count >= previous.totals[id]?.finished_count);
+    const sumIncreases = (getCount) => nodeIds.reduce((sum, id) => sum + getCount(totals[id]) - getCount(previous.totals[id]), 0);
     const seconds = (time - previous.time) / 1000;
-    const counts = totals.latency_counts.map((count, index) => count - previous.totals.latency_counts[index]);
+    const counts = [...latencyBounds, Infinity].map((_, index) => sumIncreases((node) => node.latency_counts[index]));
     samples.push({
       time,
-      finished: (totals.finished_count - previous.totals.finished_count) / seconds,
-      failed: (totals.failed_count - previous.totals.failed_count) / seconds,
+      finished: sumIncreases((node) => node.finished_count) / seconds,
+      failed: sumIncreases((node) => node.failed_count) / seconds,
       p50: estimateQuantile(counts, latencyBounds, 0.5),
       p99: estimateQuantile(counts, latencyBounds, 0.99),
     });

@@ -1,102 +1,83 @@
-// Polls the coordinator and keeps the page up to date.
+// Polls the coordinator, and keeps the page and its URL consistent.
+import { fetchJson } from "./api.js";
 import { updateCharts } from "./charts.js";
+import { showCluster, showHealth } from "./cluster.js";
 import { startEditor } from "./editor.js";
-import { createButton, createElement, createProgressBar, formatBytes, formatCount, formatMillis, renderTable } from "./elements.js";
-import { renderQueryDetail } from "./stages.js";
+import { formatTime, showText } from "./elements.js";
+import { createQueryString, getParameter } from "./links.js";
+import { showQueries } from "./queries.js";
+import { refreshDetail } from "./stages.js";
 
 const REFRESH_INTERVAL_MILLIS = 1000;
+const TYPING_DELAY_MILLIS = 200;
 
-const NODE_COLUMNS = [
-  ["Node", "", (node) => node.node_id],
-  ["Role", "", (node) => node.role],
-  ["State", "", (node) => createElement("span", node.state === "active" ? "active" : "failed", node.state)],
-  ["Threads", "number", (node) => node.thread_count],
-  ["Memory", "", (node) => createElement("span", "", createProgressBar(node.memory_used_bytes, node.memory_limit_bytes), ` ${formatBytes(node.memory_used_bytes)}`)],
-  ["In queries", "number", (node) => formatBytes(node.query_memory_bytes)],
-  ["Instances", "number", (node) => formatCount(node.live_instance_count)],
-];
+const form = document.getElementById("filters");
+const main = document.querySelector("main");
 
-const TENANT_COLUMNS = [
-  ["Tenant", "", (usage) => usage.tenant],
-  ["Queries", "number", (usage) => formatCount(usage.query_count)],
-  ["CPU", "number", (usage) => formatMillis(usage.cpu_millis)],
-  ["Memory", "number", (usage) => formatBytes(usage.memory_bytes)],
-];
+let latestRequestId = 0;
+let shownFilter = "";
+let updateTime = Date.now();
+let typingTimer = 0;
 
-const QUERY_COLUMNS = [
-  ["Query", "", (query) => createButton(query.query_id, "link", () => selectQuery(query.query_id))],
-  ["Tenant", "", (query) => query.tenant],
-  ["State", "", (query) => createElement("span", query.state, query.state)],
-  ["Progress", "", (query) => (isActive(query) ? createProgressBar(query.scanned_row_count, query.estimated_row_count || 1) : "")],
-  ["Elapsed", "number", (query) => formatMillis(query.elapsed_millis)],
-  ["CPU", "number", (query) => formatMillis(query.cpu_millis)],
-  ["Scanned rows", "number", (query) => formatCount(query.scanned_row_count)],
-  ["Statement", "statement", (query) => query.sql.replace(/^\s*(--.*\n\s*)*/, "")],
-  ["", "", (query) => (isActive(query) ? createButton("Cancel", "cancel", () => cancelQuery(query.query_id)) : "")],
-];
+/** Further requests would each make the browser ask for a password. */
+let isSignedOut = false;
 
-/** The query whose detail is refreshed, until it has ended. */
-let followedQueryId = null;
-
-/** Replacing a button between its press and release would lose the click. */
-let isPointerDown = false;
-
-function isActive(query) {
-  return query.state === "queued" || query.state === "running";
+async function refreshStatus() {
+  const requestId = ++latestRequestId;
+  const filter = new URLSearchParams(new FormData(form)).toString();
+  const outcome = await fetchJson(`v1/status?${filter}`).catch((error) => error);
+  if (requestId !== latestRequestId) return;
+  main.classList.toggle("stale", outcome instanceof Error);
+  if (outcome instanceof Error) {
+    isSignedOut = outcome.cause === 401;
+    showHealth(`${outcome.message}. The page shows the state at ${formatTime(updateTime)} UTC.`, true);
+    return;
+  }
+  updateTime = Date.now();
+  showText("identity", `${outcome.user} through ${outcome.node_id}`);
+  for (const section of document.querySelectorAll("[data-cluster-wide]")) section.hidden = !outcome.totals;
+  if (outcome.totals) updateCharts(outcome.coordinator_totals, outcome.latency_bounds);
+  showCluster(outcome);
+  showQueries(outcome, filter !== shownFilter);
+  shownFilter = filter;
 }
 
-async function fetchJson(path) {
-  const response = await fetch(path);
-  const body = await response.json();
-  if (!response.ok) throw new Error(body.message);
-  return body;
+/** @param {() => Promise<void>} refresh */
+async function refreshRepeatedly(refresh) {
+  try {
+    if (!document.hidden && !isSignedOut) await refresh();
+  } finally {
+    setTimeout(refreshRepeatedly, REFRESH_INTERVAL_MILLIS, refresh);
+  }
 }
 
-function cancelQuery(queryId) {
-  fetch(`v1/query/${queryId}`, { method: "DELETE" });
+function loadFilters() {
+  for (const field of form.elements) field.value = getParameter(field.name);
 }
 
-function selectQuery(queryId) {
-  followedQueryId = queryId;
+function applyUrl() {
+  loadFilters();
+  refreshStatus();
   refreshDetail();
 }
 
-async function refreshDetail() {
-  const queryId = followedQueryId;
-  const query = await fetchJson(`v1/query/${queryId}`).catch(() => null);
-  if (queryId !== followedQueryId) return;
-  if (!query || !isActive(query)) followedQueryId = null;
-  if (query) {
-    renderQueryDetail(query);
-  } else {
-    document.getElementById("detail").hidden = true;
-  }
-}
-
-function renderStatus(status) {
-  document.getElementById("identity").textContent = `${status.node_id} · ${status.user}`;
-  document.getElementById("node-count").textContent = status.nodes.length;
-  document.getElementById("running-count").textContent = `${formatCount(status.running_count)} running`;
-  for (const section of document.querySelectorAll("[data-cluster-wide]")) section.hidden = !status.totals;
-  if (status.totals) updateCharts(status.totals, status.latency_bounds);
-  renderTable(document.getElementById("nodes"), NODE_COLUMNS, status.nodes);
-  renderTable(document.getElementById("tenants"), TENANT_COLUMNS, status.tenants);
-  if (!isPointerDown) renderTable(document.getElementById("queries"), QUERY_COLUMNS, status.queries);
-}
-
-async function refreshPage() {
-  const errorLabel = document.getElementById("connection-error");
-  try {
-    if (!document.hidden) renderStatus(await fetchJson("v1/status"));
-    if (followedQueryId) await refreshDetail();
-    errorLabel.textContent = "";
-  } catch (error) {
-    errorLabel.textContent = `The coordinator does not answer: ${error.message}`;
-  }
-  setTimeout(refreshPage, REFRESH_INTERVAL_MILLIS);
-}
-
-addEventListener("pointerdown", () => (isPointerDown = true));
-for (const type of ["pointerup", "pointercancel"]) addEventListener(type, () => (isPointerDown = false));
-startEditor(selectQuery);
-refreshPage();
+form.addEventListener("submit", (event) => event.preventDefault());
+form.addEventListener("input", () => {
+  history.replaceState(null, "", createQueryString(Object.fromEntries(new FormData(form))));
+  clearTimeout(typingTimer);
+  typingTimer = setTimeout(refreshStatus, TYPING_DELAY_MILLIS);
+});
+main.addEventListener("click", (event) => {
+  if (!event.target.matches("a") || event.ctrlKey || event.metaKey || event.shiftKey) return;
+  event.preventDefault();
+  history.pushState(null, "", createQueryString({ [event.target.dataset.parameter]: event.target.textContent }));
+  applyUrl();
+});
+addEventListener("popstate", applyUrl);
+startEditor((queryId) => {
+  history.replaceState(null, "", createQueryString({ query: queryId }));
+  refreshDetail();
+});
+loadFilters();
+refreshRepeatedly(refreshStatus);
+refreshRepeatedly(refreshDetail);

@@ -1,10 +1,12 @@
 // Runs the editor's statement and shows its first rows. A result counts only with its end marker.
-import { createElement, formatCount, formatMillis, renderTable } from "./elements.js";
+import { resolveUrl } from "./api.js";
+import { createElement, createHeader, createRow, formatCount, formatMillis, formatQuantity } from "./elements.js";
 
 const MAX_SHOWN_ROW_COUNT = 1000;
+const MAX_CONTEXT_LENGTH = 60;
 const NUMERIC_TYPE = /^(smallint|integer|bigint|real|double precision|numeric\(.*\))$/;
 
-const [input, runButton, stopButton, status, table] = ["sql", "run", "stop", "result-status", "result"].map((id) =>
+const [input, runButton, stopButton, status, table, errorLocation] = ["sql", "run", "stop", "result-status", "result", "error-location"].map((id) =>
   document.getElementById(id),
 );
 
@@ -22,6 +24,7 @@ async function runStatement(onQuery) {
   [runButton.disabled, stopButton.disabled] = [true, false];
   showStatus("Running…", "muted");
   table.replaceChildren();
+  errorLocation.hidden = true;
   try {
     await fetchResult(controller.signal, onQuery);
   } catch (error) {
@@ -33,7 +36,8 @@ async function runStatement(onQuery) {
 
 async function fetchResult(signal, onQuery) {
   const startTime = performance.now();
-  const response = await fetch("v1/query", { method: "POST", body: JSON.stringify({ sql: input.value }), signal });
+  const sql = input.value;
+  const response = await fetch(resolveUrl("v1/query"), { method: "POST", body: JSON.stringify({ sql }), signal });
   let columns = [];
   const rows = [];
   for await (const text of readLines(response.body)) {
@@ -46,13 +50,14 @@ async function fetchResult(signal, onQuery) {
     } else if (line.type === "batch") {
       rows.push(...line.rows.slice(0, MAX_SHOWN_ROW_COUNT - rows.length));
     } else if (line.type === "error") {
+      if (line.position) showErrorPosition(sql, Number(line.position));
       throw new Error(`${line.sqlstate}: ${line.message}`);
     } else {
       showRows(columns, rows);
       const rowCount = Number(line.row_count);
       const shown = rows.length < rowCount ? ` (first ${formatCount(rows.length)} shown)` : "";
       const elapsed = formatMillis(performance.now() - startTime);
-      showStatus(`${formatCount(rowCount)} rows${shown} in ${elapsed}, checksum ${line.checksum}`, "muted");
+      showStatus(`${formatQuantity(rowCount, "row")}${shown} in ${elapsed}, checksum ${line.checksum}`, "muted");
       return;
     }
   }
@@ -70,12 +75,27 @@ async function* readLines(body) {
 }
 
 function showRows(columns, rows) {
-  const definitions = columns.map((column, index) => [
-    column.name,
-    NUMERIC_TYPE.test(column.type) ? "number" : "",
-    (row) => (row[index] === null ? createElement("span", "muted", "NULL") : String(row[index])),
-  ]);
-  renderTable(table, definitions, rows);
+  const definitions = columns.map((column, index) => ({
+    title: column.name,
+    className: NUMERIC_TYPE.test(column.type) ? "number" : "",
+    render: (row) => (row[index] === null ? createElement("span", "muted", "NULL") : String(row[index])),
+  }));
+  table.replaceChildren(createHeader(definitions), createElement("tbody", "", ...rows.map((row) => createRow(definitions, row))));
+}
+
+/** Marks the character at `position`, which counts code points from 1. @type {(sql: string, position: number) => void} */
+function showErrorPosition(sql, position) {
+  const before = [...sql].slice(0, position - 1).join("");
+  const lines = before.split("\n");
+  const lineStart = [...lines.at(-1)];
+  const prefix = lineStart.slice(-MAX_CONTEXT_LENGTH).join("");
+  const [rest] = sql.slice(before.length).split("\n", 1);
+  errorLocation.textContent = `Line ${lines.length}, column ${lineStart.length + 1}:\n${prefix}${rest}\n${prefix.replace(/[^\t]/gu, " ")}^`;
+  errorLocation.hidden = false;
+  if (input.value === sql) {
+    input.setSelectionRange(before.length, before.length + rest.match(/^(\w+|.?)/u)[0].length);
+    input.focus();
+  }
 }
 
 function showStatus(text, className) {

@@ -7,23 +7,82 @@ export function createElement(tagName, className, ...children) {
   return element;
 }
 
-export function createButton(label, className, onPress) {
-  const button = createElement("button", className, label);
-  button.addEventListener("click", onPress);
-  return button;
+/**
+ * Makes `target` equal to `source`. Nodes are kept, and with them focus and a click in progress.
+ * Selected text does not change.
+ * @param {Node} target
+ * @param {Node} source
+ */
+export function updateNode(target, source) {
+  if (target.isEqualNode(source)) return;
+  if (target.nodeName !== source.nodeName) {
+    target.parentNode.replaceChild(source, target);
+  } else if (target instanceof Element) {
+    for (const name of target.getAttributeNames()) if (!source.hasAttribute(name)) target.removeAttribute(name);
+    for (const { name, value } of source.attributes) target.setAttribute(name, value);
+    updateChildren(target, ...source.childNodes);
+  } else if (!isSelected(target)) {
+    target.nodeValue = source.nodeValue;
+  }
+}
+
+/**
+ * @param {Element} parent
+ * @param {...(Node | string)} children
+ */
+export function updateChildren(parent, ...children) {
+  children.forEach((child, index) => {
+    const source = child instanceof Node ? child : new Text(child);
+    const target = parent.childNodes[index];
+    if (target) updateNode(target, source);
+    else parent.append(source);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
+/** @type {(id: string, text: string) => void} */
+export function showText(id, text) {
+  updateChildren(document.getElementById(id), text);
+}
+
+/** @type {(node: Node) => boolean} */
+export function isSelected(node) {
+  const selection = getSelection();
+  return !selection.isCollapsed && selection.containsNode(node, true);
 }
 
 export function createProgressBar(value, maximum) {
   return Object.assign(document.createElement("progress"), { max: maximum, value });
 }
 
-/** Replaces a table's content. Each column is [title, class name, function from item to cell]. */
-export function renderTable(table, columns, items) {
-  const header = columns.map(([title, className]) => createElement("th", className === "number" ? className : "", title));
-  const rows = items.map((item) =>
-    createElement("tr", "", ...columns.map(([, className, getCell]) => createElement("td", className, getCell(item)))),
-  );
-  table.replaceChildren(createElement("thead", "", createElement("tr", "", ...header)), createElement("tbody", "", ...rows));
+/**
+ * @template T
+ * @typedef {{title: string, render: (item: T) => Node | string, className?: string, width?: number}} Column
+ */
+
+/** @type {<T>(columns: Column<T>[]) => HTMLElement} */
+export function createHeader(columns) {
+  const cells = columns.map(({ title, className, width }) => {
+    const cell = createElement("th", className === "number" ? className : "", title);
+    if (width) cell.style.width = `${width}px`;
+    return cell;
+  });
+  return createElement("thead", "", createElement("tr", "", ...cells));
+}
+
+/** @type {<T>(columns: Column<T>[], item: T) => HTMLElement} */
+export function createRow(columns, item) {
+  return createElement("tr", "", ...columns.map(({ className = "", render }) => createElement("td", className, render(item))));
+}
+
+/** @type {(count: number, noun: string) => string} */
+export function formatQuantity(count, noun) {
+  return `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** Returns the time of day in UTC, the zone of the logs. @param {string | number} time */
+export function formatTime(time) {
+  return new Date(time).toISOString().slice(11, 19);
 }
 
 export function formatCount(count) {

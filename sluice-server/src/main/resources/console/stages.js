@@ -1,36 +1,86 @@
-// Shows one query's statement and its tree of stages.
-import { createElement, formatCount, formatMillis } from "./elements.js";
+// Shows the selected query's statement and its tree of stages.
+import { fetchJson } from "./api.js";
+import { createElement, formatBytes, formatMillis, formatQuantity, formatTime, showText, updateChildren } from "./elements.js";
+import { getParameter } from "./links.js";
 
-export function renderQueryDetail(query) {
-  document.getElementById("detail").hidden = false;
-  document.getElementById("detail-summary").textContent = [
-    query.query_id,
-    query.state,
-    `${formatMillis(query.elapsed_millis)} elapsed`,
-    `${formatMillis(query.queued_millis)} queued`,
-    `attempt ${query.attempt_count}`,
-    ...(query.error_message ? [query.error_message] : []),
-  ].join(" · ");
-  document.getElementById("detail-sql").textContent = query.sql.trim();
-  const stagesById = new Map(query.stages.map((stage) => [stage.stage_id, stage]));
-  const finalStage = query.stages.at(-1);
-  document.getElementById("stages").replaceChildren(...(finalStage ? [createSubtree(finalStage, stagesById)] : []));
+const NO_SELECTION = "select one in the list to see its statement and stages";
+
+const [section, stageTree] = ["detail", "stages"].map((id) => document.getElementById(id));
+
+/** @type {{query_id: string, end_time: string | null} | null} */
+let shownQuery = null;
+
+export async function refreshDetail() {
+  const queryId = getParameter("query");
+  if (!queryId) clearDetail(NO_SELECTION);
+  if (!queryId || (shownQuery?.query_id === queryId && shownQuery.end_time)) return;
+  const outcome = await fetchJson(`v1/query/${encodeURIComponent(queryId)}`).catch((error) => error);
+  if (queryId !== getParameter("query")) return;
+  if (outcome instanceof Error) showLookupError(queryId, outcome);
+  else showQuery(outcome);
 }
 
-function createSubtree(stage, stagesById) {
-  const inputs = stage.input_stage_ids.map((id) => createSubtree(stagesById.get(id), stagesById));
-  const waits = Object.entries(stage.wait_millis)
-    .filter(([, millis]) => millis > 0)
-    .map(([reason, millis]) => `${reason.toLowerCase().replaceAll("_", " ")} ${formatMillis(millis)}`);
-  const partitions = `${stage.partition_count} partition${stage.partition_count === 1 ? "" : "s"}`;
+function showLookupError(queryId, error) {
+  if (shownQuery?.query_id !== queryId) clearDetail(queryId);
+  showText("detail-error", `${error.message}\n\n`);
+}
+
+function clearDetail(summary) {
+  shownQuery = null;
+  showText("detail-summary", summary);
+  showText("detail-error", "");
+  showText("detail-sql", "");
+  stageTree.replaceChildren();
+}
+
+function showQuery(query) {
+  // Selected text is not updated, and must not remain from another query.
+  if (shownQuery?.query_id !== query.query_id && section.contains(getSelection().anchorNode)) getSelection().empty();
+  shownQuery = query;
+  const summary = [
+    query.query_id,
+    query.state,
+    `user ${query.user}, tenant ${query.tenant}, on ${query.coordinator_id}`,
+    `started ${query.start_time.slice(0, 10)} ${formatTime(query.start_time)} UTC`,
+    `${formatMillis(query.elapsed_millis)} elapsed`,
+    `${formatMillis(query.queued_millis)} queued`,
+    formatQuantity(query.attempt_count, "attempt"),
+    ...(query.end_time ? [] : [`${formatBytes(query.memory_bytes)} on ${formatQuantity(query.worker_ids.length, "worker")}`]),
+  ];
+  showText("detail-summary", summary.join(" · "));
+  showText("detail-error", query.error_message ? `${query.sqlstate}: ${query.error_message}\n\n` : "");
+  showText("detail-sql", query.sql.trim());
+  updateChildren(stageTree, ...query.stages.slice(-1).map((stage) => createSubtree(stage, query)));
+}
+
+function createSubtree(stage, query) {
+  const inputs = stage.input_stage_ids.map((id) => createSubtree(query.stages[id], query));
   const box = createElement(
     "div",
     "stage",
     createElement("b", "", `Stage ${stage.stage_id} `),
-    createElement("span", "muted", partitions),
+    createElement("span", "muted", formatQuantity(stage.partition_count, "partition")),
     createElement("div", "", stage.operators.join(" → ")),
-    createElement("div", "running", `${formatCount(stage.output_row_count)} rows, ${formatMillis(stage.cpu_millis)} CPU`),
-    createElement("div", "muted", waits.length > 0 ? `Waits: ${waits.join(", ")}` : "No waits"),
+    ...(stage.is_measured ? createFigures(stage) : [createFigure("muted", "Not measured")]),
   );
   return createElement("div", "subtree", ...(inputs.length > 0 ? [createElement("div", "inputs", ...inputs)] : []), box);
+}
+
+function createFigures(stage) {
+  const listByReason = (values, formatEntry) =>
+    Object.entries(values)
+      .sort((left, right) => right[1] - left[1])
+      .map(([reason, value]) => formatEntry(reason.replaceAll("_", " "), value))
+      .join(", ");
+  const instances = listByReason(stage.instance_counts, (reason, count) => `${count} ${reason === "runnable" ? reason : `waiting for ${reason}`}`);
+  const waits = listByReason(stage.wait_millis, (reason, millis) => `${reason} ${formatMillis(millis)}`);
+  return [
+    createFigure("usage", `${formatQuantity(stage.output_row_count, "row")}, ${formatMillis(stage.cpu_millis)} CPU`),
+    createFigure(instances ? "running" : "muted", instances || "Ended"),
+    createFigure("muted", waits ? `Waited: ${waits}` : "No waits"),
+  ];
+}
+
+function createFigure(className, text) {
+  return Object.assign(createElement("div", `figure ${className}`, text), { title: text });
 }

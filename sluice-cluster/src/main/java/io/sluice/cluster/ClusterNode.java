@@ -8,6 +8,7 @@ import io.sluice.cluster.cache.CacheAgent;
 import io.sluice.cluster.cache.SliceService;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.NodeRuntime;
+import io.sluice.cluster.config.TenantPolicy;
 import io.sluice.cluster.config.WorkerRuntime;
 import io.sluice.cluster.protocol.ProcessUsage;
 import io.sluice.execution.exchange.ExchangeService;
@@ -129,6 +130,10 @@ public final class ClusterNode implements AutoCloseable {
   /** Returns the service of a node that is a coordinator. */
   public QueryService getQueryService() {
     return node.getQueryService();
+  }
+
+  public void setTenantPolicy(TenantPolicy policy) {
+    node.setTenantPolicy(policy);
   }
 
   public NodeMonitor getMonitor() {

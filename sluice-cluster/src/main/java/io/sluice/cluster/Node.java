@@ -13,8 +13,10 @@ import io.sluice.cluster.coordinator.Coordinator;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.protocol.NodeDescription;
 import io.sluice.cluster.protocol.NodeUsage;
+import io.sluice.cluster.protocol.RemoteCalls;
 import io.sluice.cluster.worker.SessionManager;
 import io.sluice.cluster.worker.Worker;
+import io.sluice.cluster.worker.WorkerProcedures;
 import io.sluice.storage.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,10 +57,11 @@ public final class Node implements NodeMonitor {
                 threadCount,
                 runtime.pool().getCapacityBytes()),
             workerRuntime == null ? null : workerRuntime.segmentCache());
+    RemoteCalls calls = new RemoteCalls(runtime);
     this.coordinator =
         catalog == null
             ? null
-            : new Coordinator(settings, runtime, catalog, sessions::measureUsage);
+            : new Coordinator(settings, runtime, catalog, calls, sessions::measureUsage);
     this.worker =
         workerRuntime == null ? null : new Worker(settings, runtime, workerRuntime, sessions);
     if (coordinator != null) {
@@ -66,6 +69,7 @@ public final class Node implements NodeMonitor {
     }
     if (worker != null) {
       worker.registerHandlers();
+      new WorkerProcedures(sessions, calls).registerProcedures(runtime.planningExecutor());
     }
     sessions.startJoining();
   }

@@ -25,6 +25,9 @@ public interface StatementContext {
     return false;
   }
 
+  /** Sends {@code message} with the statement's result, if its protocol has warnings. */
+  default void reportWarning(String message) {}
+
   /**
    * Validates a call of {@code set_config}, which takes effect if the statement succeeds. Planning
    * may repeat the sequence of a statement's calls.

@@ -13,9 +13,9 @@ import tools.jackson.databind.json.JsonMapper;
 public record NodeApi(URI baseUri, Credentials credentials) {
   private static final int TIMEOUT_MILLIS = 10_000;
 
-  /** Returns what a coordinator's console shows. */
+  /** Returns the nodes that a coordinator knows, and its own queries. */
   public JsonNode fetchStatus() throws IOException {
-    return JsonMapper.shared().readTree(fetchText("/v1/status"));
+    return JsonMapper.shared().readTree(fetchText("/v1/status?scope=local"));
   }
 
   /** Returns the sum of the node's metrics that are called one of {@code names}. */

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -93,6 +94,14 @@ class SecureClusterTest {
       assertThatThrownBy(() -> queryValues(first, "EXPLAIN SELECT * FROM invoices"))
           .hasMessageContaining("does not exist");
     }
+  }
+
+  @Test
+  void signsInToConsole() throws Exception {
+    RealClients.runBrowserScript(
+        cluster,
+        "console-sign-in.js",
+        Stream.of("https://127.0.0.1:" + getCoordinator(0).httpPort(), "first", PASSWORD));
   }
 
   @Test

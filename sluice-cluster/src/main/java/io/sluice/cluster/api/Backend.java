@@ -1,13 +1,10 @@
 package io.sluice.cluster.api;
 
-import org.jspecify.annotations.Nullable;
-
 /** A PostgreSQL client connection. Its methods may be called from any thread. */
 public interface Backend {
   SessionState getSessionState();
 
-  /** Returns the text of the running statement, or null if the connection is idle. */
-  @Nullable String getRunningSql();
+  BackendSnapshot takeSnapshot();
 
   /** Compares a CancelRequest's key with this backend's, in constant time. */
   boolean matchesSecretKey(byte[] secretKey);

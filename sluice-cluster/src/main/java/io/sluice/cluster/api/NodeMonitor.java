@@ -1,6 +1,7 @@
 package io.sluice.cluster.api;
 
 import java.util.List;
+import java.util.Map;
 
 /** The health and metrics of the local node, whatever its role. */
 public interface NodeMonitor {
@@ -13,7 +14,11 @@ public interface NodeMonitor {
   record Health(boolean isReady, boolean isCatalogLoaded, int activeWorkerCount) {}
 
   /** One Prometheus sample. It is a counter if its name ends in {@code _total}, else a gauge. */
-  record Metric(String name, String help, double value) {}
+  record Metric(String name, String help, double value, Map<String, String> labels) {
+    public Metric(String name, String help, double value) {
+      this(name, help, value, Map.of());
+    }
+  }
 
   Health getHealth();
 

@@ -3,7 +3,6 @@ package io.sluice.cluster.api;
 import io.sluice.columnar.DataType;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A coordinator's entry points. Network threads call them, so a slow step, such as planning on a
@@ -28,7 +27,8 @@ public interface QueryService {
   /**
    * Cancels a query of any coordinator, if {@code requester} may access it.
    *
-   * @return whether such a query was running
+   * @return whether such a query was running. It fails if a coordinator that may have it does not
+   *     answer
    */
   CompletableFuture<Boolean> cancelQuery(SessionState requester, String queryId);
 
@@ -48,9 +48,11 @@ public interface QueryService {
   /** Returns the nodes that this coordinator knows, itself included. */
   List<NodeSnapshot> listNodes();
 
-  /** Returns this coordinator's running and recent queries that {@code requester} may access. */
-  List<QuerySnapshot> listQueries(SessionState requester);
+  List<LostNode> listLostNodes();
 
-  /** Returns a query that {@link #listQueries} would list, with its stages, or null. */
-  @Nullable QuerySnapshot findQuery(SessionState requester, String queryId);
+  /** Collects the report of this coordinator and, unless {@code isLocal}, those of the others. */
+  CompletableFuture<ClusterReport> inspectCluster(Inspection inspection, boolean isLocal);
+
+  /** Returns the counters in which the protocols record their clients' queries. */
+  QueryStatistics getStatistics();
 }

@@ -1,5 +1,6 @@
 package io.sluice.cluster.api;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -7,16 +8,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * A row of {@code system.queries}.
  *
+ * @param endTime null while the query is queued or running
  * @param tenant the tenant to which the work is charged
  * @param state {@code queued}, {@code running}, {@code finished}, {@code failed} or {@code
  *     canceled}
  * @param estimatedRowCount the rows that the pruned scans will read, or 0 if that is not known
  * @param memoryBytes the memory that the query holds on all workers
  * @param workerIds the workers that still run the latest attempt
- * @param stages filled only by {@link QueryService#findQuery}; producers precede their consumers
+ * @param stages filled only if a {@link QueryFilter} names the query; producers precede their
+ *     consumers
  */
 public record QuerySnapshot(
     String queryId,
+    String coordinatorId,
+    Instant startTime,
+    @Nullable Instant endTime,
     String user,
     String tenant,
     String state,
@@ -30,22 +36,37 @@ public record QuerySnapshot(
     long scannedRowCount,
     long estimatedRowCount,
     long memoryBytes,
+    @Nullable String sqlstate,
     @Nullable String errorMessage,
     List<String> workerIds,
     List<StageSnapshot> stages) {
+  /** The most characters of a statement or an error that monitoring retains and reports. */
+  private static final int MAX_TEXT_LENGTH = 8 << 10;
+
+  public static String truncateText(String text) {
+    if (text.length() <= MAX_TEXT_LENGTH) {
+      return text;
+    }
+    return text.substring(
+        0, MAX_TEXT_LENGTH - (Character.isLowSurrogate(text.charAt(MAX_TEXT_LENGTH)) ? 1 : 0));
+  }
 
   /**
    * One stage's totals over its instances.
    *
    * @param operators the names of the stage's operators, from its source to its sink
+   * @param isMeasured false for a query that ended too soon for its stages to be measured
    * @param waitMillis the time that instances were blocked, by wait reason
+   * @param instanceCounts the instances that have not ended, by wait reason or {@code runnable}
    */
   public record StageSnapshot(
       int stageId,
       List<Integer> inputStageIds,
       List<String> operators,
       int partitionCount,
+      boolean isMeasured,
       long outputRowCount,
       double cpuMillis,
-      Map<String, Double> waitMillis) {}
+      Map<String, Double> waitMillis,
+      Map<String, Integer> instanceCounts) {}
 }

@@ -333,7 +333,13 @@ final class Attempt {
 
   private static AttemptUsage clearMemory(AttemptUsage usage) {
     return new AttemptUsage(
-        usage.attemptId(), usage.workerIndex(), usage.cpuNanos(), usage.scannedRowCount(), 0);
+        usage.attemptId(),
+        usage.workerIndex(),
+        usage.cpuNanos(),
+        usage.scannedRowCount(),
+        usage.cacheHitCount(),
+        usage.cacheLoadCount(),
+        0);
   }
 
   private void removeWorker(int workerIndex) {

@@ -1,8 +1,11 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.cluster.api.AccessScope;
 import io.sluice.cluster.api.Backend;
+import io.sluice.cluster.api.BackendSnapshot;
 import io.sluice.cluster.protocol.Signal;
 import io.sluice.columnar.VectorHasher;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,8 +34,11 @@ final class BackendRegistry {
     backends.remove(processId);
   }
 
-  Map<Integer, Backend> getBackends() {
-    return backends;
+  List<BackendSnapshot> listBackends(AccessScope requester) {
+    return backends.values().stream()
+        .filter(backend -> requester.includesScope(backend.getSessionState().getScope()))
+        .map(Backend::takeSnapshot)
+        .toList();
   }
 
   /** Applies a signal for a backend, and returns whether its target is here and accessible. */

@@ -2,13 +2,16 @@ package io.sluice.cluster.coordinator;
 
 import io.sluice.cluster.api.AccessScope;
 import io.sluice.cluster.api.Backend;
+import io.sluice.cluster.api.ClusterReport;
+import io.sluice.cluster.api.Inspection;
+import io.sluice.cluster.api.LostNode;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.NodeSnapshot;
 import io.sluice.cluster.api.QueryHandle;
 import io.sluice.cluster.api.QueryListener;
 import io.sluice.cluster.api.QueryRequest;
 import io.sluice.cluster.api.QueryService;
-import io.sluice.cluster.api.QuerySnapshot;
+import io.sluice.cluster.api.QueryStatistics;
 import io.sluice.cluster.api.SessionState;
 import io.sluice.cluster.api.StatementDescription;
 import io.sluice.cluster.config.NodeRuntime;
@@ -25,6 +28,7 @@ import io.sluice.cluster.protocol.ChunkMessage;
 import io.sluice.cluster.protocol.EndMessage;
 import io.sluice.cluster.protocol.GrantMessage;
 import io.sluice.cluster.protocol.NodeUsage;
+import io.sluice.cluster.protocol.RemoteCalls;
 import io.sluice.cluster.protocol.Signal;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.VectorHasher;
@@ -45,6 +49,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The entry points of a coordinator, for clients and for the messages of workers. Thread-safe. */
@@ -59,9 +64,16 @@ public final class Coordinator implements QueryService {
 
   private final CoordinatorContext context;
   private final SignalRouter signals;
+  private final LostNodes lostNodes;
+  private final ClusterInspector inspector;
+  private final SystemTables systemTables;
 
   public Coordinator(
-      NodeSettings settings, NodeRuntime runtime, Catalog catalog, Supplier<NodeUsage> localUsage) {
+      NodeSettings settings,
+      NodeRuntime runtime,
+      Catalog catalog,
+      RemoteCalls calls,
+      Supplier<NodeUsage> localUsage) {
     long poolBytes = runtime.pool().getCapacityBytes();
     long planCacheBytes = Math.min(poolBytes / PLAN_CACHE_DIVISOR, MAX_PLAN_CACHE_BYTES);
     if (!new PinnedMemory(runtime.pool()).tryResize(planCacheBytes)) {
@@ -78,7 +90,7 @@ public final class Coordinator implements QueryService {
             new StatementPlanner<>(settings.sharedTables(), planCacheBytes, this::compileQuery),
             new Membership(runtime, new MemberEvents()),
             new QueryPlacer(settings.rowsPerPartition(), attempts::size),
-            new QueryRegistry(runtime.pool(), poolBytes / QUERY_BUDGET_DIVISOR),
+            new QueryRegistry(runtime.pool(), poolBytes / QUERY_BUDGET_DIVISOR, runtime.clock()),
             new BackendRegistry(runtime.seed()),
             new RetryBudget(),
             new TenantSlots(runtime.eventLoop(), settings.tenants()),
@@ -88,7 +100,10 @@ public final class Coordinator implements QueryService {
             new ConcurrentHashMap<>(),
             localUsage,
             new AtomicLong(VectorHasher.hashLong(runtime.seed()) >>> 2 & ~1L));
-    signals = new SignalRouter(context);
+    lostNodes = new LostNodes(context);
+    signals = new SignalRouter(context, calls, lostNodes);
+    inspector = new ClusterInspector(context, calls, lostNodes);
+    systemTables = new SystemTables(context, inspector);
   }
 
   /** Registers the message handlers and starts to accept workers. */
@@ -101,7 +116,8 @@ public final class Coordinator implements QueryService {
         ChunkMessage.TYPE,
         (_, chunk) -> routeToAttempt(chunk.attemptId(), Attempt::handleChunk, chunk));
     transport.registerHandler(GrantMessage.TYPE, (_, grant) -> handleGrant(grant));
-    signals.registerHandlers();
+    signals.registerProcedures();
+    inspector.registerProcedures();
     context.membership().startProbing();
   }
 
@@ -140,7 +156,18 @@ public final class Coordinator implements QueryService {
   }
 
   public List<NodeMonitor.Metric> collectMetrics() {
+    return Stream.of(
+            collectOwnMetrics(),
+            TableMetrics.collectMetrics(context.catalog()),
+            context.queries().getTenants().collectMetrics())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private List<NodeMonitor.Metric> collectOwnMetrics() {
     return List.of(
+        new NodeMonitor.Metric(
+            "sluice_lost_nodes", "Nodes that left without draining.", lostNodes.listNodes().size()),
         new NodeMonitor.Metric(
             "sluice_active_workers",
             "Workers that get new queries.",
@@ -182,7 +209,8 @@ public final class Coordinator implements QueryService {
 
   @Override
   public QueryHandle startQuery(QueryRequest request, QueryListener listener) {
-    QueryExecution execution = new QueryExecution(context, signals, request, listener);
+    QueryExecution execution =
+        new QueryExecution(context, signals, systemTables, request, listener);
     execution.startQuery();
     return execution;
   }
@@ -214,22 +242,22 @@ public final class Coordinator implements QueryService {
 
   @Override
   public List<NodeSnapshot> listNodes() {
-    return SystemTables.listNodes(context);
+    return inspector.listNodes();
   }
 
   @Override
-  public List<QuerySnapshot> listQueries(SessionState requester) {
-    return SystemTables.listQueries(context, requester);
+  public List<LostNode> listLostNodes() {
+    return lostNodes.listNodes();
   }
 
   @Override
-  public @Nullable QuerySnapshot findQuery(SessionState requester, String queryId) {
-    Long sequenceId = QueryRecord.parseQueryId(queryId);
-    return context.queries().listRecords(requester).stream()
-        .filter(record -> sequenceId != null && record.getSequenceId() == sequenceId)
-        .findFirst()
-        .map(record -> record.takeSnapshot(true))
-        .orElse(null);
+  public CompletableFuture<ClusterReport> inspectCluster(Inspection inspection, boolean isLocal) {
+    return inspector.inspectCluster(inspection, isLocal);
+  }
+
+  @Override
+  public QueryStatistics getStatistics() {
+    return inspector.getStatistics();
   }
 
   /** Completes {@code description} with the types or the failure of {@code describer}, if any. */
@@ -285,6 +313,7 @@ public final class Coordinator implements QueryService {
 
     @Override
     public void handleMemberFailure(Member member, String reason) {
+      lostNodes.recordFailure(member, reason);
       for (Attempt attempt : List.copyOf(context.attempts().values())) {
         attempt.submitAction(() -> attempt.handleMemberFailure(member, reason));
       }

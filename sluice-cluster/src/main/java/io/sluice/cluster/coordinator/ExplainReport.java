@@ -45,7 +45,7 @@ final class ExplainReport implements PlanPrinter.Annotations {
       Placement placement, QueryRecord record, ResultTotals totals) {
     List<String> lines =
         new ExplainReport(placement, record.getProfiles()).listLines(record.getSession());
-    QuerySnapshot snapshot = record.takeSnapshot(false);
+    QuerySnapshot snapshot = record.takeSnapshot();
     lines.add(
         String.format(
             Locale.ROOT,

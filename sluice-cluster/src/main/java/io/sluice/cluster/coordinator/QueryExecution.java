@@ -24,7 +24,9 @@ import io.sluice.sql.PlannedStatement;
 import io.sluice.sql.ast.ExplainMode;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,6 +65,7 @@ final class QueryExecution implements QueryHandle {
 
   private final CoordinatorContext context;
   private final SignalRouter signals;
+  private final SystemTables systemTables;
   private final QueryRequest request;
   private final QueryListener listener;
   private final QueryRecord record;
@@ -90,13 +93,21 @@ final class QueryExecution implements QueryHandle {
   QueryExecution(
       CoordinatorContext context,
       SignalRouter signals,
+      SystemTables systemTables,
       QueryRequest request,
       QueryListener listener) {
     this.context = context;
     this.signals = signals;
+    this.systemTables = systemTables;
     this.request = request;
     this.listener = listener;
-    this.record = new QueryRecord(context.allocateId(), request, context.runtime().clock());
+    this.record =
+        new QueryRecord(
+            context.allocateId(),
+            request,
+            context.settings().nodeId(),
+            context.queries().getTenants(),
+            context.runtime().clock());
     this.startNanos = context.runtime().clock().getNanos();
     this.startEpochMicros = context.runtime().clock().getEpochMicros();
     this.statementTimer = createTimer(this::failOnStatementTimeout);
@@ -128,7 +139,7 @@ final class QueryExecution implements QueryHandle {
 
   @Override
   public QuerySnapshot takeSnapshot() {
-    return record.takeSnapshot(false);
+    return record.takeSnapshot();
   }
 
   Mailbox getMailbox() {
@@ -269,7 +280,7 @@ final class QueryExecution implements QueryHandle {
             startEpochMicros);
     PlannedStatement<CachedQuery> statement = context.planner().findCachedStatement(planRequest);
     if (statement != null && statement.plan().getVirtualTableNames().isEmpty()) {
-      prepareAndRunQuery(planRequest, statement);
+      prepareAndRunQuery(planRequest, statement, Map.of());
     } else {
       context.runtime().planningExecutor().execute(() -> planUncachedStatement(planRequest));
     }
@@ -281,16 +292,36 @@ final class QueryExecution implements QueryHandle {
       return;
     }
     try {
-      prepareAndRunQuery(planRequest, context.planner().planStatement(planRequest));
+      collectVirtualRows(planRequest, context.planner().planStatement(planRequest));
     } catch (RuntimeException | Error failure) {
       mailbox.submitAction(() -> handleUnexpectedFailure(failure));
     }
   }
 
-  private void prepareAndRunQuery(
+  /** Continues once the statement's virtual tables, which may span coordinators, are collected. */
+  private void collectVirtualRows(
       PlanRequest planRequest, PlannedStatement<CachedQuery> statement) {
+    failOnException(
+        systemTables
+            .encodeTables(statement.plan().getVirtualTableNames(), planRequest, request.session())
+            .thenAccept(virtualRows -> prepareAndRunQuery(planRequest, statement, virtualRows)));
+  }
+
+  private void failOnException(CompletableFuture<?> step) {
+    var _ =
+        step.whenComplete((_, failure) -> {
+          if (failure != null) {
+            mailbox.submitAction(() -> handleUnexpectedFailure(step.exceptionNow()));
+          }
+        });
+  }
+
+  private void prepareAndRunQuery(
+      PlanRequest planRequest,
+      PlannedStatement<CachedQuery> statement,
+      Map<String, List<byte[]>> virtualRows) {
     try {
-      PreparedQuery query = prepareQuery(planRequest, statement);
+      PreparedQuery query = prepareQuery(planRequest, statement, virtualRows);
       submitUnlessEnded(() -> runQuery(query, statement));
     } catch (QueryException error) {
       if (error.getSqlState() != SqlState.UNDEFINED_FILE) {
@@ -301,7 +332,9 @@ final class QueryExecution implements QueryHandle {
   }
 
   private PreparedQuery prepareQuery(
-      PlanRequest planRequest, PlannedStatement<CachedQuery> statement) {
+      PlanRequest planRequest,
+      PlannedStatement<CachedQuery> statement,
+      Map<String, List<byte[]>> virtualRows) {
     SessionState session = request.session();
     CachedQuery plan = statement.plan();
     PrunedQuery pruned =
@@ -312,7 +345,7 @@ final class QueryExecution implements QueryHandle {
         pruned,
         statement.parameters(),
         tenant != null ? tenant : session.user(),
-        SystemTables.encodeTables(context, plan.getVirtualTableNames(), planRequest, session),
+        virtualRows,
         statement.explainMode() == ExplainMode.ANALYZE);
   }
 
@@ -345,11 +378,11 @@ final class QueryExecution implements QueryHandle {
   private void sendSignal(BackendSignal signal, PreparedQuery query) {
     Signal.Kind kind =
         signal.terminate() ? Signal.Kind.TERMINATE_BACKEND : Signal.Kind.CANCEL_BACKEND;
-    var _ =
+    failOnException(
         signals
             .routeSignal(new Signal(kind, signal.processId(), request.session().getScope(), null))
             .thenAccept(wasApplied ->
-                submitUnlessEnded(() -> startAttempts(query.withSignalOutcome(wasApplied))));
+                submitUnlessEnded(() -> startAttempts(query.withSignalOutcome(wasApplied)))));
   }
 
   private void acquireTenantSlot(PreparedQuery query) {

@@ -5,34 +5,43 @@ import io.sluice.cluster.api.QuerySnapshot;
 import io.sluice.cluster.api.SessionState;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.PlanForm;
+import io.sluice.cluster.protocol.AttemptProfile;
 import io.sluice.cluster.protocol.AttemptUsage;
 import io.sluice.cluster.protocol.StageProfile;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.io.Clock;
-import java.util.ArrayList;
+import io.sluice.sql.StatementContext;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The state and usage of one query, which outlive it for monitoring. Thread-safe. */
 final class QueryRecord {
-  /** A finished query keeps this much of its text. */
-  private static final int MAX_RETAINED_SQL_LENGTH = 8 << 10;
 
   private static final long NOT_WAITING = Long.MIN_VALUE;
 
   private final long sequenceId;
   private final SessionState session;
   private final Clock clock;
+  private final String coordinatorId;
+  private final TenantRegistry tenants;
+  private final long startEpochMicros;
   private final long startNanos;
 
   private String sql;
   private String state = "queued";
   private @Nullable String tenant;
+  private @Nullable TenantCounters tenantCounters;
+  private @Nullable String sqlState;
   private @Nullable String errorMessage;
   private boolean hasEnded;
   private long endNanos;
@@ -55,9 +64,18 @@ final class QueryRecord {
   /** What the registry has charged for the query. Confined to the query's mailbox. */
   long chargedBytes;
 
-  QueryRecord(long sequenceId, QueryRequest request, Clock clock) {
+  QueryRecord(
+      long sequenceId,
+      QueryRequest request,
+      String coordinatorId,
+      TenantRegistry tenants,
+      Clock clock) {
+    this.coordinatorId = coordinatorId;
+    this.tenants = tenants;
+    this.startEpochMicros = clock.getEpochMicros();
     this.sequenceId = sequenceId;
-    this.session = request.session();
+    // The record outlives the transaction, and must not retain its snapshot.
+    this.session = request.session().withStatement(StatementContext.STANDALONE);
     this.sql = request.sql();
     this.clock = clock;
     this.startNanos = clock.getNanos();
@@ -90,6 +108,15 @@ final class QueryRecord {
     return tenant;
   }
 
+  /** Returns the charged tenant or, before planning, the session's tenant or user. */
+  synchronized String getReportedTenant() {
+    return tenant != null ? tenant : Objects.requireNonNullElse(session.tenant(), session.user());
+  }
+
+  synchronized long getAttemptId() {
+    return attemptId;
+  }
+
   synchronized long getCpuNanos() {
     return cpuNanos;
   }
@@ -106,6 +133,7 @@ final class QueryRecord {
   synchronized void recordPlan(String chargedTenant, long rowCount) {
     tenant = chargedTenant;
     estimatedRowCount = rowCount;
+    getTenantCounters();
   }
 
   synchronized void recordWait() {
@@ -142,17 +170,13 @@ final class QueryRecord {
     cpuNanos += current.cpuNanos() - previous.cpuNanos();
     scannedRowCount += current.scannedRowCount() - previous.scannedRowCount();
     memoryBytes += current.memoryBytes() - previous.memoryBytes();
+    getTenantCounters().addUsage(previous, current, clock.getNanos());
   }
 
   synchronized void addProfiles(long profiledAttemptId, List<StageProfile> workerProfiles) {
-    if (profiledAttemptId != attemptId || workerProfiles.isEmpty()) {
-      return;
+    if (profiledAttemptId == attemptId) {
+      profiles = sumProfiles(profiles, workerProfiles);
     }
-    List<StageProfile> sums = new ArrayList<>(workerProfiles);
-    for (int stageId = 0; stageId < profiles.size(); stageId++) {
-      sums.set(stageId, sums.get(stageId).mergeProfile(profiles.get(stageId)));
-    }
-    profiles = sums;
   }
 
   /** Records the end of the query, and returns its elapsed time. */
@@ -160,27 +184,82 @@ final class QueryRecord {
     endWait();
     hasEnded = true;
     endNanos = clock.getNanos();
-    if (sql.length() > MAX_RETAINED_SQL_LENGTH) {
-      sql = sql.substring(0, MAX_RETAINED_SQL_LENGTH);
-    }
+    sql = QuerySnapshot.truncateText(sql);
     if (error == null) {
       state = "finished";
     } else {
       state = error.getSqlState() == SqlState.QUERY_CANCELED ? "canceled" : "failed";
-      errorMessage = error.getMessage();
+      sqlState = error.getSqlState().getCode();
+      errorMessage = QuerySnapshot.truncateText(error.getMessage());
     }
+    getTenantCounters().recordEnd(state.equals("failed"), queuedNanos, endNanos);
     return endNanos - startNanos;
   }
 
-  synchronized QuerySnapshot takeSnapshot(boolean includesStages) {
+  /** Returns the query's state without its stages. */
+  synchronized QuerySnapshot takeSnapshot() {
+    return createSnapshot(List.of());
+  }
+
+  /**
+   * Returns the query's state with its stages.
+   *
+   * @param liveProfiles by node id, the profiles of the attempt {@code profiledAttemptId}
+   */
+  synchronized QuerySnapshot takeDetailedSnapshot(
+      long profiledAttemptId, Map<String, AttemptProfile> liveProfiles) {
+    // A worker that has ended meanwhile is already part of the sums.
+    List<AttemptProfile> running =
+        listRunningWorkerIds().stream()
+            .map(workerId -> liveProfiles.getOrDefault(workerId, AttemptProfile.EMPTY))
+            .filter(profile -> profiledAttemptId == attemptId && !profile.stages().isEmpty())
+            .toList();
+    List<StageProfile> sums =
+        running.stream().map(AttemptProfile::stages).reduce(profiles, QueryRecord::sumProfiles);
+    return createSnapshot(
+        IntStream.range(0, stages.size())
+            .mapToObj(stageId -> describeStage(stageId, sums, running))
+            .toList());
+  }
+
+  private static List<StageProfile> sumProfiles(List<StageProfile> left, List<StageProfile> right) {
+    if (left.isEmpty() || right.isEmpty()) {
+      return left.isEmpty() ? right : left;
+    }
+    return IntStream.range(0, left.size())
+        .mapToObj(stageId -> left.get(stageId).mergeProfile(right.get(stageId)))
+        .toList();
+  }
+
+  /** The first call counts the query as active for its tenant. */
+  private TenantCounters getTenantCounters() {
+    if (tenantCounters == null) {
+      tenantCounters = tenants.startQuery(getReportedTenant());
+    }
+    return tenantCounters;
+  }
+
+  private List<String> listRunningWorkerIds() {
+    return Arrays.stream(runningWorkerIds).filter(Objects::nonNull).toList();
+  }
+
+  private Instant convertTime(long nanos) {
+    return Instant.EPOCH.plus(
+        startEpochMicros + TimeUnit.NANOSECONDS.toMicros(nanos - startNanos), ChronoUnit.MICROS);
+  }
+
+  private QuerySnapshot createSnapshot(List<QuerySnapshot.StageSnapshot> stageSnapshots) {
     long nowNanos = hasEnded ? endNanos : clock.getNanos();
     long waitNanos = waitStartNanos == NOT_WAITING ? 0 : nowNanos - waitStartNanos;
     return new QuerySnapshot(
         getQueryId(),
+        coordinatorId,
+        convertTime(startNanos),
+        hasEnded ? convertTime(endNanos) : null,
         session.user(),
-        tenant != null ? tenant : Objects.requireNonNullElse(session.tenant(), session.user()),
+        getReportedTenant(),
         state,
-        sql,
+        QuerySnapshot.truncateText(sql),
         attemptCount,
         stages.size(),
         instanceCount,
@@ -190,24 +269,33 @@ final class QueryRecord {
         scannedRowCount,
         estimatedRowCount,
         memoryBytes,
+        sqlState,
         errorMessage,
-        Arrays.stream(runningWorkerIds).filter(Objects::nonNull).toList(),
-        includesStages
-            ? IntStream.range(0, stages.size()).mapToObj(this::describeStage).toList()
-            : List.of());
+        listRunningWorkerIds(),
+        stageSnapshots);
   }
 
-  private QuerySnapshot.StageSnapshot describeStage(int stageId) {
+  private QuerySnapshot.StageSnapshot describeStage(
+      int stageId, List<StageProfile> sums, List<AttemptProfile> running) {
+    Map<String, Integer> instanceCounts = new TreeMap<>();
+    for (AttemptProfile worker : running) {
+      worker
+          .instanceCounts()
+          .get(stageId)
+          .forEach((reason, count) -> instanceCounts.merge(reason, count, Integer::sum));
+    }
     PlanForm.StageOutline stage = stages.get(stageId);
-    StageProfile profile = profiles.isEmpty() ? StageProfile.createEmpty(2) : profiles.get(stageId);
+    StageProfile profile = sums.isEmpty() ? StageProfile.createEmpty(2) : sums.get(stageId);
     return new QuerySnapshot.StageSnapshot(
         stageId,
         stage.inputStageIds(),
         stage.operators(),
         stage.isParallel() ? partitionCount : 1,
+        !sums.isEmpty(),
         profile.getOutputRowCount(),
         profile.getCpuMillis(),
-        profile.getWaitMillis());
+        profile.getWaitMillis(),
+        instanceCounts);
   }
 
   private void endWait() {

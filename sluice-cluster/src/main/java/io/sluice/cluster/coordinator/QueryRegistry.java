@@ -1,18 +1,17 @@
 package io.sluice.cluster.coordinator;
 
-import io.sluice.cluster.api.SessionState;
+import io.sluice.cluster.api.AccessScope;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.memory.MemoryPool;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,41 +24,28 @@ final class QueryRegistry {
   private static final int QUERY_BYTES = 2 << 10;
   private static final int SPLIT_BYTES = 64;
   private static final double TENANT_SHARE = 0.85;
-  private static final int HISTORY_LENGTH = 256;
 
-  /** A slower or failed query has a history of its own, where light queries cannot displace it. */
-  private static final long SLOW_QUERY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** Monitoring data is outside the pool, so it grows only with the node's memory. */
+  private static final int POOL_BYTES_PER_RETAINED_QUERY = 256 << 10;
+
+  private static final int POOL_BYTES_PER_TENANT = 32 << 10;
 
   private final long budgetBytes;
   private final QueueMemory memory;
   private final Map<Long, QueryExecution> executions = new ConcurrentHashMap<>();
   private final AtomicLong chargedBytes = new AtomicLong();
   private final Map<String, Long> tenantBytes = new ConcurrentHashMap<>();
-  private final History recentQueries = new History();
-  private final History notableQueries = new History();
+  private final QueryHistory history;
+  private final TenantRegistry tenants;
   private volatile boolean isDraining;
 
-  /** A ring of finished queries. */
-  private static final class History {
-    private final AtomicReferenceArray<@Nullable QueryRecord> records =
-        new AtomicReferenceArray<>(HISTORY_LENGTH);
-    private final AtomicInteger recordCount = new AtomicInteger();
-
-    void addRecord(QueryRecord record) {
-      records.setRelease(recordCount.getAndIncrement() & (HISTORY_LENGTH - 1), record);
-    }
-
-    void collectRecords(Map<Long, QueryRecord> target) {
-      for (int index = 0; index < HISTORY_LENGTH; index++) {
-        QueryRecord record = records.get(index);
-        if (record != null) {
-          target.put(record.getSequenceId(), record);
-        }
-      }
-    }
-  }
-
-  QueryRegistry(MemoryPool pool, long budgetBytes) {
+  QueryRegistry(MemoryPool pool, long budgetBytes, Clock clock) {
+    this.history =
+        new QueryHistory(
+            Math.clamp(pool.getCapacityBytes() / POOL_BYTES_PER_RETAINED_QUERY, 256, 2048));
+    this.tenants =
+        new TenantRegistry(
+            Math.clamp(pool.getCapacityBytes() / POOL_BYTES_PER_TENANT, 1000, 10_000), clock);
     this.memory = new QueueMemory(pool, budgetBytes);
     this.budgetBytes = budgetBytes;
   }
@@ -92,8 +78,7 @@ final class QueryRegistry {
     if (tenant != null) {
       tenantBytes.computeIfPresent(tenant, (_, total) -> total == bytes ? null : total - bytes);
     }
-    boolean isSlow = record.recordEnd(error) > SLOW_QUERY_NANOS;
-    (isSlow || error != null ? notableQueries : recentQueries).addRecord(record);
+    history.addRecord(record, record.recordEnd(error), error);
     executions.remove(record.getSequenceId());
   }
 
@@ -105,14 +90,17 @@ final class QueryRegistry {
     return executions.values();
   }
 
-  /** Returns the unfinished and recent queries that {@code requester} may access, oldest first. */
-  List<QueryRecord> listRecords(SessionState requester) {
-    Map<Long, QueryRecord> records = new TreeMap<>();
-    executions.forEach((sequenceId, execution) -> records.put(sequenceId, execution.getRecord()));
-    recentQueries.collectRecords(records);
-    notableQueries.collectRecords(records);
-    return records.values().stream()
-        .filter(record -> requester.getScope().includesScope(record.getSession().getScope()))
+  TenantRegistry getTenants() {
+    return tenants;
+  }
+
+  /** Returns the unfinished and retained queries that {@code requester} may access. */
+  List<QueryRecord> listRecords(AccessScope requester) {
+    Set<QueryRecord> records = new LinkedHashSet<>();
+    executions.values().forEach(execution -> records.add(execution.getRecord()));
+    history.collectRecords(records);
+    return records.stream()
+        .filter(record -> requester.includesScope(record.getSession().getScope()))
         .toList();
   }
 

@@ -1,11 +1,14 @@
 package io.sluice.cluster.coordinator;
 
-import io.sluice.cluster.api.NodeSnapshot;
+import io.sluice.cluster.api.BackendSnapshot;
+import io.sluice.cluster.api.ClusterReport;
+import io.sluice.cluster.api.Inspection;
+import io.sluice.cluster.api.QueryFilter;
 import io.sluice.cluster.api.QuerySnapshot;
 import io.sluice.cluster.api.SessionState;
-import io.sluice.cluster.membership.Member;
-import io.sluice.cluster.protocol.NodeDescription;
-import io.sluice.cluster.protocol.NodeUsage;
+import io.sluice.cluster.api.TenantSnapshot;
+import io.sluice.cluster.config.QueryLimits;
+import io.sluice.cluster.config.TenantPolicy;
 import io.sluice.cluster.protocol.ResultDefinition;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.Value;
@@ -14,115 +17,137 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.sql.PlanRequest;
 import io.sluice.sql.catalog.VirtualTables;
 import io.sluice.storage.catalog.TableSnapshot;
-import java.util.ArrayList;
+import io.sluice.storage.catalog.TableStatus;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Supplies the rows of virtual tables, which travel to the worker in the start message. */
-final class SystemTables {
-  private SystemTables() {}
+record SystemTables(CoordinatorContext context, ClusterInspector inspector) {
+  private static final String QUERIES = "system.queries";
+  private static final String TENANTS = "system.tenants";
+  private static final String ACTIVITY = "pg_catalog.pg_stat_activity";
+
+  /** The state in the row that stands for a coordinator that does not answer. */
+  private static final String UNKNOWN_STATE = "unknown";
 
   /** Returns the encoded batches of each of {@code tableNames}, as {@code session} may see them. */
-  static Map<String, List<byte[]>> encodeTables(
-      CoordinatorContext context,
-      List<String> tableNames,
-      PlanRequest request,
-      SessionState session) {
-    if (tableNames.isEmpty()) {
-      return Map.of();
+  CompletableFuture<Map<String, List<byte[]>>> encodeTables(
+      List<String> tableNames, PlanRequest request, SessionState session) {
+    return collectReport(tableNames, session)
+        .thenApply(report -> {
+          if (!report.unreachableIds().isEmpty()) {
+            session.statement().reportWarning(describeMissingRows(report.unreachableIds()));
+          }
+          Map<String, List<byte[]>> tables = new HashMap<>();
+          for (String name : tableNames) {
+            Stream<Map<String, Object>> rows = listRows(name, request, session, report);
+            List<Batch> batches =
+                rows == null
+                    ? context.planner().listCatalogRows(name, request)
+                    : VirtualTables.createBatches(name, rows.toList());
+            tables.put(name, batches.stream().map(ResultDefinition::encodeBatch).toList());
+          }
+          return tables;
+        });
+  }
+
+  private CompletableFuture<ClusterReport> collectReport(
+      List<String> tableNames, SessionState session) {
+    if (Collections.disjoint(tableNames, List.of(QUERIES, TENANTS, ACTIVITY))) {
+      return CompletableFuture.completedFuture(new ClusterReport(List.of(), List.of()));
     }
-    Map<String, List<byte[]>> tables = new HashMap<>();
-    for (String name : tableNames) {
-      List<Batch> batches =
-          switch (name) {
-            case "system.nodes" ->
-                VirtualTables.createBatches(
-                    name,
-                    session.tenantBound()
-                        ? List.of()
-                        : listNodes(context).stream().map(SystemTables::createRow).toList());
-            case "system.tables" ->
-                VirtualTables.createBatches(
-                    name,
-                    session.tenant() != null
-                        ? List.of()
-                        : request.snapshot().listTables().stream()
-                            .map(SystemTables::createRow)
-                            .toList());
-            case "system.queries" ->
-                VirtualTables.createBatches(
-                    name,
-                    listQueries(context, session).stream().map(SystemTables::createRow).toList());
-            case "pg_catalog.pg_stat_activity" ->
-                VirtualTables.createBatches(name, listActivity(context, session));
-            default -> context.planner().listCatalogRows(name, request);
-          };
-      tables.put(name, batches.stream().map(ResultDefinition::encodeBatch).toList());
+    return inspector.inspectCluster(
+        new Inspection(
+            session.getScope(),
+            tableNames.contains(QUERIES) ? QueryFilter.ALL : null,
+            tableNames.contains(TENANTS),
+            tableNames.contains(ACTIVITY)),
+        false);
+  }
+
+  /** Returns null for a table that describes the schema. */
+  private @Nullable Stream<Map<String, Object>> listRows(
+      String name, PlanRequest request, SessionState session, ClusterReport report) {
+    return switch (name) {
+      case "system.nodes" ->
+          session.tenantBound()
+              ? Stream.empty()
+              : inspector.listNodes().stream().map(RecordRows::convertRecord);
+      case "system.lost_nodes" ->
+          session.tenantBound()
+              ? Stream.empty()
+              : inspector.listLostNodes().stream().map(RecordRows::convertRecord);
+      case "system.tables" -> {
+        Map<String, TableStatus> statuses = context.catalog().getTableStatuses();
+        yield session.tenant() != null
+            ? Stream.empty()
+            : request.snapshot().listTables().stream()
+                .map(table -> describeTable(table, statuses.get(table.getName())));
+      }
+      case QUERIES ->
+          Stream.concat(
+              report.mergeQueries(QueryFilter.ALL).stream()
+                  .sorted(Comparator.comparing(QuerySnapshot::startTime))
+                  .map(SystemTables::describeQuery),
+              describeUnreachable(report));
+      case TENANTS ->
+          Stream.concat(
+              report.mergeTenants().stream().map(this::describeTenant),
+              describeUnreachable(report));
+      case ACTIVITY ->
+          Stream.concat(
+              report.reports().stream()
+                  .flatMap(peer ->
+                      peer.backends().stream()
+                          .map(backend -> describeBackend(peer.nodeId(), backend))),
+              describeUnreachable(report));
+      default -> null;
+    };
+  }
+
+  private static Stream<Map<String, Object>> describeUnreachable(ClusterReport report) {
+    return report.unreachableIds().stream()
+        .map(nodeId -> {
+          String message = describeMissingRows(List.of(nodeId));
+          return Map.of(
+              "coordinator_id",
+              nodeId,
+              "state",
+              UNKNOWN_STATE,
+              "error_message",
+              message,
+              "query",
+              message);
+        });
+  }
+
+  private static String describeMissingRows(List<String> nodeIds) {
+    return "rows are missing: " + ClusterReport.createUnreachableError(nodeIds).getMessage();
+  }
+
+  private static Map<String, Object> describeTable(
+      TableSnapshot table, @Nullable TableStatus status) {
+    Map<String, Object> row = status == null ? new HashMap<>() : RecordRows.convertRecord(status);
+    if (status != null) {
+      row.put("snapshot_age_millis", status.snapshotAge().toMillis());
     }
-    return tables;
-  }
-
-  static List<NodeSnapshot> listNodes(CoordinatorContext context) {
-    return context.membership().getView().members().stream()
-        .sorted(Comparator.comparing(Member::getNodeId))
-        .map(member ->
-            describeNode(member, member.isLocal() ? context.localUsage().get() : member.getUsage()))
-        .toList();
-  }
-
-  static List<QuerySnapshot> listQueries(CoordinatorContext context, SessionState requester) {
-    return context.queries().listRecords(requester).stream()
-        .map(record -> record.takeSnapshot(false))
-        .toList();
-  }
-
-  private static NodeSnapshot describeNode(Member member, NodeUsage usage) {
-    NodeDescription node = member.getDescription();
-    return new NodeSnapshot(
-        node.nodeId(),
-        node.role().toString(),
-        member.getState().name().toLowerCase(Locale.ROOT),
-        node.threadCount(),
-        node.poolBytes(),
-        usage.usedBytes(),
-        usage.peakBytes(),
-        usage.queryBytes(),
-        usage.liveInstanceCount(),
-        usage.process().cpuNanos() / 1e6,
-        usage.process().threadCount(),
-        usage.process().peerCount(),
-        usage.process().sentMessageCount());
-  }
-
-  private static Map<String, Object> createRow(NodeSnapshot node) {
-    return Map.ofEntries(
-        Map.entry("node_id", node.nodeId()),
-        Map.entry("role", node.role()),
-        Map.entry("state", node.state()),
-        Map.entry("thread_count", node.threadCount()),
-        Map.entry("memory_limit_bytes", node.memoryLimitBytes()),
-        Map.entry("memory_used_bytes", node.memoryUsedBytes()),
-        Map.entry("memory_peak_bytes", node.memoryPeakBytes()),
-        Map.entry("query_memory_bytes", node.queryMemoryBytes()),
-        Map.entry("live_instance_count", node.liveInstanceCount()),
-        Map.entry("cpu_millis", node.cpuMillis()),
-        Map.entry("process_thread_count", node.processThreadCount()),
-        Map.entry("peer_count", node.peerCount()),
-        Map.entry("sent_message_count", node.sentMessageCount()));
-  }
-
-  private static Map<String, Object> createRow(TableSnapshot table) {
+    row.put("table_name", table.getName());
+    row.put("tenant_column", getColumnName(table, table.getTenantColumnIndex()));
+    row.put("time_column", getColumnName(table, table.getTimeColumnIndex()));
     QueryException failure = table.getFailure();
-    return Map.of(
-        "table_name", table.getName(),
-        "tenant_column", getColumnName(table, table.getTenantColumnIndex()),
-        "time_column", getColumnName(table, table.getTimeColumnIndex()),
-        "row_count", failure == null ? table.getRowCount() : Values.NULL,
-        "error_message", failure == null ? Values.NULL : failure.getMessage());
+    if (failure == null) {
+      row.put("row_count", table.getRowCount());
+    } else {
+      row.put("error_message", failure.getMessage());
+    }
+    return row;
   }
 
   private static Value getColumnName(TableSnapshot table, int columnIndex) {
@@ -131,45 +156,38 @@ final class SystemTables {
         : Value.fromText(table.getColumns().get(columnIndex).name());
   }
 
-  private static Map<String, Object> createRow(QuerySnapshot query) {
-    return Map.ofEntries(
-        Map.entry("query_id", query.queryId()),
-        Map.entry("tenant", query.tenant()),
-        Map.entry("state", query.state()),
-        Map.entry("sql", query.sql()),
-        Map.entry("attempt_count", query.attemptCount()),
-        Map.entry("stage_count", query.stageCount()),
-        Map.entry("instance_count", query.instanceCount()),
-        Map.entry("queued_millis", query.queuedMillis()),
-        Map.entry("cpu_millis", query.cpuMillis()),
-        Map.entry("elapsed_millis", query.elapsedMillis()),
-        Map.entry("scanned_row_count", query.scannedRowCount()),
-        Map.entry("user_name", query.user()),
-        Map.entry("memory_bytes", query.memoryBytes()),
-        Map.entry(
-            "error_message",
-            Objects.<Object>requireNonNullElse(query.errorMessage(), Values.NULL)));
+  private static Map<String, Object> describeQuery(QuerySnapshot query) {
+    Map<String, Object> row = RecordRows.convertRecord(query);
+    row.put("user_name", query.user());
+    return row;
   }
 
-  private static List<Map<String, Object>> listActivity(
-      CoordinatorContext context, SessionState requester) {
-    List<Map<String, Object>> rows = new ArrayList<>();
-    context
-        .backends()
-        .getBackends()
-        .forEach((processId, backend) -> {
-          SessionState session = backend.getSessionState();
-          String sql = backend.getRunningSql();
-          if (requester.getScope().includesScope(session.getScope())) {
-            rows.add(
-                Map.of(
-                    "pid", processId,
-                    "usename", session.user(),
-                    "application_name", session.settings().getOrDefault("application_name", ""),
-                    "state", sql == null ? "idle" : "active",
-                    "query", Objects.requireNonNullElse(sql, "")));
-          }
-        });
-    return rows;
+  private Map<String, Object> describeTenant(TenantSnapshot usage) {
+    TenantPolicy policy = context.tenantSlots().getPolicy();
+    Map<String, Object> row = RecordRows.convertRecord(usage);
+    row.put("window_seconds", TenantSnapshot.WINDOW_SECONDS);
+    row.put("weight", policy.weights().getOrDefault(usage.tenant(), 1.0));
+    row.put("concurrency_limit", describeLimit(policy.getConcurrencyLimit(usage.tenant())));
+    row.put("memory_limit_bytes", describeLimit(policy.getMemoryLimit(usage.tenant())));
+    return row;
+  }
+
+  private static Value describeLimit(long limit) {
+    return limit == QueryLimits.NO_LIMIT ? Values.NULL : Value.fromLong(limit);
+  }
+
+  private static Map<String, Object> describeBackend(
+      String coordinatorId, BackendSnapshot backend) {
+    return Map.of(
+        "coordinator_id", coordinatorId,
+        "pid", backend.processId(),
+        "usename", backend.user(),
+        "application_name", backend.applicationName(),
+        "client_addr", backend.clientAddress(),
+        "client_port", backend.clientPort(),
+        "backend_start", backend.startTime(),
+        "query_start", Objects.<Object>requireNonNullElse(backend.queryStartTime(), Values.NULL),
+        "state", backend.state(),
+        "query", backend.sql());
   }
 }

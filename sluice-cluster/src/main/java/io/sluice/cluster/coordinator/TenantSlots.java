@@ -74,6 +74,10 @@ final class TenantSlots {
     return reservationId < 0;
   }
 
+  TenantPolicy getPolicy() {
+    return policy;
+  }
+
   void setPolicy(TenantPolicy newPolicy) {
     policy = newPolicy;
   }

@@ -17,6 +17,13 @@ public record ClusterView(
     return workers.getWorkerCount() > 0 && workers.getWorker(0).state == Member.State.ACTIVE;
   }
 
+  /** Returns the coordinators other than the local one. */
+  public List<Member> listPeerCoordinators() {
+    return members.stream()
+        .filter(member -> member.getDescription().role().isCoordinator() && !member.isLocal())
+        .toList();
+  }
+
   static ClusterView createView(Collection<Member> allMembers, FailedLinks failedLinks) {
     List<Member> members =
         allMembers.stream().filter(member -> member.state != Member.State.JOINING).toList();

@@ -12,8 +12,8 @@ final class MessageCodes {
   static final int GRANT = 23;
   static final int CHUNK = 24;
   static final int END = 25;
-  static final int SIGNAL = 26;
-  static final int SIGNAL_REPLY = 27;
+  static final int CALL = 26;
+  static final int CALL_REPLY = 27;
 
   static final int TENANT_SLOT = 39;
   static final int CACHE_ADVICE = 40;

@@ -20,7 +20,18 @@ public record Signal(Kind kind, long targetId, AccessScope requester, byte @Null
     TERMINATE_BACKEND
   }
 
-  static Signal decode(ByteBuf input) {
+  /** A signal on its way to other coordinators. All its copies have the same {@code id}. */
+  public record Delivery(long id, Signal signal) {
+    static Delivery decode(ByteBuf input) {
+      return new Delivery(input.readLong(), Signal.decode(input));
+    }
+
+    void encode(ByteBuf output) {
+      signal.encode(output.writeLong(id));
+    }
+  }
+
+  private static Signal decode(ByteBuf input) {
     return new Signal(
         Kind.values()[input.readByte()],
         input.readLong(),

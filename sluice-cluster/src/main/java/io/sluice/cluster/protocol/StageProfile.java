@@ -1,6 +1,7 @@
 package io.sluice.cluster.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.sluice.execution.operator.Driver;
 import io.sluice.execution.operator.InstanceProfile;
 import io.sluice.execution.operator.OperatorTree;
 import io.sluice.runtime.scheduler.WaitReason;
@@ -10,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The measurements of a stage, summed over instances.
@@ -26,7 +28,20 @@ public record StageProfile(long[] outputRowCounts, long[] operatorNanos, long[] 
         new long[operatorCount], new long[operatorCount], new long[WAIT_REASONS.length]);
   }
 
-  public void addInstance(InstanceProfile instance) {
+  void addInstance(Driver driver) {
+    InstanceProfile instance = driver.getProfile();
+    long rowCount = getOutputRowCount() + driver.getOutputRowCount();
+    if (instance != null) {
+      addMeasurements(instance, driver.hasEnded() ? null : driver.getWaitReason());
+    }
+    // The driver has also counted the rows from before its profile started.
+    outputRowCounts[1] = rowCount;
+  }
+
+  private void addMeasurements(InstanceProfile instance, @Nullable WaitReason currentWait) {
+    if (currentWait != null) {
+      waitNanos[currentWait.ordinal()] += instance.getIdleNanos();
+    }
     for (int position = 0; position < operatorNanos.length; position++) {
       outputRowCounts[position] += instance.getOutputRowCount(position);
       operatorNanos[position] += instance.getOperatorNanos(position);

@@ -105,6 +105,10 @@ public final class SessionManager {
     sessions.forEach(this::endSession);
   }
 
+  Set<NodeAddress> getCoordinators() {
+    return sessions.keySet();
+  }
+
   @Nullable CoordinatorSession findSession(NodeAddress coordinator) {
     return sessions.get(coordinator);
   }

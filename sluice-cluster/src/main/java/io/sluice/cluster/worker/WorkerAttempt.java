@@ -5,6 +5,7 @@ import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.config.WorkerRuntime;
 import io.sluice.cluster.protocol.Assignment;
 import io.sluice.cluster.protocol.AttemptDefinition;
+import io.sluice.cluster.protocol.AttemptProfile;
 import io.sluice.cluster.protocol.AttemptUsage;
 import io.sluice.cluster.protocol.CompiledPlan;
 import io.sluice.cluster.protocol.EndMessage;
@@ -33,6 +34,7 @@ import io.sluice.runtime.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +52,9 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
 
   /** An attempt that uses less between two checks, such as that of a slow client, is stalled. */
   private static final long MAX_STALLED_CPU_NANOS = 200_000;
+
+  /** An attempt that was expected to be short is measured once it has used this much CPU time. */
+  private static final long PROFILING_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final Worker worker;
   private final CoordinatorSession session;
@@ -155,7 +160,11 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
   void reportProgress(List<AttemptUsage> progress) {
     long cpuNanos = taskGroup.getCpuNanos();
     if (cpuNanos != reportedCpuNanos || !isStalled) {
+      if (reportedCpuNanos < PROFILING_THRESHOLD_NANOS && cpuNanos >= PROFILING_THRESHOLD_NANOS) {
+        startProfiles();
+      }
       reportedCpuNanos = cpuNanos;
+
       progress.add(measureUsage(memory.getReservedBytes()));
     }
   }
@@ -176,6 +185,19 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
                 && waitsOnlyForOtherNodes());
     checkedCpuNanos = cpuNanos;
     return isStalled;
+  }
+
+  /** Returns the measurements so far. An attempt that was not measured is from now on. */
+  AttemptProfile measureStages() {
+    CompiledPlan plan = attempt.plan().findCompiledPlan();
+    return plan == null
+        ? AttemptProfile.EMPTY
+        : AttemptProfile.measureDrivers(plan, startProfiles());
+  }
+
+  private synchronized List<Driver> startProfiles() {
+    drivers.forEach(driver -> driver.startProfile(worker.getClock()));
+    return drivers;
   }
 
   @Override
@@ -327,23 +349,18 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
         assignment.workerIndex(),
         taskGroup.getCpuNanos(),
         scanInputs.getScannedRowCount(),
+        0,
+        0,
         memoryBytes);
   }
 
   private List<StageProfile> sumProfiles(List<Driver> endedDrivers) {
     CompiledPlan plan = attempt.plan().findCompiledPlan();
-    if (!attempt.isProfiled() || plan == null) {
-      return List.of();
-    }
-    List<StageProfile> profiles =
-        plan.operatorTrees().stream()
-            .map(tree -> StageProfile.createEmpty(tree.getOperatorCount()))
-            .toList();
-    for (Driver driver : endedDrivers) {
-      profiles
-          .get(driver.getInstanceId().stageId())
-          .addInstance(Objects.requireNonNull(driver.getProfile()));
-    }
-    return profiles;
+    boolean isProfiled =
+        attempt.isProfiled()
+            || (!endedDrivers.isEmpty() && endedDrivers.getFirst().getProfile() != null);
+    return isProfiled && plan != null
+        ? AttemptProfile.measureDrivers(plan, endedDrivers).stages()
+        : List.of();
   }
 }

@@ -2,6 +2,7 @@ package io.sluice.execution.operator;
 
 import io.sluice.columnar.Batch;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.scheduler.Task;
 import io.sluice.runtime.scheduler.TaskHandle;
 import io.sluice.runtime.scheduler.TaskStatus;
@@ -26,7 +27,7 @@ public final class Driver implements Task, OperatorContext {
   private final QueryContext query;
   private final InstanceId instanceId;
   private final InstanceListener listener;
-  private final @Nullable InstanceProfile profile;
+
   private final TaskHandle handle;
 
   /** By position in the tree; null before the first run and after the operator is closed. */
@@ -38,6 +39,9 @@ public final class Driver implements Task, OperatorContext {
   private @Nullable WideBatchSplitter @Nullable [] splitters;
 
   private boolean opened;
+  private long outputRowCount;
+  private boolean hasEnded;
+  private volatile @Nullable InstanceProfile profile;
   private volatile boolean cancelled;
   private volatile @Nullable WaitReason waitReason;
 
@@ -70,6 +74,23 @@ public final class Driver implements Task, OperatorContext {
   /** Returns what the instance waits for, or null if it is not parked. */
   public @Nullable WaitReason getWaitReason() {
     return waitReason;
+  }
+
+  /** Measures the instance from now on, unless it already is measured. */
+  public void startProfile(Clock clock) {
+    if (profile == null) {
+      profile = new InstanceProfile(tree, clock);
+    }
+  }
+
+  /** Returns the rows passed to the sink. During a run, another thread may get an older value. */
+  public long getOutputRowCount() {
+    return outputRowCount;
+  }
+
+  /** Returns whether the instance has ended, which another thread may learn late. */
+  public boolean hasEnded() {
+    return hasEnded;
   }
 
   public @Nullable InstanceProfile getProfile() {
@@ -130,6 +151,7 @@ public final class Driver implements Task, OperatorContext {
     scanFilters = null;
     splitters = null;
     QueryException closeFailure = closeOperators(0);
+    hasEnded = true;
     listener.handleInstanceEnd(this, failure != null ? failure : closeFailure);
     return TaskStatus.FINISHED;
   }
@@ -214,6 +236,9 @@ public final class Driver implements Task, OperatorContext {
 
   private int passOutput(int position, Batch batch) {
     int parent = tree.getParent(position);
+    if (parent == 0) {
+      outputRowCount += batch.getRowCount();
+    }
     if (profile != null) {
       profile.recordOutput(position, batch.getRowCount());
     }

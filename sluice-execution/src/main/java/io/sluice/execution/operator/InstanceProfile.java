@@ -5,8 +5,8 @@ import io.sluice.runtime.scheduler.WaitReason;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The measurements of one instance for EXPLAIN ANALYZE. Operators are identified by their position
- * in the {@link OperatorTree}. Read it after the instance has ended.
+ * The measurements of one instance. Operators are identified by their position in the {@link
+ * OperatorTree}. While the instance runs, other threads read approximate values.
  */
 public final class InstanceProfile {
   private final Clock clock;
@@ -17,6 +17,7 @@ public final class InstanceProfile {
 
   public InstanceProfile(OperatorTree tree, Clock clock) {
     this.clock = clock;
+    this.lastNanos = clock.getNanos();
     this.outputRowCounts = new long[tree.getOperatorCount()];
     this.operatorNanos = new long[tree.getOperatorCount()];
   }
@@ -31,6 +32,11 @@ public final class InstanceProfile {
 
   public long getWaitNanos(WaitReason reason) {
     return waitNanos[reason.ordinal()];
+  }
+
+  /** Returns the time since the instance last ran. */
+  public long getIdleNanos() {
+    return clock.getNanos() - lastNanos;
   }
 
   /** Starts a run that ends a wait for {@code reason}, if any. */

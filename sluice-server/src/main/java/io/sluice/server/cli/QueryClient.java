@@ -90,8 +90,8 @@ public final class QueryClient {
               query.path("state").asString(""),
               query.path("elapsed_millis").asDouble(0) / 1000,
               scannedCount,
-              estimatedCount > 0
-                  ? " (%d%%)".formatted(Math.min(100, 100 * scannedCount / estimatedCount))
+              scannedCount < estimatedCount
+                  ? " (%d%%)".formatted(100 * scannedCount / estimatedCount)
                   : "",
               query.path("cpu_millis").asDouble(0) / 1000);
     } catch (JacksonException e) {

@@ -2,6 +2,7 @@ package io.sluice.server.config;
 
 import io.sluice.cluster.config.QueryLimits;
 import io.sluice.cluster.config.TenantPolicy;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -61,6 +62,12 @@ public final class LimitOptions {
       description = "A tenant's memory on each worker; * is any tenant. Default: no limit.")
   Map<String, ByteSize> tenantMemoryLimits = new HashMap<>();
 
+  @Option(
+      names = "--tenant-limits",
+      paramLabel = "FILE",
+      description = "JSON with tenants' weights and limits, which is reloaded when it changes.")
+  public @Nullable Path tenantLimitsFile;
+
   public QueryLimits createQueryLimits() {
     return new QueryLimits(
         queueTimeout,
@@ -70,24 +77,42 @@ public final class LimitOptions {
         maxSpill.bytes());
   }
 
+  /** Returns the validated policy of the options and of the current {@code --tenant-limits}. */
   public TenantPolicy createTenantPolicy() {
     Map<String, Long> memoryLimits = new HashMap<>();
     tenantMemoryLimits.forEach((tenant, size) -> memoryLimits.put(tenant, size.bytes()));
-    return new TenantPolicy(
-        Map.copyOf(tenantWeights), Map.copyOf(tenantConcurrencyLimits), Map.copyOf(memoryLimits));
+    TenantPolicy policy =
+        new TenantPolicy(
+            Map.copyOf(tenantWeights),
+            Map.copyOf(tenantConcurrencyLimits),
+            Map.copyOf(memoryLimits));
+    if (tenantLimitsFile != null) {
+      policy = TenantLimitsFile.overridePolicy(policy, tenantLimitsFile);
+    }
+    validatePolicy(policy);
+    return policy;
   }
 
   void validateOptions() {
     ConfigurationException.checkRange(
         "--max-query-scanned-rows", maxScannedRowCount, 1, Long.MAX_VALUE);
-    tenantConcurrencyLimits.forEach((tenant, count) ->
-        ConfigurationException.checkRange(
-            "--tenant-concurrency=" + tenant, count, 1, Integer.MAX_VALUE));
-    tenantWeights.forEach((tenant, weight) -> {
-      if (!(weight >= 0.001 && weight <= 1000)) {
-        throw new ConfigurationException(
-            "--tenant-weight=%s=%s is outside the range 0.001 to 1000".formatted(tenant, weight));
-      }
-    });
+    createTenantPolicy();
+  }
+
+  private static void validatePolicy(TenantPolicy policy) {
+    policy
+        .concurrencyLimits()
+        .forEach((tenant, count) ->
+            ConfigurationException.checkRange(
+                "--tenant-concurrency=" + tenant, count, 1, Integer.MAX_VALUE));
+    policy
+        .weights()
+        .forEach((tenant, weight) -> {
+          if (!(weight >= 0.001 && weight <= 1000)) {
+            throw new ConfigurationException(
+                "--tenant-weight=%s=%s is outside the range 0.001 to 1000"
+                    .formatted(tenant, weight));
+          }
+        });
   }
 }

@@ -1,79 +1,68 @@
 package io.sluice.server.http;
 
+import io.sluice.cluster.api.CoordinatorReport;
+import io.sluice.cluster.api.Inspection;
+import io.sluice.cluster.api.LostNode;
 import io.sluice.cluster.api.NodeSnapshot;
+import io.sluice.cluster.api.QueryFilter;
 import io.sluice.cluster.api.QueryService;
 import io.sluice.cluster.api.QuerySnapshot;
+import io.sluice.cluster.api.QueryStatistics;
 import io.sluice.cluster.api.SessionState;
-import io.sluice.server.monitoring.QueryStatistics;
-import java.util.Comparator;
-import java.util.HashMap;
+import io.sluice.cluster.api.TenantSnapshot;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The body of {@code GET /v1/status}. A tenant-bound user gets only their own queries: no nodes and
- * no totals.
+ * The body of {@code GET /v1/status}. A tenant-bound user gets no nodes and no totals.
  *
- * @param tenants the usage of the running and recent queries, by decreasing CPU time
- * @param queries the longest-running queries, then recent ones
+ * @param totals the sum of {@code coordinatorTotals}
+ * @param unreachableCoordinators those whose queries and usage are missing
+ * @param runningCount the queued and running queries
+ * @param tenants the tenants with the most CPU time in the last {@code tenantWindowSeconds}
  */
 record ConsoleStatus(
     String nodeId,
     String user,
     QueryStatistics.@Nullable Totals totals,
+    Map<String, QueryStatistics.Totals> coordinatorTotals,
     List<Double> latencyBounds,
     List<NodeSnapshot> nodes,
+    List<LostNode> lostNodes,
+    List<String> unreachableCoordinators,
     long runningCount,
-    List<TenantUsage> tenants,
+    int tenantWindowSeconds,
+    List<TenantSnapshot> tenants,
     List<QuerySnapshot> queries) {
-  private static final int MAX_TENANT_COUNT = 10;
-  private static final int MAX_RUNNING_QUERY_COUNT = 50;
-  private static final int MAX_RECENT_QUERY_COUNT = 20;
+  private static final int MAX_TENANT_COUNT = 20;
 
-  record TenantUsage(String tenant, long queryCount, double cpuMillis, long memoryBytes) {
-    TenantUsage addUsage(TenantUsage other) {
-      return new TenantUsage(
-          tenant,
-          queryCount + other.queryCount,
-          cpuMillis + other.cpuMillis,
-          memoryBytes + other.memoryBytes);
-    }
-  }
-
-  static ConsoleStatus collectStatus(
-      HttpContext context, QueryService service, SessionState session) {
-    List<QuerySnapshot> queries = service.listQueries(session);
-    Map<String, TenantUsage> tenants = new HashMap<>();
-    for (QuerySnapshot query : queries) {
-      tenants.merge(
-          query.tenant(),
-          new TenantUsage(query.tenant(), 1, query.cpuMillis(), query.memoryBytes()),
-          TenantUsage::addUsage);
-    }
-    List<QuerySnapshot> running =
-        queries.stream()
-            .filter(ConsoleStatus::isActive)
-            .sorted(Comparator.comparingDouble(QuerySnapshot::elapsedMillis).reversed())
-            .toList();
-    Stream<QuerySnapshot> recent =
-        queries.reversed().stream().filter(query -> !isActive(query)).limit(MAX_RECENT_QUERY_COUNT);
-    return new ConsoleStatus(
-        context.nodeId(),
-        session.user(),
-        session.tenantBound() ? null : context.statistics().getTotals(),
-        QueryStatistics.LATENCY_BOUNDS,
-        session.tenantBound() ? List.of() : service.listNodes(),
-        running.size(),
-        tenants.values().stream()
-            .sorted(Comparator.comparingDouble(TenantUsage::cpuMillis).reversed())
-            .limit(MAX_TENANT_COUNT)
-            .toList(),
-        Stream.concat(running.stream().limit(MAX_RUNNING_QUERY_COUNT), recent).toList());
-  }
-
-  private static boolean isActive(QuerySnapshot query) {
-    return query.state().equals("queued") || query.state().equals("running");
+  static CompletableFuture<ConsoleStatus> collectStatus(
+      String nodeId, QueryService service, SessionState session, StatusParameters parameters) {
+    QueryFilter filter = parameters.filter();
+    return service
+        .inspectCluster(
+            new Inspection(session.getScope(), filter, true, false), parameters.isLocal())
+        .thenApply(report -> {
+          Map<String, QueryStatistics.Totals> totals = new TreeMap<>();
+          if (!session.tenantBound()) {
+            report.reports().forEach(peer -> totals.put(peer.nodeId(), peer.totals()));
+          }
+          return new ConsoleStatus(
+              nodeId,
+              session.user(),
+              totals.values().stream().reduce(QueryStatistics.Totals::addTotals).orElse(null),
+              totals,
+              QueryStatistics.LATENCY_BOUNDS,
+              session.tenantBound() ? List.of() : service.listNodes(),
+              session.tenantBound() ? List.of() : service.listLostNodes(),
+              report.unreachableIds(),
+              report.reports().stream().mapToLong(CoordinatorReport::activeQueryCount).sum(),
+              TenantSnapshot.WINDOW_SECONDS,
+              report.mergeTenants().stream().limit(MAX_TENANT_COUNT).toList(),
+              report.mergeQueries(filter));
+        });
   }
 }

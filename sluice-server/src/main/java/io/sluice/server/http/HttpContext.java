@@ -1,16 +1,18 @@
 package io.sluice.server.http;
 
 import io.sluice.cluster.api.NodeMonitor;
+import io.sluice.cluster.api.QueryStatistics;
 import io.sluice.cluster.config.NodeRole;
-import io.sluice.server.monitoring.QueryStatistics;
 import io.sluice.server.net.ClientLimits;
 import io.sluice.server.security.ClusterSecurity;
 import io.sluice.server.session.QueryGateway;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What all HTTP connections of a node share.
  *
+ * @param metricsExecutor renders the metrics
  * @param security null if the node listens on loopback without TLS and passwords
  * @param gateway null on a worker
  */
@@ -19,6 +21,7 @@ public record HttpContext(
     NodeRole role,
     NodeMonitor monitor,
     QueryStatistics statistics,
+    Executor metricsExecutor,
     ClientLimits limits,
     @Nullable ClusterSecurity security,
     @Nullable QueryGateway gateway) {}

@@ -5,7 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.sluice.cluster.api.ClusterReport;
+import io.sluice.cluster.api.Inspection;
 import io.sluice.cluster.api.NodeMonitor;
+import io.sluice.cluster.api.QueryFilter;
 import io.sluice.cluster.api.QueryService;
 import io.sluice.cluster.api.QuerySnapshot;
 import io.sluice.cluster.api.SessionState;
@@ -14,7 +17,9 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.server.monitoring.PrometheusExporter;
 import io.sluice.server.security.User;
 import io.sluice.server.session.QueryGateway;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Maps one connection's requests to endpoints. Only health and readiness need no user. */
@@ -69,9 +74,13 @@ final class RequestRouter {
     if (path.startsWith(QUERY_ID_PREFIX)) {
       sendQuery(user, path.substring(QUERY_ID_PREFIX.length()), response);
     } else if (path.equals("/v1/status")) {
-      ConsoleStatus status =
-          ConsoleStatus.collectStatus(context, getService(), getSessionState(user));
-      JsonResponses.sendJson(response, HttpResponseStatus.OK, status);
+      connection.awaitValue(
+          ConsoleStatus.collectStatus(
+              context.nodeId(),
+              getService(),
+              getSessionState(user),
+              StatusParameters.parseParameters(request.uri())),
+          status -> JsonResponses.sendJson(response, HttpResponseStatus.OK, status));
     } else if (path.equals("/v1/waits")) {
       requireOperator(user, "the wait-for graph");
       JsonResponses.sendJson(response, HttpResponseStatus.OK, context.monitor().listWaits());
@@ -110,11 +119,13 @@ final class RequestRouter {
 
   private void sendMetrics(User user, Response response) {
     requireOperator(user, "metrics");
-    String metrics =
-        new PrometheusExporter(context.monitor(), context.statistics(), context.limits())
-            .renderMetrics();
-    response.sendBody(
-        HttpResponseStatus.OK, PrometheusExporter.CONTENT_TYPE, metrics.getBytes(UTF_8));
+    PrometheusExporter exporter =
+        new PrometheusExporter(context.monitor(), context.statistics(), context.limits());
+    connection.awaitValue(
+        CompletableFuture.supplyAsync(
+            () -> exporter.renderMetrics().getBytes(UTF_8), context.metricsExecutor()),
+        metrics ->
+            response.sendBody(HttpResponseStatus.OK, PrometheusExporter.CONTENT_TYPE, metrics));
   }
 
   private void cancelQuery(User user, String queryId, Response response) {
@@ -129,11 +140,20 @@ final class RequestRouter {
   }
 
   private void sendQuery(User user, String queryId, Response response) {
-    QuerySnapshot query = getService().findQuery(getSessionState(user), queryId);
-    if (query == null) {
-      throw HttpException.createNotFound("query \"" + queryId + "\" is not known here");
-    }
-    JsonResponses.sendJson(response, HttpResponseStatus.OK, query);
+    QueryFilter filter = QueryFilter.matchId(queryId);
+    connection.awaitValue(
+        getService()
+            .inspectCluster(
+                new Inspection(getSessionState(user).getScope(), filter, false, false), false),
+        report -> {
+          List<QuerySnapshot> queries = report.mergeQueries(filter);
+          if (queries.isEmpty()) {
+            throw report.unreachableIds().isEmpty()
+                ? HttpException.createNotFound("no coordinator retains query \"" + queryId + "\"")
+                : ClusterReport.createUnreachableError(report.unreachableIds());
+          }
+          JsonResponses.sendJson(response, HttpResponseStatus.OK, queries.getFirst());
+        });
   }
 
   private SessionState getSessionState(User user) {

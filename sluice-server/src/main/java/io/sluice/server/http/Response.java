@@ -35,12 +35,16 @@ final class Response {
   private final SocketWriter socket;
   private final boolean isChunked;
   private final boolean hasBody;
+  private final boolean isPageRequest;
   private boolean isKeepAlive;
   private boolean isStreaming;
   private boolean isFinished;
 
   Response(SocketWriter socket, HttpRequest request) {
     this.socket = socket;
+    this.isPageRequest =
+        request.headers().contains("Upgrade-Insecure-Requests")
+            || "navigate".equals(request.headers().get("Sec-Fetch-Mode"));
     this.isChunked = request.protocolVersion().equals(HttpVersion.HTTP_1_1);
     this.isKeepAlive = isChunked && HttpUtil.isKeepAlive(request);
     this.hasBody = !request.method().equals(HttpMethod.HEAD);
@@ -82,9 +86,23 @@ final class Response {
     if (isStreaming) {
       appendLines(output -> output.writeBytes(line));
       finishStream();
+    } else if (isPageRequest) {
+      sendBody(
+          refusal.getStatus(),
+          "text/plain; charset=utf-8",
+          formatErrorPage(refusal).getBytes(UTF_8));
     } else {
       sendBody(refusal.getStatus(), JSON_LINES, line);
     }
+  }
+
+  /** Returns the text for a browser that opens a page, and would download an error line. */
+  private static String formatErrorPage(HttpException refusal) {
+    String message = refusal.getError().getMessage();
+    return refusal.getStatus().equals(HttpResponseStatus.UNAUTHORIZED)
+        ? "Sign-in failed: %s.\nReload the page to enter a user name and password.\n"
+            .formatted(message)
+        : "%s: %s.\n".formatted(refusal.getStatus(), message);
   }
 
   /** Appends what {@code producer} writes, which must not be empty, to a stream with status 200. */

@@ -2,12 +2,18 @@ package io.sluice.server.monitoring;
 
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.NodeMonitor.Metric;
+import io.sluice.cluster.api.QueryStatistics;
 import io.sluice.server.net.ClientLimits;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Renders a node's metrics in Prometheus's text format. */
 public record PrometheusExporter(
@@ -16,8 +22,10 @@ public record PrometheusExporter(
 
   public String renderMetrics() {
     StringBuilder text = new StringBuilder();
-    monitor.collectMetrics().forEach(metric -> appendMetric(text, metric));
-    collectServerMetrics().forEach(metric -> appendMetric(text, metric));
+    Stream.concat(monitor.collectMetrics().stream(), collectServerMetrics().stream())
+        .collect(Collectors.groupingBy(Metric::name, LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .forEach(samples -> appendFamily(text, samples));
     appendQueryMetrics(text, statistics.getTotals());
     return text.toString();
   }
@@ -54,10 +62,11 @@ public record PrometheusExporter(
     appendSample(text, name + "{outcome=\"finished\"}", (double) totals.finishedCount());
     appendSample(text, name + "{outcome=\"failed\"}", (double) totals.failedCount());
     appendSample(text, name + "{outcome=\"canceled\"}", (double) totals.canceledCount());
-    appendMetric(
+    appendFamily(
         text,
-        new Metric(
-            "sluice_client_rows_total", "Rows sent to clients.", (double) totals.rowCount()));
+        List.of(
+            new Metric(
+                "sluice_client_rows_total", "Rows sent to clients.", (double) totals.rowCount())));
 
     name = "sluice_client_query_duration_seconds";
     appendHeader(text, name, "Time from a query's start to its last row.", "histogram");
@@ -74,10 +83,24 @@ public record PrometheusExporter(
     appendSample(text, name + "_count", cumulativeCount);
   }
 
-  private static void appendMetric(StringBuilder text, Metric metric) {
+  /** Appends {@code samples}, which have one name. */
+  private static void appendFamily(StringBuilder text, List<Metric> samples) {
+    Metric metric = samples.getFirst();
     String type = metric.name().endsWith("_total") ? "counter" : "gauge";
     appendHeader(text, metric.name(), metric.help(), type);
-    appendSample(text, metric.name(), metric.value());
+    samples.forEach(sample ->
+        appendSample(text, sample.name() + formatLabels(sample.labels()), sample.value()));
+  }
+
+  private static String formatLabels(Map<String, String> labels) {
+    StringJoiner text = new StringJoiner(",", "{", "}").setEmptyValue("");
+    labels.forEach((name, value) ->
+        text.add(
+            name
+                + "=\""
+                + value.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n")
+                + '"'));
+    return text.toString();
   }
 
   private static void appendHeader(StringBuilder text, String name, String help, String type) {

@@ -11,13 +11,13 @@ import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.ssl.OptionalSslHandler;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.QueryService;
+import io.sluice.cluster.api.QueryStatistics;
 import io.sluice.runtime.transport.EventLoops;
 import io.sluice.server.config.ConfigurationException;
 import io.sluice.server.config.NodeOptions;
 import io.sluice.server.http.HttpConnection;
 import io.sluice.server.http.HttpContext;
 import io.sluice.server.monitoring.QueryLog;
-import io.sluice.server.monitoring.QueryStatistics;
 import io.sluice.server.net.ClientLimits;
 import io.sluice.server.net.Deadlines;
 import io.sluice.server.postgres.PostgresConnection;
@@ -31,6 +31,8 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /** A node's HTTP port, and a coordinator's PostgreSQL port, on the node's network threads. */
@@ -48,6 +50,12 @@ public final class ClientPorts implements AutoCloseable {
   private final @Nullable ClusterSecurity security;
   private final ChannelGroup channels;
   private final List<Channel> listeners = new CopyOnWriteArrayList<>();
+
+  /** A coordinator has series for each tenant, which take too long for a network thread. */
+  private final ExecutorService metricsExecutor =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("sluice-metrics").daemon().factory());
+
   private int pgPort;
   private int httpPort;
 
@@ -92,15 +100,18 @@ public final class ClientPorts implements AutoCloseable {
   @Override
   public void close() {
     channels.close().awaitUninterruptibly();
+    metricsExecutor.shutdown();
     if (security != null) {
       security.close();
     }
   }
 
   private void bindPorts(NodeOptions options, NodeMonitor monitor, @Nullable QueryService service) {
-    QueryStatistics statistics = new QueryStatistics();
+    QueryStatistics statistics = service == null ? new QueryStatistics() : service.getStatistics();
     QueryGateway gateway = null;
     if (service != null) {
+      // All threads start with the node.
+      metricsExecutor.execute(() -> {});
       gateway =
           new QueryGateway(
               service,
@@ -118,7 +129,14 @@ public final class ClientPorts implements AutoCloseable {
     }
     HttpContext http =
         new HttpContext(
-            options.getNodeId(), options.role, monitor, statistics, limits, security, gateway);
+            options.getNodeId(),
+            options.role,
+            monitor,
+            statistics,
+            service == null ? Runnable::run : metricsExecutor,
+            limits,
+            security,
+            gateway);
     httpPort =
         bindPort(
             "--http-port",

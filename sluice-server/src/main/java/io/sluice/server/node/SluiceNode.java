@@ -7,6 +7,8 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.transport.TransportConfig;
 import io.sluice.server.config.CommonOptions;
 import io.sluice.server.config.ConfigurationException;
+import io.sluice.server.config.FileReloader;
+import io.sluice.server.config.LimitOptions;
 import io.sluice.server.config.MemoryLayout;
 import io.sluice.server.config.NodeOptions;
 import io.sluice.server.monitoring.LogConfigurator;
@@ -20,6 +22,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +48,7 @@ public final class SluiceNode implements AutoCloseable {
     }
     cluster = ClusterNode.start(createClusterConfig(options));
     resources.push(cluster);
+    watchTenantLimits(options.common.limits);
     ports =
         ClientPorts.openPorts(
             options,
@@ -96,6 +101,19 @@ public final class SluiceNode implements AutoCloseable {
   @Override
   public void close() {
     closeResources(resources);
+  }
+
+  private void watchTenantLimits(LimitOptions limits) {
+    if (limits.tenantLimitsFile != null) {
+      ScheduledExecutorService executor =
+          Executors.newSingleThreadScheduledExecutor(
+              Thread.ofPlatform().name("sluice-limits").daemon().factory());
+      resources.push(executor::shutdownNow);
+      FileReloader.loadAndWatch(
+          limits.tenantLimitsFile,
+          executor,
+          () -> cluster.setTenantPolicy(limits.createTenantPolicy()));
+    }
   }
 
   private static void closeResources(ArrayDeque<AutoCloseable> resources) {

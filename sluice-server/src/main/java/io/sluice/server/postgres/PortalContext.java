@@ -18,6 +18,8 @@ final class PortalContext implements StatementContext {
   private final TransactionSnapshot snapshot;
   private final List<Statement.SetSetting> stagedChanges = new ArrayList<>(0);
 
+  private @Nullable String warning;
+
   PortalContext(SessionSettings settings, TransactionSnapshot snapshot) {
     this.settings = settings;
     this.snapshot = snapshot;
@@ -39,6 +41,18 @@ final class PortalContext implements StatementContext {
 
   synchronized List<Statement.SetSetting> listStagedChanges() {
     return List.copyOf(stagedChanges);
+  }
+
+  /** Returns the warning that the client has yet to receive, if there is one. */
+  synchronized @Nullable String takeWarning() {
+    String message = warning;
+    warning = null;
+    return message;
+  }
+
+  @Override
+  public synchronized void reportWarning(String message) {
+    warning = message;
   }
 
   @Override

@@ -24,6 +24,8 @@ final class PortalExecutor {
   /** A COPY fixes its format before its columns are known. */
   private static final ResultFormat ALL_COLUMNS_BINARY = createFormat(Short.MAX_VALUE, true);
 
+  private static final String WARNING_SQLSTATE = "01000";
+
   private final Session session;
   private final MessageWriter writer;
 
@@ -156,6 +158,10 @@ final class PortalExecutor {
       }
       if (isFirstRun) {
         portal.getContext().listStagedChanges().forEach(new SessionCommands(session)::runCommand);
+      }
+      String warning = portal.getContext().takeWarning();
+      if (warning != null) {
+        writer.writeWarning(WARNING_SQLSTATE, warning);
       }
       session.setRunningPortal(null);
       String queryId = stream.getQueryId();

@@ -1,6 +1,8 @@
 package io.sluice.server.postgres;
 
 import io.sluice.cluster.api.Backend;
+import io.sluice.cluster.api.BackendSnapshot;
+import io.sluice.cluster.api.QuerySnapshot;
 import io.sluice.cluster.api.SessionState;
 import io.sluice.cluster.api.StatementDescription;
 import io.sluice.columnar.DataType;
@@ -10,8 +12,10 @@ import io.sluice.server.session.ServerContext;
 import io.sluice.server.session.SessionSettings;
 import io.sluice.server.session.Setting;
 import io.sluice.sql.ast.Statement;
+import java.net.InetSocketAddress;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -28,6 +32,9 @@ final class Session implements Backend {
   final NamedObjects objects;
 
   private final byte[] secretKey;
+  private final InetSocketAddress clientAddress;
+  private final Instant startTime = Instant.now();
+  private volatile @Nullable Instant queryStartTime;
   private Map<String, String> reportedSettings = Map.of();
   private volatile @Nullable Portal runningPortal;
 
@@ -38,6 +45,7 @@ final class Session implements Backend {
       int keyLength) {
     this.connection = connection;
     this.server = server;
+    this.clientAddress = (InetSocketAddress) connection.getChannel().remoteAddress();
     this.writer = connection.getWriter();
     this.transaction = new Transaction(settings, connection.getChannel().eventLoop());
     this.objects = new NamedObjects(server.limits());
@@ -62,6 +70,9 @@ final class Session implements Backend {
 
   /** Sets the portal that a cancel request stops. */
   void setRunningPortal(@Nullable Portal portal) {
+    if (portal != null) {
+      queryStartTime = Instant.now();
+    }
     runningPortal = portal;
   }
 
@@ -149,9 +160,19 @@ final class Session implements Backend {
   }
 
   @Override
-  public @Nullable String getRunningSql() {
+  public BackendSnapshot takeSnapshot() {
     Portal portal = runningPortal;
-    return portal == null ? null : portal.getPrepared().sql();
+    SessionState state = getSessionState();
+    return new BackendSnapshot(
+        state.processId(),
+        state.user(),
+        transaction.getSettings().getValue("application_name"),
+        clientAddress.getAddress().getHostAddress(),
+        clientAddress.getPort(),
+        startTime,
+        portal != null ? "active" : transaction.getStatus().idleState,
+        portal == null ? "" : QuerySnapshot.truncateText(portal.getPrepared().sql()),
+        queryStartTime);
   }
 
   @Override

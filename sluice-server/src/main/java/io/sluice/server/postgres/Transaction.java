@@ -23,13 +23,17 @@ final class Transaction {
 
   /** The states that ReadyForQuery reports. */
   enum Status {
-    IDLE('I'),
-    IN_BLOCK('T'),
-    FAILED('E');
+    IDLE('I', "idle"),
+    IN_BLOCK('T', "idle in transaction"),
+    FAILED('E', "idle in transaction (aborted)");
 
     final char code;
 
-    Status(char code) {
+    /** The state in {@code pg_stat_activity} while no query runs. */
+    final String idleState;
+
+    Status(char code, String idleState) {
+      this.idleState = idleState;
       this.code = code;
     }
   }
@@ -38,7 +42,7 @@ final class Transaction {
 
   private final EventExecutor eventLoop;
   private final List<Savepoint> savepoints = new ArrayList<>();
-  private Status status = Status.IDLE;
+  private volatile Status status = Status.IDLE;
   private SessionSettings committedSettings;
   private boolean isQueryPending;
   private TransactionSnapshot snapshot = new TransactionSnapshot();

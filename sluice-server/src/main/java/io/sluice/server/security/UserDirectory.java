@@ -6,12 +6,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.ongres.scram.common.ScramFunctions;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import io.sluice.server.config.ConfigurationException;
+import io.sluice.server.config.FileReloader;
 import io.sluice.server.security.UserFile.Account;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Map;
@@ -20,38 +17,38 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The users of a coordinator. One background thread reloads their file when it changes, and checks
  * plaintext passwords, which takes too long for a network thread. Thread-safe.
  */
 public final class UserDirectory implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(UserDirectory.class);
+
   private static final int MAX_PENDING_CHECK_COUNT = 1024;
 
   private record CheckedPassword(Account account, byte[] digest) {}
 
-  private final Path file;
   private final byte[] secret;
   private final Map<String, CheckedPassword> checkedPasswords = new ConcurrentHashMap<>();
   private final Semaphore checkPermits = new Semaphore(MAX_PENDING_CHECK_COUNT);
   private final ScheduledExecutorService executor;
-  private volatile Map<String, Account> accounts;
-  private String fileVersion;
+  private volatile Map<String, Account> accounts = Map.of();
 
   /** Creates a directory; {@code secret} is a key that all nodes share and clients do not know. */
   UserDirectory(Path file, byte[] secret) {
-    this.file = file;
+
     this.secret = secret;
-    this.fileVersion = readFileVersion();
-    this.accounts = UserFile.readAccounts(file);
+
     this.executor =
         Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("sluice-users").daemon().factory());
-    executor.scheduleWithFixedDelay(this::reloadIfChanged, 1, 1, TimeUnit.SECONDS);
+    FileReloader.loadAndWatch(
+        file,
+        executor,
+        () -> {
+          accounts = UserFile.readAccounts(file);
+          checkedPasswords.clear();
+        });
   }
 
   /**
@@ -120,29 +117,5 @@ public final class UserDirectory implements AutoCloseable {
 
   private byte[] computeDigest(String text) {
     return ScramFunctions.hmac(SCRAM_SHA_256, secret, text.getBytes(UTF_8));
-  }
-
-  private void reloadIfChanged() {
-    String version = readFileVersion();
-    if (version.equals(fileVersion)) {
-      return;
-    }
-    fileVersion = version;
-    try {
-      accounts = UserFile.readAccounts(file);
-      checkedPasswords.clear();
-      LOGGER.atInfo().addKeyValue("user_count", accounts.size()).log("reloaded users");
-    } catch (ConfigurationException e) {
-      LOGGER.atError().addKeyValue("reason", e.getMessage()).log("keeping the previous users");
-    }
-  }
-
-  private String readFileVersion() {
-    try {
-      BasicFileAttributes attributes = Files.readAttributes(file, BasicFileAttributes.class);
-      return attributes.fileKey() + " " + attributes.lastModifiedTime() + " " + attributes.size();
-    } catch (IOException _) {
-      return "";
-    }
   }
 }

@@ -1,7 +1,11 @@
 package io.sluice.server.node;
 
 import io.sluice.cluster.api.Backend;
+import io.sluice.cluster.api.ClusterReport;
+import io.sluice.cluster.api.CoordinatorReport;
+import io.sluice.cluster.api.Inspection;
 import io.sluice.cluster.api.InstanceWait;
+import io.sluice.cluster.api.LostNode;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.NodeSnapshot;
 import io.sluice.cluster.api.QueryHandle;
@@ -9,6 +13,7 @@ import io.sluice.cluster.api.QueryListener;
 import io.sluice.cluster.api.QueryRequest;
 import io.sluice.cluster.api.QueryService;
 import io.sluice.cluster.api.QuerySnapshot;
+import io.sluice.cluster.api.QueryStatistics;
 import io.sluice.cluster.api.SessionState;
 import io.sluice.cluster.api.StatementDescription;
 import io.sluice.columnar.Batch;
@@ -20,6 +25,7 @@ import io.sluice.execution.result.ResultChunk;
 import io.sluice.execution.result.ResultEncoder;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +46,7 @@ public final class ScriptedQueryService implements QueryService, NodeMonitor {
   private final Map<String, ScriptedQuery> runningQueries = new ConcurrentHashMap<>();
   private final Map<Integer, Backend> backends = new ConcurrentHashMap<>();
   private final AtomicInteger startedCount = new AtomicInteger();
+  private final QueryStatistics statistics = new QueryStatistics();
   private volatile QueryRequest lastRequest;
 
   public int getRunningCount() {
@@ -188,6 +195,9 @@ public final class ScriptedQueryService implements QueryService, NodeMonitor {
       String user = request.session().user();
       return new QuerySnapshot(
           queryId,
+          "test",
+          Instant.EPOCH,
+          null,
           user,
           user,
           "running",
@@ -201,6 +211,7 @@ public final class ScriptedQueryService implements QueryService, NodeMonitor {
           0,
           0,
           0,
+          null,
           null,
           List.of(),
           List.of());
@@ -242,14 +253,25 @@ public final class ScriptedQueryService implements QueryService, NodeMonitor {
   }
 
   @Override
-  public List<QuerySnapshot> listQueries(SessionState requester) {
-    return runningQueries.values().stream().map(ScriptedQuery::takeSnapshot).toList();
+  public List<LostNode> listLostNodes() {
+    return List.of();
   }
 
   @Override
-  public QuerySnapshot findQuery(SessionState requester, String queryId) {
-    ScriptedQuery query = runningQueries.get(queryId);
-    return query == null ? null : query.takeSnapshot();
+  public CompletableFuture<ClusterReport> inspectCluster(Inspection inspection, boolean isLocal) {
+    List<QuerySnapshot> queries =
+        inspection
+            .queries()
+            .selectQueries(runningQueries.values().stream().map(ScriptedQuery::takeSnapshot));
+    CoordinatorReport report =
+        new CoordinatorReport(
+            "test", statistics.getTotals(), queries.size(), queries, List.of(), List.of());
+    return CompletableFuture.completedFuture(new ClusterReport(List.of(report), List.of()));
+  }
+
+  @Override
+  public QueryStatistics getStatistics() {
+    return statistics;
   }
 
   @Override

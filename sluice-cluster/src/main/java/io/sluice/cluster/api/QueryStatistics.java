@@ -1,10 +1,11 @@
-package io.sluice.server.monitoring;
+package io.sluice.cluster.api;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,19 @@ public final class QueryStatistics {
       long canceledCount,
       long rowCount,
       double latencySeconds,
-      List<Long> latencyCounts) {}
+      List<Long> latencyCounts) {
+    public Totals addTotals(Totals other) {
+      return new Totals(
+          finishedCount + other.finishedCount,
+          failedCount + other.failedCount,
+          canceledCount + other.canceledCount,
+          rowCount + other.rowCount,
+          latencySeconds + other.latencySeconds,
+          IntStream.range(0, latencyCounts.size())
+              .mapToObj(index -> latencyCounts.get(index) + other.latencyCounts.get(index))
+              .toList());
+    }
+  }
 
   private final LongAdder[] latencyCounts =
       Stream.generate(LongAdder::new).limit(BOUND_NANOS.length + 1).toArray(LongAdder[]::new);

@@ -1,0 +1,20 @@
+// Checks that the console reports paused and killed nodes of the test's cluster.
+// Arguments: Chromium's path, the first coordinator's URL, and the process ids of two coordinators and two workers.
+import { openConsole } from "./browser.js";
+
+const [executablePath, url, ...processIds] = process.argv.slice(2);
+const [ownCoordinator, otherCoordinator, firstWorker, secondWorker] = processIds.map(Number);
+
+await openConsole(executablePath, url, {}, async (page) => {
+  const waitForHealth = (text) => page.locator("#health", { hasText: text }).waitFor();
+  const checkPause = async (processId, expectedText) => {
+    process.kill(processId, "SIGSTOP");
+    await waitForHealth(expectedText).finally(() => process.kill(processId, "SIGCONT"));
+  };
+  await waitForHealth("2 coordinators and 2 workers active");
+  await checkPause(otherCoordinator, "no answer from coordinator-2");
+  await checkPause(ownCoordinator, "The coordinator does not answer");
+  process.kill(secondWorker, "SIGKILL");
+  await waitForHealth("Lost: worker-2");
+  await checkPause(firstWorker, /No worker is active.*Not responding: worker-1/);
+});

@@ -1,0 +1,184 @@
+package io.sluice.cluster.coordinator;
+
+import io.sluice.cluster.api.AccessScope;
+import io.sluice.cluster.api.ClusterReport;
+import io.sluice.cluster.api.CoordinatorReport;
+import io.sluice.cluster.api.Inspection;
+import io.sluice.cluster.api.LostNode;
+import io.sluice.cluster.api.NodeSnapshot;
+import io.sluice.cluster.api.QueryFilter;
+import io.sluice.cluster.api.QuerySnapshot;
+import io.sluice.cluster.api.QueryStatistics;
+import io.sluice.cluster.membership.Member;
+import io.sluice.cluster.protocol.AttemptProfile;
+import io.sluice.cluster.protocol.NodeDescription;
+import io.sluice.cluster.protocol.NodeUsage;
+import io.sluice.cluster.protocol.Procedure;
+import io.sluice.cluster.protocol.RemoteCalls;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the state of all coordinators when someone asks for it, so monitoring costs nothing
+ * otherwise. The work runs outside the network threads. Thread-safe.
+ */
+final class ClusterInspector {
+  private static final Duration COORDINATOR_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration WORKER_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration SUSPECTED_NODE_TIMEOUT = Duration.ofMillis(300);
+
+  private final CoordinatorContext context;
+  private final RemoteCalls calls;
+  private final LostNodes lostNodes;
+  private final Executor executor;
+  private final QueryStatistics statistics = new QueryStatistics();
+
+  ClusterInspector(CoordinatorContext context, RemoteCalls calls, LostNodes lostNodes) {
+    this.context = context;
+    this.calls = calls;
+    this.lostNodes = lostNodes;
+    this.executor = context.runtime().planningExecutor();
+  }
+
+  void registerProcedures() {
+    calls.registerProcedure(
+        Procedure.INSPECT_COORDINATOR, executor, (_, inspection) -> createReport(inspection));
+  }
+
+  QueryStatistics getStatistics() {
+    return statistics;
+  }
+
+  List<LostNode> listLostNodes() {
+    return lostNodes.listNodes();
+  }
+
+  List<NodeSnapshot> listNodes() {
+    return context.membership().getView().members().stream()
+        .sorted(Comparator.comparing(Member::getNodeId))
+        .map(member ->
+            describeNode(member, member.isLocal() ? context.localUsage().get() : member.getUsage()))
+        .toList();
+  }
+
+  CompletableFuture<ClusterReport> inspectCluster(Inspection inspection, boolean isLocal) {
+    Map<String, CompletableFuture<Optional<CoordinatorReport>>> replies = new TreeMap<>();
+    if (!isLocal) {
+      lostNodes
+          .listCoordinatorIds()
+          .forEach(
+              nodeId -> replies.put(nodeId, CompletableFuture.completedFuture(Optional.empty())));
+      for (Member peer : context.membership().getView().listPeerCoordinators()) {
+        replies.put(
+            peer.getNodeId(),
+            callMember(peer, Procedure.INSPECT_COORDINATOR, inspection, COORDINATOR_TIMEOUT));
+      }
+    }
+    replies.put(
+        context.settings().nodeId(),
+        CompletableFuture.completedFuture(inspection)
+            .thenComposeAsync(this::createReport, executor)
+            .thenApply(Optional::of));
+    return RemoteCalls.awaitAll(List.copyOf(replies.values()))
+        .thenApply(reports ->
+            new ClusterReport(
+                reports.stream().flatMap(Optional::stream).toList(),
+                replies.entrySet().stream()
+                    .filter(reply -> reply.getValue().join().isEmpty())
+                    .map(Map.Entry::getKey)
+                    .toList()));
+  }
+
+  private CompletableFuture<CoordinatorReport> createReport(Inspection inspection) {
+    AccessScope requester = inspection.requester();
+    long activeCount =
+        context.queries().getExecutions().stream()
+            .filter(
+                execution -> requester.includesScope(execution.getRecord().getSession().getScope()))
+            .count();
+    return listQueries(requester, inspection.queries())
+        .thenApply(queries ->
+            new CoordinatorReport(
+                context.settings().nodeId(),
+                statistics.getTotals(),
+                activeCount,
+                queries,
+                inspection.includesTenants()
+                    ? context.queries().getTenants().listTenants(requester)
+                    : List.of(),
+                inspection.includesBackends()
+                    ? context.backends().listBackends(requester)
+                    : List.of()));
+  }
+
+  private CompletableFuture<List<QuerySnapshot>> listQueries(
+      AccessScope requester, @Nullable QueryFilter filter) {
+    if (filter == null) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    List<QueryRecord> records = context.queries().listRecords(requester);
+    Long sequenceId = QueryRecord.parseQueryId(filter.queryId());
+    for (QueryRecord record : records) {
+      if (sequenceId != null && record.getSequenceId() == sequenceId) {
+        return profileQuery(record).thenApply(List::of);
+      }
+    }
+    return CompletableFuture.completedFuture(
+        filter.selectQueries(records.stream().map(QueryRecord::takeSnapshot)));
+  }
+
+  /** Asks the workers that still run the query for the current measurements of its stages. */
+  private CompletableFuture<QuerySnapshot> profileQuery(QueryRecord record) {
+    long attemptId = record.getAttemptId();
+    Set<String> workerIds = Set.copyOf(record.takeSnapshot().workerIds());
+    Map<String, AttemptProfile> profiles = new ConcurrentHashMap<>();
+    return RemoteCalls.awaitAll(
+            context.membership().getView().members().stream()
+                .filter(member -> workerIds.contains(member.getNodeId()))
+                .map(worker ->
+                    callMember(worker, Procedure.PROFILE_ATTEMPT, attemptId, WORKER_TIMEOUT)
+                        .thenAccept(reply ->
+                            reply.ifPresent(profile -> profiles.put(worker.getNodeId(), profile))))
+                .toList())
+        .thenApply(_ -> record.takeDetailedSnapshot(attemptId, profiles));
+  }
+
+  private <A, R> CompletableFuture<Optional<R>> callMember(
+      Member member, Procedure<A, R> procedure, A argument, Duration timeout) {
+    boolean isSuspected = member.getState() == Member.State.SUSPECTED;
+    return calls.callProcedure(
+        member.getAddress(),
+        procedure,
+        argument,
+        isSuspected ? SUSPECTED_NODE_TIMEOUT : timeout,
+        executor);
+  }
+
+  private static NodeSnapshot describeNode(Member member, NodeUsage usage) {
+    NodeDescription node = member.getDescription();
+    return new NodeSnapshot(
+        node.nodeId(),
+        node.role().toString(),
+        member.getState().name().toLowerCase(Locale.ROOT),
+        node.threadCount(),
+        node.poolBytes(),
+        usage.usedBytes(),
+        usage.peakBytes(),
+        usage.queryBytes(),
+        usage.liveInstanceCount(),
+        usage.process().cpuNanos() / 1e6,
+        usage.process().threadCount(),
+        usage.process().peerCount(),
+        usage.process().sentMessageCount());
+  }
+}

@@ -1,0 +1,58 @@
+package io.sluice.cluster.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.sluice.cluster.api.CoordinatorReport;
+import io.sluice.cluster.api.Inspection;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * A request with a reply between two nodes, outside the path of queries. See {@link RemoteCalls}.
+ */
+public record Procedure<A, R>(String name, Codec<A> argumentCodec, Codec<R> resultCodec) {
+  private static final Codec<Signal.Delivery> SIGNAL_CODEC =
+      new Codec<>(Signal.Delivery::encode, Signal.Delivery::decode);
+  private static final Codec<Boolean> BOOLEAN_CODEC =
+      new Codec<>((value, output) -> output.writeBoolean(value), ByteBuf::readBoolean);
+
+  /** Makes a coordinator apply a signal, and returns whether it has the target. */
+  public static final Procedure<Signal.Delivery, Boolean> APPLY_SIGNAL =
+      new Procedure<>("apply_signal", SIGNAL_CODEC, BOOLEAN_CODEC);
+
+  /** Makes a worker pass a signal to its coordinators, and returns whether one has the target. */
+  public static final Procedure<Signal.Delivery, Boolean> RELAY_SIGNAL =
+      new Procedure<>("relay_signal", SIGNAL_CODEC, BOOLEAN_CODEC);
+
+  public static final Procedure<Inspection, CoordinatorReport> INSPECT_COORDINATOR =
+      new Procedure<>(
+          "inspect_coordinator",
+          createJsonCodec(Inspection.class),
+          createJsonCodec(CoordinatorReport.class));
+
+  /** Returns a worker's measurements of the calling coordinator's attempt with an id. */
+  public static final Procedure<Long, AttemptProfile> PROFILE_ATTEMPT =
+      new Procedure<>(
+          "profile_attempt", createJsonCodec(Long.class), createJsonCodec(AttemptProfile.class));
+
+  /** The wire form of an argument or a result. */
+  public record Codec<T>(BiConsumer<T, ByteBuf> writer, Function<ByteBuf, T> reader) {
+    byte[] encodeValue(T value) {
+      ByteBuf output = Unpooled.buffer();
+      writer.accept(value, output);
+      return ByteBufUtil.getBytes(output);
+    }
+
+    T decodeValue(byte[] bytes) {
+      return reader.apply(Unpooled.wrappedBuffer(bytes));
+    }
+  }
+
+  private static <T> Codec<T> createJsonCodec(Class<T> type) {
+    return new Codec<>(
+        (value, output) -> output.writeBytes(JsonMapper.shared().writeValueAsBytes(value)),
+        input -> JsonMapper.shared().readValue(ByteBufUtil.getBytes(input), type));
+  }
+}

@@ -1,0 +1,38 @@
+package io.sluice.cluster.worker;
+
+import io.sluice.cluster.protocol.AttemptProfile;
+import io.sluice.cluster.protocol.Procedure;
+import io.sluice.cluster.protocol.RemoteCalls;
+import io.sluice.cluster.protocol.Signal;
+import io.sluice.runtime.transport.NodeAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Answers the coordinators' requests for live profiles and for the relay of signals. */
+public record WorkerProcedures(SessionManager sessions, RemoteCalls calls) {
+  private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(2);
+
+  public void registerProcedures(Executor backgroundExecutor) {
+    calls.registerProcedure(Procedure.PROFILE_ATTEMPT, backgroundExecutor, this::profileAttempt);
+    calls.registerProcedure(Procedure.RELAY_SIGNAL, Runnable::run, this::relaySignal);
+  }
+
+  private CompletableFuture<AttemptProfile> profileAttempt(
+      NodeAddress coordinator, long attemptId) {
+    CoordinatorSession session = sessions.findSession(coordinator);
+    WorkerAttempt attempt = session == null ? null : session.findAttempt(attemptId);
+    return CompletableFuture.completedFuture(
+        attempt == null ? AttemptProfile.EMPTY : attempt.measureStages());
+  }
+
+  private CompletableFuture<Boolean> relaySignal(NodeAddress sender, Signal.Delivery delivery) {
+    return RemoteCalls.awaitAnyTrue(
+        sessions.getCoordinators().stream()
+            .filter(coordinator -> !coordinator.equals(sender))
+            .map(coordinator ->
+                calls.callProcedure(
+                    coordinator, Procedure.APPLY_SIGNAL, delivery, RELAY_TIMEOUT, Runnable::run))
+            .toList());
+  }
+}

@@ -1,0 +1,89 @@
+// Shows the cluster's health, nodes and tenants.
+import { createElement, createProgressBar, formatBytes, formatCount, formatMillis, formatQuantity, formatTime, showText } from "./elements.js";
+import { createLink } from "./links.js";
+import { LiveTable } from "./live-table.js";
+
+const MAX_NAMED_NODE_COUNT = 4;
+
+/** A lost node has no usage. */
+const renderUsage = (render) => (node) => (node.lost_time ? "" : render(node));
+
+const nodeTable = new LiveTable(
+  document.getElementById("nodes"),
+  [
+    { title: "Node", render: (node) => node.node_id },
+    { title: "Role", width: 95, render: (node) => node.role },
+    { title: "State", width: 110, render: renderState },
+    { title: "Threads", className: "number", width: 68, render: renderUsage((node) => formatCount(node.thread_count)) },
+    { title: "Memory", width: 135, render: renderUsage(renderMemory) },
+    { title: "In queries", className: "number", width: 82, render: renderUsage((node) => formatBytes(node.query_memory_bytes)) },
+    { title: "Instances", className: "number", width: 78, render: renderUsage((node) => formatCount(node.live_instance_count)) },
+  ],
+  (node) => node.node_id,
+);
+
+const tenantTable = new LiveTable(
+  document.getElementById("tenants"),
+  [
+    { title: "Tenant", render: (usage) => createLink("tenant", usage.tenant) },
+    { title: "CPU", className: "number", render: (usage) => formatMillis(usage.cpu_millis) },
+    { title: "Queries", className: "number", render: (usage) => formatCount(usage.query_count) },
+    { title: "Failed", className: "number", render: (usage) => createElement("span", usage.failed_query_count ? "failed" : "", formatCount(usage.failed_query_count)) },
+    { title: "Queued", className: "number", render: (usage) => formatMillis(usage.queued_millis) },
+    { title: "Cache hits", className: "number", render: renderHitRate },
+    { title: "Active", className: "number", render: (usage) => formatCount(usage.active_query_count) },
+    { title: "Memory", className: "number", render: (usage) => formatBytes(usage.memory_bytes) },
+  ],
+  (usage) => usage.tenant,
+);
+
+/** @param {object} status the body of GET /v1/status */
+export function showCluster(status) {
+  const nodes = [...status.lost_nodes, ...status.nodes].toSorted((left, right) => isActive(left) - isActive(right));
+  nodeTable.showItems(nodes);
+  tenantTable.showItems(status.tenants);
+  showText("node-count", `${nodes.filter(isActive).length} of ${nodes.length} active`);
+  showText("tenant-period", `most CPU time in the last ${status.tenant_window_seconds} s`);
+
+  const workerCount = nodes.filter((node) => isActive(node) && node.role !== "coordinator").length;
+  const listWorkers = (predicate) => nodes.filter((node) => node.role === "worker" && predicate(node)).map((node) => node.node_id);
+  const problems = [
+    ...(status.totals && workerCount === 0 ? ["No worker is active: queries cannot run"] : []),
+    ...describeProblem("Queries and usage are missing, no answer from", status.unreachable_coordinators),
+    ...describeProblem("Lost:", listWorkers((node) => node.lost_time)),
+    ...describeProblem("Not responding:", listWorkers((node) => node.state === "suspected")),
+  ];
+  const coordinatorCount = Object.keys(status.coordinator_totals).length;
+  const summary = status.totals ? `${formatQuantity(coordinatorCount, "coordinator")} and ${formatQuantity(workerCount, "worker")} active` : "";
+  showHealth(problems.join(" · ") || summary, problems.length > 0);
+}
+
+/** @type {(text: string, hasProblem: boolean) => void} */
+export function showHealth(text, hasProblem) {
+  Object.assign(document.getElementById("health"), { className: hasProblem ? "failed" : "", title: text });
+  showText("health", text);
+  document.title = hasProblem ? "(!) Sluice" : "Sluice";
+}
+
+function isActive(node) {
+  return node.state === "active";
+}
+
+function describeProblem(label, nodeIds) {
+  const remainder = nodeIds.length > MAX_NAMED_NODE_COUNT ? ` and ${nodeIds.length - MAX_NAMED_NODE_COUNT} more` : "";
+  return nodeIds.length === 0 ? [] : [`${label} ${nodeIds.slice(0, MAX_NAMED_NODE_COUNT).join(", ")}${remainder}`];
+}
+
+function renderState(node) {
+  const state = createElement("span", isActive(node) ? "active" : "failed", node.state ?? `lost ${formatTime(node.lost_time)}`);
+  return Object.assign(state, { title: node.reason ?? "" });
+}
+
+function renderMemory(node) {
+  return createElement("span", "", createProgressBar(node.memory_used_bytes, node.memory_limit_bytes), ` ${formatBytes(node.memory_used_bytes)}`);
+}
+
+function renderHitRate(usage) {
+  const requestCount = usage.cache_hit_count + usage.cache_load_count;
+  return requestCount === 0 ? "" : `${Math.floor((1000 * usage.cache_hit_count) / requestCount) / 10}%`;
+}
