@@ -158,7 +158,7 @@ public final class JsonTree {
         Map<String, Object> members = createObject();
         for (String key = parser.nextName(); key != null; key = parser.nextName()) {
           parser.nextToken();
-          members.put(key, readNode(parser));
+          members.put(checkString(key), readNode(parser));
         }
         yield members;
       }
@@ -169,7 +169,7 @@ public final class JsonTree {
         }
         yield elements;
       }
-      case VALUE_STRING -> parser.getString();
+      case VALUE_STRING -> checkString(parser.getString());
       case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
       case VALUE_NULL -> NULL;
       default -> {
@@ -180,6 +180,21 @@ public final class JsonTree {
         yield number;
       }
     };
+  }
+
+  /** Rejects the escapes that have no value of type text. */
+  private static String checkString(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      char character = text.charAt(index);
+      if (character == 0) {
+        throw new QueryException(
+            SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence: code_point=0");
+      }
+      if (Character.isSurrogate(character) && Character.isBmpCodePoint(text.codePointAt(index++))) {
+        throw createSyntaxError("a Unicode surrogate is not part of a pair");
+      }
+    }
+    return text;
   }
 
   static QueryException createSyntaxError(String detail) {

@@ -93,7 +93,7 @@ public final class CompiledExpression {
   }
 
   /** Returns whether evaluation is cheap and fails for all rows or for none. */
-  boolean isSpeculable() {
+  public boolean isSpeculable() {
     return speculable;
   }
 }

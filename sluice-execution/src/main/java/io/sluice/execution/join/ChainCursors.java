@@ -7,7 +7,7 @@ import io.sluice.execution.state.StateArena;
  * Enumerates the chains of the rows of one left batch. All chains advance by one row in each round,
  * so that their cache misses overlap.
  */
-final class ChainCursors {
+final class ChainCursors implements PairCursor {
   private final PagedInts nextRows;
   private final boolean unique;
   private final StateArena arena;
@@ -22,13 +22,15 @@ final class ChainCursors {
   /** The number of cursors before {@code readPosition} that continue in the next round. */
   private int keptCount;
 
-  ChainCursors(JoinIndex index, StateArena arena) {
-    this.nextRows = index.getNextRows();
-    this.unique = index.isUnique();
+  /** {@code nextRows} has each row's successor, or {@link WordIndex#NO_ROW}, unless {@code unique}. */
+  ChainCursors(PagedInts nextRows, boolean unique, StateArena arena) {
+    this.nextRows = nextRows;
+    this.unique = unique;
     this.arena = arena;
   }
 
-  void startChains(int[] firstRows, int rowCount, JoinIndex.Finder finder) {
+  @Override
+  public void startChains(int[] firstRows, int rowCount, JoinIndex.Finder finder) {
     leftRows = arena.ensureBuffer(leftRows, rowCount);
     rightRows = arena.ensureBuffer(rightRows, rowCount);
     endRows = arena.ensureBuffer(endRows, rowCount);
@@ -38,12 +40,13 @@ final class ChainCursors {
     }
   }
 
-  boolean hasPairs() {
+  @Override
+  public boolean hasPairs() {
     return cursorCount > 0;
   }
 
-  /** Writes the next pairs, at most {@code maxCount}, and returns their count. */
-  int listPairs(int[] pairLeftRows, int[] pairRightRows, int maxCount) {
+  @Override
+  public int listPairs(int[] pairLeftRows, int[] pairRightRows, int maxCount) {
     int count = 0;
     while (count < maxCount && cursorCount > 0) {
       int length = Math.min(maxCount - count, cursorCount - readPosition);
@@ -70,8 +73,8 @@ final class ChainCursors {
     return count;
   }
 
-  /** Ends the chains of the left rows whose entry in {@code matches} is a row. */
-  void dropMatchedChains(int[] matches) {
+  @Override
+  public void dropMatchedChains(int[] matches) {
     int kept = 0;
     for (int cursor = 0; cursor < cursorCount; cursor++) {
       if ((cursor < keptCount || cursor >= readPosition) && matches[leftRows[cursor]] < 0) {

@@ -1,5 +1,6 @@
 package io.sluice.execution.join;
 
+import io.sluice.execution.state.StateArena;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.columnar.Batch;
 import io.sluice.execution.operator.OperatorContext;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The pool may evict a table that is being probed. Each of its <em>users</em> then leaves it
  * after its current left batch, and joins its remaining rows with partitions on disk. No instance
  * waits for another to leave: the table is freed once its rows are written and its last user has
- * left.
+ * left. Only its record of matched rows remains, for the instance that finishes last.
  */
 final class JoinBuild {
   private final JoinFactory join;
@@ -55,6 +56,13 @@ final class JoinBuild {
 
   @GuardedBy("this")
   private @Nullable RowPartitioner partitioner;
+
+  @GuardedBy("this")
+  private @Nullable SpilledTable spilledTable;
+
+  /** The memory of the spilled table's earlier matches. */
+  @GuardedBy("this")
+  private @Nullable StateArena matchArena;
 
   /** The rows of the table that are in the partitioner. */
   @GuardedBy("this")
@@ -201,8 +209,8 @@ final class JoinBuild {
     }
   }
 
-  synchronized PartitionedSpiller getSpilledRows() {
-    return getPartitioner().getSpiller();
+  synchronized SpilledTable getSpilledRows() {
+    return Objects.requireNonNull(spilledTable);
   }
 
   /** Returns where the caller spills its left rows, if the right rows are on disk. */
@@ -222,6 +230,11 @@ final class JoinBuild {
     return --probingInstanceCount == 0 || !join.type.tracksRightMatches();
   }
 
+  /** Returns whether other instances may have put left rows into partitions. */
+  boolean isEvicted() {
+    return isEvicted;
+  }
+
   /** Called once by each instance, when it closes. */
   synchronized void releaseInstance() {
     if (--openInstanceCount > 0) {
@@ -235,6 +248,9 @@ final class JoinBuild {
     }
     if (partitioner != null) {
       partitioner.getSpiller().close();
+    }
+    if (matchArena != null) {
+      matchArena.releaseAll();
     }
     leftPartitioners.forEach(left -> left.getSpiller().close());
     schedule = null;
@@ -289,8 +305,11 @@ final class JoinBuild {
   @GuardedBy("this")
   private RowPartitioner getPartitioner() {
     if (partitioner == null) {
+      PagedBits matches = hasBeenProbed && join.type.tracksRightMatches() ? getTable().getMatchedRows() : null;
+      JoinFactory spilledJoin = matches == null ? join : join.addRowNumberColumn();
       partitioner =
-          new RowPartitioner(join.rightTypes, join.rightKeyIndexes, 0, query, this::wakeInstances);
+          new RowPartitioner(spilledJoin.rightTypes, join.rightKeyIndexes, 0, query, this::wakeInstances);
+      spilledTable = new SpilledTable(spilledJoin, partitioner.getSpiller(), 0, matches);
     }
     return partitioner;
   }
@@ -309,7 +328,7 @@ final class JoinBuild {
         && partitioner != null
         && tableUserCount == 0
         && spilledRowCount == table.getRowCount()) {
-      table.close();
+      matchArena = table.releaseRows();
       table = null;
       schedule = null;
     }

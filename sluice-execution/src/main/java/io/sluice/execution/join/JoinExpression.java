@@ -1,5 +1,10 @@
 package io.sluice.execution.join;
 
+import java.util.Arrays;
+import java.util.function.IntFunction;
+import java.util.Set;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.Batch;
 import io.sluice.execution.expression.CompiledExpression;
 import io.sluice.execution.expression.ExpressionCompiler;
 import io.sluice.plan.Expression;
@@ -21,5 +26,25 @@ record JoinExpression(CompiledExpression expression, int[] columnIndexes) {
     return new JoinExpression(
         ExpressionCompiler.compile(renumbered),
         columns.stream().mapToInt(ColumnReference::index).toArray());
+  }
+
+  static boolean readsOnlyLeft(Expression expression, int leftColumnCount) {
+    return readsOnly(expression, 0, leftColumnCount);
+  }
+
+  static boolean readsOnlyRight(Expression expression, int leftColumnCount) {
+    return readsOnly(expression, leftColumnCount, Integer.MAX_VALUE);
+  }
+
+  /** Returns the batch to evaluate; {@code columns} returns a vector by its position in a pair. */
+  Batch createInput(IntFunction<ColumnVector> columns, int rowCount) {
+    return new Batch(rowCount, Arrays.stream(columnIndexes).mapToObj(columns).toArray(ColumnVector[]::new));
+  }
+
+  private static boolean readsOnly(Expression expression, int startIndex, int endIndex) {
+    Set<ColumnReference> columns = Expressions.collectColumns(expression);
+    return !columns.isEmpty()
+        && columns.stream()
+            .allMatch(column -> column.index() >= startIndex && column.index() < endIndex);
   }
 }

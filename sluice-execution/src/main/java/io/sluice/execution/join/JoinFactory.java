@@ -1,5 +1,6 @@
 package io.sluice.execution.join;
 
+import java.util.stream.Stream;
 import io.sluice.columnar.DataType;
 import io.sluice.execution.operator.BatchListSource;
 import io.sluice.execution.operator.Operator;
@@ -29,6 +30,7 @@ public final class JoinFactory implements OperatorFactory {
   final int[] outputIndexes;
   final @Nullable JoinExpression condition;
   final List<RangeBound> rangeBounds;
+  final List<JoinAlternative> alternatives;
   final List<RuntimeFilter> runtimeFilters;
 
   /** The positions among the right columns of those in the output, in ascending order. */
@@ -40,11 +42,19 @@ public final class JoinFactory implements OperatorFactory {
   /** Under a broadcast, the scan from which all left rows derive, if there is one. */
   private final PlanNode.@Nullable Scan leftScan;
 
+  private final PlanNode.Join node;
+
   public JoinFactory(PlanNode.Join node) {
+    this(node, node.right().getOutputTypes());
+  }
+
+  private JoinFactory(PlanNode.Join node, List<DataType> rightTypes) {
+    this.node = node;
+    this.rightTypes = rightTypes;
     leftScan = node.scope() == TableScope.BROADCAST ? findLeftScan(node) : null;
     type = node.type();
     leftTypes = node.left().getOutputTypes();
-    rightTypes = node.right().getOutputTypes();
+    
     keys = node.keys();
     leftKeyIndexes = keys.stream().mapToInt(JoinKey::leftIndex).toArray();
     rightKeyIndexes = keys.stream().mapToInt(JoinKey::rightIndex).toArray();
@@ -54,6 +64,7 @@ public final class JoinFactory implements OperatorFactory {
         node.condition() == null || !keys.isEmpty()
             ? List.of()
             : RangeBound.findBounds(node.condition(), leftTypes.size());
+    alternatives = JoinAlternative.findAlternatives(node);
     runtimeFilters = node.runtimeFilters();
     rightOutputIndexes =
         Arrays.stream(outputIndexes)
@@ -80,6 +91,11 @@ public final class JoinFactory implements OperatorFactory {
             : query.getSharedState(
                 this, JoinBuild.class, () -> new JoinBuild(this, query, instanceCount));
     return new JoinOperator(this, build, context);
+  }
+
+  /** Returns this join for right rows that have their number as an additional column. */
+  JoinFactory addRowNumberColumn() {
+    return new JoinFactory(node, Stream.concat(rightTypes.stream(), Stream.of(DataType.BIGINT)).toList());
   }
 
   /** Returns whether the result has a row for each matching pair. */

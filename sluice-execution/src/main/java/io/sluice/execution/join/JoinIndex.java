@@ -7,7 +7,7 @@ import io.sluice.execution.state.PagedInts;
 import io.sluice.execution.state.StateArena;
 
 /** Leads from a left row to a chain of right rows that includes all its matches. */
-sealed interface JoinIndex permits KeyIndex, RangeIndex {
+sealed interface JoinIndex permits KeyIndex, AlternativeIndex, RangeIndex {
   /** The lookups of one instance. */
   interface Finder {
     /**
@@ -27,11 +27,8 @@ sealed interface JoinIndex permits KeyIndex, RangeIndex {
   /** Returns a right column that the join reads, by the row numbers of this index. */
   ReadableColumn getColumn(int rightIndex);
 
-  /**
-   * Returns each row's successor in its chain, or {@link WordIndex#NO_ROW}, unless the index is
-   * unique.
-   */
-  PagedInts getNextRows();
+  /** Creates the cursor over the chains that {@code finder} finds. */
+  PairCursor createCursor(Finder finder, StateArena arena);
 
   /** Returns whether no chain has more than one row. */
   boolean isUnique();

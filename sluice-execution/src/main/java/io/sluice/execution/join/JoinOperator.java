@@ -38,6 +38,9 @@ final class JoinOperator implements Operator {
 
   private boolean leftFinished;
 
+  /** Once the left rows have ended, the result of {@link JoinBuild#finishLeftRows}. */
+  private boolean doesRemainingWork;
+
   JoinOperator(JoinFactory join, JoinBuild build, OperatorContext context) {
     this.join = join;
     this.build = build;
@@ -106,7 +109,14 @@ final class JoinOperator implements Operator {
   @Override
   public void finishInput() {
     if (probe != null) {
-      probe.finishInput();
+      leftFinished = true;
+      doesRemainingWork = build.finishLeftRows();
+      if (doesRemainingWork && table != null && join.type.tracksRightMatches() && build.isEvicted()) {
+        closeProbe();
+        awaitsPartitions = true;
+      } else {
+        probe.finishInput();
+      }
     } else if (rightFinished) {
       leftFinished = true;
     } else {
@@ -176,7 +186,7 @@ final class JoinOperator implements Operator {
       scanFilters.add(new JoinScanFilter(table, index));
       context.publishScanFilter(join.runtimeFilters.get(index).filterId(), scanFilters.getLast());
     }
-    probe = new TableProbe(join, build, context);
+    probe = new TableProbe(join, build, () -> doesRemainingWork, context);
     return passFirstLeftBatch();
   }
 
@@ -186,13 +196,10 @@ final class JoinOperator implements Operator {
       return status;
     }
     probe =
-        new SpilledJoin(
-            join,
-            build.getLeftPartitioner(),
-            build.getSpilledRows(),
-            0,
-            build::finishLeftRows,
-            context);
+        new SpilledJoin(build.getLeftPartitioner(), build.getSpilledRows(), () -> doesRemainingWork, context);
+    if (leftFinished) {
+      probe.finishInput();
+    }
     return OperatorStatus.IN_PROGRESS;
   }
 }

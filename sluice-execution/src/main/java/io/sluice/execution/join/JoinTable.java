@@ -40,6 +40,7 @@ final class JoinTable {
   private final MemoryAccount memory;
   private final StateArena arena;
   private final RowStore rows;
+  private final StateArena matchArena;
   private final PagedBits matchedRows;
   private int rowCount;
   private @Nullable CodedColumn codedKey;
@@ -59,7 +60,8 @@ final class JoinTable {
     this.memory = query.getMemory().createAccount();
     this.arena = new StateArena(memory, query.getMemory().getPool().getPagePool());
     this.rows = new RowStore(join.rightTypes, join.rightEncodings::get, arena);
-    this.matchedRows = new PagedBits(arena, concurrent);
+    this.matchArena = new StateArena(query.getMemory().createAccount(), query.getMemory().getPool().getPagePool());
+    this.matchedRows = new PagedBits(matchArena, concurrent);
   }
 
   /**
@@ -72,7 +74,7 @@ final class JoinTable {
     if (!rows.prepareAppend(batch)) {
       return false;
     }
-    arena.reserveBytes((long) INDEX_BYTES_PER_ROW * batch.getRowCount());
+    arena.reserveBytes(getIndexBytesPerRow() * batch.getRowCount());
     if (buffers == null) {
       rows.appendBatch(batch);
     } else {
@@ -93,7 +95,7 @@ final class JoinTable {
   /** Ends appending, and adds to {@code schedule} the work that makes the table readable. */
   void scheduleIndex(BuildSchedule schedule) {
     memory.markUnspillable();
-    arena.reserveBytes((long) -INDEX_BYTES_PER_ROW * rowCount);
+    arena.reserveBytes(-getIndexBytesPerRow() * rowCount);
     if (join.needsNullRow()) {
       rows.appendNullRow();
     }
@@ -101,7 +103,9 @@ final class JoinTable {
     if (join.type.tracksRightMatches()) {
       matchedRows.scheduleAllocation(schedule, rowCount / Long.SIZE + 1);
     }
-    if (join.keys.isEmpty()) {
+    if (!join.alternatives.isEmpty()) {
+      valueIndex = new AlternativeIndex(join, this, query, schedule);
+    } else if (join.keys.isEmpty()) {
       valueIndex = new RangeIndex(join, this, query, schedule);
     } else if (join.keys.size() == 1
         && rows.getColumn(join.rightKeyIndexes[0]) instanceof CodedColumn key) {
@@ -116,11 +120,10 @@ final class JoinTable {
   }
 
   /**
-   * Lets the pool request the eviction of the indexed table, unless it is small or records which of
-   * its rows have matched. That also spills all remaining left rows, so it is a last resort.
+   * Lets the pool request the eviction of the indexed table, unless it is small. That also spills all remaining left rows, so it is a last resort.
    */
   void permitEviction(Waker waker) {
-    if (arena.getReservedBytes() >= MIN_EVICTION_BYTES && !join.type.tracksRightMatches()) {
+    if (arena.getReservedBytes() >= MIN_EVICTION_BYTES ) {
       memory.markSpillableAsLastResort(waker);
     }
   }
@@ -197,8 +200,18 @@ final class JoinTable {
   }
 
   void close() {
+    releaseRows().releaseAll();
+  }
+
+  /** Releases all but {@link #getMatchedRows}, and returns the arena of those. */
+  StateArena releaseRows() {
     arena.releaseAll();
     memory.releaseAll();
+    return matchArena;
+  }
+
+  private long getIndexBytesPerRow() {
+    return Math.max(INDEX_BYTES_PER_ROW, AlternativeIndex.BYTES_PER_ROW_AND_ALTERNATIVE * join.alternatives.size());
   }
 
   private void scheduleValueIndex(BuildSchedule schedule) {

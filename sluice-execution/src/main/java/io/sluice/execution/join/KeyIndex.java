@@ -128,8 +128,8 @@ final class KeyIndex implements JoinIndex {
   }
 
   @Override
-  public PagedInts getNextRows() {
-    return nextRows;
+  public PairCursor createCursor(Finder finder, StateArena arena) {
+    return new ChainCursors(nextRows, unique, arena);
   }
 
   @Override

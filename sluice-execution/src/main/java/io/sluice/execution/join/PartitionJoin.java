@@ -34,7 +34,7 @@ final class PartitionJoin implements Operator {
   private final JoinFactory join;
   private final SpillRun leftRun;
   private final SpillRun rightRun;
-  private final int level;
+  private final SpilledTable source;
   private final boolean splittable;
   private final OperatorContext context;
   private final QueryContext query;
@@ -51,16 +51,16 @@ final class PartitionJoin implements Operator {
   private @Nullable Operator probe;
 
   PartitionJoin(
-      JoinFactory join,
+      SpilledTable source,
       SpillRun leftRun,
       SpillRun rightRun,
-      int level,
+      
       boolean splittable,
       OperatorContext context) {
-    this.join = join;
+    this.join = source.join();
     this.leftRun = leftRun;
     this.rightRun = rightRun;
-    this.level = level;
+    this.source = source;
     this.splittable = splittable;
     this.context = context;
     this.query = context.getQuery();
@@ -120,7 +120,7 @@ final class PartitionJoin implements Operator {
         rightReader = rightRun.openReader(context.getWaker());
         rightPartitioner =
             new RowPartitioner(
-                join.rightTypes, join.rightKeyIndexes, level + 1, query, context.getWaker());
+                join.rightTypes, join.rightKeyIndexes, source.level() + 1, query, context.getWaker());
         state = State.PARTITIONING;
         return OperatorStatus.IN_PROGRESS;
       }
@@ -130,6 +130,7 @@ final class PartitionJoin implements Operator {
       history.startPass(rightReader.isFinished());
     }
     table.scheduleIndex(schedule);
+    source.scheduleEarlierMatches(table, schedule);
     state = State.INDEXING;
     return OperatorStatus.IN_PROGRESS;
   }
@@ -140,10 +141,10 @@ final class PartitionJoin implements Operator {
       partitioner.flushBuffers();
       leftPartitioner =
           new RowPartitioner(
-              join.leftTypes, join.leftKeyIndexes, level + 1, query, context.getWaker());
+              join.leftTypes, join.leftKeyIndexes, source.level() + 1, query, context.getWaker());
       return startProbe(
           new SpilledJoin(
-              join, leftPartitioner, partitioner.getSpiller(), level + 1, () -> true, context));
+              leftPartitioner, source.createNextLevel(partitioner.getSpiller()), () -> true, context));
     }
     Batch batch = partitioner.isWritable() ? rightReader.pollBatch() : null;
     if (batch == null) {

@@ -43,7 +43,7 @@ final class Prober implements Operator {
   private final StateArena arena;
   private final JoinIndex.Finder finder;
   private final PairFilter filter;
-  private final ChainCursors cursors;
+  private final PairCursor cursors;
   private final PairColumns output;
   private final PagedBits matchedRightRows;
   private final BooleanSupplier leftFinisher;
@@ -81,7 +81,7 @@ final class Prober implements Operator {
     this.arena = new StateArena(memory, query.getMemory().getPool().getPagePool());
     this.finder = index.createFinder(query, arena);
     this.filter = new PairFilter(join, table, index, query, arena);
-    this.cursors = new ChainCursors(index, arena);
+    this.cursors = index.createCursor(finder, arena);
     this.output = new PairColumns(join.outputIndexes, join.leftTypes.size(), index);
     this.matchedRightRows = table.getMatchedRows();
     this.leftFinisher = leftFinisher;

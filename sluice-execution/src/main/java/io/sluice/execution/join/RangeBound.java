@@ -44,23 +44,16 @@ record RangeBound(
     if (!comparable || type.getLayout() != Layout.INT64) {
       return;
     }
-    if (readsOnly(lesser, 0, leftColumnCount)
-        && readsOnly(greater, leftColumnCount, Integer.MAX_VALUE)) {
+    if (JoinExpression.readsOnlyLeft(lesser, leftColumnCount) && JoinExpression.readsOnlyRight(greater, leftColumnCount)) {
       bounds.add(
           new RangeBound(
               JoinExpression.compile(lesser), JoinExpression.compile(greater), type, true));
-    } else if (readsOnly(greater, 0, leftColumnCount)
-        && readsOnly(lesser, leftColumnCount, Integer.MAX_VALUE)) {
+    } else if (JoinExpression.readsOnlyLeft(greater, leftColumnCount) && JoinExpression.readsOnlyRight(lesser, leftColumnCount)) {
       bounds.add(
           new RangeBound(
               JoinExpression.compile(greater), JoinExpression.compile(lesser), type, false));
     }
   }
 
-  private static boolean readsOnly(Expression expression, int startIndex, int endIndex) {
-    Set<ColumnReference> columns = Expressions.collectColumns(expression);
-    return !columns.isEmpty()
-        && columns.stream()
-            .allMatch(column -> column.index() >= startIndex && column.index() < endIndex);
-  }
+  
 }

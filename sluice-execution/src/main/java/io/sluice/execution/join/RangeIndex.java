@@ -76,8 +76,8 @@ final class RangeIndex implements JoinIndex {
   }
 
   @Override
-  public PagedInts getNextRows() {
-    return nextRows;
+  public PairCursor createCursor(Finder finder, StateArena arena) {
+    return new ChainCursors(nextRows, isUnique(), arena);
   }
 
   @Override
@@ -210,12 +210,7 @@ final class RangeIndex implements JoinIndex {
 
     private void narrowSections(int index, Batch left, int[] starts) {
       RangeBound bound = bounds.get(index);
-      int[] columnIndexes = bound.left().columnIndexes();
-      Batch columns = new Batch(columnIndexes.length);
-      for (int column = 0; column < columnIndexes.length; column++) {
-        columns.setColumn(column, left.getColumn(columnIndexes[column]));
-      }
-      columns.setRowCount(left.getRowCount());
+      Batch columns = bound.left().createInput(left::getColumn, left.getRowCount());
       Int64Vector values = (Int64Vector) evaluators[index].evaluateFlat(columns);
       for (int row = 0; row < left.getRowCount(); row++) {
         long value = getOrderedValue(bound, values.getLong(row));

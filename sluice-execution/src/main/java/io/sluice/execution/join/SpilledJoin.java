@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class SpilledJoin implements Operator {
   private final JoinFactory join;
   private final PartitionedSpiller rightPartitions;
-  private final int level;
+  private final SpilledTable rightRows;
   private final OperatorContext context;
   private final RowPartitioner leftPartitioner;
   private final BooleanSupplier leftFinisher;
@@ -27,21 +27,19 @@ final class SpilledJoin implements Operator {
   private @Nullable PartitionJoin partitionJoin;
 
   /**
-   * Creates a join of partitions at {@code level}, which remain the caller's to close.
+   * Creates a join of partitions, which remain the caller's to close.
    *
    * @param leftFinisher see {@link JoinBuild#finishLeftRows}
    */
   SpilledJoin(
-      JoinFactory join,
       RowPartitioner leftPartitioner,
-      PartitionedSpiller rightPartitions,
-      int level,
+      SpilledTable rightRows,
       BooleanSupplier leftFinisher,
       OperatorContext context) {
-    this.join = join;
+    this.join = rightRows.join();
     this.leftPartitioner = leftPartitioner;
-    this.rightPartitions = rightPartitions;
-    this.level = level;
+    this.rightPartitions = rightRows.partitions();
+    this.rightRows = rightRows;
     this.leftFinisher = leftFinisher;
     this.context = context;
   }
@@ -69,8 +67,8 @@ final class SpilledJoin implements Operator {
     boolean hasLeft = left.getRowCount() > 0;
     boolean hasRight = right.getRowCount() > 0;
     if ((hasLeft && (hasRight || join.type.keepsUnmatchedLeftRows()))
-        || (hasRight && join.type.keepsUnmatchedRightRows())) {
-      partitionJoin = new PartitionJoin(join, left, right, level, canSplit(right), context);
+        || (hasRight && (join.type.keepsUnmatchedRightRows() || rightRows.earlierMatches() != null))) {
+      partitionJoin = new PartitionJoin(rightRows, left, right, canSplit(right), context);
     }
     return OperatorStatus.IN_PROGRESS;
   }

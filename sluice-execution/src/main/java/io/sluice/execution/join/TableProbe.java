@@ -1,5 +1,6 @@
 package io.sluice.execution.join;
 
+import java.util.function.BooleanSupplier;
 import io.sluice.columnar.Batch;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
@@ -15,6 +16,7 @@ final class TableProbe implements Operator {
   private final JoinFactory join;
   private final JoinBuild build;
   private final JoinTable table;
+  private final BooleanSupplier leftFinisher;
   private final OperatorContext context;
   private @Nullable Prober codeProber;
   private @Nullable Prober valueProber;
@@ -25,7 +27,8 @@ final class TableProbe implements Operator {
   /** A batch that waits for the index of values. */
   private @Nullable Batch waitingBatch;
 
-  TableProbe(JoinFactory join, JoinBuild build, OperatorContext context) {
+  TableProbe(JoinFactory join, JoinBuild build, BooleanSupplier leftFinisher, OperatorContext context) {
+    this.leftFinisher = leftFinisher;
     this.join = join;
     this.build = build;
     this.table = build.getTable();
@@ -94,6 +97,6 @@ final class TableProbe implements Operator {
   }
 
   private Prober createProber(JoinIndex index) {
-    return new Prober(join, table, index, null, build::finishLeftRows, context.getQuery());
+    return new Prober(join, table, index, null, leftFinisher, context.getQuery());
   }
 }

@@ -1,5 +1,7 @@
 package io.sluice.execution.regex;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.sluice.execution.regex.RegexNode.Assertion;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -194,16 +196,21 @@ final class RegexParser {
 
   private RegexNode parseBracket() {
     boolean negated = skipText("^");
-    List<IntPredicate> parts = new ArrayList<>();
+    CharacterRanges ranges = new CharacterRanges();
+    Map<String, IntPredicate> classes = new HashMap<>();
     do {
-      parts.add(parseBracketPart());
+      int start = position;
+      IntPredicate named = parseBracketPart(ranges);
+      if (named != null) {
+        classes.put(source.substring(start, position), named);
+      }
     } while (!skipText("]"));
-    IntPredicate members =
-        foldCase(character -> parts.stream().anyMatch(part -> part.test(character)));
+    IntPredicate members = foldCase(classes.values().stream().reduce(ranges, IntPredicate::or));
     return negated ? complementSet(members) : new RegexNode.Characters(members);
   }
 
-  private IntPredicate parseBracketPart() {
+  /** Returns a named class, or adds a range to {@code ranges} and returns null. */
+  private @Nullable IntPredicate parseBracketPart(CharacterRanges ranges) {
     if (skipText("[:")) {
       int end = source.indexOf(":]", position);
       requireSyntax(end >= 0, "brackets [] not balanced");
@@ -223,7 +230,8 @@ final class RegexParser {
     boolean range = !source.startsWith("-]", position) && skipText("-");
     int last = !range ? first : skipText("\\") ? parseEscapedCharacter() : readCharacter();
     requireSyntax(first <= last, "invalid character range");
-    return character -> character >= first && character <= last;
+    ranges.addRange(first, last);
+    return null;
   }
 
   private IntPredicate getNamedClass(String name) {

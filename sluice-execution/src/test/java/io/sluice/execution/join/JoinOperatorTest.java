@@ -46,7 +46,11 @@ final class JoinOperatorTest {
   private enum Condition {
     NONE,
     LESS,
-    BAND
+    BAND,
+    /** The numbers or the strings are equal. */
+    EITHER_EQUAL,
+    /** Comparing both gives NULL, as for NOT IN. */
+    UNKNOWN
   }
 
   @ParameterizedTest
@@ -77,7 +81,7 @@ final class JoinOperatorTest {
                 .toList();
           };
       Scenario scenario =
-          new Scenario(type, keyTypes, Condition.values()[random.nextInt(3)], random);
+          new Scenario(type, keyTypes, Condition.values()[random.nextInt(Condition.values().length)], random);
       scenario.left = createRows(random.nextInt(maxRowCount), keys, 8, random);
       scenario.right = createRows(random.nextInt(maxRowCount), keys, 8, random);
       if (random.nextBoolean()) {
@@ -120,7 +124,7 @@ final class JoinOperatorTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"INNER", "LEFT", "SEMI", "ANTI", "MARK", "SINGLE"})
+  @EnumSource(JoinType.class)
   void evictsATableThatIsBeingProbed(JoinType type) {
     SplittableRandom random = new SplittableRandom(type.ordinal());
     Scenario scenario = new Scenario(type, List.of(DataType.BIGINT), Condition.LESS, random);
@@ -131,6 +135,22 @@ final class JoinOperatorTest {
     scenario.right = createRows(150_000, row -> List.of(Value.fromLong(7919L * row)), 60, random);
     scenario.batchCountUntilPressure = 5;
     assertThat(scenario.checkResult(AMPLE_MEMORY_BYTES).getSpilledBytes()).isPositive();
+  }
+
+  /** A nested loop would test 40 billion pairs. */
+  @ParameterizedTest
+  @EnumSource(names = {"EITHER_EQUAL", "UNKNOWN"})
+  void joinsAlternativesWithoutNestedLoop(Condition condition) {
+    Scenario scenario = new Scenario(JoinType.SEMI, List.of(), condition, new SplittableRandom(1));
+    int rowCount = 200_000;
+    scenario.left =
+        IntStream.range(0, rowCount)
+            .mapToObj(row -> List.of(Value.fromLong(2L * row), row % 4 == 0 ? Values.NULL : Value.fromText("left")))
+            .toList();
+    scenario.right =
+        IntStream.range(0, rowCount).mapToObj(row -> List.of(Value.fromLong(row), Value.fromText("right"))).toList();
+    assertThat(scenario.createStage(AMPLE_MEMORY_BYTES).runPlan(scenario.createPlan(), scenario.instanceCount).size())
+        .isEqualTo(condition == Condition.UNKNOWN ? rowCount / 8 : rowCount / 2);
   }
 
   @Test
@@ -356,7 +376,16 @@ final class JoinOperatorTest {
       Expression less = Expressions.createPredicate("<", leftNumber, rightNumber);
       Expression lowered =
           Expressions.createCall("-", DataType.BIGINT, rightNumber, Expressions.createBigint(5));
+      Expression equalNumbers = Expressions.createPredicate("=", leftNumber, rightNumber);
+      Expression equalStrings =
+          Expressions.createPredicate(
+              "=",
+              new ColumnReference(types.size() + keyCount + 1, DataType.TEXT),
+              new ColumnReference(keyCount + 1, DataType.TEXT));
       return switch (condition) {
+        case EITHER_EQUAL -> Expressions.combineDisjuncts(List.of(equalNumbers, equalStrings));
+        case UNKNOWN ->
+            Expressions.createPredicate("is_null", Expressions.combineConjuncts(List.of(equalNumbers, equalStrings)));
         case NONE -> null;
         case LESS -> less;
         case BAND ->
@@ -368,6 +397,18 @@ final class JoinOperatorTest {
     private boolean testCondition(List<Value> leftRow, List<Value> rightRow) {
       Value leftNumber = leftRow.get(keyCount);
       Value rightNumber = rightRow.get(keyCount);
+      if (condition == Condition.EITHER_EQUAL || condition == Condition.UNKNOWN) {
+        int equalCount = 0;
+        int unknownCount = 0;
+        for (int column = keyCount; column < types.size(); column++) {
+          if (leftRow.get(column).isNull() || rightRow.get(column).isNull()) {
+            unknownCount++;
+          } else if (leftRow.get(column).equals(rightRow.get(column))) {
+            equalCount++;
+          }
+        }
+        return condition == Condition.UNKNOWN ? unknownCount > 0 && equalCount + unknownCount == 2 : equalCount > 0;
+      }
       if (condition == Condition.NONE || leftNumber.isNull() || rightNumber.isNull()) {
         return condition == Condition.NONE;
       }
