@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The signatures of the ranking and value functions, which exist only over a window. */
 public final class WindowCatalog {
-  private static final Set<String> NAMES =
+  public static final Set<String> NAMES =
       Set.of(
           "row_number",
           "rank",

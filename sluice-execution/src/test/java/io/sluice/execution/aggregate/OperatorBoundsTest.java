@@ -16,7 +16,7 @@ import io.sluice.columnar.Value;
 import io.sluice.execution.StepMeter;
 import io.sluice.execution.window.WindowCatalog;
 import io.sluice.plan.AggregateCall;
-import io.sluice.plan.AggregateStep;
+import io.sluice.plan.PlanNode.AggregateStep;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;

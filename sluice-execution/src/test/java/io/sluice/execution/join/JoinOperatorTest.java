@@ -327,7 +327,7 @@ final class JoinOperatorTest {
 
     SimulatedStage createStage(long memoryBytes) {
       // Codes would make the right rows too small to spill.
-      boolean spills = memoryBytes < AMPLE_MEMORY_BYTES;
+      boolean spills = memoryBytes < AMPLE_MEMORY_BYTES || (batchCountUntilPressure > 0 && type.tracksRightMatches());
       List<List<Batch>> inputs =
           spills
               ? List.of(
