@@ -27,8 +27,12 @@ final class AlternativeHasher {
 
   AlternativeHasher(JoinAlternative.Side side, QueryContext query, StateArena arena) {
     this.side = side;
-    this.guards = side.guards().stream().map(each -> each.expression().createEvaluator(query, arena)).toList();
-    this.keys = side.keys().stream().map(each -> each.expression().createEvaluator(query, arena)).toList();
+    this.guards =
+        side.guards().stream()
+            .map(each -> each.expression().createEvaluator(query, arena))
+            .toList();
+    this.keys =
+        side.keys().stream().map(each -> each.expression().createEvaluator(query, arena)).toList();
     this.keyIndexes = IntStream.range(0, keys.size()).toArray();
     this.arena = arena;
   }
@@ -52,7 +56,8 @@ final class AlternativeHasher {
     }
     Batch values = new Batch(rowCount, new ColumnVector[keys.size()]);
     for (int index : keyIndexes) {
-      values.setColumn(index, keys.get(index).evaluate(side.keys().get(index).createInput(columns, rowCount)));
+      values.setColumn(
+          index, keys.get(index).evaluate(side.keys().get(index).createInput(columns, rowCount)));
     }
     keyHashes = arena.ensureBuffer(keyHashes, rowCount);
     VectorHasher.hashRows(values, keyIndexes, keyHashes);

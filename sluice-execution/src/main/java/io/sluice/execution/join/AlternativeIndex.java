@@ -34,9 +34,12 @@ final class AlternativeIndex implements JoinIndex {
     this.table = table;
     for (JoinAlternative alternative : join.alternatives) {
       HashChains chains = new HashChains(alternative);
-      AlternativeHasher hasher = new AlternativeHasher(alternative.right(), query, table.getArena());
+      AlternativeHasher hasher =
+          new AlternativeHasher(alternative.right(), query, table.getArena());
       schedule.addSerialPhase(
-          table.getRowCount(), table.getStepRowCount(), (start, end) -> chains.hashRows(hasher, start, end));
+          table.getRowCount(),
+          table.getStepRowCount(),
+          (start, end) -> chains.hashRows(hasher, start, end));
     }
     schedule.addAction(() -> tables.forEach(chains -> chains.scheduleLinks(schedule)));
   }
@@ -85,7 +88,9 @@ final class AlternativeIndex implements JoinIndex {
       int[] rowHashes = new int[end - start];
       IntFunction<ColumnVector> columns =
           index ->
-              new RightColumns(getColumn(index - join.leftTypes.size())).gatherRange(start, end, rows).getColumn(0);
+              new RightColumns(getColumn(index - join.leftTypes.size()))
+                  .gatherRange(start, end, rows)
+                  .getColumn(0);
       if (hasher.hashRows(columns, end - start, rowHashes)) {
         if (endRow == 0) {
           tables.add(this);
@@ -126,8 +131,11 @@ final class AlternativeIndex implements JoinIndex {
     AlternativeCursor(QueryContext query, StateArena arena) {
       this.arena = arena;
       this.hashers =
-          tables.stream().map(chains -> new AlternativeHasher(chains.alternative.left(), query, arena)).toList();
-      this.cursors = tables.stream().map(chains -> new ChainCursors(chains.nextRows, false, arena)).toList();
+          tables.stream()
+              .map(chains -> new AlternativeHasher(chains.alternative.left(), query, arena))
+              .toList();
+      this.cursors =
+          tables.stream().map(chains -> new ChainCursors(chains.nextRows, false, arena)).toList();
     }
 
     /** A left row has several chains, so {@link #startChains} finds their first rows. */
@@ -184,12 +192,16 @@ final class AlternativeIndex implements JoinIndex {
     }
 
     /** Keeps the pairs whose hashes in table {@code index} are equal, or those that differ. */
-    private int retainPairs(int index, boolean keepsEqual, int[] leftRows, int[] rightRows, int count) {
+    private int retainPairs(
+        int index, boolean keepsEqual, int[] leftRows, int[] rightRows, int count) {
       HashChains chains = tables.get(index);
       int keptCount = 0;
       for (int pair = 0; pair < count; pair++) {
         int hash = leftHashes[index][leftRows[pair]];
-        boolean isEqual = hash != NO_HASH && rightRows[pair] < chains.endRow && hash == chains.hashes.getInt(rightRows[pair]);
+        boolean isEqual =
+            hash != NO_HASH
+                && rightRows[pair] < chains.endRow
+                && hash == chains.hashes.getInt(rightRows[pair]);
         leftRows[keptCount] = leftRows[pair];
         rightRows[keptCount] = rightRows[pair];
         keptCount += isEqual == keepsEqual ? 1 : 0;

@@ -22,7 +22,9 @@ final class ChainCursors implements PairCursor {
   /** The number of cursors before {@code readPosition} that continue in the next round. */
   private int keptCount;
 
-  /** {@code nextRows} has each row's successor, or {@link WordIndex#NO_ROW}, unless {@code unique}. */
+  /**
+   * {@code nextRows} has each row's successor, or {@link WordIndex#NO_ROW}, unless {@code unique}.
+   */
   ChainCursors(PagedInts nextRows, boolean unique, StateArena arena) {
     this.nextRows = nextRows;
     this.unique = unique;

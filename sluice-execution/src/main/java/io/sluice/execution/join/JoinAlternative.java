@@ -133,7 +133,9 @@ record JoinAlternative(Side left, Side right) {
     List<Expression> operands = ((Call) test).arguments();
     DataType first = operands.getFirst().type();
     DataType second = operands.getLast().type();
-    if (!(first.isInteger() ? second.isInteger() : first.equals(second) && first.hasBitwiseEquality())) {
+    if (!(first.isInteger()
+        ? second.isInteger()
+        : first.equals(second) && first.hasBitwiseEquality())) {
       return null;
     }
     return Stream.of(operands, operands.reversed())
@@ -152,13 +154,15 @@ record JoinAlternative(Side left, Side right) {
           keys.combineWith(
               createEquality(
                   new ColumnReference(key.leftIndex(), leftTypes.get(key.leftIndex())),
-                  new ColumnReference(leftTypes.size() + key.rightIndex(), rightTypes.get(key.rightIndex())),
+                  new ColumnReference(
+                      leftTypes.size() + key.rightIndex(), rightTypes.get(key.rightIndex())),
                   key.nullsMatch()));
     }
     return keys;
   }
 
-  private static JoinAlternative createEquality(Expression left, Expression right, boolean nullsMatch) {
+  private static JoinAlternative createEquality(
+      Expression left, Expression right, boolean nullsMatch) {
     Side guard =
         nullsMatch ? ANY_ROW : Side.createGuard(createPredicate(FunctionNames.IS_NOT_NULL, right));
     return new JoinAlternative(Side.createKey(left), Side.createKey(right).combineWith(guard));

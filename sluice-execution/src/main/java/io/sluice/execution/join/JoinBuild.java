@@ -1,13 +1,12 @@
 package io.sluice.execution.join;
 
-import io.sluice.execution.state.StateArena;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.columnar.Batch;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.rows.AppendBuffers;
-import io.sluice.execution.spill.PartitionedSpiller;
+import io.sluice.execution.state.StateArena;
 import io.sluice.plan.TableScope;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.scheduler.WaitReason;
@@ -305,10 +304,12 @@ final class JoinBuild {
   @GuardedBy("this")
   private RowPartitioner getPartitioner() {
     if (partitioner == null) {
-      PagedBits matches = hasBeenProbed && join.type.tracksRightMatches() ? getTable().getMatchedRows() : null;
+      PagedBits matches =
+          hasBeenProbed && join.type.tracksRightMatches() ? getTable().getMatchedRows() : null;
       JoinFactory spilledJoin = matches == null ? join : join.addRowNumberColumn();
       partitioner =
-          new RowPartitioner(spilledJoin.rightTypes, join.rightKeyIndexes, 0, query, this::wakeInstances);
+          new RowPartitioner(
+              spilledJoin.rightTypes, join.rightKeyIndexes, 0, query, this::wakeInstances);
       spilledTable = new SpilledTable(spilledJoin, partitioner.getSpiller(), 0, matches);
     }
     return partitioner;

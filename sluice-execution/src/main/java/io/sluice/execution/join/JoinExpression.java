@@ -1,16 +1,16 @@
 package io.sluice.execution.join;
 
-import java.util.Arrays;
-import java.util.function.IntFunction;
-import java.util.Set;
-import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.execution.expression.CompiledExpression;
 import io.sluice.execution.expression.ExpressionCompiler;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
 
 /**
  * An expression over a pair of rows, compiled for a batch of only the columns that it reads.
@@ -38,7 +38,8 @@ record JoinExpression(CompiledExpression expression, int[] columnIndexes) {
 
   /** Returns the batch to evaluate; {@code columns} returns a vector by its position in a pair. */
   Batch createInput(IntFunction<ColumnVector> columns, int rowCount) {
-    return new Batch(rowCount, Arrays.stream(columnIndexes).mapToObj(columns).toArray(ColumnVector[]::new));
+    return new Batch(
+        rowCount, Arrays.stream(columnIndexes).mapToObj(columns).toArray(ColumnVector[]::new));
   }
 
   private static boolean readsOnly(Expression expression, int startIndex, int endIndex) {

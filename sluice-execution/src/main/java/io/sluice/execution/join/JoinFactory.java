@@ -1,6 +1,5 @@
 package io.sluice.execution.join;
 
-import java.util.stream.Stream;
 import io.sluice.columnar.DataType;
 import io.sluice.execution.operator.BatchListSource;
 import io.sluice.execution.operator.Operator;
@@ -17,6 +16,7 @@ import io.sluice.plan.TableScope;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled join. Column indexes count the left columns and then the right ones. */
@@ -54,7 +54,7 @@ public final class JoinFactory implements OperatorFactory {
     leftScan = node.scope() == TableScope.BROADCAST ? findLeftScan(node) : null;
     type = node.type();
     leftTypes = node.left().getOutputTypes();
-    
+
     keys = node.keys();
     leftKeyIndexes = keys.stream().mapToInt(JoinKey::leftIndex).toArray();
     rightKeyIndexes = keys.stream().mapToInt(JoinKey::rightIndex).toArray();
@@ -95,7 +95,8 @@ public final class JoinFactory implements OperatorFactory {
 
   /** Returns this join for right rows that have their number as an additional column. */
   JoinFactory addRowNumberColumn() {
-    return new JoinFactory(node, Stream.concat(rightTypes.stream(), Stream.of(DataType.BIGINT)).toList());
+    return new JoinFactory(
+        node, Stream.concat(rightTypes.stream(), Stream.of(DataType.BIGINT)).toList());
   }
 
   /** Returns whether the result has a row for each matching pair. */

@@ -3,7 +3,6 @@ package io.sluice.execution.join;
 import io.sluice.columnar.Batch;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.rows.ReadableColumn;
-import io.sluice.execution.state.PagedInts;
 import io.sluice.execution.state.StateArena;
 
 /** Leads from a left row to a chain of right rows that includes all its matches. */

@@ -111,7 +111,10 @@ final class JoinOperator implements Operator {
     if (probe != null) {
       leftFinished = true;
       doesRemainingWork = build.finishLeftRows();
-      if (doesRemainingWork && table != null && join.type.tracksRightMatches() && build.isEvicted()) {
+      if (doesRemainingWork
+          && table != null
+          && join.type.tracksRightMatches()
+          && build.isEvicted()) {
         closeProbe();
         awaitsPartitions = true;
       } else {
@@ -196,7 +199,8 @@ final class JoinOperator implements Operator {
       return status;
     }
     probe =
-        new SpilledJoin(build.getLeftPartitioner(), build.getSpilledRows(), () -> doesRemainingWork, context);
+        new SpilledJoin(
+            build.getLeftPartitioner(), build.getSpilledRows(), () -> doesRemainingWork, context);
     if (leftFinished) {
       probe.finishInput();
     }

@@ -60,7 +60,9 @@ final class JoinTable {
     this.memory = query.getMemory().createAccount();
     this.arena = new StateArena(memory, query.getMemory().getPool().getPagePool());
     this.rows = new RowStore(join.rightTypes, join.rightEncodings::get, arena);
-    this.matchArena = new StateArena(query.getMemory().createAccount(), query.getMemory().getPool().getPagePool());
+    this.matchArena =
+        new StateArena(
+            query.getMemory().createAccount(), query.getMemory().getPool().getPagePool());
     this.matchedRows = new PagedBits(matchArena, concurrent);
   }
 
@@ -120,10 +122,11 @@ final class JoinTable {
   }
 
   /**
-   * Lets the pool request the eviction of the indexed table, unless it is small. That also spills all remaining left rows, so it is a last resort.
+   * Lets the pool request the eviction of the indexed table, unless it is small. That also spills
+   * all remaining left rows, so it is a last resort.
    */
   void permitEviction(Waker waker) {
-    if (arena.getReservedBytes() >= MIN_EVICTION_BYTES ) {
+    if (arena.getReservedBytes() >= MIN_EVICTION_BYTES) {
       memory.markSpillableAsLastResort(waker);
     }
   }
@@ -211,7 +214,9 @@ final class JoinTable {
   }
 
   private long getIndexBytesPerRow() {
-    return Math.max(INDEX_BYTES_PER_ROW, AlternativeIndex.BYTES_PER_ROW_AND_ALTERNATIVE * join.alternatives.size());
+    return Math.max(
+        INDEX_BYTES_PER_ROW,
+        AlternativeIndex.BYTES_PER_ROW_AND_ALTERNATIVE * join.alternatives.size());
   }
 
   private void scheduleValueIndex(BuildSchedule schedule) {

@@ -54,7 +54,6 @@ final class PartitionJoin implements Operator {
       SpilledTable source,
       SpillRun leftRun,
       SpillRun rightRun,
-      
       boolean splittable,
       OperatorContext context) {
     this.join = source.join();
@@ -120,7 +119,11 @@ final class PartitionJoin implements Operator {
         rightReader = rightRun.openReader(context.getWaker());
         rightPartitioner =
             new RowPartitioner(
-                join.rightTypes, join.rightKeyIndexes, source.level() + 1, query, context.getWaker());
+                join.rightTypes,
+                join.rightKeyIndexes,
+                source.level() + 1,
+                query,
+                context.getWaker());
         state = State.PARTITIONING;
         return OperatorStatus.IN_PROGRESS;
       }
@@ -144,7 +147,10 @@ final class PartitionJoin implements Operator {
               join.leftTypes, join.leftKeyIndexes, source.level() + 1, query, context.getWaker());
       return startProbe(
           new SpilledJoin(
-              leftPartitioner, source.createNextLevel(partitioner.getSpiller()), () -> true, context));
+              leftPartitioner,
+              source.createNextLevel(partitioner.getSpiller()),
+              () -> true,
+              context));
     }
     Batch batch = partitioner.isWritable() ? rightReader.pollBatch() : null;
     if (batch == null) {

@@ -3,12 +3,10 @@ package io.sluice.execution.join;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Layout;
 import io.sluice.plan.Expression;
-import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 
 /**
  * A conjunct of a join condition that compares a value of the left row with one of the right row.
@@ -44,16 +42,16 @@ record RangeBound(
     if (!comparable || type.getLayout() != Layout.INT64) {
       return;
     }
-    if (JoinExpression.readsOnlyLeft(lesser, leftColumnCount) && JoinExpression.readsOnlyRight(greater, leftColumnCount)) {
+    if (JoinExpression.readsOnlyLeft(lesser, leftColumnCount)
+        && JoinExpression.readsOnlyRight(greater, leftColumnCount)) {
       bounds.add(
           new RangeBound(
               JoinExpression.compile(lesser), JoinExpression.compile(greater), type, true));
-    } else if (JoinExpression.readsOnlyLeft(greater, leftColumnCount) && JoinExpression.readsOnlyRight(lesser, leftColumnCount)) {
+    } else if (JoinExpression.readsOnlyLeft(greater, leftColumnCount)
+        && JoinExpression.readsOnlyRight(lesser, leftColumnCount)) {
       bounds.add(
           new RangeBound(
               JoinExpression.compile(greater), JoinExpression.compile(lesser), type, false));
     }
   }
-
-  
 }

@@ -1,9 +1,9 @@
 package io.sluice.execution.join;
 
-import io.sluice.columnar.Int64Vector;
-import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.rows.RowStore;
@@ -48,7 +48,10 @@ final class RowPartitioner {
     spiller.appendBatch(batch, hashes);
   }
 
-  /** Appends one batch of the rows of {@code table} from {@code startRow}, and returns its size. If the partitions have one more column than the table, it receives the rows' numbers. */
+  /**
+   * Appends one batch of the rows of {@code table} from {@code startRow}, and returns its size. If
+   * the partitions have one more column than the table, it receives the rows' numbers.
+   */
   int appendStoredRows(JoinTable table, int startRow) {
     RowStore store = table.getRows();
     int[] rows = new int[Math.min(table.getRowCount() - startRow, Batch.MAX_ROW_COUNT)];
@@ -61,7 +64,8 @@ final class RowPartitioner {
         index ->
             index < batch.getColumnCount()
                 ? batch.getColumn(index)
-                : new Int64Vector(Arrays.stream(rows, 0, batch.getRowCount()).asLongStream().toArray()));
+                : new Int64Vector(
+                    Arrays.stream(rows, 0, batch.getRowCount()).asLongStream().toArray()));
     appendBatch(new Batch(batch.getRowCount(), columns));
     return batch.getRowCount();
   }

@@ -67,7 +67,8 @@ final class SpilledJoin implements Operator {
     boolean hasLeft = left.getRowCount() > 0;
     boolean hasRight = right.getRowCount() > 0;
     if ((hasLeft && (hasRight || join.type.keepsUnmatchedLeftRows()))
-        || (hasRight && (join.type.keepsUnmatchedRightRows() || rightRows.earlierMatches() != null))) {
+        || (hasRight
+            && (join.type.keepsUnmatchedRightRows() || rightRows.earlierMatches() != null))) {
       partitionJoin = new PartitionJoin(rightRows, left, right, canSplit(right), context);
     }
     return OperatorStatus.IN_PROGRESS;

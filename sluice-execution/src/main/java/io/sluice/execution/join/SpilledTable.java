@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  *     the row number that each spilled row has as its last column
  */
 record SpilledTable(
-    JoinFactory join, PartitionedSpiller partitions, int level, @Nullable PagedBits earlierMatches) {
+    JoinFactory join,
+    PartitionedSpiller partitions,
+    int level,
+    @Nullable PagedBits earlierMatches) {
   SpilledTable createNextLevel(PartitionedSpiller nextPartitions) {
     return new SpilledTable(join, nextPartitions, level + 1, earlierMatches);
   }

@@ -1,11 +1,11 @@
 package io.sluice.execution.join;
 
-import java.util.function.BooleanSupplier;
 import io.sluice.columnar.Batch;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +27,8 @@ final class TableProbe implements Operator {
   /** A batch that waits for the index of values. */
   private @Nullable Batch waitingBatch;
 
-  TableProbe(JoinFactory join, JoinBuild build, BooleanSupplier leftFinisher, OperatorContext context) {
+  TableProbe(
+      JoinFactory join, JoinBuild build, BooleanSupplier leftFinisher, OperatorContext context) {
     this.leftFinisher = leftFinisher;
     this.join = join;
     this.build = build;

@@ -1,13 +1,13 @@
 package io.sluice.execution.regex;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.sluice.execution.regex.RegexNode.Assertion;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -16,13 +16,13 @@ import io.sluice.columnar.Value;
 import io.sluice.execution.StepMeter;
 import io.sluice.execution.window.WindowCatalog;
 import io.sluice.plan.AggregateCall;
-import io.sluice.plan.PlanNode.AggregateStep;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.JoinKey;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.PlanNode;
+import io.sluice.plan.PlanNode.AggregateStep;
 import io.sluice.plan.SortKey;
 import io.sluice.plan.TableScope;
 import io.sluice.plan.WindowCall;
@@ -43,8 +43,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
- * Gives every operator, aggregate and window function batches of codes whose strings would take
- * 256 MB, as a column and as a constant.
+ * Gives every operator, aggregate and window function batches of codes whose strings would take 256
+ * MB, as a column and as a constant.
  */
 final class OperatorBoundsTest {
   private static final int LARGE_BYTES = 128 << 10;
@@ -80,7 +80,9 @@ final class OperatorBoundsTest {
 
   @Test
   void coversEveryKindOfPlanNode() {
-    assertThat(Stream.concat(listPlans().map(PlanNode::getClass), UNTESTED_NODES.stream()).map(Class::getName))
+    assertThat(
+            Stream.concat(listPlans().map(PlanNode::getClass), UNTESTED_NODES.stream())
+                .map(Class::getName))
         .containsAll(listRecordClasses(PlanNode.class).map(Class::getName).toList());
   }
 
@@ -89,10 +91,10 @@ final class OperatorBoundsTest {
     List<Batch> input = Collections.nCopies(2, createBatch());
     assertThat(
             listPlans().toList().parallelStream()
-                .flatMap(
-                    plan ->
-                        StepMeter.findViolation(plan, input, LIMITS).stream()
-                            .map(violation -> violation + ": " + plan.toString().replaceAll("c{9,}", "c")))
+                .flatMap(plan ->
+                    StepMeter.findViolation(plan, input, LIMITS).stream()
+                        .map(violation ->
+                            violation + ": " + plan.toString().replaceAll("c{9,}", "c")))
                 .collect(Collectors.joining("\n")))
         .isEmpty();
   }
@@ -109,7 +111,8 @@ final class OperatorBoundsTest {
       entries.appendText("x".repeat(LARGE_BYTES) + code);
     }
     DictionaryVector texts = new DictionaryVector();
-    Arrays.setAll(texts.resetRows(new Dictionary(entries, true), Batch.MAX_ROW_COUNT), row -> row % 64);
+    Arrays.setAll(
+        texts.resetRows(new Dictionary(entries, true), Batch.MAX_ROW_COUNT), row -> row % 64);
     Int64Vector numbers = new Int64Vector(LongStream.rangeClosed(1, Batch.MAX_ROW_COUNT).toArray());
     return new Batch(Batch.MAX_ROW_COUNT, new ColumnVector[] {numbers, texts});
   }
@@ -126,13 +129,17 @@ final class OperatorBoundsTest {
                 new PlanNode.Project(SOURCE, List.of(createCall("md5", DataType.TEXT, TEXT))),
                 new PlanNode.Project(SOURCE, List.of(createCall("length", DataType.INTEGER, TEXT))),
                 new PlanNode.Expand(SOURCE, List.of(List.of(wide), List.of(CONSTANT))),
-                new PlanNode.ValuesList(List.of(DataType.TEXT), Collections.nCopies(2000, List.of(CONSTANT))),
+                new PlanNode.ValuesList(
+                    List.of(DataType.TEXT), Collections.nCopies(2000, List.of(CONSTANT))),
                 new PlanNode.TableFunction(
-                    SOURCE, List.of(createCall("string_to_table", DataType.TEXT, wide, CONSTANT)), true),
+                    SOURCE,
+                    List.of(createCall("string_to_table", DataType.TEXT, wide, CONSTANT)),
+                    true),
                 new PlanNode.Sort(SOURCE, List.of(key), null, null),
                 new PlanNode.Sort(SOURCE, List.of(key), null, createBigint(1000)),
                 new PlanNode.Sort(SOURCE, List.of(SortKey.createAscending(NUMBER)), null, null),
-                new PlanNode.RankFilter(SOURCE, List.of(1), SortKey.createAscending(NUMBER), createBigint(9)),
+                new PlanNode.RankFilter(
+                    SOURCE, List.of(1), SortKey.createAscending(NUMBER), createBigint(9)),
                 new PlanNode.Limit(SOURCE, createBigint(1), createBigint(3000)),
                 new PlanNode.SpoolWrite(SOURCE, 0, 1, types),
                 new PlanNode.Recursion(List.of(SOURCE), new PlanNode.RecursionRead(0, types)),
@@ -144,10 +151,13 @@ final class OperatorBoundsTest {
               .toList();
       for (int column = 0; column < 2; column++) {
         List<JoinKey> keys = List.of(new JoinKey(column, column, false));
-        plans.add(new PlanNode.Join(type, SOURCE, SOURCE, keys, null, outputs, TableScope.INSTANCE, List.of()));
+        plans.add(
+            new PlanNode.Join(
+                type, SOURCE, SOURCE, keys, null, outputs, TableScope.INSTANCE, List.of()));
       }
     }
-    plans.add(new PlanNode.Aggregate(SOURCE, AggregateStep.SINGLE, List.of(0, 1), List.of(), types));
+    plans.add(
+        new PlanNode.Aggregate(SOURCE, AggregateStep.SINGLE, List.of(0, 1), List.of(), types));
     for (AggregateFunction function : AggregateFunction.values()) {
       String name = function.name().toLowerCase(Locale.ROOT);
       addCalls(arguments -> listAggregations(name, arguments), plans);
@@ -158,14 +168,16 @@ final class OperatorBoundsTest {
               listWindows(
                   name,
                   arguments,
-                  WindowCatalog.resolveCall(name, Expressions.getTypes(arguments), List::getFirst).resultType()),
+                  WindowCatalog.resolveCall(name, Expressions.getTypes(arguments), List::getFirst)
+                      .resultType()),
           plans);
     }
     return plans.stream();
   }
 
   /** Adds the plans for each argument list that the function accepts. */
-  private static void addCalls(Function<List<Expression>, Stream<PlanNode>> planner, List<PlanNode> plans) {
+  private static void addCalls(
+      Function<List<Expression>, Stream<PlanNode>> planner, List<PlanNode> plans) {
     for (List<Expression> arguments : ARGUMENT_LISTS) {
       try {
         planner.apply(arguments).forEach(plans::add);
@@ -180,7 +192,8 @@ final class OperatorBoundsTest {
     List<Expression> arguments = isOrderedSet ? List.of() : values;
     List<DataType> types = Expressions.getTypes(arguments);
     AggregateSignature signature =
-        AggregateCatalog.resolveSignature(name, types, isOrderedSet ? List.of(TEXT.type()) : List.of());
+        AggregateCatalog.resolveSignature(
+            name, types, isOrderedSet ? List.of(TEXT.type()) : List.of());
     if (!signature.argumentTypes().equals(types)) {
       return Stream.empty();
     }
@@ -188,19 +201,22 @@ final class OperatorBoundsTest {
     List<SortKey> order = isOrderedSet ? List.of(SortKey.createAscending(TEXT)) : List.of();
     Stream<PlanNode> aggregations =
         Stream.of(false, !isOrderedSet)
-            .map(distinct -> List.of(new AggregateCall(name, arguments, distinct, null, order, type)))
-            .map(
-                calls ->
-                    new PlanNode.Aggregate(
-                        isOrderedSet ? SOURCE : chooseInput(arguments),
-                        AggregateStep.SINGLE,
-                        List.of(0),
-                        calls,
-                        List.of(NUMBER.type(), type)));
-    return isOrderedSet ? aggregations : Stream.concat(aggregations, listWindows(name, arguments, type));
+            .map(distinct ->
+                List.of(new AggregateCall(name, arguments, distinct, null, order, type)))
+            .map(calls ->
+                new PlanNode.Aggregate(
+                    isOrderedSet ? SOURCE : chooseInput(arguments),
+                    AggregateStep.SINGLE,
+                    List.of(0),
+                    calls,
+                    List.of(NUMBER.type(), type)));
+    return isOrderedSet
+        ? aggregations
+        : Stream.concat(aggregations, listWindows(name, arguments, type));
   }
 
-  private static Stream<PlanNode> listWindows(String name, List<Expression> arguments, DataType type) {
+  private static Stream<PlanNode> listWindows(
+      String name, List<Expression> arguments, DataType type) {
     FrameBound start = new FrameBound(BoundKind.PRECEDING, createBigint(20));
     FrameBound end = new FrameBound(BoundKind.FOLLOWING, createBigint(20));
     return Stream.of(

@@ -81,7 +81,11 @@ final class JoinOperatorTest {
                 .toList();
           };
       Scenario scenario =
-          new Scenario(type, keyTypes, Condition.values()[random.nextInt(Condition.values().length)], random);
+          new Scenario(
+              type,
+              keyTypes,
+              Condition.values()[random.nextInt(Condition.values().length)],
+              random);
       scenario.left = createRows(random.nextInt(maxRowCount), keys, 8, random);
       scenario.right = createRows(random.nextInt(maxRowCount), keys, 8, random);
       if (random.nextBoolean()) {
@@ -145,11 +149,19 @@ final class JoinOperatorTest {
     int rowCount = 200_000;
     scenario.left =
         IntStream.range(0, rowCount)
-            .mapToObj(row -> List.of(Value.fromLong(2L * row), row % 4 == 0 ? Values.NULL : Value.fromText("left")))
+            .mapToObj(row ->
+                List.of(
+                    Value.fromLong(2L * row), row % 4 == 0 ? Values.NULL : Value.fromText("left")))
             .toList();
     scenario.right =
-        IntStream.range(0, rowCount).mapToObj(row -> List.of(Value.fromLong(row), Value.fromText("right"))).toList();
-    assertThat(scenario.createStage(AMPLE_MEMORY_BYTES).runPlan(scenario.createPlan(), scenario.instanceCount).size())
+        IntStream.range(0, rowCount)
+            .mapToObj(row -> List.of(Value.fromLong(row), Value.fromText("right")))
+            .toList();
+    assertThat(
+            scenario
+                .createStage(AMPLE_MEMORY_BYTES)
+                .runPlan(scenario.createPlan(), scenario.instanceCount)
+                .size())
         .isEqualTo(condition == Condition.UNKNOWN ? rowCount / 8 : rowCount / 2);
   }
 
@@ -327,7 +339,9 @@ final class JoinOperatorTest {
 
     SimulatedStage createStage(long memoryBytes) {
       // Codes would make the right rows too small to spill.
-      boolean spills = memoryBytes < AMPLE_MEMORY_BYTES || (batchCountUntilPressure > 0 && type.tracksRightMatches());
+      boolean spills =
+          memoryBytes < AMPLE_MEMORY_BYTES
+              || (batchCountUntilPressure > 0 && type.tracksRightMatches());
       List<List<Batch>> inputs =
           spills
               ? List.of(
@@ -385,7 +399,8 @@ final class JoinOperatorTest {
       return switch (condition) {
         case EITHER_EQUAL -> Expressions.combineDisjuncts(List.of(equalNumbers, equalStrings));
         case UNKNOWN ->
-            Expressions.createPredicate("is_null", Expressions.combineConjuncts(List.of(equalNumbers, equalStrings)));
+            Expressions.createPredicate(
+                "is_null", Expressions.combineConjuncts(List.of(equalNumbers, equalStrings)));
         case NONE -> null;
         case LESS -> less;
         case BAND ->
@@ -407,7 +422,9 @@ final class JoinOperatorTest {
             equalCount++;
           }
         }
-        return condition == Condition.UNKNOWN ? unknownCount > 0 && equalCount + unknownCount == 2 : equalCount > 0;
+        return condition == Condition.UNKNOWN
+            ? unknownCount > 0 && equalCount + unknownCount == 2
+            : equalCount > 0;
       }
       if (condition == Condition.NONE || leftNumber.isNull() || rightNumber.isNull()) {
         return condition == Condition.NONE;
