@@ -20,10 +20,14 @@ public final class ArrayCodec {
 
   /** Appends to {@code target} one array made of {@code count} rows of {@code elements}. */
   public static void appendArray(FlatVector elements, int startRow, int count, BytesVector target) {
-    long maxByteCount = Integer.BYTES + (long) count * (Integer.BYTES + 2 * Long.BYTES);
-    if (elements instanceof BytesVector strings) {
-      maxByteCount += strings.getOffset(startRow + count) - strings.getOffset(startRow);
-    }
+    long maxByteCount =
+        Integer.BYTES * (1L + count)
+            + switch (elements) {
+              case Int64Vector _ -> (long) Long.BYTES * count;
+              case Int128Vector _ -> 2L * Long.BYTES * count;
+              case BytesVector strings ->
+                  strings.getOffset(startRow + count) - strings.getOffset(startRow);
+            };
     byte[] data = target.reserveData(maxByteCount);
     int start = target.getDataLength();
     writeInt(data, start, count);

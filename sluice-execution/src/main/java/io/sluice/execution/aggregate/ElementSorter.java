@@ -1,12 +1,16 @@
 package io.sluice.execution.aggregate;
 
 import io.sluice.columnar.VectorHasher;
+import io.sluice.execution.state.StateArena;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A quicksort that can stop after any comparison. Given ranks, it is a quickselect: it skips the
  * ranges that contain none of them.
+ *
+ * <p>Rows move together with a copy of their prefixes, so that partitioning reads memory in
+ * sequence. The pass that copies them also detects rows that are already in order.
  */
 final class ElementSorter {
   private static final int MAX_INSERTION_SORT_LENGTH = 12;
@@ -16,7 +20,15 @@ final class ElementSorter {
 
   private final ElementStore store;
   private final boolean comparesWords;
+  private final StateArena arena;
   private long[] elements = {};
+
+  /** The prefix of each element, unless those are words. */
+  private long[] prefixes = {};
+
+  private int elementCount;
+  private int copiedCount;
+  private boolean isOrdered;
   private long @Nullable [] ranks;
 
   /** Pairs of start and end of the ranges that wait to be partitioned. */
@@ -36,7 +48,8 @@ final class ElementSorter {
   /** Whether the pivot is the range's minimum, so that this pass separates its duplicates. */
   private boolean collectingDuplicates;
 
-  ElementSorter(ElementStore store) {
+  ElementSorter(ElementStore store, StateArena arena) {
+    this.arena = arena;
     this.store = store;
     this.comparesWords = store instanceof WordElements;
   }
@@ -52,6 +65,10 @@ final class ElementSorter {
     stackSize = 0;
     cursor = end;
     pushRange(0, count);
+    elementCount = count;
+    copiedCount = comparesWords ? count : 0;
+    isOrdered = true;
+    prefixes = comparesWords ? prefixes : arena.ensureBuffer(prefixes, count);
   }
 
   boolean isFinished() {
@@ -63,6 +80,12 @@ final class ElementSorter {
     int cost = comparesWords ? 1 : ROW_COMPARISON_COST;
     long remainingBudget = budget;
     while (remainingBudget > 0 && !isFinished()) {
+      if (copiedCount < elementCount) {
+        int count = (int) Math.min(elementCount - copiedCount, remainingBudget / cost + 1);
+        copyPrefixes(copiedCount + count);
+        remainingBudget -= (long) count * cost;
+        continue;
+      }
       if (cursor == end) {
         popRange();
       }
@@ -79,6 +102,17 @@ final class ElementSorter {
       }
     }
     return remainingBudget;
+  }
+
+  private void copyPrefixes(int limit) {
+    for (int index = copiedCount; index < limit; index++) {
+      prefixes[index] = store.getPrefix(elements[index]);
+      isOrdered = isOrdered && (index == 0 || !precedes(elements[index], elements[index - 1]));
+    }
+    copiedCount = limit;
+    if (isOrdered && limit == elementCount) {
+      stackSize = 0;
+    }
   }
 
   private void pushRange(int from, int to) {
@@ -141,11 +175,19 @@ final class ElementSorter {
       }
     } else {
       int threshold = collectingDuplicates ? 1 : 0;
+      long[] words = comparesWords ? values : prefixes;
+      long pivotWord = store.getPrefix(pivot);
       for (int index = cursor; index < limit; index++) {
         long value = values[index];
+        long word = words[index];
+        long displacedWord = words[next];
         values[index] = values[next];
         values[next] = value;
-        next += store.compareElements(value, pivot) < threshold ? 1 : 0;
+        words[index] = displacedWord;
+        words[next] = word;
+        int order =
+            word == pivotWord ? store.compareElements(value, pivot) : Long.compare(word, pivotWord);
+        next += (Integer.signum(order) - threshold) >>> 31;
       }
     }
     boundary = next;

@@ -17,6 +17,9 @@ sealed interface ElementStore permits WordElements, RowElements {
   /** Compares in the order of the call. Only the elements of identical rows tie. */
   int compareElements(long left, long right);
 
+  /** Returns a word that orders two elements if it differs between them. */
+  long getPrefix(long element);
+
   /** Returns whether the first columns of two elements are equal in SQL. */
   boolean matchesValue(long left, long right);
 

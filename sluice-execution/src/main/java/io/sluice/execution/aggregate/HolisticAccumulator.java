@@ -48,7 +48,7 @@ final class HolisticAccumulator extends Accumulator {
     super(arena);
     this.store = store;
     this.finisher = finisher;
-    this.sorter = new ElementSorter(store);
+    this.sorter = new ElementSorter(store, arena);
     this.lists = new ElementLists(arena);
     this.results = resultType.createVector();
   }
@@ -160,7 +160,9 @@ final class HolisticAccumulator extends Accumulator {
     results.clear();
     preparedStart = startGroup;
     long budget = STEP_BUDGET;
-    while (preparedEnd < startGroup + count && budget > 0) {
+    while (preparedEnd < startGroup + count
+        && budget > 0
+        && results.getUsedBytes() < Batch.TARGET_BYTE_COUNT) {
       budget = advanceGroup(preparedEnd, budget);
     }
     return preparedEnd - startGroup;

@@ -64,11 +64,16 @@ final class RowElements implements ElementStore {
 
   @Override
   public int compareElements(long left, long right) {
-    long leftPrefix = prefixes[(int) (left >>> 32)][(int) left];
-    long rightPrefix = prefixes[(int) (right >>> 32)][(int) right];
+    long leftPrefix = getPrefix(left);
+    long rightPrefix = getPrefix(right);
     return leftPrefix != rightPrefix
         ? Long.compare(leftPrefix, rightPrefix)
         : order.compareRows(getChunk(left), (int) left, getChunk(right), (int) right);
+  }
+
+  @Override
+  public long getPrefix(long element) {
+    return prefixes[(int) (element >>> 32)][(int) element];
   }
 
   @Override

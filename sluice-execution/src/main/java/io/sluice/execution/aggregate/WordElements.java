@@ -42,6 +42,11 @@ record WordElements(DataType type, boolean descending) implements ElementStore {
   }
 
   @Override
+  public long getPrefix(long element) {
+    return element;
+  }
+
+  @Override
   public boolean matchesValue(long left, long right) {
     return ValueOrder.compareInt64(type, decodeElement(left), decodeElement(right)) == 0;
   }

@@ -8,6 +8,7 @@ import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
 import io.sluice.columnar.text.TextBuffer;
 import io.sluice.execution.function.CallBudget;
+import io.sluice.execution.function.Invocation;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -140,6 +141,13 @@ public final class EvaluationContext implements CallBudget {
   public TextBuffer createTextBuffer() {
     TextBuffer buffer = new TextBuffer();
     buffer.setGrowthListener((requiredBytes, addedBytes) -> {
+      // A writer may ask for a few bytes more than it uses.
+      if (requiredBytes > Invocation.MAX_RESULT_BYTES + MAX_SLICE_BYTES) {
+        throw new QueryException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "a function builds a value of byte_count=%d or more, above the limit of %d"
+                .formatted(requiredBytes, Invocation.MAX_RESULT_BYTES));
+      }
       reserveStringBytes(requiredBytes, addedBytes);
       cacheBytes += addedBytes;
     });

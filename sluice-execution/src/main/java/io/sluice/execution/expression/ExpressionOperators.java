@@ -1,7 +1,11 @@
 package io.sluice.execution.expression;
 
+import io.sluice.columnar.DataType;
 import io.sluice.execution.operator.OperatorFactory;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expressions;
 import io.sluice.plan.PlanNode;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Compiles the plan nodes that only evaluate expressions. */
@@ -31,7 +35,34 @@ public final class ExpressionOperators {
   }
 
   public static OperatorFactory compileTableFunction(PlanNode.TableFunction node) {
-    List<SetCall.Factory> calls = node.calls().stream().map(SetCall.Factory::compileCall).toList();
-    return context -> new TableFunctionOperator(context, calls, node.ordinality());
+    List<Expression> columns = new ArrayList<>();
+    for (DataType type : node.input().getOutputTypes()) {
+      columns.add(new Expression.ColumnReference(columns.size(), type));
+    }
+    int inputCount = columns.size();
+    List<SetCall.Factory> calls = new ArrayList<>();
+    for (Expression.Call call : node.calls()) {
+      List<Expression> arguments = new ArrayList<>(call.arguments());
+      arguments.replaceAll(argument -> projectArgument(argument, columns));
+      calls.add(
+          SetCall.Factory.compileCall(new Expression.Call(call.name(), arguments, call.type())));
+    }
+    List<Projection> projections = List.of(new Projection(columns));
+    return context ->
+        new TableFunctionOperator(
+            context,
+            new ProjectOperator(context, projections),
+            inputCount,
+            calls,
+            node.ordinality());
+  }
+
+  /** Moves a computed argument to {@code columns}, and returns what the call reads instead. */
+  private static Expression projectArgument(Expression argument, List<Expression> columns) {
+    if (argument instanceof Expression.ColumnReference || Expressions.isRowIndependent(argument)) {
+      return argument;
+    }
+    columns.add(argument);
+    return new Expression.ColumnReference(columns.size() - 1, argument.type());
   }
 }

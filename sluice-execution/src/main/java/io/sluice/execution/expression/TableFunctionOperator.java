@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class TableFunctionOperator implements Operator {
   private final EvaluationContext evaluation;
   private final BufferReservation reservation;
+
+  /** Adds the computed arguments to the input columns, in slices if they are large or costly. */
+  private final Operator argumentProjection;
+
+  private final int inputCount;
   private final SetCall[] calls;
   private final @Nullable Int64Vector ordinals;
   private RowSelector[] selectors = {};
@@ -33,10 +38,14 @@ final class TableFunctionOperator implements Operator {
   /** The rows emitted for {@link #inputRow}; 0 if its calls have not started. */
   private long ordinal;
 
-  private boolean finished;
-
   TableFunctionOperator(
-      OperatorContext context, List<SetCall.Factory> factories, boolean ordinality) {
+      OperatorContext context,
+      Operator argumentProjection,
+      int inputCount,
+      List<SetCall.Factory> factories,
+      boolean ordinality) {
+    this.argumentProjection = argumentProjection;
+    this.inputCount = inputCount;
     this.reservation = new BufferReservation(context);
     this.evaluation = new EvaluationContext(context.getQuery(), reservation::reserveBytes);
     this.calls =
@@ -48,7 +57,11 @@ final class TableFunctionOperator implements Operator {
   public OperatorStatus advance() {
     if (input == null || inputRow == input.getRowCount()) {
       input = null;
-      return finished ? OperatorStatus.FINISHED : OperatorStatus.NEEDS_INPUT;
+      OperatorStatus status = argumentProjection.advance();
+      if (status != OperatorStatus.HAS_OUTPUT) {
+        return status;
+      }
+      input = startBatch(argumentProjection.getOutput());
     }
     int rowCount = generateRows(input);
     if (rowCount == 0) {
@@ -61,21 +74,12 @@ final class TableFunctionOperator implements Operator {
 
   @Override
   public void addInput(Batch input) {
-    long stringBytes = countStringBytes(input);
-    evaluation.addCacheBytes(stringBytes - encodedBytes);
-    encodedBytes = stringBytes;
-    this.input = encodeStrings(input);
-    inputRow = 0;
-    evaluation.startStep(input.getRowCount());
-    maxRowCount = computeMaxRowCount(input);
-    for (SetCall call : calls) {
-      call.startBatch(input);
-    }
+    argumentProjection.addInput(input);
   }
 
   @Override
   public void finishInput() {
-    finished = true;
+    argumentProjection.finishInput();
   }
 
   @Override
@@ -86,6 +90,24 @@ final class TableFunctionOperator implements Operator {
   @Override
   public void close() {
     reservation.release();
+    argumentProjection.close();
+  }
+
+  /** Starts the calls on {@code projected}, and returns its input columns. */
+  private Batch startBatch(Batch projected) {
+    ColumnVector[] columns = new ColumnVector[inputCount];
+    Arrays.setAll(columns, projected::getColumn);
+    Batch rows = new Batch(projected.getRowCount(), columns);
+    long stringBytes = countStringBytes(rows);
+    evaluation.addCacheBytes(stringBytes - encodedBytes);
+    encodedBytes = stringBytes;
+    inputRow = 0;
+    maxRowCount = computeMaxRowCount(rows);
+    evaluation.startStep(projected.getRowCount());
+    for (SetCall call : calls) {
+      call.startBatch(projected);
+    }
+    return encodeStrings(rows);
   }
 
   private int generateRows(Batch batch) {
@@ -173,7 +195,7 @@ final class TableFunctionOperator implements Operator {
   }
 
   private Batch assembleOutput(Batch batch, int rowCount) {
-    int inputCount = batch.getColumnCount();
+
     if (selectors.length < inputCount) {
       selectors = RowSelector.createSelectors(inputCount);
     }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Invocation {
   /** Bounds the memory of one result vector. */
-  static final int MAX_RESULT_BYTES = 32 << 20;
+  public static final int MAX_RESULT_BYTES = 32 << 20;
 
   /** Bounds the time of one call, in steps of roughly 10 ns. */
   private static final long MAX_WORK_STEPS = 100_000_000;

@@ -16,6 +16,12 @@ final class TextCasts {
   private static final int DATE_LENGTH = 10;
   private static final int SECONDS_LENGTH = 19;
 
+  /** An element is in a vector that doubles, and then in two copies of the array. */
+  private static final int BYTES_PER_TEXT_ELEMENT = 20;
+
+  private static final int BYTES_PER_PARSED_ELEMENT = 96;
+  private static final int STEPS_PER_PARSED_ELEMENT = 16;
+
   private TextCasts() {}
 
   static Implementation getCast(DataType target) {
@@ -24,6 +30,7 @@ final class TextCasts {
       case SMALLINT, INTEGER, BIGINT, DECIMAL, DOUBLE ->
           Casts.createRowCast(TextCasts::parseNumber);
       case DATE, TIMESTAMP, TIMESTAMPTZ -> Casts.createRowCast(TextCasts::parseTimestamp);
+      case ARRAY -> Casts.createRowCast(TextCasts::parseArray);
       default -> Casts.createRowCast(TextCasts::parseValue);
     };
   }
@@ -31,6 +38,18 @@ final class TextCasts {
   private static void parseValue(Row row) {
     Invocation call = row.getCall();
     row.returnValue(TextParser.parseValue(call.getResultType(), row.getText(0), call.getZone()));
+  }
+
+  private static void parseArray(Row row) {
+    byte[] data = row.getData(0);
+    long elementCount = 1;
+    for (int index = row.getStart(0), end = row.getEnd(0); index < end; index++) {
+      elementCount += data[index] == ',' ? 1 : 0;
+    }
+    boolean isText = row.getCall().getResultType().getElementType().kind() == TypeKind.TEXT;
+    row.getCall().chargeWork(elementCount * (isText ? 1 : STEPS_PER_PARSED_ELEMENT));
+    row.reserveObjects(elementCount * (isText ? BYTES_PER_TEXT_ELEMENT : BYTES_PER_PARSED_ELEMENT));
+    parseValue(row);
   }
 
   private static void parseNumber(Row row) {

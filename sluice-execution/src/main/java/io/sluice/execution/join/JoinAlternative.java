@@ -78,7 +78,7 @@ record JoinAlternative(Side left, Side right) {
   private static List<JoinAlternative> expandDisjunction(
       Expression disjunction, boolean isFirst, int leftCount) {
     List<JoinAlternative> alternatives = new ArrayList<>();
-    for (Expression disjunct : Expressions.splitDisjuncts(disjunction)) {
+    for (Expression disjunct : listDisjuncts(disjunction)) {
       JoinAlternative alternative = ANY_PAIR;
       boolean mayFail = isFirst;
       for (Expression test : splitConjuncts(disjunct)) {
@@ -90,6 +90,24 @@ record JoinAlternative(Side left, Side right) {
       alternatives.add(alternative);
     }
     return alternatives;
+  }
+
+  /** Treats {@code a IN (b, c)} as {@code a = b OR a = c}. */
+  private static List<Expression> listDisjuncts(Expression disjunction) {
+    List<Expression> disjuncts = new ArrayList<>();
+    for (Expression disjunct : Expressions.splitDisjuncts(disjunction)) {
+      if (disjunct instanceof Call list
+          && isCall(list, FunctionNames.IN)
+          && !Expressions.isRowIndependent(list.getArgument(1))) {
+        list.arguments().stream()
+            .skip(1)
+            .forEach(item ->
+                disjuncts.add(createPredicate(FunctionNames.EQUAL, list.getArgument(0), item)));
+      } else {
+        disjuncts.add(disjunct);
+      }
+    }
+    return disjuncts.size() == 1 || disjuncts.size() > MAX_COUNT ? List.of() : disjuncts;
   }
 
   /** A conjunction is NULL only if each of its equalities holds or has a NULL operand. */

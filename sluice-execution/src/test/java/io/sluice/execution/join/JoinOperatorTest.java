@@ -43,7 +43,7 @@ final class JoinOperatorTest {
   private static final long AMPLE_MEMORY_BYTES = 1L << 28;
   private static final long SCARCE_MEMORY_BYTES = 5 << 20;
 
-  private enum Condition {
+  enum Condition {
     NONE,
     LESS,
     BAND,
