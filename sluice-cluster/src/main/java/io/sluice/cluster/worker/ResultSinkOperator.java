@@ -64,6 +64,7 @@ final class ResultSinkOperator implements Operator {
   private void encodeRows(Batch batch) {
     if (encoder == null) {
       encoder = sender.createEncoder();
+      encoder.setGrowthListener((_, addedBytes) -> memory.reserve(addedBytes));
     }
     nextRow = encoder.appendRows(batch, nextRow);
     if (nextRow == batch.getRowCount()) {

@@ -6,6 +6,7 @@ import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.ValueOrder;
 import io.sluice.columnar.Values;
@@ -85,7 +86,7 @@ final class CollectionFunctions {
         new JsonBuilder(
             call.arguments().size() == 2,
             call.type().equals(DataType.JSONB),
-            valueType.createVector(),
+            valueType,
             conversion.createEvaluator(query, arena));
   }
 
@@ -178,10 +179,6 @@ final class CollectionFunctions {
   }
 
   private record ArrayBuilder(FlatVector values) implements Finisher {
-    /**
-     * The room that {@link ArrayCodec#appendArray} takes for an element besides a string's bytes.
-     */
-    private static final int ELEMENT_BYTES = 20;
 
     @Override
     public long @Nullable [] startGroup(long rowCount) {
@@ -204,8 +201,8 @@ final class CollectionFunctions {
 
     @Override
     public long estimateResultBytes() {
-      return BYTES_PER_RESULT_BYTE * values.getUsedBytes()
-          + (long) ELEMENT_BYTES * values.getRowCount();
+      long arrayBytes = values.getUsedBytes() + (long) Integer.BYTES * values.getRowCount();
+      return 2 * values.getUsedBytes() + 3 * arrayBytes;
     }
   }
 
@@ -218,10 +215,14 @@ final class CollectionFunctions {
     private final BytesVector key = new BytesVector();
     private final TextBuffer text = new TextBuffer();
 
-    JsonBuilder(boolean object, boolean canonical, FlatVector values, Evaluator conversion) {
+    /** Whether each element after the first is on its own line. */
+    private final boolean startsLines;
+
+    JsonBuilder(boolean object, boolean canonical, DataType valueType, Evaluator conversion) {
+      this.startsLines = !object && valueType.kind() == TypeKind.ARRAY;
       this.object = object;
       this.canonical = canonical;
-      this.values = values;
+      this.values = valueType.createVector();
       this.conversion = conversion;
     }
 
@@ -260,6 +261,9 @@ final class CollectionFunctions {
           (BytesVector) conversion.evaluateFlat(new Batch(count, new ColumnVector[] {values}));
       for (int row = 0; row < count; row++) {
         text.appendText(firstRank + row == 0 ? "" : ", ");
+        if (startsLines && firstRank + row > 0 && !members.isNull(row)) {
+          text.appendText("\n ");
+        }
         if (object) {
           appendKey(store, elements[start + row]);
         }

@@ -139,7 +139,7 @@ final class ArrayFunctions {
 
   private static void flattenArray(Row row) {
     if (row.getType(0).getElementType().kind() != TypeKind.ARRAY) {
-      throw QueryException.createUnsupported("flattening type " + row.getType(0));
+      throw new IllegalArgumentException("cannot flatten type " + row.getType(0));
     }
     BytesVector subarrays = (BytesVector) row.getElements(0);
     FlatVector elements = row.startElements();

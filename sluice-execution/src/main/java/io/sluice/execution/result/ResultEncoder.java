@@ -3,6 +3,7 @@ package io.sluice.execution.result;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector.GrowthListener;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.DictionaryVector;
@@ -39,6 +40,7 @@ public final class ResultEncoder {
   private final int[][] codes;
   private final TextBuffer textFields = new TextBuffer();
   private TextBuffer output = new TextBuffer();
+  private GrowthListener growthListener = (_, _) -> {};
   private int chunkCapacity = FIRST_CHUNK_CAPACITY;
   private int rowCount;
   private long checksum;
@@ -54,6 +56,13 @@ public final class ResultEncoder {
     for (int column = 0; column < formatters.length; column++) {
       formatters[column] = TextFormatter.create(this.types[column], formatSettings);
     }
+  }
+
+  /** Sets the listener that learns of each growth of the encoder's buffers. */
+  public void setGrowthListener(GrowthListener listener) {
+    growthListener = listener;
+    textFields.setGrowthListener(listener);
+    output.setGrowthListener(listener);
   }
 
   /**
@@ -77,6 +86,7 @@ public final class ResultEncoder {
     }
     ResultChunk chunk = new ResultChunk(output.getBytes(), output.getLength(), rowCount, checksum);
     output = new TextBuffer();
+    output.setGrowthListener(growthListener);
     chunkCapacity = LATER_CHUNK_CAPACITY;
     rowCount = 0;
     checksum = 0;

@@ -141,7 +141,9 @@ final class FunctionBoundsTest {
       Batch row = new Batch(1, arguments.stream().map(Sample::vector).toArray(ColumnVector[]::new));
       for (StepMeter.Limits limits : LIMITS) {
         Optional<String> violation = StepMeter.findViolation(plan, List.of(row), limits);
-        if (violation.isPresent()) {
+        // SQL cannot call a name with a dot, so such a function may trust its arguments.
+        boolean mayFail = signature.name.contains(".");
+        if (violation.isPresent() && !(mayFail && violation.get().startsWith("internal error"))) {
           return Optional.of(
               "%s%s %s with %s: %s"
                   .formatted(
