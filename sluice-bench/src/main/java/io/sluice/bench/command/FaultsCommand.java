@@ -2,6 +2,7 @@ package io.sluice.bench.command;
 
 import io.sluice.bench.client.Credentials;
 import io.sluice.bench.client.NodeApi;
+import io.sluice.bench.fault.ChangingData;
 import io.sluice.bench.fault.FaultEvent;
 import io.sluice.bench.fault.FaultInjector;
 import io.sluice.bench.fault.FaultPlan;
@@ -67,6 +68,20 @@ final class FaultsCommand implements Callable<Integer> {
       description = "File that receives samples of each node's resources, which must stay flat.")
   @Nullable Path resourceFile;
 
+  @Option(
+      names = "--changing-files",
+      negatable = true,
+      defaultValue = "true",
+      fallbackValue = "true",
+      description =
+          "Append, replace, delete and compact files in a copy of --data. Not with --url.")
+  boolean changesFiles;
+
+  @Option(
+      names = "--freshness",
+      description = "Seconds after which an answer must include a change: refresh interval plus 2.")
+  int freshnessSeconds = 7;
+
   /** Injects faults under load, and returns them unless they are not known. */
   private interface FaultSource {
     @Nullable List<FaultEvent> injectFaults(long originNanos) throws Exception;
@@ -78,7 +93,7 @@ final class FaultsCommand implements Callable<Integer> {
     List<String> violations;
     if (arguments.hasMatchedOption("--url")) {
       violations =
-          checkHistory(load.target.urls, load.target.security.loadCredentials(), _ -> null);
+          checkHistory(load.target.urls, load.target.security.loadCredentials(), null, _ -> null);
     } else if (PrivateNamespace.isInside()) {
       violations = checkOwnCluster(faults.createPlan());
     } else {
@@ -91,13 +106,20 @@ final class FaultsCommand implements Callable<Integer> {
 
   private List<String> checkOwnCluster(FaultPlan plan) throws Exception {
     long seed = load.target.workload.seed;
-    try (NamespaceCluster cluster = faults.startCluster(load.target.dataDirectory, seed)) {
+    Path source = load.target.dataDirectory;
+    try (ChangingData data =
+            changesFiles
+                ? new ChangingData(source, Duration.ofSeconds(freshnessSeconds), seed)
+                : null;
+        NamespaceCluster cluster =
+            faults.startCluster(data == null ? source : data.getDirectory(), seed)) {
       ResourceMonitor resources = new ResourceMonitor(cluster);
       List<ResourceSample> samples = new ArrayList<>();
       List<String> violations =
           checkHistory(
               cluster.listUrls(),
               cluster.getCredentials(),
+              data,
               originNanos -> {
                 if (resourceFile != null) {
                   resources.startSampling();
@@ -117,7 +139,8 @@ final class FaultsCommand implements Callable<Integer> {
     }
   }
 
-  private List<String> checkHistory(List<String> urls, Credentials credentials, FaultSource source)
+  private List<String> checkHistory(
+      List<String> urls, Credentials credentials, @Nullable ChangingData data, FaultSource source)
       throws Exception {
     List<NodeApi> coordinators =
         urls.stream()
@@ -129,7 +152,12 @@ final class FaultsCommand implements Callable<Integer> {
     }
     try (ClusterMonitor monitor = new ClusterMonitor(coordinators)) {
       long workerCount = monitor.countWorkers();
-      HistoryRecorder recorder = load.startClients(monitor, urls, credentials);
+      HistoryRecorder recorder =
+          load.startClients(
+              monitor, urls, credentials, data == null ? List.of() : data.getProbes());
+      if (data != null) {
+        data.startChanges();
+      }
       long startNanos = System.nanoTime();
       IO.println(
           "%.1f s: warm-up has ended".formatted((startNanos - recorder.getOriginNanos()) / 1e9));
@@ -141,7 +169,9 @@ final class FaultsCommand implements Callable<Integer> {
             historyFile,
             history.entries().stream().map(entry -> entry.formatLine(history.originNanos())));
       }
-      HistoryChecker checker = new HistoryChecker(history, events, reliableClasses);
+      HistoryChecker checker =
+          new HistoryChecker(
+              history, events, reliableClasses, data == null ? null : data.stopChanges());
       new HistorySummary(checker).printSummary(startNanos);
       List<String> violations = new ArrayList<>(checker.listViolations());
       violations.addAll(monitor.waitForRecovery(workerCount));

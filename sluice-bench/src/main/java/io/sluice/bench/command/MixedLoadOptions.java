@@ -33,6 +33,8 @@ final class MixedLoadOptions {
   /** PostgreSQL's driver then reads a result in parts, as a slow client does over HTTP. */
   private static final int EXPORT_FETCH_SIZE = 4096;
 
+  private static final Duration PROBE_PAUSE = Duration.ofMillis(50);
+
   @Mixin final TargetOptions target = new TargetOptions();
 
   @Option(names = "--clients", description = "Clients that send light queries.")
@@ -66,7 +68,11 @@ final class MixedLoadOptions {
   int warmupSeconds = 30;
 
   /** Computes the references, starts all clients, and returns after the warm-up. */
-  HistoryRecorder startClients(ClusterMonitor monitor, List<String> urls, Credentials credentials)
+  HistoryRecorder startClients(
+      ClusterMonitor monitor,
+      List<String> urls,
+      Credentials credentials,
+      List<Reference> ledgerProbes)
       throws IOException, SQLException, InterruptedException, ExecutionException {
     Workload workload = target.loadWorkload();
     try (DuckDb database =
@@ -94,6 +100,11 @@ final class MixedLoadOptions {
       clients.startClients(RequestClass.HEAVY, heavyClientCount, heavy, System::nanoTime);
       clients.startClients(RequestClass.EXPORT, exportClientCount, largest, System::nanoTime);
       clients.startClients(RequestClass.CANCELED, cancelClientCount, heavy, System::nanoTime);
+      clients.startClients(
+          RequestClass.LEDGER,
+          urls.size(),
+          ledgerProbes,
+          () -> System.nanoTime() + PROBE_PAUSE.toNanos());
       Thread.sleep(Duration.ofSeconds(warmupSeconds));
       if (longQuerySeconds > 0) {
         try (QueryClient longClient =

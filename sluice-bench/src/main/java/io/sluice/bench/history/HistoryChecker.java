@@ -1,5 +1,7 @@
 package io.sluice.bench.history;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sluice.bench.fault.Fault;
 import io.sluice.bench.fault.FaultEvent;
 import io.sluice.bench.result.QueryResult;
@@ -22,9 +24,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param faults null if they came from elsewhere, in which case any retryable error is allowed
  * @param reliableClasses the requests that must not fail at all
+ * @param ledger null unless files changed during the run
  */
 public record HistoryChecker(
-    History history, @Nullable List<FaultEvent> faults, Set<RequestClass> reliableClasses) {
+    History history,
+    @Nullable List<FaultEvent> faults,
+    Set<RequestClass> reliableClasses,
+    @Nullable LedgerHistory ledger) {
   private static final long FAILURE_DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long CANCEL_DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -111,7 +117,7 @@ public record HistoryChecker(
     List<String> violations = new ArrayList<>(0);
     String outcome =
         entry.result() instanceof QueryResult result
-            ? checkResult(result, entry.reference())
+            ? checkResult(result, entry)
             : entry.error() instanceof SQLException error ? checkError(error, entry) : "no outcome";
     if (outcome != null) {
       violations.add(outcome);
@@ -130,7 +136,11 @@ public record HistoryChecker(
     return violations;
   }
 
-  private static @Nullable String checkResult(QueryResult result, Reference reference) {
+  private @Nullable String checkResult(QueryResult result, HistoryEntry entry) {
+    if (entry.requestClass() == RequestClass.LEDGER) {
+      return requireNonNull(ledger).checkResult(entry, result);
+    }
+    Reference reference = entry.reference();
     QueryResult expected = reference.result();
     if (result.rowCount() != expected.rowCount() || result.checksum() != expected.checksum()) {
       return "wrong result: expected row_count=%d checksum=%016x"
@@ -154,6 +164,12 @@ public record HistoryChecker(
       return "hang until the client's timeout";
     } else if (!isRetryable(state)) {
       return "error that is not retryable";
+    } else if (ledger != null && state.equals(SqlState.UNDEFINED_FILE.getCode())) {
+      boolean isLight =
+          entry.requestClass() == RequestClass.LIGHT || entry.requestClass() == RequestClass.LEDGER;
+      return isLight ? "light query failed because of a file change" : null;
+    } else if (faults != null && state.equals(SqlState.SNAPSHOT_TOO_OLD.getCode())) {
+      return "expired snapshot of a readable table";
     } else if (!hasFault(entry.startNanos(), entry.endNanos(), _ -> true)) {
       return "error without a fault";
     }

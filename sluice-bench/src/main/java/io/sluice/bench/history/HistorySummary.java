@@ -1,5 +1,6 @@
 package io.sluice.bench.history;
 
+import io.sluice.bench.result.QueryResult;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +28,20 @@ public record HistorySummary(HistoryChecker checker) {
                         group.size(),
                         findMaximum(group, HistoryEntry::getElapsedNanos) / 1e9)));
     printLightLatencies(startNanos);
+    if (checker.ledger() instanceof LedgerHistory ledger) {
+      IO.println(
+          "ledger: %d changes; the oldest that an answer lacked was %.2f s old"
+              .formatted(
+                  ledger.getChangeCount(),
+                  findMaximum(
+                          entries,
+                          entry ->
+                              entry.requestClass() == RequestClass.LEDGER
+                                      && entry.result() instanceof QueryResult result
+                                  ? ledger.measureStalenessNanos(entry, result)
+                                  : 0)
+                      / 1e9));
+    }
     IO.println(
         "longest time without progress: %.1f s; on a failed worker: %.1f s; after a cancellation: %.2f s"
             .formatted(

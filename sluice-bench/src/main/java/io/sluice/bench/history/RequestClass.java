@@ -11,5 +11,7 @@ public enum RequestClass {
   /** A heavy query that is canceled through a random coordinator. */
   CANCELED,
   /** A query that computes for minutes. */
-  LONG
+  LONG,
+  /** A light query of the table whose rows change. */
+  LEDGER
 }

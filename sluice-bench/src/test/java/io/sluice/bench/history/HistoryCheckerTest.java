@@ -116,7 +116,7 @@ class HistoryCheckerTest {
             result,
             error);
     var history = new History(0, List.of(entry), Map.of(REQUEST_ID, samples), cancelNanos);
-    return String.join("\n", new HistoryChecker(history, faults, Set.of()).listViolations());
+    return String.join("\n", new HistoryChecker(history, faults, Set.of(), null).listViolations());
   }
 
   private static QueryResult createResult(int... batchNumbers) throws SQLException {

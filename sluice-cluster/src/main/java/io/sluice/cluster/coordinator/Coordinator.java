@@ -192,6 +192,7 @@ public final class Coordinator implements QueryService {
     CatalogSnapshot snapshot = session.statement().selectSnapshot(context.catalog().getSnapshot());
     CompletableFuture<StatementDescription> description = new CompletableFuture<>();
     completeDescription(
+        session,
         description,
         () -> context.planner().findCachedDescription(sql, declaredTypes, session, snapshot));
     if (!description.isDone()) {
@@ -200,6 +201,7 @@ public final class Coordinator implements QueryService {
           .planningExecutor()
           .execute(() ->
               completeDescription(
+                  session,
                   description,
                   () ->
                       context.planner().describeStatement(sql, declaredTypes, session, snapshot)));
@@ -262,6 +264,7 @@ public final class Coordinator implements QueryService {
 
   /** Completes {@code description} with the types or the failure of {@code describer}, if any. */
   private static void completeDescription(
+      SessionState session,
       CompletableFuture<StatementDescription> description,
       Supplier<@Nullable StatementTypes> describer) {
     try {
@@ -270,7 +273,7 @@ public final class Coordinator implements QueryService {
         description.complete(new StatementDescription(types.placeholderTypes(), types.columns()));
       }
     } catch (RuntimeException | Error failure) {
-      description.completeExceptionally(QueryException.wrapFailure(failure));
+      description.completeExceptionally(session.redactFailure(QueryException.wrapFailure(failure)));
     }
   }
 
