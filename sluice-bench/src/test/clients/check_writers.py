@@ -103,6 +103,8 @@ def write_with_pyarrow(directory: Path) -> ExpectedTables:
 
 
 def write_with_pandas(engine: str, values: Row, directory: Path) -> ExpectedTables:
+    # fastparquet cannot write the string type that pandas 3 infers.
+    pd.set_option("future.infer_string", engine != "fastparquet")
     frames = [pd.DataFrame(rows) for rows in create_versions(values)]
     frames.append(pd.DataFrame({
         "id": [8, 9],

@@ -25,10 +25,6 @@ final class LedgerTable {
   private static final int MAX_FILE_COUNT = 40;
   private static final int MAX_COMPACTED_ROW_COUNT = 100_000;
 
-  /** Its bounds do not depend on the revision, so a replacement has the same size and footer. */
-  private static final String AMOUNT =
-      "(CASE row_id WHEN 0 THEN 0 WHEN 1 THEN 1000000000 ELSE hash(row_id, %d) %% 1000000000 END)::INTEGER";
-
   private final Path directory;
   private final DuckDb database;
   private final LedgerHistory history;
@@ -111,10 +107,14 @@ final class LedgerTable {
         totalsByFile.values().stream().flatMap(List::stream).toList(), startNanos, endNanos);
   }
 
+  /** The bounds do not depend on the revision, so a replacement has the same size and footer. */
   private Path writeRevision(String relation) throws SQLException {
+    String amount =
+        "(CASE row_id WHEN 0 THEN 0 WHEN 1 THEN 1000000000 ELSE hash(row_id, %d) %% 1000000000 END)::INTEGER"
+            .formatted(revision++);
     return writeFile(
         "SELECT tenant_id, batch_id, row_id, %1$s AS debit, %1$s AS credit FROM %2$s"
-            .formatted(AMOUNT.formatted(revision++), relation));
+            .formatted(amount, relation));
   }
 
   private Path writeFile(String query) throws SQLException {

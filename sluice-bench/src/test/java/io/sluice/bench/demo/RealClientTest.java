@@ -121,6 +121,23 @@ class RealClientTest {
   }
 
   @Test
+  void readsFilesAsTheirWritersDo(@TempDir Path writerDirectory) throws Exception {
+    Path python = Path.of(System.getProperty("sluice.home"), ".sluice/writers/bin/python");
+    requireClient(Files.isExecutable(python), python.toString());
+    String data = Files.createDirectory(writerDirectory.resolve("data")).toString();
+    try (ManagedCluster readers =
+        ManagedCluster.startCluster(
+            writerDirectory.resolve("state"),
+            "--data=" + data,
+            "--workers=1",
+            "--memory=512MB",
+            "--threads=1",
+            "--refresh-interval=200ms")) {
+      runClient(readers, python.toString(), "check_writers.py", data);
+    }
+  }
+
+  @Test
   void servesNodePostgres() throws Exception {
     requireNodeModules();
     runClient(cluster, "node", "node-postgres.js");

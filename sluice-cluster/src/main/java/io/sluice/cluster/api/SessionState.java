@@ -1,7 +1,9 @@
 package io.sluice.cluster.api;
 
+import io.sluice.runtime.error.QueryException;
 import io.sluice.sql.SessionContext;
 import io.sluice.sql.StatementContext;
+import io.sluice.storage.store.LocationRedactor;
 import java.time.ZoneId;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,11 @@ public record SessionState(
         processId,
         settings,
         context);
+  }
+
+  /** Returns {@code failure} as this session may see it. */
+  public QueryException redactFailure(QueryException failure) {
+    return tenant == null ? failure : LocationRedactor.redactFailure(failure);
   }
 
   public AccessScope getScope() {

@@ -197,7 +197,8 @@ final class QueryExecution implements QueryHandle {
     }
   }
 
-  void failQuery(QueryException cause) {
+  void failQuery(QueryException failure) {
+    QueryException cause = request.session().redactFailure(failure);
     QueryException error =
         cause.getSqlState() == SqlState.UNDEFINED_FILE
                 && request.session().statement().pinsSnapshot()

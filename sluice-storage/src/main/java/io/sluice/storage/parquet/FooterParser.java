@@ -35,7 +35,7 @@ final class FooterParser {
     if (metadata.isSetEncryption_algorithm()) {
       throw QueryException.createUnsupported("encrypted Parquet");
     }
-    ParquetField.Struct schema = SchemaParser.parseSchema(metadata.getSchema());
+    ParquetField.Struct schema = SchemaParser.parseSchema(metadata);
     List<ParquetField.Primitive> leaves = schema.listLeaves();
     List<RowGroup> rowGroups = new ArrayList<>();
     for (var rowGroup : metadata.getRow_groups()) {

@@ -6,6 +6,7 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Intervals;
+import io.sluice.columnar.Layout;
 import io.sluice.columnar.LittleEndian;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -37,7 +38,11 @@ public record PrimitiveType(
     UNSUPPORTED_SCALE,
     BIG_ENDIAN_UUID,
     FLOAT16,
-    INTERVAL
+    INTERVAL,
+    SECONDS_TO_INTERVAL,
+    MILLIS_TO_INTERVAL,
+    MICROS_TO_INTERVAL,
+    NANOS_TO_INTERVAL
   }
 
   FlatVector createPhysicalVector() {
@@ -53,9 +58,11 @@ public record PrimitiveType(
       return physical;
     }
     int count = physical.getRowCount();
-    if (physical instanceof Int64Vector numbers && conversion != Conversion.UNSIGNED_INT64) {
+    if (physical instanceof Int64Vector numbers) {
       convertNumbers(numbers.getValues(), count);
-      return physical;
+      if (dataType.getLayout() == Layout.INT64) {
+        return physical;
+      }
     }
     FlatVector converted = dataType.createVector();
     converted.ensureCapacity(count + 1);
@@ -75,8 +82,10 @@ public record PrimitiveType(
       values[index] =
           switch (conversion) {
             case UNSIGNED_INT32 -> value & 0xFFFF_FFFFL;
-            case MILLIS_TO_MICROS -> Math.multiplyExact(value, 1000);
-            default -> Math.floorDiv(value, 1000);
+            case SECONDS_TO_INTERVAL -> Math.multiplyExact(value, 1_000_000);
+            case MILLIS_TO_MICROS, MILLIS_TO_INTERVAL -> Math.multiplyExact(value, 1000);
+            case NANOS_TO_MICROS, NANOS_TO_INTERVAL -> Math.floorDiv(value, 1000);
+            default -> value;
           };
     }
   }

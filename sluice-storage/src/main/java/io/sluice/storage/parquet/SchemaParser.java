@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.List;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.SchemaElement;
 
 /** Builds the field tree from the depth-first list of schema elements in a footer. */
@@ -12,14 +13,16 @@ final class SchemaParser {
   private static final int MAX_DEPTH = 100;
 
   private final Iterator<SchemaElement> elements;
+  private final DurationColumns durations;
   private int leafCount;
 
-  private SchemaParser(List<SchemaElement> elements) {
-    this.elements = elements.iterator();
+  private SchemaParser(FileMetaData metadata) {
+    this.elements = metadata.getSchema().iterator();
+    this.durations = new DurationColumns(metadata);
   }
 
-  static ParquetField.Struct parseSchema(List<SchemaElement> elements) {
-    SchemaParser parser = new SchemaParser(elements);
+  static ParquetField.Struct parseSchema(FileMetaData metadata) {
+    SchemaParser parser = new SchemaParser(metadata);
     return parser.parseStruct(parser.readNode(0), 0, 0);
   }
 
@@ -65,8 +68,9 @@ final class SchemaParser {
       if (!element.isSetType()) {
         throw new MalformedParquetException("group \"" + element.getName() + "\" has no fields");
       }
-      return new ParquetField.Primitive(
-          leafCount++, definitionLevel, repetitionLevel, PrimitiveTypes.resolveType(element));
+      PrimitiveType type =
+          durations.refineType(leafCount, element.getName(), PrimitiveTypes.resolveType(element));
+      return new ParquetField.Primitive(leafCount++, definitionLevel, repetitionLevel, type);
     }
     Node entries = node.children().getFirst();
     if (node.children().size() > 1 || !entries.isRepeated() || !isCollection(element)) {

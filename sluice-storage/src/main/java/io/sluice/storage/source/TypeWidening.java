@@ -85,9 +85,15 @@ public final class TypeWidening {
   /** Converts a non-NULL {@code value} to another representation, or fails with 22003. */
   static Value convertValue(Value value, DataType source, DataType target) {
     boolean isExact =
-        target.isInteger()
-            ? isExactInteger(value.toDouble(), source)
-            : !target.isFloatingPoint() || fitsDouble(value, source);
+        switch (target.kind()) {
+          case BIGINT -> isExactInteger(value.toDouble(), source);
+          case DOUBLE -> fitsDouble(value, source);
+          case DECIMAL ->
+              countIntegerDigits(source) <= countIntegerDigits(target)
+                  || new BigDecimal(value.toUnscaled()).precision() - source.scale()
+                      <= countIntegerDigits(target);
+          default -> true;
+        };
     if (!isExact) {
       throw new QueryException(
           SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
@@ -118,9 +124,11 @@ public final class TypeWidening {
   private static @Nullable DataType findCommonDecimal(DataType left, DataType right) {
     int scale = Math.max(left.scale(), right.scale());
     int precision = scale + Math.max(countIntegerDigits(left), countIntegerDigits(right));
-    return precision > DataType.MAX_DECIMAL_PRECISION
+    int maxPrecision = DataType.MAX_DECIMAL_PRECISION;
+    // Polars declares 38 digits at every scale, so a type that has room for a bigint is accepted.
+    return precision > maxPrecision && scale + countIntegerDigits(DataType.BIGINT) > maxPrecision
         ? null
-        : DataType.createDecimal(precision, scale);
+        : DataType.createDecimal(Math.min(precision, maxPrecision), scale);
   }
 
   private static int countIntegerDigits(DataType type) {
