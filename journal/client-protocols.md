@@ -59,3 +59,21 @@ the excess waits in the kernel.
 With `--memory 256MB`, 10,000 simultaneous clients got 1,048 identical results, 3,048 refusals with
 53000 and 5,904 with 53300, and nothing else. With 4,000 clients that sent `SELECT * FROM events` and
 read nothing, the coordinator's live heap was 69 MB and its peak resident memory 247 MB.
+
+## asyncpg, Django and ADBC
+
+The list of missing statements (`set_config`, `UNLISTEN`, `pg_advisory_unlock_all`, `COPY`) was enough only for Django. Running the libraries found the rest:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| asyncpg: `RecursionError` | Its type query takes and returns `oid[]`. We described that as `bigint[]`, which it looks up with the same query. | `CatalogTypes` traces catalog columns to the result, and the protocol narrows their elements. A type of its own would have touched every function. |
+| asyncpg: 0A000 | That query has a correlated recursive subquery. | `CorrelatedRecursion`, only for anchors in a catalog. The decorrelator may evaluate a superset of the outer values, which over users' data need not terminate. |
+| ADBC: a table's schema in hash order | Version 0.11 joins `pg_attribute` without `ORDER BY`. | `AttributeOrder` |
+
+ADBC also compares `typreceive` with 0, and needs PostgreSQL's irregular names (`int4recv`, `date_recv`). The type query takes 1 s on a cold node and 15 to 30 ms
+after 20 runs; asyncpg runs it once for each array type and connection.
+
+`COPY` converts DataRows on the coordinator, whose binary form differs only in the message type. Encoding on the workers would spare the coordinator a pass over text and CSV,
+but would put the options into the start message. Its output was compared byte for byte with PostgreSQL 18's for the cases of `CopyTest`.
+
+`REPEATABLE READ` keeps a reference to one catalog snapshot, and nothing on the workers. It cannot keep a replaced file, so that case is 40001, after a refresh for the client's next try.

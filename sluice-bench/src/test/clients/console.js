@@ -71,6 +71,7 @@ async function checkRunawayQueries(page) {
   const usage = page.locator("#stages .usage", { hasText: /[1-9][\d.]* m?s CPU/ });
   await page.locator("#detail-summary", { hasText: queryId }).waitFor();
   await usage.first().waitFor();
+  await page.locator("#stages .operator", { hasText: /^Filter[1-9]/ }).waitFor();
   const stageText = await page.innerText("#stages");
   await page.waitForFunction((text) => document.getElementById("stages").innerText !== text, stageText);
 

@@ -11,7 +11,7 @@ const renderUsage = (render) => (node) => (node.lost_time ? "" : render(node));
 const nodeTable = new LiveTable(
   document.getElementById("nodes"),
   [
-    { title: "Node", render: (node) => node.node_id },
+    { title: "Node", render: (node) => Object.assign(createElement("span", "", node.node_id), { title: node.node_id }) },
     { title: "Role", width: 95, render: (node) => node.role },
     { title: "State", width: 110, render: renderState },
     { title: "Threads", className: "number", width: 68, render: renderUsage((node) => formatCount(node.thread_count)) },
@@ -52,6 +52,7 @@ export function showCluster(status) {
     ...describeProblem("Queries and usage are missing, no answer from", status.unreachable_coordinators),
     ...describeProblem("Lost:", listWorkers((node) => node.lost_time)),
     ...describeProblem("Not responding:", listWorkers((node) => node.state === "suspected")),
+    ...describeProblem("Table errors (see system.tables):", Object.keys(status.table_errors)),
   ];
   const coordinatorCount = Object.keys(status.coordinator_totals).length;
   const summary = status.totals ? `${formatQuantity(coordinatorCount, "coordinator")} and ${formatQuantity(workerCount, "worker")} active` : "";

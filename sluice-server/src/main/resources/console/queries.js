@@ -41,7 +41,7 @@ element.addEventListener("click", async ({ target }) => {
 export function showQueries(status, hasNewFilter) {
   if (hasNewFilter) table.clearRows();
   table.showItems(status.queries);
-  const note = table.isInUse() ? " · rows keep their positions while you use the list" : status.queries.length === 0 ? " · no query matches" : "";
+  const note = table.isInUse() ? " · order paused" : status.queries.length === 0 ? " · no query matches" : "";
   showText("running-count", `${formatCount(status.running_count)} queued or running${note}`);
   for (const query of table.listStaleItems().filter(isActive).slice(0, MAX_LOOKUP_COUNT)) refreshRow(query.query_id, query);
 }

@@ -1,6 +1,6 @@
 // Shows the selected query's statement and its tree of stages.
 import { fetchJson } from "./api.js";
-import { createElement, formatBytes, formatMillis, formatQuantity, formatTime, showText, updateChildren } from "./elements.js";
+import { createElement, formatBytes, formatCount, formatMillis, formatQuantity, formatTime, showText, updateChildren } from "./elements.js";
 import { getParameter } from "./links.js";
 
 const NO_SELECTION = "select one in the list to see its statement and stages";
@@ -60,10 +60,14 @@ function createSubtree(stage, query) {
     "stage",
     createElement("b", "", `Stage ${stage.stage_id} `),
     createElement("span", "muted", formatQuantity(stage.partition_count, "partition")),
-    createElement("div", "", stage.operators.join(" → ")),
-    ...(stage.is_measured ? createFigures(stage) : [createFigure("muted", "Not measured")]),
+    ...stage.operators.map((name, index) => createOperator(name, stage.operator_row_counts[index])),
+    ...(stage.operator_row_counts.length > 0 ? createFigures(stage) : [createFigure("muted", "Not measured")]),
   );
   return createElement("div", "subtree", ...(inputs.length > 0 ? [createElement("div", "inputs", ...inputs)] : []), box);
+}
+
+function createOperator(name, rowCount) {
+  return createElement("div", "operator", name, createElement("span", "muted", rowCount === undefined ? "" : formatCount(rowCount)));
 }
 
 function createFigures(stage) {
@@ -75,7 +79,7 @@ function createFigures(stage) {
   const instances = listByReason(stage.instance_counts, (reason, count) => `${count} ${reason === "runnable" ? reason : `waiting for ${reason}`}`);
   const waits = listByReason(stage.wait_millis, (reason, millis) => `${reason} ${formatMillis(millis)}`);
   return [
-    createFigure("usage", `${formatQuantity(stage.output_row_count, "row")}, ${formatMillis(stage.cpu_millis)} CPU`),
+    createFigure("usage", `${formatQuantity(stage.output_row_count, "row")} out, ${formatMillis(stage.cpu_millis)} CPU`),
     createFigure(instances ? "running" : "muted", instances || "Ended"),
     createFigure("muted", waits ? `Waited: ${waits}` : "No waits"),
   ];

@@ -1,7 +1,9 @@
 package io.sluice.cluster.api;
 
 import io.sluice.columnar.DataType;
+import io.sluice.runtime.error.QueryException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -49,6 +51,12 @@ public interface QueryService {
   List<NodeSnapshot> listNodes();
 
   List<LostNode> listLostNodes();
+
+  /** Returns the last error of each table that this coordinator cannot refresh or fully read. */
+  Map<String, String> getTableErrors();
+
+  /** Records a statement that failed before it could start, so that monitoring shows it. */
+  void recordRefusal(SessionState session, String sql, QueryException error);
 
   /** Collects the report of this coordinator and, unless {@code isLocal}, those of the others. */
   CompletableFuture<ClusterReport> inspectCluster(Inspection inspection, boolean isLocal);

@@ -55,7 +55,8 @@ public record QuerySnapshot(
    * One stage's totals over its instances.
    *
    * @param operators the names of the stage's operators, from its source to its sink
-   * @param isMeasured false for a query that ended too soon for its stages to be measured
+   * @param operatorRowCounts the output rows of each of {@code operators}; empty for a query that
+   *     ended too soon for its stages to be measured
    * @param waitMillis the time that instances were blocked, by wait reason
    * @param instanceCounts the instances that have not ended, by wait reason or {@code runnable}
    */
@@ -63,8 +64,8 @@ public record QuerySnapshot(
       int stageId,
       List<Integer> inputStageIds,
       List<String> operators,
+      List<Long> operatorRowCounts,
       int partitionCount,
-      boolean isMeasured,
       long outputRowCount,
       double cpuMillis,
       Map<String, Double> waitMillis,

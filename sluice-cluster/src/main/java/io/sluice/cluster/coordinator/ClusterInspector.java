@@ -63,6 +63,19 @@ final class ClusterInspector {
     return lostNodes.listNodes();
   }
 
+  Map<String, String> getTableErrors() {
+    Map<String, String> errors = new TreeMap<>();
+    context
+        .catalog()
+        .getTableStatuses()
+        .forEach((name, status) -> {
+          if (status.lastError() != null) {
+            errors.put(name, status.lastError());
+          }
+        });
+    return errors;
+  }
+
   List<NodeSnapshot> listNodes() {
     return context.membership().getView().members().stream()
         .sorted(Comparator.comparing(Member::getNodeId))

@@ -249,12 +249,23 @@ public final class Coordinator implements QueryService {
 
   @Override
   public List<LostNode> listLostNodes() {
-    return lostNodes.listNodes();
+    return inspector.listLostNodes();
   }
 
   @Override
   public CompletableFuture<ClusterReport> inspectCluster(Inspection inspection, boolean isLocal) {
     return inspector.inspectCluster(inspection, isLocal);
+  }
+
+  @Override
+  public Map<String, String> getTableErrors() {
+    return inspector.getTableErrors();
+  }
+
+  @Override
+  public void recordRefusal(SessionState session, String sql, QueryException error) {
+    context.queries().finishQuery(new QueryRecord(context, session, sql), error);
+    getStatistics().recordQuery(0, 0, error);
   }
 
   @Override

@@ -101,13 +101,7 @@ final class QueryExecution implements QueryHandle {
     this.systemTables = systemTables;
     this.request = request;
     this.listener = listener;
-    this.record =
-        new QueryRecord(
-            context.allocateId(),
-            request,
-            context.settings().nodeId(),
-            context.queries().getTenants(),
-            context.runtime().clock());
+    this.record = new QueryRecord(context, request.session(), request.sql());
     this.startNanos = context.runtime().clock().getNanos();
     this.startEpochMicros = context.runtime().clock().getEpochMicros();
     this.statementTimer = createTimer(this::failOnStatementTimeout);

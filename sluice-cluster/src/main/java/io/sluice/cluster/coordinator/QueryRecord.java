@@ -1,6 +1,5 @@
 package io.sluice.cluster.coordinator;
 
-import io.sluice.cluster.api.QueryRequest;
 import io.sluice.cluster.api.QuerySnapshot;
 import io.sluice.cluster.api.SessionState;
 import io.sluice.cluster.placement.Placement;
@@ -64,20 +63,16 @@ final class QueryRecord {
   /** What the registry has charged for the query. Confined to the query's mailbox. */
   long chargedBytes;
 
-  QueryRecord(
-      long sequenceId,
-      QueryRequest request,
-      String coordinatorId,
-      TenantRegistry tenants,
-      Clock clock) {
-    this.coordinatorId = coordinatorId;
-    this.tenants = tenants;
+  QueryRecord(CoordinatorContext context, SessionState session, String sql) {
+    this.clock = context.runtime().clock();
+    this.coordinatorId = context.settings().nodeId();
+    this.tenants = context.queries().getTenants();
     this.startEpochMicros = clock.getEpochMicros();
-    this.sequenceId = sequenceId;
+    this.sequenceId = context.allocateId();
     // The record outlives the transaction, and must not retain its snapshot.
-    this.session = request.session().withStatement(StatementContext.STANDALONE);
-    this.sql = request.sql();
-    this.clock = clock;
+    this.session = session.withStatement(StatementContext.STANDALONE);
+    this.sql = sql;
+
     this.startNanos = clock.getNanos();
   }
 
@@ -290,8 +285,10 @@ final class QueryRecord {
         stageId,
         stage.inputStageIds(),
         stage.operators(),
+        sums.isEmpty()
+            ? List.of()
+            : Arrays.stream(profile.outputRowCounts()).skip(1).boxed().toList().reversed(),
         stage.isParallel() ? partitionCount : 1,
-        !sums.isEmpty(),
         profile.getOutputRowCount(),
         profile.getCpuMillis(),
         profile.getWaitMillis(),

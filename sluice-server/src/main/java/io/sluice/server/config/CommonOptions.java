@@ -118,8 +118,8 @@ public final class CommonOptions {
   public Level logLevel = Level.INFO;
 
   /**
-   * Gives an audit trail and per-tenant usage. Off by default because it stores statement texts and
-   * costs CPU time per query (journal/client-protocols.md); turn it on for billing or audits.
+   * Gives a durable record of every query. Off by default because it stores statement texts, which
+   * may hold personal data (journal/operation.md); turn it on for billing or audits.
    */
   @Option(
       names = "--query-log",

@@ -26,6 +26,11 @@ public final class StorageOptions {
       description = "Default: AWS_REGION, or else us-east-1.")
   @Nullable String s3Region;
 
+  /**
+   * Gives S3 credentials without stored keys. Off by default because the node would contact a
+   * metadata address that nobody configured, and adopt its host's role (journal/operation.md); turn
+   * it on where EC2, ECS or EKS supplies a role for Sluice.
+   */
   @Option(
       names = "--s3-instance-role",
       arity = "0..1",

@@ -15,7 +15,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Decides who sent the requests of one connection, and whether a browser may have been misled. */
+/** Authenticates the requests of one connection, and refuses cross-origin ones. */
 final class AccessControl {
   private static final String BASIC_PREFIX = "Basic ";
   private static final CompletableFuture<User> DEFAULT_USER =

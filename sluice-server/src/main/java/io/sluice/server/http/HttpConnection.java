@@ -135,11 +135,13 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     // One timer serves consecutive queries, because each would cost a system call.
     if (!isSchemaTimerStarted) {
       isSchemaTimerStarted = true;
-      channel.eventLoop().schedule(this::announceQuery, SCHEMA_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+      channel
+          .eventLoop()
+          .schedule(this::handleSchemaTimeout, SCHEMA_DELAY_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
 
-  private void announceQuery() {
+  private void handleSchemaTimeout() {
     isSchemaTimerStarted = false;
     if (query != null) {
       query.sendSchemaEarly();

@@ -82,7 +82,7 @@ final class QueryEndpoint {
       startQuery(state, query, body.bindParameters(declaredTypes, state.timeZone()), response);
       return;
     }
-    var description = gateway.getService().describeStatement(state, query.sql(), declaredTypes);
+    var description = gateway.describeStatement(state, query.sql(), declaredTypes);
     connection.awaitValue(
         description.handle((_, _) -> description),
         completed -> {

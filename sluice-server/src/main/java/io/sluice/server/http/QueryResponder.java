@@ -16,7 +16,7 @@ final class QueryResponder {
   private final @Nullable QueryText source;
   private long sequence;
   private boolean isSchemaSent;
-  private boolean isSchemaUrgent;
+  private boolean sendsSchemaEarly;
 
   /** Creates a responder; error positions are converted through {@code source}. */
   QueryResponder(ResultStream stream, Response response, @Nullable QueryText source) {
@@ -33,7 +33,7 @@ final class QueryResponder {
 
   /** Makes the schema leave on its own, so that the client learns the id of a long query. */
   void sendSchemaEarly() {
-    isSchemaUrgent = true;
+    sendsSchemaEarly = true;
     stream.awaitSchema();
   }
 
@@ -65,7 +65,7 @@ final class QueryResponder {
         response.finishStream();
         return true;
       } else {
-        if (isSchemaUrgent) {
+        if (sendsSchemaEarly) {
           appendSchema();
         }
         response.getSocket().flushOutput();

@@ -15,8 +15,8 @@ public final class JvmOptions {
   private static final long SERIAL_COLLECTOR_HEAP_BYTES = 512 * ByteSize.MEBIBYTE;
 
   /**
-   * From this heap size on, a concurrent collector has the room to keep up with allocation. G1's
-   * pauses alone delay over 1% of light queries (journal/garbage-collector.md).
+   * From this heap size on, a concurrent collector has enough free heap to keep up with allocation.
+   * G1's pauses alone delay over 1% of light queries (journal/garbage-collector.md).
    */
   private static final long CONCURRENT_COLLECTOR_HEAP_BYTES = 2 * ByteSize.GIBIBYTE;
 

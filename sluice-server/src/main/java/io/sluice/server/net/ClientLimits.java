@@ -21,8 +21,8 @@ public final class ClientLimits {
   /** The lifetime of a connection beyond the limit. */
   public static final Duration OVERFLOW_TIMEOUT = Duration.ofSeconds(10);
 
-  private static final int MIN_WRITE_SLICE_BYTES = 4 * 1024;
-  private static final int MAX_WRITE_SLICE_BYTES = 128 * 1024;
+  private static final int MIN_WRITE_BYTES = 4 * 1024;
+  private static final int MAX_WRITE_BYTES = 128 * 1024;
 
   private final int maxConnections;
   private final int maxMessageBytes;
@@ -101,10 +101,8 @@ public final class ClientLimits {
   }
 
   /** Returns the size of one socket write, such that every connection can have one pending. */
-  int getWriteSliceBytes() {
+  int getMaxWriteBytes() {
     return Math.clamp(
-        writeBudgetBytes / Math.max(1, connectionCount.get()),
-        MIN_WRITE_SLICE_BYTES,
-        MAX_WRITE_SLICE_BYTES);
+        writeBudgetBytes / Math.max(1, connectionCount.get()), MIN_WRITE_BYTES, MAX_WRITE_BYTES);
   }
 }

@@ -9,15 +9,15 @@ import io.netty.channel.ChannelFuture;
  * A connection's outgoing bytes. Confined to the channel's event loop.
  *
  * <p>Responses collect in a heap buffer, so that a small one takes a single system call. The buffer
- * goes to the socket one slice at a time, and the next slice only when the kernel has taken the
- * previous one. A client that stops reading therefore holds one slice of direct memory.
+ * goes to the socket in writes of bounded size, each only when the kernel has taken the previous
+ * one. A client that stops reading therefore holds one write in direct memory.
  */
 public final class SocketWriter {
   /** Producers flush and wait for the socket once this many bytes have collected. */
   private static final int FLUSH_THRESHOLD_BYTES = 16 * 1024;
 
-  /** Room for the messages around a chunk, and for the variation between chunks. */
-  private static final int SLACK_BYTES = 256;
+  /** Capacity for the messages around a chunk, and for the variation between chunks. */
+  private static final int MARGIN_BYTES = 256;
 
   private static final int INITIAL_CAPACITY = 512;
   private static final int MAX_IDLE_CAPACITY = 8 * 1024;
@@ -44,10 +44,12 @@ public final class SocketWriter {
     return buffer;
   }
 
-  /** Makes room for a large append without doubling, since a stalled client keeps the buffer. */
+  /**
+   * Grows the buffer for a large append without doubling, since a stalled client keeps the buffer.
+   */
   public void reserveCapacity(int byteCount) {
-    if (buffer.writableBytes() < byteCount + SLACK_BYTES) {
-      buffer.capacity(buffer.writerIndex() + byteCount + 2 * SLACK_BYTES);
+    if (buffer.writableBytes() < byteCount + MARGIN_BYTES) {
+      buffer.capacity(buffer.writerIndex() + byteCount + 2 * MARGIN_BYTES);
     }
   }
 
@@ -62,7 +64,7 @@ public final class SocketWriter {
   /** Starts sending everything that was appended. */
   public void flushOutput() {
     while (!isWritePending && buffer.isReadable()) {
-      int length = Math.min(buffer.readableBytes(), limits.getWriteSliceBytes());
+      int length = Math.min(buffer.readableBytes(), limits.getMaxWriteBytes());
       ChannelFuture write = channel.writeAndFlush(buffer.readRetainedSlice(length));
       if (!write.isSuccess()) {
         isWritePending = true;

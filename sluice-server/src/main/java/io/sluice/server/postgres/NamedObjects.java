@@ -109,7 +109,7 @@ final class NamedObjects {
     closePortal("");
     if (!portals.isEmpty()) {
       for (String name : List.copyOf(portals.keySet())) {
-        if (!getPortal(name).outlastTransaction(isCommit)) {
+        if (!getPortal(name).endTransaction(isCommit)) {
           closePortal(name);
         }
       }

@@ -77,7 +77,7 @@ final class Portal {
   }
 
   /** Notes the end of a transaction, and returns whether the portal stays open. */
-  boolean outlastTransaction(boolean isCommit) {
+  boolean endTransaction(boolean isCommit) {
     isCommitted |= isCommit;
     return isHoldable && isCommitted;
   }

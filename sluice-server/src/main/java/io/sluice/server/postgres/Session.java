@@ -120,7 +120,6 @@ final class Session implements Backend {
         Operation.awaitValue(
             server
                 .gateway()
-                .getService()
                 .describeStatement(
                     transaction.createContext(query).createState(), query.sql(), declaredTypes),
             connection::scheduleWakeUp,

@@ -5,6 +5,7 @@ import io.sluice.cluster.api.QueryRequest;
 import io.sluice.cluster.api.QueryService;
 import io.sluice.cluster.api.QueryStatistics;
 import io.sluice.cluster.api.SessionState;
+import io.sluice.cluster.api.StatementDescription;
 import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
@@ -12,11 +13,13 @@ import io.sluice.columnar.Value;
 import io.sluice.execution.result.ResultChunk;
 import io.sluice.execution.result.ResultEncoder;
 import io.sluice.execution.result.ResultFormat;
+import io.sluice.runtime.error.QueryException;
 import io.sluice.server.monitoring.QueryLog;
 import io.sluice.server.net.TokenBucket;
 import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the statements that return rows, with the limits and accounting of both protocols. */
@@ -64,11 +67,28 @@ public final class QueryGateway {
         : List.of(new Column(Setting.findSetting(key).name(), DataType.TEXT));
   }
 
+  /** Resolves a statement's types. A failure counts as that of a query, which will never start. */
+  public CompletableFuture<StatementDescription> describeStatement(
+      SessionState session, String sql, List<DataType> declaredTypes) {
+    return service
+        .describeStatement(session, sql, declaredTypes)
+        .whenComplete((_, failure) -> {
+          if (failure != null) {
+            service.recordRefusal(session, sql, QueryException.wrapFailure(failure));
+          }
+        });
+  }
+
   /** Starts a query whose consumer runs {@code wakeUpAction} on {@code eventLoop}, the caller's. */
   public ResultStream startQuery(
       QueryRequest request, EventExecutor eventLoop, Runnable wakeUpAction) {
     long startNanos = System.nanoTime();
-    rateLimiter.admitQuery(request.session(), startNanos);
+    try {
+      rateLimiter.admitQuery(request.session(), startNanos);
+    } catch (QueryException e) {
+      service.recordRefusal(request.session(), request.sql(), e);
+      throw e;
+    }
     ResultStream stream =
         new ResultStream(
             eventLoop,

@@ -270,6 +270,16 @@ public final class ScriptedQueryService implements QueryService, NodeMonitor {
   }
 
   @Override
+  public Map<String, String> getTableErrors() {
+    return Map.of();
+  }
+
+  @Override
+  public void recordRefusal(SessionState session, String sql, QueryException error) {
+    statistics.recordQuery(0, 0, error);
+  }
+
+  @Override
   public QueryStatistics getStatistics() {
     return statistics;
   }

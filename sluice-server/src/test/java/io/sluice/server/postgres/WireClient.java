@@ -132,7 +132,7 @@ final class WireClient implements AutoCloseable {
   }
 
   /** Closes the sending direction and returns the remaining replies. */
-  List<String> finishConversation() throws IOException {
+  List<String> shutdownOutputAndRead() throws IOException {
     socket.shutdownOutput();
     return readUntil('\0');
   }

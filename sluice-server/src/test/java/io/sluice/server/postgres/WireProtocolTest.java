@@ -226,7 +226,7 @@ class WireProtocolTest {
     assertThat(client.readUntil('Z')).containsExactly("E 22021", "Z I");
   }
 
-  /** Mutated conversations may fail in any way except with an internal error or a leak. */
+  /** Mutated message sequences may fail in any way except with an internal error or a leak. */
   @Test
   void survivesMutatedMessages() throws Exception {
     Random random = new Random(1);
@@ -237,7 +237,7 @@ class WireProtocolTest {
         value[index] = (byte) (random.nextBoolean() ? random.nextInt(2) : random.nextInt(256));
       }
       short format = (short) random.nextInt(2);
-      ByteArrayOutputStream conversation = new ByteArrayOutputStream();
+      ByteArrayOutputStream messageSequence = new ByteArrayOutputStream();
       for (byte[] message :
           List.of(
               WireClient.encodePacket(VERSION_3_0, "user", "a", "options", "-c jit=on", ""),
@@ -259,15 +259,15 @@ class WireProtocolTest {
               WireClient.encodeMessage('E', "p", 1),
               WireClient.encodeMessage('C', 'S', "s"),
               WireClient.encodeMessage('S'))) {
-        conversation.write(message);
+        messageSequence.write(message);
       }
-      byte[] bytes = conversation.toByteArray();
+      byte[] bytes = messageSequence.toByteArray();
       for (int mutation = random.nextInt(3); mutation > 0; mutation--) {
         bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(256);
       }
       try (WireClient fuzzer = new WireClient(server.getPgPort())) {
         fuzzer.sendBytes(bytes);
-        assertThat(fuzzer.finishConversation())
+        assertThat(fuzzer.shutdownOutputAndRead())
             .as("iteration=%d", iteration)
             .noneMatch(message -> message.startsWith("E XX000"));
       } catch (SocketException _) {
