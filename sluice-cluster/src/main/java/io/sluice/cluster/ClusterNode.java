@@ -5,6 +5,7 @@ import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.QueryService;
 import io.sluice.cluster.cache.CacheAdvisor;
 import io.sluice.cluster.cache.CacheAgent;
+import io.sluice.cluster.cache.PublishedCatalog;
 import io.sluice.cluster.cache.SliceService;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.NodeRuntime;
@@ -33,6 +34,7 @@ import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -91,9 +93,12 @@ public final class ClusterNode implements AutoCloseable {
                 ::getAddresses,
             this::measureProcess,
             new SecureRandom().nextLong());
-    Catalog catalog = config.role().isCoordinator() ? openCatalog(storage, eventLoop) : null;
+    PublishedCatalog catalog =
+        config.role().isCoordinator()
+            ? new PublishedCatalog(openCatalog(storage, eventLoop), Clock.SYSTEM)
+            : null;
     if (config.role().isWorker()) {
-      startCacheAgent(runtime, storage.getSegmentCache(), backgroundExecutor);
+      startCacheAgent(runtime, storage.getSegmentCache());
     }
     node =
         new Node(
@@ -104,7 +109,7 @@ public final class ClusterNode implements AutoCloseable {
     closeActions.push(node::stopNode);
     if (catalog != null) {
       CacheAdvisor advisor =
-          new CacheAdvisor(runtime, catalog, node::getClusterView, backgroundExecutor);
+          new CacheAdvisor(runtime, catalog, node::getClusterView, runtime.planningExecutor());
       closeActions.push(advisor::close);
       advisor.startAdvising();
     }
@@ -193,7 +198,10 @@ public final class ClusterNode implements AutoCloseable {
   }
 
   private Executor startPlanners() {
-    int threadCount = Math.min(MAX_PLANNER_THREAD_COUNT, Math.max(2, config.threadCount()));
+    return startThreads(Thread.ofPlatform().name("sluice-planner-", 0).stackSize(PLANNER_STACK_BYTES), Math.clamp(config.threadCount(), 2, MAX_PLANNER_THREAD_COUNT));
+  }
+
+  private Executor startThreads(Thread.Builder.OfPlatform builder, int threadCount) {
     ThreadPoolExecutor executor =
         new ThreadPoolExecutor(
             threadCount,
@@ -201,11 +209,7 @@ public final class ClusterNode implements AutoCloseable {
             0,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            Thread.ofPlatform()
-                .name("sluice-planner-", 0)
-                .daemon()
-                .stackSize(PLANNER_STACK_BYTES)
-                .factory(),
+            builder.daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
     executor.prestartAllCoreThreads();
     closeActions.push(executor::shutdown);
@@ -219,17 +223,15 @@ public final class ClusterNode implements AutoCloseable {
     return catalog;
   }
 
-  private void startCacheAgent(
-      NodeRuntime runtime, SegmentCache cache, Executor backgroundExecutor) {
-    // The I/O threads may all be waiting for slices, so others have to supply them.
-    ThreadPoolIoExecutor sliceExecutor =
-        new ThreadPoolIoExecutor(Math.ceilDiv(config.threadCount(), 2));
-    closeActions.push(sliceExecutor::close);
-    SliceService slices =
-        new SliceService(runtime, cache, action -> sliceExecutor.execute(null, action));
+  private void startCacheAgent(NodeRuntime runtime, SegmentCache cache) {
+    // The I/O threads give way to queries, but a snapshot waits for its arrivals. Both kinds may all
+    // be waiting for slices, so yet others have to supply those.
+    int threadCount = Math.ceilDiv(config.threadCount(), 2);
+    cache.setArrivalExecutor(startThreads(Thread.ofPlatform().name("sluice-arrival-", 0), threadCount));
+    SliceService slices = new SliceService(runtime, cache, startThreads(Thread.ofPlatform().name("sluice-slice-", 0), threadCount));
     closeActions.push(slices::close);
-    cache.setOwnership(_ -> false, _ -> false);
-    new CacheAgent(runtime, cache, slices, backgroundExecutor).registerHandlers();
+    cache.setOwnership(new BitSet(), new BitSet());
+    new CacheAgent(runtime, cache, slices).registerHandlers();
   }
 
   private WorkerRuntime startWorkerRuntime(Storage storage, Timer timer) throws IOException {

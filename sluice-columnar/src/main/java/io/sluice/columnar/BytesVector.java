@@ -108,6 +108,11 @@ public final class BytesVector extends FlatVector {
   }
 
   @Override
+  FlatVector shareValues() {
+    return new BytesVector(data, offsets);
+  }
+
+  @Override
   int getCapacity() {
     return offsets.length - 1;
   }

@@ -156,6 +156,20 @@ public abstract sealed class FlatVector extends ColumnVector
     return firstRow;
   }
 
+  /**
+   * Returns a read-only vector of the current rows that shares their arrays. Appending to this
+   * vector leaves it valid, so other threads may read it meanwhile.
+   */
+  public final FlatVector shareRows() {
+    FlatVector shared = shareValues();
+    shared.rowCount = rowCount;
+    shared.nulls = nulls;
+    shared.hasNulls = hasNulls;
+    return shared;
+  }
+
+  abstract FlatVector shareValues();
+
   abstract int getCapacity();
 
   abstract long getValueArrayBytes();

@@ -46,6 +46,14 @@ public final class Int128Vector extends FlatVector {
   }
 
   @Override
+  FlatVector shareValues() {
+    Int128Vector shared = new Int128Vector();
+    shared.highWords = highWords;
+    shared.lowWords = lowWords;
+    return shared;
+  }
+
+  @Override
   int getCapacity() {
     return lowWords.length;
   }

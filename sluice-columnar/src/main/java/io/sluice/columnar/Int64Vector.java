@@ -131,6 +131,11 @@ public final class Int64Vector extends FlatVector {
   }
 
   @Override
+  FlatVector shareValues() {
+    return new Int64Vector(getValues());
+  }
+
+  @Override
   int getCapacity() {
     return values.length;
   }

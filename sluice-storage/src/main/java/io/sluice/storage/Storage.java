@@ -10,6 +10,7 @@ import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.store.RoutingObjectStore;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** A node's access to a data location: its catalog if it coordinates, its cache if it scans. */
 public final class Storage implements AutoCloseable {
@@ -18,6 +19,7 @@ public final class Storage implements AutoCloseable {
   private final Clock clock;
   private final RoutingObjectStore store;
   private final FooterCache footers;
+  private final @Nullable DiskTier diskTier;
   private final SegmentCache segmentCache;
 
   /** Creates the storage. This lists the disk tier, and reads nothing from the data location. */
@@ -33,7 +35,7 @@ public final class Storage implements AutoCloseable {
     this.store = new RoutingObjectStore(location, config.s3());
     this.footers = new FooterCache(store, pool);
     Path directory = config.diskCacheDirectory();
-    DiskTier diskTier =
+    this.diskTier =
         directory == null || config.diskCacheBytes() == 0
             ? null
             : new DiskTier(directory, config.diskCacheBytes(), pool.getCapacityBytes());
@@ -52,5 +54,8 @@ public final class Storage implements AutoCloseable {
   @Override
   public void close() {
     store.close();
+    if (diskTier != null) {
+      diskTier.close();
+    }
   }
 }

@@ -10,6 +10,7 @@ import io.sluice.columnar.Value;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.scan.MorselCursor;
@@ -19,6 +20,9 @@ import io.sluice.storage.segment.ColumnBuffer;
 import io.sluice.storage.segment.RowFilter;
 import io.sluice.storage.segment.RowSelection;
 import io.sluice.storage.source.ColumnConstraint;
+import io.sluice.storage.source.FilePart;
+import io.sluice.storage.source.Manifest;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,6 +30,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 
 /** A node's storage whose clock and I/O queue the test drives. */
 public final class TestWorker implements Clock {
@@ -35,6 +40,7 @@ public final class TestWorker implements Clock {
   private final MemoryPool pool;
   private final Storage storage;
   private long nanos;
+  private Runnable scanInterleaving = () -> {};
 
   public TestWorker(String directory, long capacityBytes) {
     this(StorageConfig.forDirectory(directory), capacityBytes);
@@ -52,6 +58,12 @@ public final class TestWorker implements Clock {
               timerActions.add(action);
               return () -> timerActions.remove(action);
             });
+  }
+
+  public static StorageConfig configureDisk(
+      String dataDirectory, Path cacheDirectory, long diskBytes) {
+    return new StorageConfig(
+        dataDirectory, StorageConfig.forDirectory(dataDirectory).s3(), cacheDirectory, diskBytes);
   }
 
   public Storage getStorage() {
@@ -88,6 +100,23 @@ public final class TestWorker implements Clock {
     return count;
   }
 
+  /** Runs one I/O operation or timer, in any order, if there is any. */
+  public void runRandomOperation(Random random) {
+    Deque<Runnable> queue = random.nextInt(4) == 0 ? timerActions : operations;
+    if (!queue.isEmpty()) {
+      (random.nextBoolean() ? queue.removeFirst() : queue.removeLast()).run();
+    }
+  }
+
+  /** Makes {@link #readRows} run {@code action} before each of its steps. */
+  public void setScanInterleaving(Runnable action) {
+    scanInterleaving = action;
+  }
+
+  public SegmentCache getCache() {
+    return storage.getSegmentCache();
+  }
+
   public TableScan createScan(
       List<Split> splits, List<Column> columns, List<ColumnConstraint> constraints) {
     ScanConditions conditions = new ScanConditions(columns, constraints);
@@ -108,6 +137,9 @@ public final class TestWorker implements Clock {
   /** Scans with two cursors, each of which advances after blocking only if it was woken. */
   public List<List<Value>> readRows(
       List<Split> splits, List<Column> columns, List<ColumnConstraint> constraints) {
+    if (splits.isEmpty()) {
+      return List.of();
+    }
     TableScan scan = createScan(splits, columns, constraints);
     Deque<Integer> runnable = new ArrayDeque<>(List.of(0, 1));
     List<MorselCursor> cursors =
@@ -115,6 +147,7 @@ public final class TestWorker implements Clock {
     List<List<Value>> rows = new ArrayList<>();
     try {
       for (int finishedCount = 0; finishedCount < cursors.size(); ) {
+        scanInterleaving.run();
         if (runnable.isEmpty()) {
           assertThat(operations).as("operations that could wake a blocked cursor").isNotEmpty();
           operations.remove().run();
@@ -172,6 +205,24 @@ public final class TestWorker implements Clock {
       }
     }
     assertThat(isWithinBounds).as("values lie within the declared bounds").isTrue();
+  }
+
+  public static List<Manifest> listManifests(TableSnapshot table) {
+    return table.selectSplits(List.of()).stream()
+        .flatMap(split -> split.manifests().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Removes all parts of {@code table} from the cache, as if they had left the catalog. */
+  public void deleteTable(TableSnapshot table) {
+    getCache()
+        .deleteParts(
+            listManifests(table).stream()
+                .flatMap(manifest -> manifest.parts().stream())
+                .mapToLong(FilePart::id)
+                .toArray());
+    runOperations();
   }
 
   /** Asserts that both lists hold the same rows, in any order. */

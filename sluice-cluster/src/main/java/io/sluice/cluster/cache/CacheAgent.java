@@ -1,94 +1,97 @@
 package io.sluice.cluster.cache;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.cluster.config.NodeRuntime;
+import io.sluice.cluster.protocol.AdviceLoadedMessage;
+import io.sluice.cluster.protocol.CacheAdvice;
 import io.sluice.cluster.protocol.CacheAdviceMessage;
-import io.sluice.cluster.protocol.FillReportMessage;
-import io.sluice.runtime.io.Timer;
+import io.sluice.cluster.protocol.HotColumnsMessage;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
+import io.sluice.storage.cache.Preloader;
 import io.sluice.storage.cache.SegmentCache;
-import java.time.Duration;
+import io.sluice.storage.source.ManifestCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 
-/** Applies the coordinators' advice to a worker's cache, and reports its fills to them. */
+/** Applies the coordinators' advice to a worker's cache, and reports its hot columns to them. */
 public final class CacheAgent {
-  /** The time in which all coordinators send their live sets to a worker that has joined them. */
-  private static final Duration SWEEP_DELAY = Duration.ofSeconds(30);
+  /** The advice of one coordinator, whose messages are handled one at a time. */
+  private static final class AdviceStream {
+    final ManifestCodec codec = new ManifestCodec();
+    long nextSequence;
+
+    /** Completes when the arrivals of all its advice so far are loaded. */
+    CompletableFuture<Void> arrivals = CompletableFuture.allOf();
+
+    AdviceStream(long nextSequence) {
+      this.nextSequence = nextSequence;
+    }
+  }
 
   private final Transport transport;
-  private final Timer timer;
   private final SegmentCache cache;
   private final SliceService slices;
-  private final Executor blockingExecutor;
-  private final Set<NodeAddress> coordinators = ConcurrentHashMap.newKeySet();
+  private final Map<NodeAddress, AdviceStream> streams = new ConcurrentHashMap<>();
 
-  /** The lists of live sets that the next sweep keeps. */
-  @GuardedBy("this")
-  private List<long[]> liveSetLists = new ArrayList<>();
-
-  public CacheAgent(
-      NodeRuntime runtime, SegmentCache cache, SliceService slices, Executor blockingExecutor) {
+  public CacheAgent(NodeRuntime runtime, SegmentCache cache, SliceService slices) {
     this.transport = runtime.transport();
-    this.timer = runtime.eventLoop();
     this.cache = cache;
     this.slices = slices;
-    this.blockingExecutor = blockingExecutor;
   }
 
   public void registerHandlers() {
     transport.registerHandler(CacheAdviceMessage.TYPE, this::handleAdvice);
-    transport.addLinkListener((peer, _) -> coordinators.remove(peer));
-    cache.setFillListener((set, columns) -> {
-      FillReportMessage report = new FillReportMessage(set.id(), columns);
-      coordinators.forEach(coordinator -> transport.send(coordinator, report));
+    transport.addLinkListener((peer, _) -> streams.remove(peer));
+    cache.setHotColumnListener((table, columns) -> {
+      HotColumnsMessage report = new HotColumnsMessage(table.getId(), columns);
+      streams.keySet().forEach(coordinator -> transport.send(coordinator, report));
     });
   }
 
-  private void handleAdvice(NodeAddress coordinator, CacheAdviceMessage advice) {
-    coordinators.add(coordinator);
+  /** After a lost message the worker joins again, and gets the complete advice. */
+  private void handleAdvice(NodeAddress coordinator, CacheAdviceMessage message) {
+    if (message.isComplete()) {
+      streams.put(coordinator, new AdviceStream(message.sequence()));
+    }
+    AdviceStream stream = streams.get(coordinator);
+    if (stream == null || stream.nextSequence != message.sequence()) {
+      return;
+    }
+    stream.nextSequence++;
+    CacheAdvice advice = CacheAdvice.decode(message.content(), stream.codec);
+    stream.arrivals = CompletableFuture.allOf(stream.arrivals, applyAdvice(advice));
+    if (advice.hasArrivals()) {
+      var _ =
+          stream.arrivals.thenRun(
+              () -> transport.send(coordinator, new AdviceLoadedMessage(message.sequence())));
+    }
+  }
+
+  /** Returns the future of the advice's arrivals. */
+  private CompletableFuture<Void> applyAdvice(CacheAdvice advice) {
     List<NodeAddress> peers = advice.peers();
     if (peers != null) {
       slices.setPeers(peers);
     }
-    long[] liveSetIds = advice.liveSetIds();
-    if (liveSetIds != null) {
-      scheduleSweep(liveSetIds);
+    if (advice.obsoletePartIds().length > 0) {
+      cache.deleteParts(advice.obsoletePartIds());
     }
-    long[] obsoleteSetIds = advice.obsoleteSetIds();
-    if (obsoleteSetIds.length > 0) {
-      blockingExecutor.execute(
-          () -> cache.deleteSets(setId -> Arrays.binarySearch(obsoleteSetIds, setId) >= 0));
+    Preloader preloader = cache.getPreloader();
+    Arrays.stream(advice.removedKeys()).forEach(preloader::removeTarget);
+    List<CompletableFuture<Void>> arrivals = new ArrayList<>();
+    for (CacheAdvice.Target target : advice.targets()) {
+      if (target.isArrival()) {
+        target
+            .manifests()
+            .forEach(manifest -> arrivals.add(preloader.loadArrivals(manifest, target.columns())));
+      } else {
+        preloader.addTargets(target.manifests(), target.columns());
+      }
     }
-    advice
-        .fills()
-        .forEach(fill -> cache.getFiller().requestColumns(fill.sets(), fill.columns(), false));
-  }
-
-  private synchronized void scheduleSweep(long[] liveSetIds) {
-    if (liveSetLists.isEmpty()) {
-      timer.scheduleAction(SWEEP_DELAY.toNanos(), () -> blockingExecutor.execute(this::sweepCache));
-    }
-    liveSetLists.add(liveSetIds);
-  }
-
-  /**
-   * Deletes the sets that left the catalog while this worker was away. Coordinators may disagree,
-   * so it spares every set that one of them lists, or that is open.
-   */
-  private void sweepCache() {
-    List<long[]> lists;
-    synchronized (this) {
-      lists = liveSetLists;
-      liveSetLists = new ArrayList<>();
-    }
-    cache.deleteSets(setId ->
-        cache.findSet(setId) == null
-            && lists.stream().allMatch(setIds -> Arrays.binarySearch(setIds, setId) < 0));
+    return CompletableFuture.allOf(arrivals.toArray(CompletableFuture<?>[]::new));
   }
 }

@@ -4,17 +4,13 @@ import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.protocol.SliceReplyMessage;
 import io.sluice.cluster.protocol.SliceRequestMessage;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.Timer;
-import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
-import io.sluice.storage.cache.CachedSet;
-import io.sluice.storage.cache.PeerWorkers;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.cache.SliceServer;
 import io.sluice.storage.segment.SliceRequest;
-import io.sluice.storage.segment.SliceSource;
-import io.sluice.storage.source.SourceSet;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -27,17 +23,21 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Requests slices from the workers that decode them, and answers their requests. Thread-safe.
  *
- * <p>Rendezvous hashing assigns each part of a source set to one of the peers. When a link fails, a
- * worker leaves the peers or a timeout passes, a request goes to the next peer once, and then ends
- * without a slice. Requests are answered on an executor that never waits for a slice.
+ * <p>Rendezvous hashing assigns each chunk to one of the peers. When a link fails, a worker leaves
+ * the peers or a timeout passes, a request goes to the next peer once, and then ends without a
+ * slice. Requests are answered on an executor that never waits for a slice.
  */
-public final class SliceService implements PeerWorkers, AutoCloseable {
-  /** Fewer workers each decode everything, which costs less than shipping (journal/slices.md). */
-  static final int MIN_PEER_COUNT = 5;
+public final class SliceService implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SliceService.class);
+
+  /** Slices precede the exchanges of long queries. */
+  private static final int PRIORITY = 1;
 
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
@@ -46,7 +46,6 @@ public final class SliceService implements PeerWorkers, AutoCloseable {
 
   private record PendingRequest(
       NodeAddress peer,
-      SourceSet set,
       SliceRequest request,
       boolean isRetry,
       CompletableFuture<Optional<byte[]>> content) {}
@@ -69,14 +68,8 @@ public final class SliceService implements PeerWorkers, AutoCloseable {
     // A late reply to an earlier process at this address must not match a request.
     this.lastRequestId = new AtomicLong(runtime.seed());
     transport.registerHandler(SliceRequestMessage.TYPE, this::handleRequest);
-    transport.registerHandler(SliceReplyMessage.TYPE, this::handleReply);
+    transport.registerHandler(SliceReplyMessage.TYPE, (_, reply) -> handleReply(reply));
     transport.addLinkListener((peer, _) -> abandonPeer(peer));
-    cache.setPeers(this);
-  }
-
-  @Override
-  public @Nullable SliceSource findSliceSource(SourceSet set) {
-    return peers.size() < MIN_PEER_COUNT ? null : request -> requestSlice(set, request, false);
   }
 
   @Override
@@ -86,18 +79,17 @@ public final class SliceService implements PeerWorkers, AutoCloseable {
 
   void setPeers(List<NodeAddress> current) {
     peers = current;
+    cache.getLoader().setPeers(request -> requestSlice(request, false), current.size());
     endRequests(peer -> !current.contains(peer));
   }
 
-  private CompletableFuture<Optional<byte[]>> requestSlice(
-      SourceSet set, SliceRequest request, boolean isRetry) {
-    NodeAddress peer = chooseDecoder(set.id() + request.part().firstRowGroup());
+  private CompletableFuture<Optional<byte[]>> requestSlice(SliceRequest request, boolean isRetry) {
+    NodeAddress peer = chooseDecoder(request.chunk().computeId());
     if (peer == null) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     long requestId = lastRequestId.incrementAndGet();
-    PendingRequest pending =
-        new PendingRequest(peer, set, request, isRetry, new CompletableFuture<>());
+    PendingRequest pending = new PendingRequest(peer, request, isRetry, new CompletableFuture<>());
     pendingRequests.put(requestId, pending);
     Timer.Timeout timeout =
         timer.scheduleAction(
@@ -107,57 +99,39 @@ public final class SliceService implements PeerWorkers, AutoCloseable {
                 abandonPeer(peer);
               }
             });
-    transport.send(
-        peer, PriorityLevels.LOWEST, new SliceRequestMessage(requestId, set.id(), null, request));
+    transport.send(peer, PRIORITY, new SliceRequestMessage(requestId, request));
     return pending.content().whenComplete((_, _) -> timeout.cancel());
   }
 
-  private @Nullable NodeAddress chooseDecoder(long partKey) {
-    long partHash = VectorHasher.hashLong(partKey);
+  private @Nullable NodeAddress chooseDecoder(long chunkId) {
     return peers.stream()
         .filter(peer -> !failedPeers.contains(peer))
-        .max(Comparator.comparingLong(peer -> VectorHasher.hashLong(partHash ^ peer.hashCode())))
+        .max(Comparator.comparingLong(peer -> VectorHasher.hashLong(chunkId ^ peer.hashCode())))
         .orElse(null);
   }
 
   private void handleRequest(NodeAddress sender, SliceRequestMessage message) {
-    serverExecutor.execute(
-        () -> transport.send(sender, PriorityLevels.LOWEST, createReply(message)));
+    serverExecutor.execute(() -> transport.send(sender, PRIORITY, createReply(message)));
   }
 
   private SliceReplyMessage createReply(SliceRequestMessage message) {
-    CachedSet known = cache.findSet(message.setId());
-    SourceSet set = known == null ? message.set() : known.getSourceSet();
-    if (set == null) {
-      return SliceReplyMessage.createEmpty(
-          message.requestId(), SliceReplyMessage.Outcome.UNKNOWN_SET);
+    try {
+      SliceServer.Slice slice = cache.getSliceServer().createSlice(message.request());
+      return new SliceReplyMessage(message.requestId(), slice.content(), slice.releaseAction());
+    } catch (QueryException failure) {
+      // The requesting worker reads the files itself, and reports their errors to its query.
+      LOGGER.debug("cannot supply a slice: {}", failure.getMessage());
+      return new SliceReplyMessage(message.requestId(), new byte[0], () -> {});
     }
-    SliceServer.Slice slice = cache.getSliceServer().createSlice(set, message.request());
-    return slice == null
-        ? SliceReplyMessage.createEmpty(message.requestId(), SliceReplyMessage.Outcome.UNAVAILABLE)
-        : new SliceReplyMessage(
-            message.requestId(),
-            SliceReplyMessage.Outcome.SUPPLIED,
-            slice.content(),
-            slice.releaseAction());
   }
 
-  private void handleReply(NodeAddress sender, SliceReplyMessage reply) {
-    PendingRequest pending = pendingRequests.get(reply.requestId());
-    if (pending == null) {
-      return;
+  private void handleReply(SliceReplyMessage reply) {
+    PendingRequest pending = pendingRequests.remove(reply.requestId());
+    if (pending != null) {
+      pending
+          .content()
+          .complete(Optional.of(reply.content()).filter(content -> content.length > 0));
     }
-    if (reply.outcome() == SliceReplyMessage.Outcome.UNKNOWN_SET) {
-      transport.send(
-          sender,
-          PriorityLevels.LOWEST,
-          new SliceRequestMessage(
-              reply.requestId(), pending.set().id(), pending.set(), pending.request()));
-      return;
-    }
-    pendingRequests.remove(reply.requestId());
-    boolean isSupplied = reply.outcome() == SliceReplyMessage.Outcome.SUPPLIED;
-    pending.content().complete(isSupplied ? Optional.of(reply.content()) : Optional.empty());
   }
 
   private void abandonPeer(NodeAddress peer) {
@@ -175,9 +149,7 @@ public final class SliceService implements PeerWorkers, AutoCloseable {
       if (pending.isRetry()) {
         pending.content().complete(Optional.empty());
       } else {
-        var _ =
-            requestSlice(pending.set(), pending.request(), true)
-                .thenAccept(pending.content()::complete);
+        var _ = requestSlice(pending.request(), true).thenAccept(pending.content()::complete);
       }
     });
   }

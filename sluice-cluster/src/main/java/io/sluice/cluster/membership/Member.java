@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One session of a node with this coordinator. A node that joins again is a new member. */
 public final class Member {
-  /** The share of a worker's pool that one coordinator's plans and source sets may take. */
+  /** The share of a worker's pool that one coordinator's plans and manifests may take. */
   private static final int DICTIONARY_SHARE_DIVISOR = 32;
 
   /** A dictionary smaller than the working set would be sent again with every query. */

@@ -101,7 +101,7 @@ final class SplitAssigner {
       if (split.estimatedRowCount() > maxRowCount) {
         int partCount =
             (int) Math.min(MAX_PART_COUNT, Math.ceilDiv(split.estimatedRowCount(), maxRowCount));
-        parts.addAll(split.divideBySourceSet(Integer.highestOneBit(2 * partCount - 1)));
+        parts.addAll(split.divideByManifest(Integer.highestOneBit(2 * partCount - 1)));
       } else {
         result.add(split);
       }

@@ -8,31 +8,15 @@ import io.sluice.storage.source.WireFormat;
 /**
  * Answers a {@link SliceRequestMessage}.
  *
+ * @param content empty if the worker cannot supply the slice
  * @param releaseAction returns the sender's memory for {@code content}
  */
-public record SliceReplyMessage(
-    long requestId, Outcome outcome, byte[] content, Runnable releaseAction) implements Message {
+public record SliceReplyMessage(long requestId, byte[] content, Runnable releaseAction)
+    implements Message {
   public static final MessageType<SliceReplyMessage> TYPE =
       new MessageType<>(
           MessageCodes.SLICE_REPLY,
-          input ->
-              new SliceReplyMessage(
-                  input.readLong(),
-                  Outcome.values()[input.readByte()],
-                  WireFormat.readBytes(input),
-                  () -> {}));
-
-  /** What became of the request. */
-  public enum Outcome {
-    SUPPLIED,
-    /** The request has to be repeated with the set's descriptor. */
-    UNKNOWN_SET,
-    UNAVAILABLE
-  }
-
-  public static SliceReplyMessage createEmpty(long requestId, Outcome outcome) {
-    return new SliceReplyMessage(requestId, outcome, new byte[0], () -> {});
-  }
+          input -> new SliceReplyMessage(input.readLong(), WireFormat.readBytes(input), () -> {}));
 
   @Override
   public MessageType<?> getType() {
@@ -41,7 +25,7 @@ public record SliceReplyMessage(
 
   @Override
   public void encode(ByteBuf output) {
-    WireFormat.writeBytes(output.writeLong(requestId).writeByte(outcome.ordinal()), content);
+    WireFormat.writeBytes(output.writeLong(requestId), content);
   }
 
   @Override

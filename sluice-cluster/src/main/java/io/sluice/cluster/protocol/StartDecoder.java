@@ -6,7 +6,8 @@ import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.storage.catalog.Split;
-import io.sluice.storage.source.SourceSet;
+import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.ManifestCodec;
 import io.sluice.storage.source.WireFormat;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -16,11 +17,13 @@ import java.util.function.Function;
 /** Decodes the start messages of one session; see {@link StartEncoder}. Thread-safe. */
 public final class StartDecoder {
   private final List<Object> entries = new ArrayList<>();
+  private final ManifestCodec manifests = new ManifestCodec();
 
   synchronized Assignment decodeAssignment(byte[] encodedAssignment) {
     ByteBuf input = Unpooled.wrappedBuffer(encodedAssignment);
     if (input.readBoolean()) {
       entries.clear();
+      manifests.clearManifests();
     }
     return new Assignment(
         readAttempt(input),
@@ -51,28 +54,21 @@ public final class StartDecoder {
   private List<Split> readSplits(ByteBuf input) {
     int splitCount = WireFormat.readCount(input);
     List<Split> splits = new ArrayList<>(splitCount);
-    List<SourceSet> sets = List.of();
+    List<Manifest> splitManifests = List.of();
     for (int index = 0; index < splitCount; index++) {
       if (!input.readBoolean()) {
-        sets = WireFormat.readList(input, () -> readSourceSet(input));
+        splitManifests = WireFormat.readList(input, () -> manifests.decodeManifest(input));
       }
       Value tenant = WireFormat.readValue(input);
       splits.add(
           new Split(
-              sets,
+              splitManifests,
               tenant.isNull() ? null : tenant,
               input.readShort(),
               input.readLong(),
               input.readLong()));
     }
     return splits;
-  }
-
-  private SourceSet readSourceSet(ByteBuf input) {
-    return readEntry(
-        input,
-        SourceSet.class,
-        content -> new SourceSet(content.readLong(), WireFormat.readBytes(content)));
   }
 
   private <T> T readEntry(ByteBuf input, Class<T> entryClass, Function<ByteBuf, T> reader) {

@@ -6,7 +6,8 @@ import io.netty.buffer.Unpooled;
 import io.sluice.columnar.Values;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.storage.catalog.Split;
-import io.sluice.storage.source.SourceSet;
+import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.ManifestCodec;
 import io.sluice.storage.source.WireFormat;
 import java.util.HashMap;
 import java.util.List;
@@ -14,10 +15,10 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * Encodes the start messages of one session. Plans, source sets, addresses and time zones are sent
- * once, and then by their index in a dictionary that the {@link StartDecoder} mirrors. When the
- * dictionary exceeds its limit, both sides clear it. The caller serializes calls, and sends the
- * messages in the same order.
+ * Encodes the start messages of one session. Plans, addresses and time zones are sent once, and
+ * then by their index in a dictionary that the {@link StartDecoder} mirrors. Manifests are sent as
+ * differences. When the dictionary exceeds its limit, both sides clear it. The caller serializes
+ * calls, and sends the messages in the same order.
  */
 public final class StartEncoder {
   static final int NEW_ENTRY = -1;
@@ -30,6 +31,7 @@ public final class StartEncoder {
   private final long sessionId;
   private final long limitBytes;
   private final Map<Object, Integer> entryIndexes = new HashMap<>();
+  private final ManifestCodec manifests = new ManifestCodec();
   private long dictionaryBytes;
 
   /** Creates an encoder whose dictionary takes about {@code limitBytes} on the worker at most. */
@@ -43,8 +45,10 @@ public final class StartEncoder {
     // This is the only step that can fail, so it precedes all changes to the dictionary.
     byte[] encodedPlan = attempt.plan().getEncodedPlan();
     ByteBuf output = Unpooled.buffer(512);
-    output.writeBoolean(dictionaryBytes > limitBytes);
-    if (dictionaryBytes > limitBytes) {
+    boolean isFull = dictionaryBytes + manifests.getRetainedBytes() > limitBytes;
+    output.writeBoolean(isFull);
+    if (isFull) {
+      manifests.clearManifests();
       entryIndexes.clear();
       dictionaryBytes = 0;
     }
@@ -86,24 +90,19 @@ public final class StartEncoder {
 
   private void writeSplits(ByteBuf output, List<Split> splits) {
     output.writeInt(splits.size());
-    List<SourceSet> previousSets = List.of();
+    List<Manifest> previousManifests = List.of();
     for (Split split : splits) {
-      output.writeBoolean(split.sourceSets() == previousSets);
-      if (split.sourceSets() != previousSets) {
-        previousSets = split.sourceSets();
-        WireFormat.writeList(output, previousSets, set -> writeSourceSet(output, set));
+      output.writeBoolean(split.manifests() == previousManifests);
+      if (split.manifests() != previousManifests) {
+        previousManifests = split.manifests();
+        WireFormat.writeList(
+            output, previousManifests, manifest -> manifests.encodeManifest(output, manifest));
       }
       WireFormat.writeValue(output, Objects.requireNonNullElse(split.tenant(), Values.NULL));
       output
           .writeShort(split.bucket())
           .writeLong(split.estimatedRowCount())
           .writeLong(split.placementKey());
-    }
-  }
-
-  private void writeSourceSet(ByteBuf output, SourceSet set) {
-    if (writeReference(output, set.id(), set.descriptor().length)) {
-      WireFormat.writeBytes(output.writeLong(set.id()), set.descriptor());
     }
   }
 

@@ -13,17 +13,12 @@ import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
 import io.sluice.storage.cache.SegmentCache;
-import io.sluice.storage.source.TenantBuckets;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.LongPredicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -133,9 +128,7 @@ public final class SessionManager {
     }
     session.renewLease();
     if (segmentCache != null && probe.ownedBuckets() != null) {
-      segmentCache.setOwnership(
-          matchPlacementKeys(probe.ownedBuckets().first()),
-          matchPlacementKeys(probe.ownedBuckets().second()));
+      segmentCache.setOwnership(probe.ownedBuckets().first(), probe.ownedBuckets().second());
     }
     for (ProbeMessage.RemoteCpu remoteCpu : probe.remoteCpuTimes()) {
       WorkerAttempt attempt = session.findAttempt(remoteCpu.attemptId());
@@ -146,12 +139,6 @@ public final class SessionManager {
     List<AttemptUsage> progress = new ArrayList<>();
     session.getAttempts().forEach(attempt -> attempt.reportProgress(progress));
     sendStatus(session, progress);
-  }
-
-  private static LongPredicate matchPlacementKeys(BitSet buckets) {
-    Set<Long> keys =
-        buckets.stream().mapToObj(TenantBuckets::getPlacementKey).collect(Collectors.toSet());
-    return keys::contains;
   }
 
   private void sendStatus(CoordinatorSession session, List<AttemptUsage> progress) {

@@ -3,6 +3,7 @@ package io.sluice.cluster.placement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.SimulatedCluster;
+import io.sluice.cluster.TestManifests;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.membership.TestMembers;
@@ -13,7 +14,7 @@ import io.sluice.sql.PlanRequest;
 import io.sluice.sql.StatementPlanner;
 import io.sluice.storage.catalog.MemoryCatalog;
 import io.sluice.storage.catalog.Split;
-import io.sluice.storage.source.SourceSet;
+import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.TenantBuckets;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,8 +31,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class QueryPlacerTest {
   private static final long ROWS_PER_PARTITION = 1_000_000;
   private static final CachedQuery STATEMENT = planStatement();
-  private static final List<SourceSet> SETS =
-      LongStream.range(0, 50).mapToObj(id -> new SourceSet(id, new byte[0])).toList();
+  private static final List<Manifest> MANIFESTS =
+      LongStream.range(0, 50).mapToObj(id -> TestManifests.createManifest(id, 0)).toList();
 
   private int attemptCount;
   private final QueryPlacer placer = new QueryPlacer(ROWS_PER_PARTITION, () -> attemptCount);
@@ -52,8 +53,8 @@ class QueryPlacerTest {
   }
 
   @Test
-  void balancesASkewedScanAndAssignsEachSourceSetOfEachBucketOnce() {
-    PrunedQuery query = createCrossTenantQuery(SETS, 40_000_000);
+  void balancesASkewedScanAndAssignsEachManifestOfEachBucketOnce() {
+    PrunedQuery query = createCrossTenantQuery(MANIFESTS, 40_000_000);
     long rowCount = query.estimatedRowCount();
 
     Placement placement =
@@ -66,8 +67,9 @@ class QueryPlacerTest {
             placement.shares().stream()
                 .flatMap(share -> share.splits().getFirst().stream())
                 .flatMap(split ->
-                    split.sourceSets().stream().map(set -> split.bucket() + "/" + set.id())))
-        .hasSize(TenantBuckets.COUNT * SETS.size())
+                    split.manifests().stream()
+                        .map(manifest -> split.bucket() + "/" + manifest.key())))
+        .hasSize(TenantBuckets.COUNT * MANIFESTS.size())
         .doesNotHaveDuplicates();
   }
 
@@ -125,7 +127,7 @@ class QueryPlacerTest {
   void spreadsWideQueriesOfOneKeyOverTheWholeRing() {
     List<Member> workers = TestMembers.createWorkers(200, 1);
     ClusterView view = TestMembers.createView(workers);
-    PrunedQuery query = createCrossTenantQuery(SETS.subList(0, 2), 20_000_000);
+    PrunedQuery query = createCrossTenantQuery(MANIFESTS.subList(0, 2), 20_000_000);
     for (; attemptCount < 1_000; attemptCount++) {
       listWorkers(placeQuery(query, 64, view)).forEach(worker -> worker.addAttempts(1));
     }
@@ -160,7 +162,7 @@ class QueryPlacerTest {
   @CsvSource({"20, 0", "200, 0", "200, 64"})
   void movesLittleOfAScanWhenAWorkerIsLost(int workerCount, int forcedPartitionCount) {
     List<Member> workers = TestMembers.createWorkers(workerCount, 1);
-    PrunedQuery query = createCrossTenantQuery(SETS, 400_000_000);
+    PrunedQuery query = createCrossTenantQuery(MANIFESTS, 400_000_000);
     Placement before = placeQuery(query, forcedPartitionCount, TestMembers.createView(workers));
     Set<String> cachedLocations = countRowsByLocation(before).keySet();
     List<Member> lostWorkers = listWorkers(before).subList(1, 17);
@@ -180,10 +182,10 @@ class QueryPlacerTest {
   }
 
   @Test
-  void boundsTheSplitsOfAScanOfManySourceSets() {
-    List<SourceSet> sets =
-        LongStream.range(0, 10_000).mapToObj(id -> new SourceSet(id, new byte[0])).toList();
-    PrunedQuery query = createCrossTenantQuery(sets, 20_000_000_000L);
+  void boundsTheSplitsOfAScanOfManyManifests() {
+    List<Manifest> manifests =
+        LongStream.range(0, 10_000).mapToObj(id -> TestManifests.createManifest(id, 0)).toList();
+    PrunedQuery query = createCrossTenantQuery(manifests, 20_000_000_000L);
     Placement placement =
         placeQuery(query, 0, TestMembers.createView(TestMembers.createWorkers(200, 32)));
     assertThat(placement.shares())
@@ -196,10 +198,10 @@ class QueryPlacerTest {
     Map<String, Long> rowCounts = new HashMap<>();
     for (Placement.Share share : placement.shares()) {
       for (Split split : share.splits().getFirst()) {
-        for (SourceSet set : split.sourceSets()) {
+        for (Manifest manifest : split.manifests()) {
           rowCounts.put(
-              share.worker().getNodeId() + "/" + split.bucket() + "/" + set.id(),
-              split.estimatedRowCount() / split.sourceSets().size());
+              share.worker().getNodeId() + "/" + split.bucket() + "/" + manifest.key(),
+              split.estimatedRowCount() / split.manifests().size());
         }
       }
     }
@@ -207,12 +209,13 @@ class QueryPlacerTest {
   }
 
   /** The buckets have Zipf-distributed sizes. */
-  private static PrunedQuery createCrossTenantQuery(List<SourceSet> sets, long maxBucketRowCount) {
+  private static PrunedQuery createCrossTenantQuery(
+      List<Manifest> manifests, long maxBucketRowCount) {
     List<Split> splits =
         IntStream.range(0, TenantBuckets.COUNT)
             .mapToObj(bucket ->
                 new Split(
-                    sets,
+                    manifests,
                     null,
                     bucket,
                     maxBucketRowCount / (bucket + 1),
@@ -229,7 +232,11 @@ class QueryPlacerTest {
   private static PrunedQuery createTenantQuery(int bucket, long rowCount) {
     Split split =
         new Split(
-            SETS, Value.fromLong(bucket), bucket, rowCount, TenantBuckets.getPlacementKey(bucket));
+            MANIFESTS,
+            Value.fromLong(bucket),
+            bucket,
+            rowCount,
+            TenantBuckets.getPlacementKey(bucket));
     return new PrunedQuery(
         STATEMENT, List.of(List.of(split)), Integer.toString(bucket), rowCount, split);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.sluice.cluster.TestManifests;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
@@ -15,7 +16,7 @@ import io.sluice.plan.QueryPlan;
 import io.sluice.plan.Stage;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.storage.catalog.Split;
-import io.sluice.storage.source.SourceSet;
+import io.sluice.storage.source.Manifest;
 import java.time.ZoneId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -35,11 +36,11 @@ class StartCodecTest {
           List.of(new Column("letter", DataType.TEXT)));
 
   private final SharedPlan plan = new SharedPlan(PLAN);
-  private final List<SourceSet> sets = List.of(new SourceSet(7, new byte[1_000]));
+  private final List<Manifest> manifests = List.of(TestManifests.createManifest(7, 1_000));
   private final StartDecoder decoder = new StartDecoder();
 
   @Test
-  void sendsPlansAndSourceSetsOnce() {
+  void sendsPlansAndManifestsOnce() {
     StartEncoder encoder = new StartEncoder(1, 1 << 20);
     assertThat(transferAssignment(encoder)).isGreaterThan(1_000);
     assertThat(transferAssignment(encoder)).isLessThan(200);
@@ -66,7 +67,9 @@ class StartCodecTest {
             1_000,
             false);
     List<Split> splits =
-        List.of(new Split(sets, null, 5, 100, 6), new Split(sets, Value.fromLong(8), 9, 200, 10));
+        List.of(
+            new Split(manifests, null, 5, 100, 6),
+            new Split(manifests, Value.fromLong(8), 9, 200, 10));
     ByteBuf buffer = Unpooled.buffer();
     encoder
         .encodeAssignment(

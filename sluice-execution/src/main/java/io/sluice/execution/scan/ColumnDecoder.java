@@ -4,6 +4,7 @@ import io.sluice.columnar.Batch;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.storage.segment.ColumnBuffer;
+import io.sluice.storage.segment.DictionaryVersions;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.RowSelection;
 import java.util.List;
@@ -15,12 +16,14 @@ final class ColumnDecoder {
   private static final int FIXED_BYTES_PER_VALUE = Integer.BYTES + Long.BYTES;
 
   private final List<Column> columns;
+  private final DictionaryVersions versions;
   private final @Nullable ColumnBuffer[] buffers;
   private EncodedColumn[] encodedColumns = {};
   private long rowBytes;
   private int batchRowLimit;
 
-  ColumnDecoder(List<Column> columns) {
+  ColumnDecoder(List<Column> columns, DictionaryVersions versions) {
+    this.versions = versions;
     this.columns = columns;
     this.buffers = new ColumnBuffer[columns.size()];
   }
@@ -56,7 +59,7 @@ final class ColumnDecoder {
   ColumnVector readColumn(int position, RowSelection selection) {
     ColumnBuffer buffer = buffers[position];
     if (buffer == null) {
-      buffer = new ColumnBuffer(columns.get(position).type().getLayout());
+      buffer = new ColumnBuffer(columns.get(position).type().getLayout(), versions);
       buffers[position] = buffer;
     }
     return encodedColumns[position].readRows(selection, buffer);

@@ -2,6 +2,8 @@ package io.sluice.execution.scan;
 
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.Split;
+import io.sluice.storage.scan.ScanCounters;
+import io.sluice.storage.segment.DictionaryVersions;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
@@ -17,6 +19,8 @@ public final class ScanInputs {
   private final List<List<Split>> splitsByScanId;
   private final int threadCount;
   private final AtomicIntegerArray readerCounts;
+  private final DictionaryVersions dictionaryVersions = new DictionaryVersions();
+  private final ScanCounters counters = new ScanCounters();
   private final AtomicLong scannedRowCount = new AtomicLong();
 
   public ScanInputs(SegmentCache cache, List<List<Split>> splitsByScanId, int threadCount) {
@@ -31,12 +35,20 @@ public final class ScanInputs {
     return scannedRowCount.get();
   }
 
+  public ScanCounters getCounters() {
+    return counters;
+  }
+
   public boolean hasSplits(int scanId) {
     return !getSplits(scanId).isEmpty();
   }
 
   SegmentCache getCache() {
     return cache;
+  }
+
+  DictionaryVersions getDictionaryVersions() {
+    return dictionaryVersions;
   }
 
   List<Split> getSplits(int scanId) {

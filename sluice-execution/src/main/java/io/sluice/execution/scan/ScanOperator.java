@@ -90,7 +90,7 @@ final class ScanOperator implements Operator {
       QueryContext query = context.getQuery();
       this.context = context;
       this.inputs = inputs;
-      this.decoder = new ColumnDecoder(node.columns());
+      this.decoder = new ColumnDecoder(node.columns(), inputs.getDictionaryVersions());
       for (RuntimeFilter link : node.runtimeFilters()) {
         addPublishedFilter(node, context.getScanFilter(link.filterId()), link.index());
       }
@@ -136,6 +136,7 @@ final class ScanOperator implements Operator {
     }
 
     void close() {
+      scan.reportRequests(inputs.getCounters());
       scan.closeCursor(cursor);
       memory.releaseAll();
     }

@@ -2,13 +2,12 @@ package io.sluice.storage.cache;
 
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongPredicate;
 
 /**
  * Something that holds cache memory. An item is evicted only while nobody has it pinned, and cannot
  * be pinned afterwards, so memory that a scan references is always accounted for.
  */
-abstract sealed class CacheItem permits Segment, CachedSet, SharedDictionary, CachedPart {
+abstract sealed class CacheItem permits Segment, FileGroup, SharedDictionary, CachedChunk {
   private static final int EVICTED = -1;
 
   /** The creator holds the first pin. */
@@ -19,7 +18,6 @@ abstract sealed class CacheItem permits Segment, CachedSet, SharedDictionary, Ca
 
   // Hints for eviction. A stale read only changes which item is evicted.
   boolean isProtected;
-  boolean isReferenced;
   long lastUseNanos;
 
   /** Prevents eviction until {@link #releasePin}. Returns false if the item has been evicted. */
@@ -36,11 +34,8 @@ abstract sealed class CacheItem permits Segment, CachedSet, SharedDictionary, Ca
     pinCount.decrementAndGet();
   }
 
-  /** Records a use at {@code nanos}. */
-  public final void recordUse(long nanos, boolean isSelective) {
-    lastUseNanos = nanos;
-    isReferenced = true;
-    isProtected |= isSelective;
+  final boolean isPinned() {
+    return pinCount.get() > 0;
   }
 
   /** Takes over {@code bytes} that are already reserved. */
@@ -48,17 +43,16 @@ abstract sealed class CacheItem permits Segment, CachedSet, SharedDictionary, Ca
     reservedBytes.addAndGet(bytes);
   }
 
-  /** Evicts the item and returns its reserved bytes, or -1 if it is pinned. */
+  /** Evicts the item and returns the bytes to release, or -1 if it is pinned or already evicted. */
   final long tryEvict() {
-    if (!pinCount.compareAndSet(0, EVICTED)) {
-      return -1;
-    }
-    removeFromOwner();
-    return reservedBytes.get();
+    return pinCount.compareAndSet(0, EVICTED) ? detachItem() + reservedBytes.get() : -1;
   }
 
-  /** Returns whether the item is of no use once the source sets in {@code setIds} are gone. */
-  abstract boolean isObsolete(LongPredicate setIds);
+  /** Returns how often queries have used the item recently. The least frequent is evicted first. */
+  int estimateFrequency(FrequencySketch sketch) {
+    return Integer.MAX_VALUE;
+  }
 
-  abstract void removeFromOwner();
+  /** Removes the evicted item from its owner, and returns the bytes of items evicted with it. */
+  abstract long detachItem();
 }

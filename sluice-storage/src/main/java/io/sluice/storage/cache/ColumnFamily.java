@@ -2,40 +2,66 @@ package io.sluice.storage.cache;
 
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.source.TableLayout;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The columns of all tables that have one name and type. Their segments for one tenant share a
- * dictionary, across source sets and across tables. Thread-safe.
+ * dictionary, across file groups and across tables. Thread-safe.
  *
  * <p>A column whose values are unique gains nothing from a dictionary, unless they repeat in
  * another table: then it is probably the key that the other table joins on.
  */
 final class ColumnFamily {
-  private static final int DICTIONARY_OVERHEAD_BYTES = 320;
+  /** A segment with fewer rows or distinct values than this shows nothing about its column. */
+  private static final int MIN_EVIDENCE_COUNT = 64;
 
-  /**
-   * A segment with fewer distinct values than this does not show that a column is a foreign key.
-   */
-  private static final int MIN_FOREIGN_KEY_COUNT = 64;
+  private static final long MAX_DICTIONARY_BYTES = 64 << 20;
+  private static final int DICTIONARY_CAPACITY_DIVISOR = 16;
+  private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(30);
 
   private final DataType type;
-  private final EvictionQueue queue;
-  private final Map<SegmentKey, SharedDictionary> dictionaries = new ConcurrentHashMap<>();
+  private final long id;
+  private final CacheResources resources;
+  private final long maxDictionaryBytes;
+  private final Map<SharedDictionary.Key, SharedDictionary> dictionaries =
+      new ConcurrentHashMap<>();
+
+  /** The current generation of each dictionary that has had several. */
+  private final Map<SegmentKey, Integer> generations = new ConcurrentHashMap<>();
+
+  private final AtomicBoolean isSweepScheduled = new AtomicBoolean();
 
   /** The schema of the first table in which the column was found to repeat. */
   private volatile @Nullable List<Column> referencingColumns;
 
-  ColumnFamily(DataType type, EvictionQueue queue) {
-    this.type = type;
-    this.queue = queue;
+  ColumnFamily(Column column, CacheResources resources) {
+    this.type = column.type();
+    this.id = VectorHasher.hashValue(Value.fromText(column.type() + " " + column.name()));
+    this.resources = resources;
+    this.maxDictionaryBytes =
+        Math.min(
+            MAX_DICTIONARY_BYTES,
+            resources.queue().getCapacityBytes() / DICTIONARY_CAPACITY_DIVISOR);
+  }
+
+  DataType getType() {
+    return type;
+  }
+
+  /** Returns a hash that is the same in every process. */
+  long getId() {
+    return id;
   }
 
   /** Returns whether the column has been found to repeat in some table. Never changes back. */
@@ -51,47 +77,114 @@ final class ColumnFamily {
         && !referencing.equals(table.columns());
   }
 
+  boolean hasDictionaries() {
+    return !dictionaries.isEmpty();
+  }
+
+  /** Returns the dictionary in memory to which new segments of {@code key} add their values. */
+  @Nullable DictionaryDomain findCurrentDomain(SegmentKey key) {
+    SharedDictionary dictionary = dictionaries.get(getCurrentKey(key));
+    return dictionary == null ? null : dictionary.getDomain();
+  }
+
   /**
-   * Returns a newly built {@code column} of the pinned {@code segment} with the tenant's shared
-   * dictionary, or unchanged if sharing does not pay. The result is reserved in {@code budget}.
+   * Returns {@code column} of the pinned {@code segment} with the tenant's shared dictionary, or
+   * unchanged if sharing does not pay. If it has that dictionary already, a pinned segment uses it.
    */
-  EncodedColumn shareColumn(
-      EncodedColumn column, Segment segment, TableLayout table, LoadBudget budget) {
+  EncodedColumn shareColumn(EncodedColumn column, Segment segment, LoadBudget budget) {
+    DictionaryDomain domain = column.getDomain();
+    if (domain != null) {
+      attachDomain(domain, segment);
+      return column;
+    }
     int valueCount = DictionaryDomain.countAdoptableValues(column);
-    if (valueCount == 0 || !type.hasBitwiseEquality()) {
+    if (valueCount == 0
+        || !type.hasBitwiseEquality()
+        || (segment.getRowCount() < MIN_EVIDENCE_COUNT && !hasDictionaries())) {
       return column;
-    } else if (referencingColumns == null && valueCount >= MIN_FOREIGN_KEY_COUNT) {
-      referencingColumns = table.columns();
+    } else if (referencingColumns == null && valueCount >= MIN_EVIDENCE_COUNT) {
+      referencingColumns = segment.getGroup().getLayout().columns();
     }
-    SharedDictionary shared = pinDictionary(segment.getKey(), budget);
-    segment.addPinnedDictionary(shared);
-    if (!shared.domain.isWorthAdopting(segment.getRowCount())) {
-      return column;
+    boolean isSmallGroup = segment.getGroup().isSmall();
+    if (isSmallGroup) {
+      scheduleSweep();
     }
-    synchronized (shared.domain) {
-      long previousBytes = shared.domain.getRetainedBytes();
-      EncodedColumn adopted = shared.domain.adoptColumn(column, segment.getRowCount(), budget);
-      budget.transferBytes(shared.domain.getRetainedBytes() - previousBytes, shared);
-      budget.release(column.getRetainedBytes());
-      return adopted;
+    return segment
+        .attachDictionary(pinCurrentDictionary(segment.getKey(), budget))
+        .adoptColumn(column, segment.getRowCount(), isSmallGroup, budget);
+  }
+
+  /** Pins the dictionary of {@code key}, after restoring or creating it if necessary. Blocks. */
+  SharedDictionary pinDictionary(SharedDictionary.Key key, LoadBudget budget) {
+    SharedDictionary cached = dictionaries.get(key);
+    if (cached != null && cached.tryPin()) {
+      return cached;
+    }
+    SharedDictionary restored =
+        SharedDictionary.restoreDictionary(this, key, resources.diskTier(), budget);
+    SharedDictionary pinned =
+        dictionaries.compute(key, (_, known) -> known != null && known.tryPin() ? known : restored);
+    if (pinned != restored) {
+      releaseDictionary(restored);
+    }
+    return pinned;
+  }
+
+  void removeDictionary(SharedDictionary dictionary) {
+    dictionaries.remove(dictionary.getKey(), dictionary);
+  }
+
+  private void attachDomain(DictionaryDomain domain, Segment segment) {
+    for (int generation = getCurrentKey(segment.getKey()).generation();
+        generation >= 0;
+        generation--) {
+      SharedDictionary dictionary =
+          dictionaries.get(new SharedDictionary.Key(segment.getKey(), generation));
+      if (dictionary != null && dictionary.getDomain() == domain) {
+        dictionary.addPin();
+        segment.attachDictionary(dictionary);
+        return;
+      }
+    }
+    throw new IllegalStateException("a merged column has a dictionary that is not pinned");
+  }
+
+  private SharedDictionary pinCurrentDictionary(SegmentKey segmentKey, LoadBudget budget) {
+    while (true) {
+      SharedDictionary.Key key = getCurrentKey(segmentKey);
+      SharedDictionary dictionary = pinDictionary(key, budget);
+      if (dictionary.getDomain().getDictionary().getValues().getUsedBytes() <= maxDictionaryBytes) {
+        return dictionary;
+      }
+      generations.merge(segmentKey, key.generation() + 1, Math::max);
+      releaseDictionary(dictionary);
     }
   }
 
-  private SharedDictionary pinDictionary(SegmentKey key, LoadBudget budget) {
-    budget.reserve(DICTIONARY_OVERHEAD_BYTES);
-    SharedDictionary created =
-        new SharedDictionary(type.getLayout(), evicted -> dictionaries.remove(key, evicted));
-    SharedDictionary pinned =
-        dictionaries.compute(
-            key,
-            (_, known) ->
-                known != null && !known.domain.isFull() && known.tryPin() ? known : created);
-    if (pinned == created) {
-      budget.transferBytes(DICTIONARY_OVERHEAD_BYTES, created);
-      queue.addItem(created);
-    } else {
-      budget.release(DICTIONARY_OVERHEAD_BYTES);
+  private SharedDictionary.Key getCurrentKey(SegmentKey key) {
+    return new SharedDictionary.Key(key, generations.getOrDefault(key, 0));
+  }
+
+  private void releaseDictionary(SharedDictionary dictionary) {
+    dictionary.releasePin();
+    resources.queue().evictItem(dictionary);
+  }
+
+  private void scheduleSweep() {
+    if (isSweepScheduled.compareAndSet(false, true)) {
+      resources.timer().scheduleAction(SWEEP_INTERVAL.toNanos(), this::sweepIndexes);
     }
-    return pinned;
+  }
+
+  private void sweepIndexes() {
+    isSweepScheduled.set(false);
+    for (SharedDictionary dictionary : dictionaries.values()) {
+      if (dictionary.tryPin()) {
+        if (dictionary.sweepIndex(resources.queue())) {
+          scheduleSweep();
+        }
+        releaseDictionary(dictionary);
+      }
+    }
   }
 }

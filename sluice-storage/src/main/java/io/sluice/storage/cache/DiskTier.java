@@ -1,176 +1,266 @@
 package io.sluice.storage.cache;
 
-import static java.util.Objects.requireNonNull;
-
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.sluice.columnar.Value;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.segment.SegmentCodec;
-import io.sluice.storage.segment.SegmentKey;
-import io.sluice.storage.source.WireFormat;
 import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.ScopedBudget;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.time.Duration;
-import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Segments on a worker's local disk, one file each, kept across restarts. Caffeine's
- * frequency-based policy bounds their size and keeps one large scan from displacing those in
- * regular use.
+ * Records on a worker's local disk, in a log of a few large files that is kept across restarts.
+ * When the log is full, its oldest file is deleted. A file that is mostly obsolete is deleted once
+ * its other records have been appended again. Thread-safe. Calls block, except {@link #hasRecord}.
  *
  * <p>No failure of this tier fails a query: a damaged file is deleted, and the caller decodes
- * Parquet instead. The loader's claims keep two threads from using one segment's file at once.
+ * Parquet instead.
  */
-public final class DiskTier {
+public final class DiskTier implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(DiskTier.class);
+  private static final String FILE_PREFIX = "v" + SegmentCodec.FORMAT_VERSION + "-";
   private static final String EXTENSION = ".segment";
-  private static final Pattern SET_ID =
-      Pattern.compile("v" + SegmentCodec.FORMAT_VERSION + "-(\\p{XDigit}{16})-");
-  private static final int FILE_SYSTEM_BLOCK_BYTES = 4096;
+  private static final Pattern FILE_NAME =
+      Pattern.compile(FILE_PREFIX + "(\\p{XDigit}{16})" + Pattern.quote(EXTENSION));
+  private static final int MIN_FILE_COUNT = 16;
+  private static final int MAX_FILE_COUNT = 512;
+  private static final long TARGET_FILE_BYTES = 64 << 20;
 
-  /** The index is limited to one entry, of about 200 bytes, per this many bytes of the pool. */
-  private static final int POOL_BYTES_PER_FILE = 8192;
+  /** The index has one entry, of 20 bytes, for this many bytes of the pool. */
+  private static final int POOL_BYTES_PER_RECORD = 1024;
 
-  /** Segments that no query reads any longer expire. */
-  private static final Duration MAX_IDLE_TIME = Duration.ofHours(24);
+  private static final int MAX_RECORD_COUNT = 1 << 24;
+  private static final int MAX_BUFFER_COUNT = 16;
 
   private final Path directory;
+  private final long capacityBytes;
+  private final long fileBytes;
+  private final RecordIndex index;
+  private final NavigableMap<Long, LogFile> files = new ConcurrentSkipListMap<>();
+  private final Queue<ByteBuffer> idleBuffers = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger bufferCount = new AtomicInteger();
+  private final AtomicLong usedBytes = new AtomicLong();
+  private final LongAdder readBytes = new LongAdder();
 
-  /** The size of each file, by name. */
-  private final Cache<String, Long> files;
+  @GuardedBy("this")
+  private @Nullable LogFile openFile;
+
+  @GuardedBy("this")
+  private long endPosition;
 
   /** Opens or creates the tier in {@code directory}, which no other process uses. */
   public DiskTier(Path directory, long capacityBytes, long poolBytes) {
     this.directory = directory;
-    long minFileBytes = capacityBytes / Math.max(1, poolBytes / POOL_BYTES_PER_FILE);
-    this.files =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(capacityBytes / FILE_SYSTEM_BLOCK_BYTES)
-            .weigher((String _, Long size) ->
-                (int) Math.ceilDiv(Math.max(size, minFileBytes), FILE_SYSTEM_BLOCK_BYTES))
-            .expireAfterAccess(MAX_IDLE_TIME)
-            .evictionListener((name, _, _) -> deleteFile(requireNonNull(name)))
-            .build();
-    try (DirectoryStream<Path> paths =
-        Files.newDirectoryStream(Files.createDirectories(directory), "*" + EXTENSION)) {
-      for (Path path : paths) {
-        files.put(path.getFileName().toString(), Files.size(path));
+    this.capacityBytes = capacityBytes;
+    this.fileBytes =
+        Math.clamp(
+            TARGET_FILE_BYTES, capacityBytes / MAX_FILE_COUNT, capacityBytes / MIN_FILE_COUNT);
+    this.index =
+        new RecordIndex(Math.clamp(poolBytes / POOL_BYTES_PER_RECORD, 1, MAX_RECORD_COUNT));
+    try (Stream<Path> paths = Files.list(Files.createDirectories(directory))) {
+      for (Path path :
+          paths.filter(each -> each.toString().endsWith(EXTENSION)).sorted().toList()) {
+        restoreFile(path);
       }
     } catch (IOException failure) {
-      LOGGER.warn("cannot list the disk cache: " + failure);
+      LOGGER.warn("cannot read the disk cache: " + failure);
     }
+    enforceCapacity();
   }
 
-  /** Returns whether the segment's file lists all of {@code columnIndexes}. */
-  boolean hasColumns(CachedSet set, SegmentKey key, int[] columnIndexes) {
-    int derivedColumn =
-        key instanceof SegmentKey.Tenant ? set.getIndex().getLayout().tenantColumnIndex() : -1;
-    int[] storedColumns =
-        Arrays.stream(columnIndexes).filter(column -> column != derivedColumn).toArray();
-    String name = getFileName(set, key);
-    try {
-      return files.asMap().containsKey(name)
-          && SegmentFile.hasParts(directory.resolve(name), storedColumns);
-    } catch (IOException failure) {
-      discardFile(name, failure);
-      return false;
-    }
+  @Override
+  public void close() {
+    files.values().forEach(file -> removeFile(file, false));
   }
 
-  /** Returns a part of a segment, reserved in {@code budget}, or null if it is not stored. */
-  @Nullable ByteBuffer readPart(CachedSet set, SegmentKey key, int part, MemoryBudget budget) {
-    if (files.estimatedSize() == 0) {
+  long getUsedBytes() {
+    return usedBytes.get();
+  }
+
+  long getReadBytes() {
+    return readBytes.sum();
+  }
+
+  /** Returns whether a record is probably stored. */
+  boolean hasRecord(RecordKey key) {
+    return findFile(index.findExtent(key.computeHash())) != null;
+  }
+
+  /** Returns the result of {@code decoder} for a record's content, or null if it is not stored. */
+  <T> @Nullable T readRecord(
+      RecordKey key, MemoryBudget budget, Function<ByteBuffer, @Nullable T> decoder) {
+    RecordIndex.Extent extent = index.findExtent(key.computeHash());
+    LogFile file = findFile(extent);
+    if (extent == null || file == null) {
       return null;
     }
-    String name = getFileName(set, key);
-    try {
-      return files.getIfPresent(name) == null
-          ? null
-          : SegmentFile.readPart(directory.resolve(name), part, budget);
+    ByteBuffer pooled = extent.length() <= LogFile.MAX_TRANSFER_BYTES ? borrowBuffer() : null;
+    try (ScopedBudget scratch = new ScopedBudget(budget)) {
+      scratch.reserve((pooled == null ? 2L : 1L) * extent.length());
+      ByteBuffer content =
+          file.readRecord(
+              key, extent, pooled != null ? pooled : ByteBuffer.allocate(extent.length()));
+      readBytes.add(extent.length());
+      return content == null ? null : decoder.apply(content);
     } catch (IOException failure) {
-      discardFile(name, failure);
+      discardFile(file, failure);
       return null;
-    }
-  }
-
-  void writePart(CachedSet set, SegmentKey key, int part, ByteBuffer content) {
-    String name = getFileName(set, key);
-    try {
-      files.put(name, SegmentFile.appendPart(directory.resolve(name), part, content));
-    } catch (IOException failure) {
-      discardFile(name, failure);
-    }
-  }
-
-  /** Deletes the files of the source sets in {@code setIds}. Blocks. */
-  void deleteSets(LongPredicate setIds) {
-    for (String name : files.asMap().keySet()) {
-      Matcher matcher = SET_ID.matcher(name);
-      if (!matcher.lookingAt() || setIds.test(HexFormat.fromHexDigitsToLong(matcher.group(1)))) {
-        files.invalidate(name);
-        deleteFile(name);
+    } finally {
+      if (pooled != null) {
+        idleBuffers.add(pooled);
       }
     }
   }
 
-  private void discardFile(String name, IOException failure) {
-    LOGGER.debug("discarding cache file " + name + ": " + failure);
-    files.invalidate(name);
-    deleteFile(name);
+  /** Stores {@code content}, in place of any earlier record with that key. */
+  void writeRecord(RecordKey key, ByteBuffer content) {
+    appendRecord(key, content);
+    enforceCapacity();
   }
 
-  private void deleteFile(String name) {
-    try {
-      Files.deleteIfExists(directory.resolve(name));
-    } catch (IOException failure) {
-      LOGGER.warn("cannot delete cache file " + name + ": " + failure);
+  /** Deletes the records of the file groups in {@code groupIds}. */
+  void deleteGroups(LongPredicate groupIds) {
+    for (LogFile file : List.copyOf(files.values())) {
+      file.removeGroups(groupIds);
+      if (file.countLiveBytes() < file.getSize() / 2) {
+        replaceFile(file, file.listGroupIds()::contains);
+      }
     }
   }
 
-  /** A tenant is named by a cryptographic hash, so that no tenant id can be chosen to collide. */
-  private static String getFileName(CachedSet set, SegmentKey key) {
-    String segmentName =
-        switch (key) {
-          case SegmentKey.Whole _ -> "whole";
-          case SegmentKey.Remainder(int bucket) -> "bucket" + bucket;
-          case SegmentKey.Tenant(Value tenant) -> {
-            ByteBuf encoded = Unpooled.buffer();
-            WireFormat.writeValue(encoded, tenant);
-            yield HexFormat.of()
-                .formatHex(createDigest().digest(ByteBufUtil.getBytes(encoded)), 0, 16);
-          }
-        };
-    return "v"
-        + SegmentCodec.FORMAT_VERSION
-        + "-"
-        + HexFormat.of().toHexDigits(set.getId())
-        + "-"
-        + segmentName
-        + EXTENSION;
+  /** A dictionary's first records are older than its columns, so they outlive their file. */
+  private synchronized void enforceCapacity() {
+    for (var oldest = files.firstEntry();
+        oldest != null && usedBytes.get() > capacityBytes;
+        oldest = files.firstEntry()) {
+      LogFile file = oldest.getValue();
+      boolean keepsDictionaries = file.countGroupBytes(RecordKey.NO_GROUP) < file.getSize() * 3 / 4;
+      replaceFile(file, groupId -> keepsDictionaries && groupId == RecordKey.NO_GROUP);
+    }
   }
 
-  private static MessageDigest createDigest() {
+  /** Appends the current records of {@code keptGroupIds} again, and deletes {@code file}. */
+  private synchronized void replaceFile(LogFile file, LongPredicate keptGroupIds) {
+    openFile = openFile == file ? null : openFile;
     try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException failure) {
-      throw new IllegalStateException("every JDK provides SHA-256", failure);
+      file.visitRecords((key, extent) -> {
+        if (keptGroupIds.test(key.groupId())
+            && extent.equals(index.findExtent(key.computeHash()))) {
+          copyRecord(file, key, extent);
+        }
+      });
+      removeFile(file, true);
+    } catch (IOException failure) {
+      discardFile(file, failure);
+      abandonOpenFile(failure);
+    }
+  }
+
+  private synchronized void copyRecord(LogFile source, RecordKey key, RecordIndex.Extent extent)
+      throws IOException {
+    index.putExtent(key.computeHash(), prepareFile().copyRecord(source, key, extent));
+    advanceLog(extent.length());
+  }
+
+  private synchronized void appendRecord(RecordKey key, ByteBuffer content) {
+    try {
+      RecordIndex.Extent extent = prepareFile().appendRecord(key, content);
+      index.putExtent(key.computeHash(), extent);
+      advanceLog(extent.length());
+    } catch (IOException failure) {
+      abandonOpenFile(failure);
+    }
+  }
+
+  @GuardedBy("this")
+  private LogFile prepareFile() throws IOException {
+    if (openFile == null || openFile.getSize() >= fileBytes) {
+      String name = FILE_PREFIX + HexFormat.of().toHexDigits(endPosition) + EXTENSION;
+      openFile = new LogFile(Files.createDirectories(directory).resolve(name), endPosition);
+      files.put(endPosition, openFile);
+    }
+    return openFile;
+  }
+
+  @GuardedBy("this")
+  private void advanceLog(long byteCount) {
+    endPosition += byteCount;
+    usedBytes.addAndGet(byteCount);
+  }
+
+  @GuardedBy("this")
+  private void abandonOpenFile(IOException failure) {
+    if (openFile != null) {
+      discardFile(openFile, failure);
+    }
+  }
+
+  private synchronized void restoreFile(Path path) throws IOException {
+    Matcher matcher = FILE_NAME.matcher(path.getFileName().toString());
+    long startPosition = matcher.matches() ? HexFormat.fromHexDigitsToLong(matcher.group(1)) : -1;
+    if (startPosition < endPosition || Files.size(path) == 0) {
+      Files.delete(path);
+      return;
+    }
+    LogFile file = new LogFile(path, startPosition);
+    files.put(startPosition, file);
+    endPosition = startPosition;
+    advanceLog(file.getSize());
+    file.indexRecords(index);
+  }
+
+  private @Nullable LogFile findFile(RecordIndex.@Nullable Extent extent) {
+    if (extent == null) {
+      return null;
+    }
+    Map.Entry<Long, LogFile> entry = files.floorEntry(extent.position());
+    return entry != null && extent.position() < entry.getKey() + entry.getValue().getSize()
+        ? entry.getValue()
+        : null;
+  }
+
+  private @Nullable ByteBuffer borrowBuffer() {
+    ByteBuffer buffer = idleBuffers.poll();
+    return buffer == null
+            && bufferCount.getAndUpdate(count -> Math.min(count + 1, MAX_BUFFER_COUNT))
+                < MAX_BUFFER_COUNT
+        ? ByteBuffer.allocateDirect(LogFile.MAX_TRANSFER_BYTES)
+        : buffer;
+  }
+
+  private void discardFile(LogFile file, IOException failure) {
+    LOGGER.debug("discarding a cache file: " + failure);
+    removeFile(file, true);
+  }
+
+  private synchronized void removeFile(LogFile file, boolean isDeleted) {
+    openFile = openFile == file ? null : openFile;
+    if (files.remove(file.getStartPosition(), file)) {
+      usedBytes.addAndGet(-file.getSize());
+      try {
+        file.closeFile(isDeleted);
+      } catch (IOException failure) {
+        LOGGER.warn("cannot delete a cache file: " + failure);
+      }
     }
   }
 }

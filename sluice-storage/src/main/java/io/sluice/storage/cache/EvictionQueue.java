@@ -4,26 +4,25 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.memory.CacheMemory;
 import io.sluice.runtime.memory.MemoryPool;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongPredicate;
-import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cache's memory and the order in which items give it back. Thread-safe.
  *
  * <p>Items start in the probationary queue, which is evicted first. Those that a selective scan has
- * used move to the protected queue when they reach its head. Both queues give an item that was used
- * since its last turn a second chance. A hit only writes to the item, so it takes no lock.
- *
- * <p>Transient items are kept only for other workers. Their memory counts as free, and any
- * reservation evicts them first.
+ * used move to the protected queue when they reach its head. There, the least frequently used of
+ * the next few items is evicted. A hit takes no lock.
  */
 final class EvictionQueue {
   /** The share of the pool up to which loads that may not evict fill it. */
   private static final double FREE_MEMORY_LIMIT = 0.85;
+
+  private static final int SAMPLE_SIZE = 32;
 
   /** Items unused for this long make room even for loads that may not evict. */
   private static final long PROBATIONARY_IDLE_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -34,44 +33,53 @@ final class EvictionQueue {
   private final MemoryPool pool;
   private final CacheMemory memory;
   private final Clock clock;
+  private final FrequencySketch sketch;
 
   @GuardedBy("this")
-  private final Deque<CacheItem> probationaryItems = new ArrayDeque<>();
+  private final SequencedSet<CacheItem> probationaryItems = new LinkedHashSet<>();
 
   @GuardedBy("this")
-  private final Deque<CacheItem> protectedItems = new ArrayDeque<>();
-
-  @GuardedBy("this")
-  private final Deque<CacheItem> transientItems = new ArrayDeque<>();
-
-  private final AtomicLong transientBytes = new AtomicLong();
+  private final SequencedSet<CacheItem> protectedItems = new LinkedHashSet<>();
 
   @GuardedBy("this")
   private long lastSweepNanos;
-
-  private volatile boolean hasBeenFull;
 
   EvictionQueue(MemoryPool pool, Clock clock) {
     this.pool = pool;
     this.clock = clock;
     this.lastSweepNanos = clock.getNanos();
+    this.sketch = new FrequencySketch(pool.getCapacityBytes(), clock.getNanos());
     this.memory = pool.registerCache(this::evictBytes);
   }
 
+  /** Queues an item that the caller has pinned. */
   synchronized void addItem(CacheItem item) {
     item.lastUseNanos = clock.getNanos();
-    probationaryItems.add(item);
+    (item.isProtected ? protectedItems : probationaryItems).add(item);
   }
 
-  synchronized void addTransientItem(CacheItem item, long bytes) {
-    transientItems.add(item);
-    transientBytes.addAndGet(bytes);
+  FrequencySketch getSketch() {
+    return sketch;
+  }
+
+  /** Evicts {@code item} unless it is pinned, and returns whether it is gone. */
+  boolean evictItem(CacheItem item) {
+    long evictedBytes;
+    synchronized (this) {
+      evictedBytes = item.tryEvict();
+      if (evictedBytes < 0) {
+        return !item.isPinned();
+      }
+      probationaryItems.remove(item);
+      protectedItems.remove(item);
+    }
+    release(evictedBytes);
+    return true;
   }
 
   boolean tryReserve(long bytes, boolean mayEvict) {
     while (!memory.tryReserve(bytes)) {
-      if (evictTransientBytes(bytes) == 0
-          && (!mayEvict || (evictBytes(bytes, false) == 0 && evictBytes(bytes, true) == 0))) {
+      if (!mayEvict || evictBytes(bytes, true) == 0) {
         return false;
       }
     }
@@ -86,92 +94,83 @@ final class EvictionQueue {
     return memory.getReservedBytes();
   }
 
-  /** Returns whether {@code bytes} fit without displacing anything that is in use. */
-  boolean hasFreeBytes(long bytes) {
-    if (!fitsInFreeMemory(bytes)) {
-      hasBeenFull = true;
-      release(evictIdleItems());
-    }
-    return fitsInFreeMemory(bytes);
+  /** Returns the size of the memory pool, which the cache shares with queries. */
+  long getCapacityBytes() {
+    return pool.getCapacityBytes();
   }
 
-  /** Returns whether memory has ever been too small for what was to be cached. */
-  boolean hasBeenFull() {
-    return hasBeenFull;
+  /** Returns whether {@code bytes} fit without displacing anything that is in use. */
+  boolean hasFreeBytes(long bytes) {
+    if (getUsedShare(bytes) > FREE_MEMORY_LIMIT) {
+      release(evictIdleItems());
+    }
+    return getUsedShare(bytes) <= FREE_MEMORY_LIMIT;
   }
 
   /** Returns the share of the pool that would be in use with another {@code bytes}. */
   double getUsedShare(long bytes) {
-    return (double) (pool.getUsedBytes() - transientBytes.get() + bytes) / pool.getCapacityBytes();
+    return (double) (pool.getUsedBytes() + bytes) / pool.getCapacityBytes();
   }
 
-  /** Evicts what belongs only to the source sets in {@code setIds}, unless it is pinned. */
-  void evictSets(LongPredicate setIds) {
+  private long evictBytes(long bytes, boolean includeProtected) {
     long evictedBytes;
     synchronized (this) {
-      evictedBytes = evictMatching(transientItems, item -> item.isObsolete(setIds));
-      transientBytes.addAndGet(-evictedBytes);
-      // The first pass evicts the segments, which pin their sets and dictionaries.
-      for (int pass = 0; pass < 2; pass++) {
-        evictedBytes += evictMatching(probationaryItems, item -> item.isObsolete(setIds));
-        evictedBytes += evictMatching(protectedItems, item -> item.isObsolete(setIds));
+      evictedBytes = evictProbationary(bytes);
+      if (includeProtected) {
+        evictedBytes += evictProtected(bytes - evictedBytes);
       }
-    }
-    release(evictedBytes);
-  }
-
-  private boolean fitsInFreeMemory(long bytes) {
-    return getUsedShare(bytes) <= FREE_MEMORY_LIMIT;
-  }
-
-  private long evictTransientBytes(long bytes) {
-    long evictedBytes;
-    synchronized (this) {
-      evictedBytes = evictFromQueue(transientItems, bytes);
-      transientBytes.addAndGet(-evictedBytes);
     }
     release(evictedBytes);
     return evictedBytes;
   }
 
-  private long evictBytes(long bytes, boolean includeProtected) {
-    long evictedTransientBytes = evictTransientBytes(bytes);
-    if (evictedTransientBytes >= bytes) {
-      return evictedTransientBytes;
-    }
-    hasBeenFull = true;
-    long missingBytes = bytes - evictedTransientBytes;
-    long evictedBytes;
-    synchronized (this) {
-      evictedBytes = evictFromQueue(probationaryItems, missingBytes);
-      if (includeProtected) {
-        evictedBytes += evictFromQueue(protectedItems, missingBytes - evictedBytes);
-      }
-    }
-    release(evictedBytes);
-    return evictedTransientBytes + evictedBytes;
-  }
-
   @GuardedBy("this")
-  private long evictFromQueue(Deque<CacheItem> items, long bytes) {
+  private long evictProbationary(long bytes) {
     long evictedBytes = 0;
-    for (int turns = 2 * items.size();
-        turns > 0 && evictedBytes < bytes && !items.isEmpty();
-        turns--) {
-      CacheItem item = items.remove();
-      if (item.isProtected && items != protectedItems) {
-        protectedItems.add(item);
-        continue;
-      }
-      long itemBytes = item.isReferenced ? -1 : item.tryEvict();
+    for (int turns = probationaryItems.size(); turns > 0 && evictedBytes < bytes; turns--) {
+      CacheItem item = probationaryItems.removeFirst();
+      long itemBytes = item.isProtected ? -1 : item.tryEvict();
       if (itemBytes < 0) {
-        item.isReferenced = false;
-        items.add(item);
+        (item.isProtected ? protectedItems : probationaryItems).add(item);
       } else {
         evictedBytes += itemBytes;
       }
     }
     return evictedBytes;
+  }
+
+  @GuardedBy("this")
+  private long evictProtected(long bytes) {
+    long evictedBytes = 0;
+    for (int pinnedCount = 0; evictedBytes < bytes && pinnedCount < protectedItems.size(); ) {
+      CacheItem victim = sampleVictim();
+      long itemBytes = victim == null ? -1 : victim.tryEvict();
+      if (itemBytes < 0) {
+        pinnedCount += SAMPLE_SIZE;
+      } else {
+        protectedItems.remove(victim);
+        evictedBytes += itemBytes;
+        pinnedCount = 0;
+      }
+    }
+    return evictedBytes;
+  }
+
+  /** Moves the next protected items to the tail, and returns the least frequent unpinned one. */
+  @GuardedBy("this")
+  private @Nullable CacheItem sampleVictim() {
+    CacheItem victim = null;
+    int victimFrequency = 0;
+    for (int count = Math.min(SAMPLE_SIZE, protectedItems.size()); count > 0; count--) {
+      CacheItem item = protectedItems.getFirst();
+      protectedItems.addLast(item);
+      int frequency = item.estimateFrequency(sketch);
+      if ((victim == null || frequency < victimFrequency) && !item.isPinned()) {
+        victim = item;
+        victimFrequency = frequency;
+      }
+    }
+    return victim;
   }
 
   private synchronized long evictIdleItems() {
@@ -180,21 +179,19 @@ final class EvictionQueue {
       return 0;
     }
     lastSweepNanos = nanos;
-    Predicate<CacheItem> isIdle =
-        item ->
-            nanos - item.lastUseNanos
-                > (item.isProtected ? PROTECTED_IDLE_NANOS : PROBATIONARY_IDLE_NANOS);
-    return evictMatching(probationaryItems, isIdle) + evictMatching(protectedItems, isIdle);
+    return evictIdleItems(probationaryItems, nanos) + evictIdleItems(protectedItems, nanos);
   }
 
-  private static long evictMatching(Deque<CacheItem> items, Predicate<CacheItem> filter) {
+  private static long evictIdleItems(Set<CacheItem> items, long nanos) {
     long evictedBytes = 0;
-    for (int turns = items.size(); turns > 0; turns--) {
-      CacheItem item = items.remove();
-      long itemBytes = filter.test(item) ? item.tryEvict() : -1;
-      if (itemBytes < 0) {
-        items.add(item);
-      } else {
+    for (Iterator<CacheItem> remaining = items.iterator(); remaining.hasNext(); ) {
+      CacheItem item = remaining.next();
+      boolean isIdle =
+          nanos - item.lastUseNanos
+              > (item.isProtected ? PROTECTED_IDLE_NANOS : PROBATIONARY_IDLE_NANOS);
+      long itemBytes = isIdle ? item.tryEvict() : -1;
+      if (itemBytes >= 0) {
+        remaining.remove();
         evictedBytes += itemBytes;
       }
     }

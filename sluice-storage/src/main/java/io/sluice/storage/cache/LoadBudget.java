@@ -11,10 +11,13 @@ final class LoadBudget implements MemoryBudget, AutoCloseable {
 
   private final EvictionQueue queue;
   private final boolean mayEvict;
+  private final long limitBytes;
   private long grantedBytes;
   private long usedBytes;
 
-  LoadBudget(EvictionQueue queue, boolean mayEvict) {
+  /** Creates a budget of at most one part in {@code capacityDivisor} of the pool. */
+  LoadBudget(EvictionQueue queue, boolean mayEvict, int capacityDivisor) {
+    this.limitBytes = queue.getCapacityBytes() / capacityDivisor;
     this.queue = queue;
     this.mayEvict = mayEvict;
   }
@@ -29,7 +32,7 @@ final class LoadBudget implements MemoryBudget, AutoCloseable {
   public void reserve(long bytes) {
     if (usedBytes + bytes > grantedBytes) {
       long missingBytes = Math.max(STEP_BYTES, usedBytes + bytes - grantedBytes);
-      if (!queue.tryReserve(missingBytes, mayEvict)) {
+      if (usedBytes + bytes > limitBytes || !queue.tryReserve(missingBytes, mayEvict)) {
         throw new QueryException(
             SqlState.OUT_OF_MEMORY, "segment cache cannot reserve byte_count=" + missingBytes);
       }
@@ -43,8 +46,9 @@ final class LoadBudget implements MemoryBudget, AutoCloseable {
     usedBytes -= bytes;
   }
 
-  /** Makes the pinned {@code item} the owner of {@code bytes} of this budget's reservation. */
-  void transferBytes(long bytes, CacheItem item) {
+  /** Reserves {@code bytes} for the pinned {@code item}, which keeps them until it is evicted. */
+  void reserveForItem(long bytes, CacheItem item) {
+    reserve(bytes);
     detachBytes(bytes);
     item.addReservedBytes(bytes);
   }

@@ -1,16 +1,16 @@
 package io.sluice.storage.cache;
 
-import io.sluice.storage.segment.SegmentKey;
-import java.util.Map;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
 
-/** The result of an attempt to load a {@link SegmentGroup}. */
+/** The result of an attempt to run a {@link SegmentLoad}. */
 public sealed interface LoadOutcome {
-  /** The group is cached. The caller releases one pin of each segment. */
-  record Loaded(Map<SegmentKey, Segment> segments) implements LoadOutcome {}
+  /** The segments are cached. The caller releases one pin of each. */
+  record Loaded(Collection<Segment> segments) implements LoadOutcome {}
 
-  /** A running load is in the way. The caller's retry action runs when a load ends. */
-  record Deferred() implements LoadOutcome {}
+  /** A running load is in the way. The caller may try again when {@code end} completes. */
+  record Deferred(CompletableFuture<Void> end) implements LoadOutcome {}
 
-  /** The group does not fit in memory. */
+  /** The segments do not fit in memory. */
   record Refused() implements LoadOutcome {}
 }

@@ -2,104 +2,165 @@ package io.sluice.storage.cache;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sluice.columnar.VectorHasher;
+import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
+import io.sluice.storage.segment.RowMask;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.SourceRows;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The cached rows of one segment key. Columns are added as scans need them. Thread-safe. */
 public final class Segment extends CacheItem {
-  private final CachedSet set;
-  private final SegmentKey key;
+  private static final int OVERHEAD_BYTES = 384;
+
+  /** Equal exactly as long as the rows and their order are, on any worker. */
+  public record Identity(long groupId, SegmentKey key, long membershipHash) {}
+
+  /** The mask for one {@link GroupView#getMaskId}. */
+  private record KnownMask(long maskId, @Nullable RowMask mask) {}
+
+  private final FileGroup group;
+  private final Identity identity;
   private final SourceRows sourceRows;
 
-  /** By table column. The array is replaced, by the one load that has claimed the key. */
-  private volatile @Nullable EncodedColumn[] columns;
+  /** Shared by a tenant's segments of one manifest, so that a merge keeps their frequency. */
+  private final long frequencyHash;
+
+  /** By column index. The array is replaced, by the one load that has claimed the key. */
+  private volatile @Nullable EncodedColumn[] columns = {};
 
   /**
    * The columns that were left without a dictionary before their family was known to be referenced.
    * If another table refers to it, they count as missing, so that the next scan rebuilds them.
-   * Replaced like columns.
    */
-  private volatile BitSet provisionalColumns = new BitSet(0);
+  private volatile List<CachedColumn> provisionalColumns = List.of();
+
+  // Coordinators may be at different snapshots, so two masks are kept.
+  private volatile @Nullable KnownMask latestMask;
+  private volatile @Nullable KnownMask previousMask;
 
   /** Written by loads, which hold a pin, and read after eviction. */
-  private final List<SharedDictionary> pinnedDictionaries = new ArrayList<>(0);
+  private final List<SharedDictionary> dictionaries = new ArrayList<>(0);
 
-  /** Creates a pinned segment, which takes over one pin of {@code set}. */
-  Segment(CachedSet set, SegmentKey key, SourceRows sourceRows) {
-    this.set = set;
-    this.key = key;
+  /** Creates a pinned segment of the pinned {@code group}, and reserves its memory. */
+  Segment(FileGroup group, SegmentKey key, SourceRows sourceRows, LoadBudget budget) {
+    this.group = group;
+    this.identity = new Identity(group.getId(), key, group.hashMembership(key));
     this.sourceRows = sourceRows;
-    this.columns = new EncodedColumn[set.getIndex().getLayout().columns().size()];
+    this.frequencyHash = VectorHasher.hashWords(group.getManifestKey(), key.hashCode());
+    long maskBytes = 2L * sourceRows.getRowCount() / Byte.SIZE;
+    budget.reserveForItem(OVERHEAD_BYTES + sourceRows.getRetainedBytes() + maskBytes, this);
+    group.addPin();
   }
 
   public int getRowCount() {
     return sourceRows.getRowCount();
   }
 
-  /** Returns the given columns of this non-empty segment, all of which have been loaded. */
-  public EncodedColumn[] getColumns(int[] columnIndexes) {
-    @Nullable EncodedColumn[] loaded = columns;
-    EncodedColumn[] selected = new EncodedColumn[columnIndexes.length];
-    for (int position = 0; position < selected.length; position++) {
-      selected[position] = requireNonNull(loaded[columnIndexes[position]]);
-    }
-    return selected;
+  public SegmentKey getKey() {
+    return identity.key();
   }
 
-  boolean hasColumns(int[] columnIndexes) {
-    for (int columnIndex : columnIndexes) {
-      if (!hasColumn(columnIndex)) {
+  public Identity getIdentity() {
+    return identity;
+  }
+
+  /** Returns a column of this non-empty segment that has been loaded. */
+  public EncodedColumn getColumn(CachedColumn column) {
+    return requireNonNull(columns[column.getIndex()]);
+  }
+
+  /** Returns the mask of the rows that {@code view} excludes, or null if there are none. */
+  public @Nullable RowMask findMask(GroupView view) {
+    if (view.getExcludedRows().isEmpty()) {
+      return null;
+    }
+    KnownMask known = latestMask;
+    known = known != null && known.maskId() == view.getMaskId() ? known : previousMask;
+    if (known == null || known.maskId() != view.getMaskId()) {
+      known = new KnownMask(view.getMaskId(), RowMask.maskRows(sourceRows, view.getExcludedRows()));
+      previousMask = latestMask;
+      latestMask = known;
+    }
+    return known.mask();
+  }
+
+  /** Records a use at {@code nanos}. Only selective scans keep a segment from being evicted. */
+  public void recordUse(long nanos, boolean isSelective) {
+    lastUseNanos = nanos;
+    if (isSelective) {
+      isProtected = true;
+      group.getResources().queue().getSketch().recordUse(frequencyHash, nanos);
+    }
+  }
+
+  boolean hasColumns(List<CachedColumn> expected) {
+    for (int position = 0; position < expected.size(); position++) {
+      if (!hasColumn(expected.get(position))) {
         return false;
       }
     }
     return true;
   }
 
-  boolean hasColumn(int columnIndex) {
-    return columns[columnIndex] == null
-        ? getRowCount() == 0
-        : !provisionalColumns.get(columnIndex) || !set.isReferencedKey(columnIndex);
+  boolean hasColumn(CachedColumn column) {
+    @Nullable EncodedColumn[] loaded = columns;
+    if (column.getIndex() >= loaded.length || loaded[column.getIndex()] == null) {
+      return getRowCount() == 0;
+    }
+    return !provisionalColumns.contains(column) || !column.isReferencedKey();
   }
 
-  SegmentKey getKey() {
-    return key;
+  FileGroup getGroup() {
+    return group;
   }
 
   SourceRows getSourceRows() {
     return sourceRows;
   }
 
-  void addColumn(int columnIndex, EncodedColumn column, boolean isProvisional) {
-    @Nullable EncodedColumn[] extended = columns.clone();
-    extended[columnIndex] = column;
+  void addColumn(CachedColumn column, EncodedColumn encoded, boolean isProvisional) {
+    @Nullable EncodedColumn[] extended =
+        Arrays.copyOf(columns, Math.max(columns.length, column.getIndex() + 1));
+    extended[column.getIndex()] = encoded;
     columns = extended;
-    if (isProvisional != provisionalColumns.get(columnIndex)) {
-      BitSet changed = (BitSet) provisionalColumns.clone();
-      changed.flip(columnIndex);
-      provisionalColumns = changed;
+    if (isProvisional != provisionalColumns.contains(column)) {
+      List<CachedColumn> changed = new ArrayList<>(provisionalColumns);
+      if (!changed.remove(column)) {
+        changed.add(column);
+      }
+      provisionalColumns = List.copyOf(changed);
     }
   }
 
-  /** Takes over one pin of {@code dictionary} until the segment is evicted. */
-  void addPinnedDictionary(SharedDictionary dictionary) {
-    pinnedDictionaries.add(dictionary);
+  /** Takes over one pin of {@code dictionary} until the segment is evicted, and returns it. */
+  SharedDictionary attachDictionary(SharedDictionary dictionary) {
+    dictionaries.add(dictionary);
+    return dictionary;
+  }
+
+  /** Returns the attached dictionary of {@code domain}. */
+  SharedDictionary getDictionary(DictionaryDomain domain) {
+    return dictionaries.stream().filter(each -> each.getDomain() == domain).findAny().orElseThrow();
   }
 
   @Override
-  void removeFromOwner() {
-    set.segments.remove(key, this);
-    set.releasePin();
-    pinnedDictionaries.forEach(SharedDictionary::releasePin);
+  int estimateFrequency(FrequencySketch sketch) {
+    return group.isRetired() ? -1 : sketch.estimateFrequency(frequencyHash);
   }
 
   @Override
-  boolean isObsolete(LongPredicate setIds) {
-    return set.isObsolete(setIds);
+  long detachItem() {
+    group.removeSegment(this);
+    long evictedBytes = 0;
+    for (SharedDictionary dictionary : dictionaries) {
+      dictionary.releasePin();
+      evictedBytes += Math.max(0, dictionary.tryEvict());
+    }
+    return evictedBytes;
   }
 }

@@ -1,56 +1,41 @@
 package io.sluice.storage.cache;
 
+import java.util.concurrent.Executor;
 import io.sluice.columnar.Column;
-import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.io.Timer;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.storage.segment.SegmentKey;
-import io.sluice.storage.segment.SliceSource;
-import io.sluice.storage.segment.TenantDirectory;
+import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.FooterCache;
-import io.sluice.storage.source.SourceData;
-import io.sluice.storage.source.SourceSet;
-import io.sluice.storage.source.TenantBuckets;
-import java.util.Arrays;
+import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.TableDefinition;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
-import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The segments in one worker's memory. Thread-safe. Methods that block say so. */
+/** The segments in one worker's memory and on its disk. Thread-safe. Methods that block say so. */
 public final class SegmentCache {
-  /** All running loads together use at most one part in this many of the pool. */
-  private static final int LOAD_CAPACITY_DIVISOR = 4;
-
   private static final int MAX_STREAMING_SCAN_COUNT = 4;
 
-  private final FooterCache footers;
-  private final @Nullable DiskTier diskTier;
-  private final Clock clock;
-
-  private final long capacityBytes;
-  private final EvictionQueue queue;
-  private final SegmentLoader loader;
-  private final CacheFiller filler;
+  private final CacheResources resources;
+  private final Ownership ownership;
   private final SliceServer sliceServer;
+  private final SegmentLoader loader;
+  private final BackgroundQueue steps;
+  private final Preloader preloader;
+  private final MergeScheduler merges;
   private final AtomicInteger coldScanCount = new AtomicInteger();
-  private final Map<Long, CachedSet> sets = new ConcurrentHashMap<>();
+  private final Map<Long, CachedTable> tables = new ConcurrentHashMap<>();
   private final Map<Column, ColumnFamily> families = new ConcurrentHashMap<>();
-  private volatile LongPredicate ownership = _ -> true;
-  private volatile LongPredicate secondOwnership = _ -> false;
+  private volatile BiConsumer<TableDefinition, BitSet> hotColumnListener = (_, _) -> {};
 
-  private volatile PeerWorkers peers = _ -> null;
-  private volatile BiConsumer<SourceSet, BitSet> fillListener = (_, _) -> {};
-
-  /** Creates a cache whose background fills run on {@code ioExecutor}. */
+  /** Creates a cache whose background work runs on {@code ioExecutor}. */
   public SegmentCache(
       FooterCache footers,
       @Nullable DiskTier diskTier,
@@ -58,65 +43,100 @@ public final class SegmentCache {
       Clock clock,
       IoExecutor ioExecutor,
       Timer timer) {
-    this.diskTier = diskTier;
-    this.footers = footers;
-    this.clock = clock;
-
-    this.capacityBytes = pool.getCapacityBytes();
-    this.queue = new EvictionQueue(pool, clock);
-    this.loader = new SegmentLoader(queue, diskTier, capacityBytes / LOAD_CAPACITY_DIVISOR);
-    this.filler = new CacheFiller(this, queue, ioExecutor, timer);
-    this.sliceServer = new SliceServer(this, queue);
+    Timer blockingTimer =
+        (nanos, action) -> timer.scheduleAction(nanos, () -> ioExecutor.execute(null, action));
+    EvictionQueue queue = new EvictionQueue(pool, clock);
+    this.resources = new CacheResources(queue, diskTier, footers, clock, blockingTimer);
+    this.ownership = new Ownership(queue);
+    this.sliceServer = new SliceServer(resources);
+    this.loader = new SegmentLoader(queue, sliceServer, this::hasDictionary);
+    this.steps = new BackgroundQueue(ioExecutor, timer, clock);
+    this.preloader = new Preloader(this, loader, steps, ownership);
+    this.merges = new MergeScheduler(this, resources, steps, ownership);
   }
 
-  public void setPeers(PeerWorkers peers) {
-    this.peers = peers;
+  /** Sets the observer of the columns that tenant queries keep missing. */
+  public void setHotColumnListener(BiConsumer<TableDefinition, BitSet> listener) {
+    this.hotColumnListener = listener;
   }
 
-  /** Sets the observer of the columns that tenant queries keep missing in a source set. */
-  public void setFillListener(BiConsumer<SourceSet, BitSet> fillListener) {
-    this.fillListener = fillListener;
+  /** Loads arriving files on {@code executor}, so that they do not queue behind other reads. */
+  public void setArrivalExecutor(Executor executor) {
+    steps.setArrivalExecutor(executor);
   }
 
-  public CacheFiller getFiller() {
-    return filler;
+  public SegmentLoader getLoader() {
+    return loader;
+  }
+
+  public Preloader getPreloader() {
+    return preloader;
   }
 
   public SliceServer getSliceServer() {
     return sliceServer;
   }
 
+  public CachedTable getTable(TableDefinition definition) {
+    CachedTable table = tables.get(definition.getId());
+    return table != null
+        ? table
+        : tables.computeIfAbsent(
+            definition.getId(),
+            _ -> new CachedTable(definition, resources, this::getFamily, this::scheduleMerge));
+  }
+
   /**
-   * Limits the tenants that are loaded ahead of their queries to those whose placement key passes
-   * {@code ownership} or, once those are loaded, {@code secondOwnership}. It does not limit what a
-   * scan may read.
+   * Sets the tenant buckets that are loaded ahead of their queries: first {@code owned}, and then
+   * {@code standby}. Nobody may modify them afterwards. They do not limit what a scan may read.
    */
-  public void setOwnership(LongPredicate ownership, LongPredicate secondOwnership) {
-    this.ownership = ownership;
-    this.secondOwnership = secondOwnership;
-    filler.repeatPasses();
+  public void setOwnership(BitSet owned, BitSet standby) {
+    if (ownership.setBuckets(owned, standby)) {
+      preloader.repeatPasses();
+    }
   }
 
-  /** Removes the source sets in {@code setIds} from memory and disk. Blocks. */
-  public void deleteSets(LongPredicate setIds) {
-    long reservedBytes = queue.getReservedBytes();
-    queue.evictSets(setIds);
-    filler.dropTargets(setIds);
-    if (queue.getReservedBytes() < reservedBytes && queue.hasBeenFull()) {
-      filler.repeatPasses();
+  /** Returns the buckets whose queries are placed on this worker. Nobody may modify them. */
+  public BitSet getOwnedBuckets() {
+    return ownership.getOwnedBuckets();
+  }
+
+  /** Starts removing the rows of {@code partIds}, which have left their tables. */
+  public void deleteParts(long[] partIds) {
+    for (CachedTable table : tables.values()) {
+      table.markObsolete(partIds).forEach(merges::rewriteGroup);
+      table.removeOutdatedCovers();
     }
-    if (diskTier != null) {
-      diskTier.deleteSets(setIds);
+  }
+
+  /** Starts removing the parts that {@code view} masks, because their files cannot be read. */
+  public void deleteAbsentParts(GroupView view) {
+    deleteParts(view.listParts(true).stream().mapToLong(FilePart::id).toArray());
+  }
+
+  /** Starts loading {@code columns} of all owned tenants of a manifest into free memory. */
+  public void addHotColumns(GroupView view, List<CachedColumn> columns) {
+    BitSet columnIndexes = new BitSet();
+    columns.forEach(column -> columnIndexes.set(column.getIndex()));
+    preloader.addHotColumns(view.getManifest(), columnIndexes);
+    hotColumnListener.accept(view.getManifest().table(), columnIndexes);
+  }
+
+  /** Notes that a tenant's query has read from disk. After a restart, that shows what is hot. */
+  public void reportDiskHit(GroupView view, List<CachedColumn> columns) {
+    MissHistory history = view.getGroup().getMissHistory();
+    if (columns.stream().mapToInt(history::countMiss).min().orElse(0) == 1) {
+      addHotColumns(view, columns);
     }
   }
 
   /**
-   * Counts a scan of tenants that has missed the cache, until it is closed. Returns whether it is
+   * Counts a scan of tenants that has to read files, until it is closed. Returns whether it is
    * contended: so many are open that they had better share loads than stream.
    */
   public boolean openColdScan() {
     boolean isContended = coldScanCount.incrementAndGet() > MAX_STREAMING_SCAN_COUNT;
-    filler.recordColdScan(isContended);
+    steps.recordColdScan(isContended);
     return isContended;
   }
 
@@ -124,151 +144,61 @@ public final class SegmentCache {
     coldScanCount.decrementAndGet();
   }
 
-  /** Returns whether loads of {@code set} take their rows from other workers. */
-  public boolean isDecodedByPeers(CachedSet set) {
-    return findSliceSource(set) != null;
-  }
-
   public long getReservedBytes() {
-    return queue.getReservedBytes();
+    return resources.queue().getReservedBytes();
   }
 
   /** Returns the bytes that this node has read from the tables' files. */
   public long getReadBytes() {
-    return footers.getStore().getReadBytes();
+    return resources.footers().getStore().getReadBytes();
+  }
+
+  public long getDiskBytes() {
+    DiskTier diskTier = resources.diskTier();
+    return diskTier == null ? 0 : diskTier.getUsedBytes();
+  }
+
+  public long getDiskReadBytes() {
+    DiskTier diskTier = resources.diskTier();
+    return diskTier == null ? 0 : diskTier.getReadBytes();
+  }
+
+  public int countGroups() {
+    return tables.values().stream().mapToInt(table -> table.listGroups().size()).sum();
   }
 
   /** Returns the size of the memory pool, which the cache shares with queries. */
   public long getCapacityBytes() {
-    return capacityBytes;
+    return resources.queue().getCapacityBytes();
   }
 
   public Clock getClock() {
-    return clock;
+    return resources.clock();
   }
 
   /** Returns whether {@code bytes} fit without displacing anything that is in use. */
   public boolean hasFreeBytes(long bytes) {
-    return queue.hasFreeBytes(bytes);
+    return resources.queue().hasFreeBytes(bytes);
   }
 
   public boolean hasDiskTier() {
-    return diskTier != null;
+    return resources.diskTier() != null;
   }
 
-  /** Returns whether the disk tier lists the given columns of all {@code keys}. Blocks. */
-  public boolean isOnDisk(CachedSet set, Collection<SegmentKey> keys, int[] columnIndexes) {
-    DiskTier tier = diskTier;
-    return tier != null && keys.stream().allMatch(key -> tier.hasColumns(set, key, columnIndexes));
+  void scheduleMerge(Manifest manifest) {
+    merges.scheduleMerge(manifest);
   }
 
-  public @Nullable CachedSet findSet(long setId) {
-    return sets.get(setId);
-  }
-
-  /** Opens a source set. If it does not fit, the result can be streamed but not loaded. Blocks. */
-  public CachedSet openSet(SourceSet sourceSet) {
-    CachedSet known = findSet(sourceSet.id());
-    if (known != null) {
-      return known;
-    }
-    long id = sourceSet.id();
-    SourceData data = sourceSet.openData(footers);
-    List<ColumnFamily> setFamilies =
-        data.getIndex().getLayout().columns().stream().map(this::getFamily).toList();
-    CachedSet set =
-        new CachedSet(sourceSet, data, setFamilies, evicted -> sets.remove(id, evicted));
-    long byteCount = set.getData().estimateRetainedBytes();
-    if (!queue.tryReserve(byteCount, true)) {
-      set.releasePin();
-      set.tryEvict();
-      return set;
-    }
-    known = sets.putIfAbsent(id, set);
-    if (known != null) {
-      queue.release(byteCount);
-      return known;
-    }
-    set.addReservedBytes(byteCount);
-    set.recordUse(clock.getNanos(), true);
-    queue.addItem(set);
-    set.releasePin();
-    return set;
-  }
-
-  /** Returns the tenant directory of {@code set}, or null if it does not fit. Blocks. */
-  public @Nullable TenantDirectory loadDirectory(CachedSet set) {
-    synchronized (set) {
-      if (set.directory == null && set.tryPin()) {
-        try (LoadBudget budget = new LoadBudget(queue, true)) {
-          TenantDirectory directory =
-              TenantDirectory.readDirectory(set.getData(), findSliceSource(set), budget);
-          budget.reserve(directory.estimateRetainedBytes());
-          budget.transferBytes(directory.estimateRetainedBytes(), set);
-          set.directory = directory;
-        } catch (QueryException failure) {
-          if (!LoadBudget.isRefusal(failure)) {
-            throw failure;
-          }
-        } finally {
-          set.releasePin();
-        }
+  private boolean hasDictionary(SegmentKey key) {
+    for (ColumnFamily family : families.values()) {
+      if (family.hasDictionaries() && family.findCurrentDomain(key) != null) {
+        return true;
       }
-      return set.directory;
     }
-  }
-
-  /** Divides the segments of {@code directory} that pass {@code filter} into loadable groups. */
-  public List<SegmentGroup> planGroups(
-      CachedSet set,
-      TenantDirectory directory,
-      Predicate<TenantDirectory.Entry> filter,
-      int[] columnIndexes) {
-    return SegmentGroup.divideEntries(
-        set,
-        directory.listEntries().stream().filter(filter).toList(),
-        columnIndexes,
-        capacityBytes / LOAD_CAPACITY_DIVISOR);
-  }
-
-  /** Returns whether queries for the tenants of {@code entry} are placed on this worker. */
-  public boolean isOwned(TenantDirectory.Entry entry) {
-    return ownership.test(TenantBuckets.getPlacementKey(entry.bucket()));
-  }
-
-  /** Returns the buckets of which this worker is the first owner, or else the second. */
-  BitSet listOwnedBuckets(boolean isFirstOwner) {
-    LongPredicate owns = isFirstOwner ? ownership : secondOwnership;
-    BitSet buckets = new BitSet();
-    for (int bucket = 0; bucket < TenantBuckets.COUNT; bucket++) {
-      buckets.set(bucket, owns.test(TenantBuckets.getPlacementKey(bucket)));
-    }
-    return buckets;
-  }
-
-  /**
-   * Loads what is missing of {@code group}. Blocks.
-   *
-   * @param retryAction runs later, on another load's thread, if the outcome is deferred
-   */
-  public LoadOutcome loadGroup(SegmentGroup group, boolean mayEvict, Runnable retryAction) {
-    return loader.loadGroup(group, findSliceSource(group.set()), mayEvict, retryAction);
-  }
-
-  /** Starts loading columns of all owned tenants of {@code set} into free memory. */
-  public void startFill(CachedSet set, int[] columnIndexes) {
-    BitSet columns = new BitSet();
-    Arrays.stream(columnIndexes).forEach(columns::set);
-    filler.requestColumns(List.of(set.getSourceSet()), columns, true);
-    fillListener.accept(set.getSourceSet(), columns);
-  }
-
-  /** In files that are sorted by tenant, few workers need the same row group. */
-  private @Nullable SliceSource findSliceSource(CachedSet set) {
-    return set.getIndex().isClustered() ? null : peers.findSliceSource(set.getSourceSet());
+    return false;
   }
 
   private ColumnFamily getFamily(Column column) {
-    return families.computeIfAbsent(column, _ -> new ColumnFamily(column.type(), queue));
+    return families.computeIfAbsent(column, _ -> new ColumnFamily(column, resources));
   }
 }

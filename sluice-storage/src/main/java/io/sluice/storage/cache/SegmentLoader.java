@@ -1,101 +1,258 @@
 package io.sluice.storage.cache;
 
-import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.storage.segment.BucketDirectory;
+import io.sluice.storage.segment.FileRowSource;
+import io.sluice.storage.segment.RowSource;
+import io.sluice.storage.segment.SegmentBuilder;
 import io.sluice.storage.segment.SegmentKey;
+import io.sluice.storage.segment.SliceRequest;
+import io.sluice.storage.segment.SliceRowSource;
 import io.sluice.storage.segment.SliceSource;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
+import io.sluice.storage.segment.SourceChunk;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Runs loads so that no two build the same segment and their scratch memory stays bounded.
- * Thread-safe.
- *
- * <p>A load claims its keys only once it runs, never while it is queued. So a deferred load waits
- * for work in progress, and not for work that has a lower priority in the I/O queue.
- */
-final class SegmentLoader {
-  /** A load that runs alone, such as that of a very large tenant, may exceed the limit so far. */
-  private static final int SINGLE_LOAD_FACTOR = 2;
+/** Plans and runs the loads of a worker. Thread-safe. Calls block. */
+public final class SegmentLoader {
+  /** One load uses at most one part in this many of the pool. */
+  static final int LOAD_CAPACITY_DIVISOR = 2;
+
+  /** Loads run at the same time while their scratch memory is below this fraction of the pool. */
+  private static final int SCRATCH_CAPACITY_DIVISOR = 4;
 
   private final EvictionQueue queue;
-  private final @Nullable DiskTier diskTier;
+  private final SliceServer sliceServer;
+  private final Predicate<SegmentKey> hasDictionary;
   private final long maxScratchBytes;
+  private final LoadClaims claims;
+  private volatile SliceSource peers = SliceSource.NONE;
+  private volatile int peerCount;
 
-  @GuardedBy("this")
-  private final Set<Claim> claims = new HashSet<>();
-
-  @GuardedBy("this")
-  private final List<Runnable> retryActions = new ArrayList<>();
-
-  @GuardedBy("this")
-  private long claimedScratchBytes;
-
-  private record Claim(CachedSet set, SegmentKey key) {}
-
-  /** Creates a loader whose running loads together need at most {@code maxScratchBytes}. */
-  SegmentLoader(EvictionQueue queue, @Nullable DiskTier diskTier, long maxScratchBytes) {
-    this.diskTier = diskTier;
+  /** Creates a loader that gives a segment of its own to each tenant that has a dictionary. */
+  SegmentLoader(EvictionQueue queue, SliceServer sliceServer, Predicate<SegmentKey> hasDictionary) {
     this.queue = queue;
-    this.maxScratchBytes = maxScratchBytes;
+    this.sliceServer = sliceServer;
+    this.hasDictionary = hasDictionary;
+    this.maxScratchBytes = queue.getCapacityBytes() / SCRATCH_CAPACITY_DIVISOR;
+    this.claims = new LoadClaims(maxScratchBytes);
   }
 
-  LoadOutcome loadGroup(
-      SegmentGroup group, @Nullable SliceSource peers, boolean mayEvict, Runnable retryAction) {
-    long scratchBytes = group.estimateScratchBytes();
-    if (scratchBytes > SINGLE_LOAD_FACTOR * maxScratchBytes) {
+  /** Sets the {@code peerCount} workers, this one included, that decode chunks for each other. */
+  public void setPeers(SliceSource peers, int peerCount) {
+    this.peers = peers;
+    this.peerCount = peerCount;
+  }
+
+  /** Returns whether loads of {@code group} take their rows from other workers. */
+  public boolean usesPeers(FileGroup group, LoadCause cause) {
+    return group.hasTenants()
+        && !group.hasOversizedChunk
+        && CachePolicy.usesPeers(
+            peerCount,
+            cause == LoadCause.ARRIVAL,
+            () -> group.isSmall() || group.openData().getIndex().isClustered());
+  }
+
+  /** Returns whether the disk tier has the rows of {@code keys} and {@code buckets}. */
+  public boolean isOnDisk(
+      FileGroup group, List<SegmentKey> keys, BitSet buckets, List<CachedColumn> columns) {
+    DiskTier diskTier = group.findDiskTier();
+    if (diskTier == null) {
+      return false;
+    }
+    BitSet allBuckets = SegmentLoad.forKeys(group, keys, columns, 0).buckets();
+    allBuckets.or(buckets);
+    if (!group.findUnknownBuckets(allBuckets).isEmpty()) {
+      writeGroup(group, LoadCause.DEMAND, (writer, _) -> writer.restoreDirectories(allBuckets));
+    }
+    return group.findUnknownBuckets(buckets).isEmpty()
+        && Stream.concat(
+                keys.stream().map(group::locateKey),
+                group.listEntries(buckets).stream().map(BucketDirectory.Entry::key))
+            .allMatch(key ->
+                diskTier.hasRecord(RecordKey.forSegment(group, key, null))
+                    && columns.stream()
+                        .allMatch(column ->
+                            ColumnStore.isDerived(column, key)
+                                || group.hasColumn(key, column)
+                                || diskTier.hasRecord(RecordKey.forSegment(group, key, column))));
+  }
+
+  /** Prepares {@link #planLoads} for {@code buckets}. Returns false if memory does not suffice. */
+  public boolean loadDirectories(FileGroup group, BitSet buckets, LoadCause cause) {
+    if (group.isSmall() || group.findUnknownBuckets(buckets).isEmpty()) {
+      return true;
+    }
+    synchronized (group.directoryLock) {
+      return writeGroup(
+              group,
+              cause,
+              (writer, budget) ->
+                  readDirectories(
+                      writer,
+                      buckets,
+                      new LazyBuilder(
+                          SegmentLoad.forBuckets(group, buckets, List.of()), cause, budget)))
+          != null;
+    }
+  }
+
+  /** Divides the segments of {@code buckets} that pass {@code filter} into loads. */
+  public List<SegmentLoad> planLoads(
+      FileGroup group,
+      BitSet buckets,
+      Predicate<SegmentKey> filter,
+      List<CachedColumn> columns,
+      LoadCause cause) {
+    if (group.isSmall()) {
+      return List.of(SegmentLoad.forBuckets(group, buckets, columns));
+    }
+    List<BucketDirectory.Entry> entries =
+        group.listEntries(buckets).stream().filter(entry -> filter.test(entry.key())).toList();
+    return entries.isEmpty()
+        ? List.of()
+        : SegmentLoad.divideEntries(
+            group, entries, columns, usesPeers(group, cause), maxScratchBytes);
+  }
+
+  /** Plans the loads of those segments of {@code buckets} that lack any of {@code columns}. */
+  List<SegmentLoad> planMissingLoads(
+      FileGroup group, BitSet buckets, List<CachedColumn> columns, LoadCause cause) {
+    List<CachedColumn> missing =
+        SegmentLoad.forBuckets(group, buckets, columns).findMissingColumns();
+    return missing.isEmpty() || !loadDirectories(group, buckets, cause)
+        ? List.of()
+        : planLoads(
+            group,
+            buckets,
+            key -> !missing.stream().allMatch(column -> group.hasColumn(key, column)),
+            missing,
+            cause);
+  }
+
+  /** Loads what the segments lack, from the disk tier or else from their files. */
+  public LoadOutcome loadSegments(SegmentLoad load, LoadCause cause) {
+    long scratchBytes = load.estimateScratchBytes();
+    if (scratchBytes > queue.getCapacityBytes() / LOAD_CAPACITY_DIVISOR) {
       return new LoadOutcome.Refused();
     }
-    List<Claim> groupClaims =
-        group.keys().stream().map(key -> new Claim(group.set(), key)).toList();
-    if (!tryClaim(groupClaims, scratchBytes, retryAction)) {
-      return new LoadOutcome.Deferred();
-    }
-    try {
-      return group.set().tryPin()
-          ? loadPinnedSet(group, peers, mayEvict)
-          : new LoadOutcome.Refused();
-    } finally {
-      releaseClaims(groupClaims, scratchBytes).forEach(Runnable::run);
-    }
+    return claims.runClaimed(
+        load,
+        scratchBytes,
+        () -> {
+          List<Segment> segments =
+              writeGroup(
+                  load.group(),
+                  cause,
+                  (writer, budget) -> {
+                    LazyBuilder builder = new LazyBuilder(load, cause, budget);
+                    if (load.keys().isEmpty()) {
+                      readDirectories(writer, load.buckets(), builder);
+                    }
+                    load.group().recordLoad(load.buckets(), load.columns());
+                    return writer.loadSegments(
+                        load.listKeys(), load.columns(), builder::getBuilder);
+                  });
+          return segments == null ? new LoadOutcome.Refused() : new LoadOutcome.Loaded(segments);
+        });
   }
 
-  private LoadOutcome loadPinnedSet(
-      SegmentGroup group, @Nullable SliceSource peers, boolean mayEvict) {
-    try (LoadBudget budget = new LoadBudget(queue, mayEvict)) {
-      GroupLoad load = new GroupLoad(group.set(), peers, queue, diskTier, budget);
-      return new LoadOutcome.Loaded(load.loadSegments(group.keys(), group.columnIndexes()));
+  boolean hasDictionary(SegmentKey key) {
+    return hasDictionary.test(key);
+  }
+
+  /** Returns the result of {@code action}, or null if the memory does not suffice. */
+  <T> @Nullable T writeGroup(
+      FileGroup group, LoadCause cause, BiFunction<GroupWriter, LoadBudget, T> action) {
+    if (!group.tryPin()) {
+      return null;
+    }
+    try (LoadBudget budget = new LoadBudget(queue, cause.mayEvict(), LOAD_CAPACITY_DIVISOR);
+        GroupWriter writer = new GroupWriter(group, budget)) {
+      return action.apply(writer, budget);
     } catch (QueryException failure) {
       if (LoadBudget.isRefusal(failure)) {
-        return new LoadOutcome.Refused();
+        return null;
       }
       throw failure;
     } finally {
-      group.set().releasePin();
+      group.releasePin();
     }
   }
 
-  private synchronized boolean tryClaim(
-      List<Claim> expected, long scratchBytes, Runnable retryAction) {
-    if ((!claims.isEmpty() && claimedScratchBytes + scratchBytes > maxScratchBytes)
-        || !Collections.disjoint(claims, expected)) {
-      retryActions.add(retryAction);
+  /** Returns whether the tenant column had to be read. */
+  private boolean readDirectories(GroupWriter writer, BitSet buckets, LazyBuilder builder) {
+    if (writer.restoreDirectories(buckets).isEmpty()) {
       return false;
     }
-    claims.addAll(expected);
-    claimedScratchBytes += scratchBytes;
+    Map<SegmentKey, Integer> rowCounts = builder.getBuilder().countTenants();
+    writer.addDirectories(
+        writer.restoreDirectories(builder.getBuilder().getBuckets()), rowCounts, hasDictionary);
     return true;
   }
 
-  private synchronized List<Runnable> releaseClaims(List<Claim> held, long scratchBytes) {
-    held.forEach(claims::remove);
-    claimedScratchBytes -= scratchBytes;
-    List<Runnable> actions = List.copyOf(retryActions);
-    retryActions.clear();
-    return actions;
+  /** Chooses the source of a load's rows only if it needs any, since that may read footers. */
+  private final class LazyBuilder {
+    private final SegmentLoad load;
+    private final LoadCause cause;
+    private final LoadBudget budget;
+    private @Nullable SegmentBuilder builder;
+
+    LazyBuilder(SegmentLoad load, LoadCause cause, LoadBudget budget) {
+      this.load = load;
+      this.cause = cause;
+      this.budget = budget;
+    }
+
+    SegmentBuilder getBuilder() {
+      if (builder == null) {
+        builder =
+            new SegmentBuilder(
+                load.group().getLayout(),
+                load.group().getRowCount(),
+                openSource(load.group()),
+                budget);
+      }
+      return builder;
+    }
+
+    /** Slices of a small group read each of its files once, instead of once for each column. */
+    private RowSource openSource(FileGroup group) {
+      boolean usesPeers = usesPeers(group, cause);
+      if (!usesPeers
+          && (!group.isSmall()
+              || !group.hasTenants()
+              || group.hasOversizedChunk
+              || group.getParts().size() == 1)) {
+        return new FileRowSource(group::openData);
+      }
+      return new SliceRowSource(
+          SourceChunk.divideParts(
+              group.getTable().getDefinition(), group.getParts(), group.getResources().footers()),
+          load.buckets(),
+          CachedColumn.listIndexes(load.findMissingColumns()),
+          usesPeers ? peers : SliceSource.NONE,
+          request -> decodeLocally(group, request),
+          budget);
+    }
+
+    private byte[] decodeLocally(FileGroup group, SliceRequest request) {
+      try {
+        SliceServer.Slice slice = sliceServer.createSlice(request);
+        slice.releaseAction().run();
+        return slice.content();
+      } catch (QueryException failure) {
+        if (LoadBudget.isRefusal(failure)) {
+          group.hasOversizedChunk = true;
+        }
+        throw failure;
+      }
+    }
   }
 }

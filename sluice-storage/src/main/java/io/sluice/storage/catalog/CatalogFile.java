@@ -7,13 +7,14 @@ import io.sluice.storage.parquet.RowGroup;
 import io.sluice.storage.source.FileOverlay;
 import io.sluice.storage.source.FileSlice;
 import io.sluice.storage.store.StoredObject;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * What the catalog keeps of one readable file.
  *
  * @param columns the file's own schema, if the table's is derived from it
- * @param rowGroupWeights each row group's share of a source set; see {@link SourceSetPlanner}
+ * @param rowGroupWeights each row group's share of a manifest; see {@link ManifestPacker}
  */
 record CatalogFile(
     StoredObject object,
@@ -21,6 +22,7 @@ record CatalogFile(
     List<Column> columns,
     FileOverlay overlay,
     long rowCount,
+    int[] rowGroupRowCounts,
     int[] rowGroupWeights) {
 
   /** A row counts as several if its largest column takes a multiple of this many bytes. */
@@ -34,11 +36,17 @@ record CatalogFile(
         columns,
         FileOverlay.NONE,
         footer.rowGroups().stream().mapToLong(RowGroup::rowCount).sum(),
+        footer.rowGroups().stream().mapToInt(RowGroup::rowCount).toArray(),
         footer.rowGroups().stream().mapToInt(CatalogFile::getWeight).toArray());
   }
 
   CatalogFile withOverlay(FileOverlay newOverlay) {
-    return new CatalogFile(object, footerHash, columns, newOverlay, rowCount, rowGroupWeights);
+    return new CatalogFile(
+        object, footerHash, columns, newOverlay, rowCount, rowGroupRowCounts, rowGroupWeights);
+  }
+
+  int countRows(int firstRowGroup, int endRowGroup) {
+    return Arrays.stream(rowGroupRowCounts, firstRowGroup, endRowGroup).reduce(0, Math::addExact);
   }
 
   long getWeight() {

@@ -5,8 +5,10 @@ import io.sluice.columnar.Column;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Value;
+import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.InlineSource;
-import io.sluice.storage.source.SourceSet;
+import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.source.TableLayout;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +19,7 @@ import java.util.stream.Gatherers;
  * node can scan them. Thread-safe.
  */
 public final class MemoryCatalog implements Catalog {
-  private static final int ROW_GROUPS_PER_SET = 2;
+  private static final int PARTS_PER_MANIFEST = 2;
 
   private final String tenantColumn;
   private volatile CatalogSnapshot snapshot = new CatalogSnapshot(List.of());
@@ -34,24 +36,43 @@ public final class MemoryCatalog implements Catalog {
     return snapshot;
   }
 
-  /** Adds or replaces a table. Each row group has {@code rowGroupSize} rows, and a set has two. */
-  public synchronized void putTable(
+  /** Adds or replaces a table. Each part has {@code rowGroupSize} rows, and a manifest has two. */
+  public void putTable(
       String name, List<Column> columns, List<List<Value>> rows, int rowGroupSize) {
-    int tenantColumnIndex = TableLayout.findTenantColumn(columns, tenantColumn);
-    TableLayout layout = TableLayout.createLayout(List.copyOf(columns), tenantColumnIndex);
-    List<SourceSetSummary> sets =
-        rows.stream()
-            .gather(Gatherers.windowFixed(rowGroupSize))
-            .map(rowGroup -> createBatch(columns, rowGroup))
-            .gather(Gatherers.windowFixed(ROW_GROUPS_PER_SET))
-            .map(batches ->
-                new SourceSetSummary(
-                    SourceSet.describeBatches(layout, batches),
-                    new InlineSource(layout, batches).getIndex()))
+    TableDefinition table = defineTable(columns);
+    List<FilePart> parts = new ArrayList<>();
+    rows.stream()
+        .gather(Gatherers.windowFixed(rowGroupSize))
+        .forEach(window -> parts.add(describeRows(table, window, parts.size())));
+    putManifests(
+        name, table, parts.stream().gather(Gatherers.windowFixed(PARTS_PER_MANIFEST)).toList());
+  }
+
+  public TableDefinition defineTable(List<Column> columns) {
+    return TableDefinition.defineInlineTable(
+        TableLayout.createLayout(
+            List.copyOf(columns), TableLayout.findTenantColumn(columns, tenantColumn)));
+  }
+
+  /** Describes a part with {@code rows}. No two parts of a table have the same {@code ordinal}. */
+  public static FilePart describeRows(TableDefinition table, List<List<Value>> rows, long ordinal) {
+    return table.describeBatch(createBatch(table.getLayout().columns(), rows), ordinal);
+  }
+
+  /** Adds or replaces a table, with one manifest for each of the non-empty {@code partLists}. */
+  public synchronized void putManifests(
+      String name, TableDefinition definition, List<List<FilePart>> partLists) {
+    TableLayout layout = definition.getLayout();
+    List<ManifestSummary> summaries =
+        partLists.stream()
+            .map(parts ->
+                new ManifestSummary(
+                    Manifest.createManifest(parts.getFirst().id(), definition, List.copyOf(parts)),
+                    InlineSource.openParts(layout, parts).getIndex()))
             .toList();
     List<TableSnapshot> tables = new ArrayList<>(snapshot.listTables());
     tables.removeIf(table -> table.getName().equals(name));
-    tables.add(new TableSnapshot(name, layout, tenantColumnIndex, sets, null));
+    tables.add(new TableSnapshot(name, layout, layout.tenantColumnIndex(), summaries, null));
     snapshot = new CatalogSnapshot(tables);
   }
 

@@ -2,7 +2,7 @@ package io.sluice.storage.catalog;
 
 import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
-import io.sluice.storage.source.SourceSet;
+import io.sluice.storage.source.Manifest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,7 +10,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unit that a coordinator assigns to a worker: some rows of each of a list of source sets. The
+ * The unit that a coordinator assigns to a worker: some rows of each of a list of manifests. The
  * splits that a snapshot selects are disjoint, and any worker can scan any of them.
  *
  * @param tenant the only tenant whose rows belong to the split, or null
@@ -19,41 +19,40 @@ import org.jspecify.annotations.Nullable;
  * @param placementKey the input of rendezvous hashing. All tables give a tenant the same key
  */
 public record Split(
-    List<SourceSet> sourceSets,
+    List<Manifest> manifests,
     @Nullable Value tenant,
     int bucket,
     long estimatedRowCount,
     long placementKey) {
-
   public static final int ALL_BUCKETS = -1;
 
-  /** Up to this many sets for each part, every set becomes a part of its own. */
-  private static final int SETS_PER_PART = 8;
+  /** Up to this many manifests for each part, every manifest becomes a part of its own. */
+  private static final int MANIFESTS_PER_PART = 8;
 
   /**
-   * Divides the split's source sets by hash among {@code partCount} parts, or few sets one by one,
-   * each with a placement key of its own. This spreads a large tenant or bucket over several
+   * Divides the split's manifests by hash among {@code partCount} parts, or few manifests one by
+   * one, each with a placement key of its own. This spreads a large tenant or bucket over several
    * workers. The first part keeps this split's key, and doubling {@code partCount} changes the key
-   * of only half of the sets.
+   * of only half of the manifests.
    *
    * @param partCount a power of two
    */
-  public List<Split> divideBySourceSet(int partCount) {
-    if (sourceSets.size() == 1) {
+  public List<Split> divideByManifest(int partCount) {
+    if (manifests.size() == 1) {
       return List.of(this);
     }
-    // With few sets, hash collisions would make some parts several times larger than the mean.
-    boolean isSeparate = sourceSets.size() <= SETS_PER_PART * partCount;
-    Map<Long, List<SourceSet>> setsByPart = new LinkedHashMap<>();
-    for (SourceSet set : sourceSets) {
-      long partId = isSeparate ? set.id() : set.id() & (partCount - 1);
-      setsByPart.computeIfAbsent(partId, _ -> new ArrayList<>(1)).add(set);
+    // With few manifests, hash collisions would make some parts several times larger than the mean.
+    boolean isSeparate = manifests.size() <= MANIFESTS_PER_PART * partCount;
+    Map<Long, List<Manifest>> manifestsByPart = new LinkedHashMap<>();
+    for (Manifest manifest : manifests) {
+      long partId = isSeparate ? manifest.key() : manifest.key() & (partCount - 1);
+      manifestsByPart.computeIfAbsent(partId, _ -> new ArrayList<>(1)).add(manifest);
     }
-    List<Split> parts = new ArrayList<>(setsByPart.size());
-    double rowsPerSet = (double) estimatedRowCount / sourceSets.size();
-    setsByPart.forEach((partId, sets) -> {
+    List<Split> parts = new ArrayList<>(manifestsByPart.size());
+    double rowsPerManifest = (double) estimatedRowCount / manifests.size();
+    manifestsByPart.forEach((partId, members) -> {
       long key = partId == 0 ? placementKey : VectorHasher.hashWords(placementKey, partId);
-      parts.add(new Split(sets, tenant, bucket, (long) (rowsPerSet * sets.size()), key));
+      parts.add(new Split(members, tenant, bucket, (long) (rowsPerManifest * members.size()), key));
     });
     return parts;
   }

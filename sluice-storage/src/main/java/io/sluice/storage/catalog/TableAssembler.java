@@ -5,14 +5,15 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.source.FieldIdentity;
 import io.sluice.storage.source.FileBinder;
 import io.sluice.storage.source.FooterCache;
-import io.sluice.storage.source.SourceSet;
+import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.source.TableLayout;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Builds the snapshots of one table from its files, reusing the sets that have not changed. */
+/**
+ * Builds the snapshots of one table from its files, reusing the manifests that have not changed.
+ */
 final class TableAssembler {
   /** A smaller table is one segment: filtering it costs less than a segment for each bucket. */
   private static final int MIN_CLUSTERED_ROW_COUNT = 8192;
@@ -21,7 +22,7 @@ final class TableAssembler {
   private final String location;
   private final String tenantColumn;
   private final FooterCache footers;
-  private Map<Long, SourceSetSummary> setsById = Map.of();
+  private @Nullable ManifestPacker packer;
 
   TableAssembler(String name, String location, String tenantColumn, FooterCache footers) {
     this.name = name;
@@ -39,29 +40,14 @@ final class TableAssembler {
             && columns.get(tenantColumnIndex).type().hasBitwiseEquality()
             && files.stream().mapToLong(CatalogFile::rowCount).sum() >= MIN_CLUSTERED_ROW_COUNT;
     TableLayout layout = TableLayout.createLayout(columns, isClustered ? tenantColumnIndex : -1);
-    long targetWeight =
-        isClustered
-            ? SourceSetPlanner.CLUSTERED_TARGET_WEIGHT
-            : SourceSetPlanner.UNCLUSTERED_TARGET_WEIGHT;
-    Map<Long, SourceSetSummary> sets = new LinkedHashMap<>();
-    FileBinder binder = new FileBinder(layout, location, identities);
-    SourceSetPlanner.planSets(
-        files,
-        targetWeight,
-        slices -> {
-          SourceSet set = SourceSet.describeFiles(binder, slices);
-          SourceSetSummary summary = setsById.get(set.id());
-          sets.put(
-              set.id(),
-              summary != null
-                  ? summary
-                  : new SourceSetSummary(set, set.openData(footers).getIndex()));
-        });
-    setsById = sets;
-    List<SourceSetSummary> byTime =
-        sets.values().stream()
-            .filter(set -> set.getIndex().getRowCount() > 0)
-            .sorted(Comparator.comparingLong(SourceSetSummary::getMaxTime))
+    TableDefinition table =
+        TableDefinition.defineFileTable(new FileBinder(layout, location, identities));
+    if (packer == null || packer.getTableId() != table.getId()) {
+      packer = new ManifestPacker(table, parts -> table.openParts(parts, footers).getIndex());
+    }
+    List<ManifestSummary> byTime =
+        packer.packFiles(files).stream()
+            .sorted(Comparator.comparingLong(ManifestSummary::getMaxTime))
             .toList();
     return new TableSnapshot(name, layout, tenantColumnIndex, byTime, null);
   }

@@ -7,7 +7,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.ColumnSummary;
 import io.sluice.storage.source.Int64Range;
-import io.sluice.storage.source.SourceSet;
+import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.source.TenantBuckets;
 import java.util.ArrayList;
@@ -22,8 +22,8 @@ public final class TableSnapshot {
   private final String name;
   private final TableLayout layout;
   private final int tenantColumnIndex;
-  private final List<SourceSetSummary> sets;
-  private final SourceSetTree tree;
+  private final List<ManifestSummary> summaries;
+  private final ManifestTree tree;
   private final long rowCount;
   private final List<ColumnStatistics> statistics = new ArrayList<>();
   private final @Nullable QueryException failure;
@@ -38,20 +38,21 @@ public final class TableSnapshot {
       String name,
       TableLayout layout,
       int tenantColumnIndex,
-      List<SourceSetSummary> sets,
+      List<ManifestSummary> summaries,
       @Nullable QueryException failure) {
     this.name = name;
     this.layout = layout;
     this.tenantColumnIndex = tenantColumnIndex;
-    this.sets = sets;
-    this.tree = new SourceSetTree(layout, sets);
+    this.summaries = summaries;
+    this.tree = new ManifestTree(layout, summaries);
     this.failure = failure;
-    this.rowCount = sets.stream().mapToLong(set -> set.getIndex().getRowCount()).sum();
+    this.rowCount = summaries.stream().mapToLong(summary -> summary.getIndex().getRowCount()).sum();
     for (int index = 0; index < layout.columns().size(); index++) {
       int column = index;
-      List<ColumnSummary> summaries =
-          sets.stream().map(set -> set.getIndex().getSummary(column)).toList();
-      statistics.add(ColumnStatistics.mergeSummaries(layout.getType(column), summaries, rowCount));
+      List<ColumnSummary> columnSummaries =
+          summaries.stream().map(summary -> summary.getIndex().getSummary(column)).toList();
+      statistics.add(
+          ColumnStatistics.mergeSummaries(layout.getType(column), columnSummaries, rowCount));
     }
   }
 
@@ -73,6 +74,11 @@ public final class TableSnapshot {
     return layout.timeColumnIndex();
   }
 
+  /** Returns whether the table has files, and its definition has {@code tableId}. */
+  public boolean hasDefinition(long tableId) {
+    return !summaries.isEmpty() && summaries.getFirst().getManifest().table().getId() == tableId;
+  }
+
   public long getRowCount() {
     return rowCount;
   }
@@ -88,7 +94,7 @@ public final class TableSnapshot {
 
   /**
    * Returns splits that cover every row which satisfies all {@code constraints}: one for each
-   * listed tenant, else one for each tenant bucket, or one for each source set of an unclustered
+   * listed tenant, else one for each tenant bucket, or one for each manifest of an unclustered
    * table.
    *
    * @throws QueryException if one of the table's files is unreadable
@@ -111,17 +117,17 @@ public final class TableSnapshot {
         tenants = constraint.getOperands();
       }
     }
-    List<SourceSetSummary> selected = tree.selectSets(constraints, columnIndexes);
+    List<ManifestSummary> selected = tree.selectManifests(constraints, columnIndexes);
     if (selected.isEmpty() || layout.tenantColumnIndex() < 0) {
-      return splitBySourceSet(selected, tenants);
+      return splitByManifest(selected, tenants);
     }
     return tenants == null
         ? splitByBucket(selected, timeRange)
         : splitByTenant(selected, tenants, timeRange, constraints, columnIndexes);
   }
 
-  List<SourceSetSummary> getSourceSets() {
-    return sets;
+  List<ManifestSummary> getManifests() {
+    return summaries;
   }
 
   boolean isReadable() {
@@ -135,17 +141,19 @@ public final class TableSnapshot {
   }
 
   /** A query for one tenant reads a small table on that tenant's worker. */
-  private List<Split> splitBySourceSet(
-      List<SourceSetSummary> selected, @Nullable FlatVector tenants) {
+  private List<Split> splitByManifest(
+      List<ManifestSummary> selected, @Nullable FlatVector tenants) {
     List<Split> splits = new ArrayList<>(selected.size());
-    for (SourceSetSummary set : selected) {
-      long key = set.getSourceSet().id();
-      long setRowCount = set.getIndex().getRowCount();
+    for (ManifestSummary summary : selected) {
+      long key = summary.getManifest().key();
+      long manifestRowCount = summary.getIndex().getRowCount();
       if (tenants != null && tenants.getRowCount() == 1) {
         key = TenantBuckets.getPlacementKey(TenantBuckets.getBucket(tenants.getValue(0)));
-        setRowCount /= getStatistics(tenantColumnIndex).distinctCount();
+        manifestRowCount /= getStatistics(tenantColumnIndex).distinctCount();
       }
-      splits.add(new Split(List.of(set.getSourceSet()), null, Split.ALL_BUCKETS, setRowCount, key));
+      splits.add(
+          new Split(
+              List.of(summary.getManifest()), null, Split.ALL_BUCKETS, manifestRowCount, key));
     }
     return splits;
   }
@@ -166,7 +174,7 @@ public final class TableSnapshot {
   }
 
   private List<Split> splitByTenant(
-      List<SourceSetSummary> selected,
+      List<ManifestSummary> selected,
       FlatVector tenants,
       Int64Range timeRange,
       List<ColumnConstraint> constraints,
@@ -176,39 +184,39 @@ public final class TableSnapshot {
       if (isExcludedTenant(tenants, row, constraints, columnIndexes)) {
         continue;
       }
-      List<SourceSet> tenantSets = new ArrayList<>(selected.size());
+      List<Manifest> tenantManifests = new ArrayList<>(selected.size());
       double tenantRowCount = 0;
-      for (SourceSetSummary set : selected) {
-        double setRowCount = set.estimateTenantRows(tenants, row, timeRange);
-        if (setRowCount >= 0) {
-          tenantSets.add(set.getSourceSet());
-          tenantRowCount += setRowCount;
+      for (ManifestSummary summary : selected) {
+        double manifestRowCount = summary.estimateTenantRows(tenants, row, timeRange);
+        if (manifestRowCount >= 0) {
+          tenantManifests.add(summary.getManifest());
+          tenantRowCount += manifestRowCount;
         }
       }
-      if (!tenantSets.isEmpty()) {
+      if (!tenantManifests.isEmpty()) {
         Value tenant = tenants.getValue(row);
         int bucket = TenantBuckets.getBucket(tenant);
         long key = TenantBuckets.getPlacementKey(bucket);
-        splits.add(new Split(tenantSets, tenant, bucket, Math.round(tenantRowCount), key));
+        splits.add(new Split(tenantManifests, tenant, bucket, Math.round(tenantRowCount), key));
       }
     }
     return splits;
   }
 
-  private static List<Split> splitByBucket(List<SourceSetSummary> selected, Int64Range timeRange) {
-    List<SourceSet> sourceSets = new ArrayList<>(selected.size());
+  private static List<Split> splitByBucket(List<ManifestSummary> selected, Int64Range timeRange) {
+    List<Manifest> manifests = new ArrayList<>(selected.size());
     double[] rowCounts = new double[TenantBuckets.COUNT];
-    for (SourceSetSummary set : selected) {
-      sourceSets.add(set.getSourceSet());
-      double fraction = set.estimateTimeFraction(timeRange);
+    for (ManifestSummary summary : selected) {
+      manifests.add(summary.getManifest());
+      double fraction = summary.estimateTimeFraction(timeRange);
       for (int bucket = 0; bucket < rowCounts.length; bucket++) {
-        rowCounts[bucket] += fraction * set.getBucketRowCount(bucket);
+        rowCounts[bucket] += fraction * summary.getBucketRowCount(bucket);
       }
     }
     List<Split> splits = new ArrayList<>(rowCounts.length);
     for (int bucket = 0; bucket < rowCounts.length; bucket++) {
       long key = TenantBuckets.getPlacementKey(bucket);
-      splits.add(new Split(sourceSets, null, bucket, Math.round(rowCounts[bucket]), key));
+      splits.add(new Split(manifests, null, bucket, Math.round(rowCounts[bucket]), key));
     }
     return splits;
   }

@@ -1,5 +1,5 @@
 /**
  * Tables and their immutable snapshots, on coordinators. A snapshot keeps one summary for each
- * source set, so the cost of selecting splits does not grow with the number of files.
+ * manifest, so the cost of selecting splits does not grow with the number of files.
  */
 package io.sluice.storage.catalog;

@@ -1,5 +1,5 @@
 /**
  * Iceberg metadata, read on coordinators through iceberg-core. Only its results reach workers, as
- * part of source set descriptors, so they never load the library.
+ * part of manifests, so they never load the library.
  */
 package io.sluice.storage.iceberg;

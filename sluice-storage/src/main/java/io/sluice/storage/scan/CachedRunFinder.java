@@ -2,167 +2,176 @@ package io.sluice.storage.scan;
 
 import static java.util.Objects.requireNonNull;
 
-import io.sluice.storage.cache.CachedSet;
-import io.sluice.storage.cache.Segment;
-import io.sluice.storage.cache.SegmentCache;
+import io.sluice.columnar.Value;
+import io.sluice.storage.cache.CachedTable;
+import io.sluice.storage.cache.Cover;
+import io.sluice.storage.cache.GroupView;
+import io.sluice.storage.catalog.Split;
+import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.SegmentKey;
-import io.sluice.storage.segment.TenantDirectory;
-import io.sluice.storage.source.TenantBuckets;
+import io.sluice.storage.source.Manifest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.Iterator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Walks a scan's segments and pins those that are cached. Not thread-safe.
  *
- * <p>A scan by bucket visits each tenant's segments of all source sets together. They share their
- * dictionaries, so operators keep their per-code state from one segment to the next.
+ * <p>It visits each tenant's segments of all manifests together. They share their dictionaries, so
+ * operators keep their per-code state from one segment to the next. Each tenant or bucket is read
+ * through the covers that are current when it is reached, so a long scan follows merges.
  */
 final class CachedRunFinder {
   /** Bounds the memory that one instance pins ahead of reading it. */
   private static final int MAX_RUNS_PER_CALL = 16;
 
-  private final SegmentCache cache;
-  private final ScanConditions conditions;
-  private final Iterator<SetSelection> selections;
-  private final boolean isSelective;
-  private final MissListener missListener;
-  private final long nanos;
-  private final List<OpenSelection> openSelections = new ArrayList<>(1);
-  private final Deque<Visit> visits = new ArrayDeque<>(1);
-  private int @Nullable [] columnIndexes;
-
-  /** The next bucket of the open selections to visit. */
-  private int nextBucket = TenantBuckets.COUNT;
-
-  /** Receives the parts of the scan that are not cached. */
-  @FunctionalInterface
+  /** Receives the parts of the scan that need I/O. */
   interface MissListener {
-    /** Reports {@code requests} of {@code selection} as missing, or all of it if they are null. */
-    void handleMiss(
-        SetSelection selection, @Nullable CachedSet set, @Nullable List<SegmentRequest> requests);
+    void handleMiss(GroupMiss miss);
+
+    /** Requests a call of {@link #addCover} with the result of the blocking {@code opener}. */
+    void openCover(Supplier<Cover> opener);
   }
 
-  private record OpenSelection(
-      SetSelection selection, CachedSet set, List<SegmentRequest> missingRequests) {}
+  /** A tenant, a bucket, or all rows of a table without tenants. */
+  private record Scope(@Nullable Value tenant, int bucket) {}
 
-  private record Visit(OpenSelection open, SegmentRequest request) {}
+  private record Visit(GroupView view, SegmentRequest request) {}
+
+  private final CachedTable table;
+  private final RunPinner pinner;
+  private final boolean isDescending;
+  private final MissListener missListener;
+  private final SequencedMap<Scope, List<Split>> remainingScopes = new LinkedHashMap<>();
+  private final Deque<Visit> visits = new ArrayDeque<>();
+  private final Map<Long, Cover> coversByManifest = new HashMap<>();
+  private final Map<GroupView, GroupMiss> misses = new LinkedHashMap<>();
+  private int pendingCoverCount;
+  private long hitCount;
+  private long missCount;
 
   CachedRunFinder(
-      SegmentCache cache,
-      ScanConditions conditions,
-      List<SetSelection> selections,
-      boolean isSelective,
+      CachedTable table,
+      List<Split> splits,
+      RunPinner pinner,
+      boolean isDescending,
       MissListener missListener) {
-    this.cache = cache;
-    this.conditions = conditions;
-    this.selections = selections.iterator();
-    this.isSelective = isSelective;
+    this.table = table;
+    this.pinner = pinner;
+    this.isDescending = isDescending;
     this.missListener = missListener;
-    this.nanos = cache.getClock().getNanos();
+    for (Split split : splits) {
+      remainingScopes
+          .computeIfAbsent(new Scope(split.tenant(), split.bucket()), _ -> new ArrayList<>(1))
+          .add(split);
+    }
   }
 
-  /**
-   * Adds the next cached runs of one segment key to the empty {@code runs}, unless none is left.
-   */
+  /** Adds the next cached runs of one segment key to the empty {@code runs}, if any is ready. */
   void findNextRuns(Deque<RowRun> runs) {
     while (runs.isEmpty() && (!visits.isEmpty() || queueVisits())) {
       SegmentKey key = visits.element().request().key();
       do {
-        RowRun run = pinRun(visits.remove());
-        if (run != null) {
-          runs.add(run);
+        Visit visit = visits.remove();
+        if (pinner.tryPinRun(visit.view(), visit.request(), runs::add)) {
+          hitCount++;
+        } else {
+          recordMiss(visit.view()).requests().add(visit.request());
         }
       } while (runs.size() < MAX_RUNS_PER_CALL
           && !visits.isEmpty()
           && visits.element().request().key().equals(key));
     }
+    if (!misses.isEmpty() && visits.isEmpty() && remainingScopes.isEmpty()) {
+      misses.values().forEach(missListener::handleMiss);
+      misses.clear();
+    }
   }
 
-  /** Queues the next bucket's or selection's segments, and returns false if there are none. */
+  void addCover(Cover cover) {
+    coversByManifest.put(cover.manifest().id(), cover);
+    pendingCoverCount--;
+  }
+
+  /** Adds the requests since the last call to {@code counters}. */
+  void reportRequests(ScanCounters counters) {
+    counters.addRequests(hitCount, missCount);
+    hitCount = 0;
+    missCount = 0;
+  }
+
+  private GroupMiss recordMiss(GroupView view) {
+    missCount++;
+    return misses.computeIfAbsent(view, GroupMiss::new);
+  }
+
+  /** Queues the segments of the next scope, and returns false if there are none for now. */
   private boolean queueVisits() {
-    while (visits.isEmpty()) {
-      if (nextBucket < TenantBuckets.COUNT) {
-        queueBucket(nextBucket++);
-        continue;
-      }
-      reportMisses();
-      if (!selections.hasNext()) {
-        return false;
-      }
-      SetSelection selection = selections.next();
-      openSelection(selection);
-      if (selection.getBuckets() != null) {
-        selections.forEachRemaining(this::openSelection);
-        nextBucket = 0;
+    while (visits.isEmpty() && pendingCoverCount == 0 && !remainingScopes.isEmpty()) {
+      Map.Entry<Scope, List<Split>> next = requireNonNull(remainingScopes.firstEntry());
+      List<GroupView> views = new ArrayList<>();
+      next.getValue()
+          .forEach(split -> split.manifests().forEach(manifest -> addViews(manifest, views)));
+      if (pendingCoverCount == 0) {
+        remainingScopes.remove(next.getKey());
+        queueScope(next.getKey(), isDescending ? views.reversed() : views);
       }
     }
-    return true;
+    return !visits.isEmpty();
   }
 
-  private void openSelection(SetSelection selection) {
-    CachedSet set = cache.findSet(selection.getSourceSet().id());
-    if (set == null || (selection.getBuckets() != null && set.findDirectory() == null)) {
-      missListener.handleMiss(selection, set, null);
+  private void addViews(Manifest manifest, List<GroupView> views) {
+    Cover cover = coversByManifest.get(manifest.id());
+    Cover current = cover != null && cover.isCurrent() ? null : table.findCover(manifest);
+    // Without memory no cover is current. Keeping the first lets all misses share one stream.
+    if (current != null && (cover == null || current.isCurrent())) {
+      cover = current;
+      coversByManifest.put(manifest.id(), cover);
+    }
+    if (cover == null) {
+      pendingCoverCount++;
+      missListener.openCover(() -> table.openCover(manifest));
+    } else {
+      views.addAll(cover.views());
+    }
+  }
+
+  private void queueScope(Scope scope, List<GroupView> views) {
+    Value tenant = scope.tenant();
+    if (tenant == null && scope.bucket() != Split.ALL_BUCKETS) {
+      queueBucket(scope.bucket(), views);
       return;
     }
-    OpenSelection open = new OpenSelection(selection, set, new ArrayList<>());
-    openSelections.add(open);
-    if (selection.getBuckets() == null) {
-      for (SegmentRequest request : selection.listRequests()) {
-        visits.add(new Visit(open, request));
-      }
-    }
+    SegmentRequest request =
+        tenant == null
+            ? SegmentRequest.WHOLE
+            : new SegmentRequest(new SegmentKey.Tenant(tenant), tenant);
+    table.recordBucketUse(request.key().getBucket(), pinner.nanos());
+    views.forEach(view -> visits.add(new Visit(view, request)));
   }
 
-  private void queueBucket(int bucket) {
+  private void queueBucket(int bucket, List<GroupView> views) {
+    table.recordBucketUse(bucket, pinner.nanos());
     Map<SegmentKey, List<Visit>> visitsByKey = new LinkedHashMap<>();
-    for (OpenSelection open : openSelections) {
-      if (requireNonNull(open.selection().getBuckets()).get(bucket)) {
-        for (SegmentKey key : requireNonNull(open.set().findDirectory()).listKeys(bucket)) {
-          visitsByKey
-              .computeIfAbsent(key, _ -> new ArrayList<>())
-              .add(new Visit(open, new SegmentRequest(key, null)));
-        }
+    for (GroupView view : views) {
+      BucketDirectory directory = view.getGroup().findDirectory(bucket);
+      if (directory == null) {
+        recordMiss(view).buckets().set(bucket);
+        continue;
+      }
+      for (BucketDirectory.Entry entry : directory.entries()) {
+        visitsByKey
+            .computeIfAbsent(entry.key(), _ -> new ArrayList<>())
+            .add(new Visit(view, new SegmentRequest(entry.key(), null)));
       }
     }
     visitsByKey.values().forEach(visits::addAll);
-  }
-
-  private void reportMisses() {
-    for (OpenSelection open : openSelections) {
-      if (!open.missingRequests().isEmpty()) {
-        missListener.handleMiss(open.selection(), open.set(), open.missingRequests());
-      }
-    }
-    openSelections.clear();
-  }
-
-  private @Nullable RowRun pinRun(Visit visit) {
-    CachedSet set = visit.open().set();
-    if (columnIndexes == null) {
-      columnIndexes = conditions.resolveColumns(set.getIndex().getLayout());
-    }
-    SegmentRequest request = visit.request();
-    Segment segment = set.tryPinSegment(request.key(), columnIndexes);
-    TenantDirectory directory = segment == null ? set.findDirectory() : null;
-    if (directory != null && request.tenant() != null) {
-      request = request.relocate(directory);
-      if (directory.getRowCount(request.key()) == 0) {
-        return null;
-      }
-      segment = set.tryPinSegment(request.key(), columnIndexes);
-    }
-    if (segment == null) {
-      visit.open().missingRequests().add(visit.request());
-      return null;
-    }
-    segment.recordUse(nanos, isSelective);
-    return request.createRun(set, segment, columnIndexes);
   }
 }

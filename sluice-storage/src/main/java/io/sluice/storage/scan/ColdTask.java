@@ -1,7 +1,7 @@
 package io.sluice.storage.scan;
 
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
 
 /** A blocking step of a scan, which runs on the I/O executor. */
 @FunctionalInterface
@@ -18,10 +18,7 @@ interface ColdTask {
     /** Schedules {@code tasks}, in their order, ahead of those that have not started. */
     void addTasks(List<ColdTask> tasks);
 
-    /**
-     * Keeps the scan from finishing until the returned action has been run. The action then
-     * schedules {@code task} if its argument is true.
-     */
-    Consumer<Boolean> holdTask(ColdTask task);
+    /** Schedules {@code task} once {@code condition} has completed. */
+    void addTaskAfter(CompletableFuture<Void> condition, ColdTask task);
   }
 }

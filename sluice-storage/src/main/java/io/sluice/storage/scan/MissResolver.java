@@ -1,314 +1,276 @@
 package io.sluice.storage.scan;
 
-import static java.util.Objects.requireNonNull;
-
 import io.sluice.columnar.Value;
-import io.sluice.storage.cache.CachedSet;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.storage.cache.CachePolicy;
+import io.sluice.storage.cache.CachedColumn;
+import io.sluice.storage.cache.FileGroup;
+import io.sluice.storage.cache.GroupView;
+import io.sluice.storage.cache.LoadCause;
 import io.sluice.storage.cache.LoadOutcome;
+import io.sluice.storage.cache.MissHistory;
 import io.sluice.storage.cache.Segment;
 import io.sluice.storage.cache.SegmentCache;
-import io.sluice.storage.cache.SegmentGroup;
+import io.sluice.storage.cache.SegmentLoad;
+import io.sluice.storage.cache.SegmentLoader;
+import io.sluice.storage.segment.FileRowSource;
 import io.sluice.storage.segment.RowGroupStream;
-import io.sluice.storage.segment.SegmentBuilder;
 import io.sluice.storage.segment.SegmentKey;
-import io.sluice.storage.segment.TenantDirectory;
 import io.sluice.storage.source.RowGroupIndex;
-import io.sluice.storage.source.TenantBuckets;
 import io.sluice.storage.store.MemoryBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PrimitiveIterator;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides how a scan gets the rows of one source set that are not cached: by loading them, alone or
- * with their neighbors, or by streaming them past the cache. Runs on the I/O executor.
+ * Gets a scan the rows of one file group that are not in memory: by loading them, alone or with
+ * their neighbors, or by streaming them past the cache. Runs on the I/O executor.
  */
 final class MissResolver {
-  /** After this many misses of a column of a clustered set, all owned tenants are loaded. */
-  private static final int MISSES_BEFORE_FILL = 3;
-
-  /**
-   * Misses that continue start another fill: memory may have become free, or tenants have moved.
-   */
-  private static final int MISSES_BETWEEN_FILLS = 256;
-
   /** A query waits for a load that decodes at most this many rows, even if it could stream. */
   private static final int MAX_EAGER_ROW_COUNT = 64 * 1024;
 
-  /** Each group of an unclustered set decodes all of it, so more groups are not worth loading. */
-  private static final int MAX_UNCLUSTERED_GROUP_COUNT = 8;
+  /** Each load of unsorted files decodes them all, so more loads are not worth running. */
+  private static final int MAX_UNCLUSTERED_LOAD_COUNT = 8;
 
   /** A stream takes this many remote row groups at once, so that it can read ahead in them. */
   private static final int REMOTE_ROW_GROUPS_PER_BATCH = 16;
 
   private final Context context;
   private final SegmentCache cache;
-  private final CachedSet set;
-  private final RowGroupIndex index;
-  private final int[] columnIndexes;
+  private final SegmentLoader loader;
+  private final List<CachedColumn> columns;
+  private final GroupView view;
+  private final FileGroup group;
 
   /**
    * What the resolvers of one scan share.
    *
    * @param estimatedRowCount of the whole scan on this worker
-   * @param streamCount the number of streams that may read a set at once
-   * @param tenantScan null unless the scan lists tenants
+   * @param streamCount the number of streams that may read a group at once
+   * @param tenantScan registers a scan of listed tenants as cold
    */
   record Context(
       SegmentCache cache,
       ScanConditions conditions,
+      RunPinner pinner,
       MemoryBudget streamBudget,
-      boolean isSelective,
       long estimatedRowCount,
       int streamCount,
-      @Nullable ColdTenantScan tenantScan) {}
+      Supplier<ColdTenantScan> tenantScan) {}
 
-  /** Groups to load, and the requests that they satisfy. */
-  private record LoadPlan(List<SegmentGroup> groups, List<SegmentRequest> requests) {}
-
-  MissResolver(Context context, CachedSet set) {
+  MissResolver(Context context, GroupView view) {
     this.context = context;
     this.cache = context.cache();
-    this.set = set;
-    this.index = set.getIndex();
-    this.columnIndexes = context.conditions().resolveColumns(index.getLayout());
+    this.loader = cache.getLoader();
+    this.columns = context.pinner().columns();
+    this.view = view;
+    this.group = view.getGroup();
   }
 
-  /** Returns the tasks that deliver {@code missing}, or all of {@code selection} if it is null. */
-  List<ColdTask> planTasks(SetSelection selection, @Nullable List<SegmentRequest> missing) {
-    set.recordUse(cache.getClock().getNanos(), true);
-    BitSet buckets = selection.getBuckets();
-    if (buckets != null) {
-      return planBuckets(buckets, missing);
+  /** Delivers the rows of {@code miss}, or schedules the tasks that do. */
+  void resolveMiss(GroupMiss miss, ColdTask.Output output) {
+    Plan plan = readGroup(() -> miss.listsTenants() ? planTenants(miss) : planBuckets(miss));
+    if (plan == null) {
+      output.addTasks(planStreams(miss));
+    } else if (plan.loads().size() == 1) {
+      runLoad(plan.loads().getFirst(), plan.cause(), miss, output);
+    } else {
+      output.addTasks(divideMiss(plan, miss.expandBuckets()));
     }
-    List<SegmentRequest> requests = missing != null ? missing : selection.listRequests();
-    if (!selection.listsTenants()) {
-      SegmentGroup group =
-          new SegmentGroup(set, listKeys(requests), columnIndexes, index.getRowCount());
-      return isAdmissible(List.of(group))
-          ? List.of(createLoad(group, requests))
-          : planStreams(requests);
-    }
-    return planTenants(requests);
   }
 
-  private List<ColdTask> planBuckets(BitSet buckets, @Nullable List<SegmentRequest> missing) {
-    TenantDirectory directory = fitsInPool() ? cache.loadDirectory(set) : set.findDirectory();
-    if (directory == null) {
-      BitSet rowGroups = index.selectAllRowGroups();
-      boolean hasAllBuckets = buckets.cardinality() == TenantBuckets.COUNT;
-      return createStreams(
-          rowGroups, hasAllBuckets ? null : tenant -> buckets.get(TenantBuckets.getBucket(tenant)));
-    }
-    List<SegmentRequest> requests =
-        missing != null
-            ? missing
-            : buckets.stream()
-                .mapToObj(directory::listKeys)
-                .flatMap(List::stream)
-                .map(key -> new SegmentRequest(key, null))
-                .toList();
-    Set<SegmentKey> keys = Set.copyOf(listKeys(requests));
-    List<SegmentGroup> groups =
-        cache.planGroups(set, directory, entry -> keys.contains(entry.key()), columnIndexes);
-    return isAdmissible(groups) ? createLoads(groups, requests) : planStreams(requests);
-  }
+  /** Loads that together hold all rows of a miss. */
+  private record Plan(List<SegmentLoad> loads, LoadCause cause) {}
 
-  /**
-   * A stream is pruned by time, runs on all I/O threads and builds no dictionaries, so it answers
-   * sooner than a load. The load then follows in the background. Streams share no work, though, so
-   * a query waits for the load if many others are cold too, if other workers take part in it, or if
-   * it is cheap and the same columns of the same tenants have been streamed before.
-   */
-  private List<ColdTask> planTenants(List<SegmentRequest> requests) {
-    ColdTenantScan scan = requireNonNull(context.tenantScan());
-    int[] missCounts = Arrays.stream(columnIndexes).map(set::recordMiss).toArray();
-    int missCount = Arrays.stream(missCounts).min().orElse(0);
-    List<SegmentKey> keys = listKeys(requests);
-    long rowCount = index.countRows(SegmentBuilder.findRowGroups(index, keys));
-    boolean isLoadCheap = rowCount <= MAX_EAGER_ROW_COUNT || cache.isDecodedByPeers(set);
-    // The miss that loads an unclustered set is the last one, since it loads all owned tenants.
-    int fillMissCount = index.isClustered() ? MISSES_BEFORE_FILL : isLoadCheap ? 1 : 2;
-    if (Arrays.stream(missCounts)
-        .anyMatch(count -> count % MISSES_BETWEEN_FILLS == fillMissCount)) {
-      cache.startFill(set, columnIndexes);
+  private @Nullable Plan planBuckets(GroupMiss miss) {
+    if (group.isSmall() || loader.isOnDisk(group, miss.listKeys(), miss.buckets(), columns)) {
+      return planOwnLoads(miss, LoadCause.DEMAND);
     }
-    boolean isLoadDue = index.isClustered() || missCount >= fillMissCount;
-    boolean waitsForLoad =
-        isLoadCheap
-            || (scan.isContended() && isLoadDue)
-            || (index.isClustered() && set.recordStream(keys, columnIndexes))
-            || cache.isOnDisk(set, keys, columnIndexes);
-
-    boolean includesNeighbors = scan.isContended() && missCount >= MISSES_BEFORE_FILL;
-    Supplier<@Nullable LoadPlan> planner =
-        () ->
-            index.isClustered()
-                ? planClusteredLoad(requests, rowCount, includesNeighbors)
-                : planUnclusteredLoad(requests);
-    if (!waitsForLoad && isLoadDue) {
-      scan.deferAction(() -> cache.getFiller().requestGroups(() -> listGroups(planner.get())));
-    }
-    LoadPlan plan = waitsForLoad ? planner.get() : null;
-    return plan == null ? planStreams(requests) : createLoads(plan.groups(), plan.requests());
-  }
-
-  /**
-   * Reads only the tenants' row groups, which have {@code rowCount} rows.
-   *
-   * @param includesNeighbors whether to load their whole groups, so that no row group is decoded
-   *     for one tenant and then again for its neighbors
-   */
-  private LoadPlan planClusteredLoad(
-      List<SegmentRequest> requests, long rowCount, boolean includesNeighbors) {
-    TenantDirectory directory =
-        includesNeighbors && cache.hasFreeBytes(0) ? cache.loadDirectory(set) : null;
-    if (directory != null) {
-      List<SegmentRequest> located = relocateRequests(requests, directory);
-      List<SegmentGroup> groups = planNeighborGroups(located, directory);
-      if (cache.hasFreeBytes(estimateResultBytes(groups))) {
-        return new LoadPlan(groups, located);
-      }
-    }
-    return new LoadPlan(
-        List.of(new SegmentGroup(set, listKeys(requests), columnIndexes, rowCount)), requests);
-  }
-
-  /**
-   * Loading any tenant decodes the whole set, so that one pass loads as many owned tenants as fit
-   * in memory or on disk. Returns null if the tenant directory does not fit.
-   */
-  private @Nullable LoadPlan planUnclusteredLoad(List<SegmentRequest> requests) {
-    TenantDirectory directory = cache.loadDirectory(set);
-    if (directory == null) {
+    boolean isClustered = group.openData().getIndex().isClustered();
+    // A scan larger than the pool would only evict its own segments before their next use.
+    if (context.estimatedRowCount() * CachedColumn.estimateRowBytes(columns)
+        > cache.getCapacityBytes()) {
       return null;
     }
-    List<SegmentRequest> located = relocateRequests(requests, directory);
-    Set<SegmentKey> keys = Set.copyOf(listKeys(located));
-    if (!cache.isOnDisk(set, keys, columnIndexes)) {
-      List<SegmentGroup> groups = planNeighborGroups(located, directory);
-      if (cache.hasFreeBytes(estimateResultBytes(groups)) || cache.hasDiskTier()) {
-        return new LoadPlan(groups, located);
+    boolean isSelective = context.pinner().isSelective();
+    Plan plan = planOwnLoads(miss, isSelective ? LoadCause.DEMAND : LoadCause.SPECULATION);
+    return plan != null
+            && (isClustered
+                || plan.loads().size() <= MAX_UNCLUSTERED_LOAD_COUNT
+                || loader.usesPeers(group, plan.cause()))
+            && (isSelective || cache.hasFreeBytes(SegmentLoad.estimateResultBytes(plan.loads())))
+        ? plan
+        : null;
+  }
+
+  private @Nullable Plan planTenants(GroupMiss miss) {
+    if (loader.isOnDisk(group, miss.listKeys(), miss.buckets(), columns)) {
+      cache.reportDiskHit(view, columns);
+      return new Plan(
+          List.of(SegmentLoad.forKeys(group, List.copyOf(locateKeys(miss)), columns, 0)),
+          LoadCause.DEMAND);
+    }
+    ColdTenantScan scan = context.tenantScan().get();
+    RowGroupIndex index = group.isSmall() ? null : group.openData().getIndex();
+    long rowCount =
+        index == null ? 0 : index.countRows(FileRowSource.findRowGroups(index, miss.listKeys()));
+    MissHistory history = group.getMissHistory();
+    int[] missCounts = columns.stream().mapToInt(history::countMiss).toArray();
+    CachePolicy.Miss facts =
+        new CachePolicy.Miss(
+            index != null && index.isClustered(),
+            rowCount <= MAX_EAGER_ROW_COUNT || loader.usesPeers(group, LoadCause.DEMAND),
+            scan.isContended(),
+            history.recordMiss(miss.listKeys(), columns),
+            Arrays.stream(missCounts).min().orElse(0));
+    if (Arrays.stream(missCounts).anyMatch(count -> CachePolicy.startsPass(facts, count))) {
+      cache.addHotColumns(view, columns);
+    }
+    Supplier<@Nullable Plan> planner = () -> planTenantLoads(miss, facts, rowCount);
+    return switch (CachePolicy.chooseAction(facts)) {
+      case LOAD -> planner.get();
+      case STREAM -> null;
+      case STREAM_THEN_LOAD -> {
+        scan.deferAction(() -> cache.getPreloader().requestLoads(() -> listLoads(planner.get())));
+        yield null;
+      }
+    };
+  }
+
+  /** Plans the loads of tenants whose row groups have {@code rowCount} rows. */
+  private @Nullable Plan planTenantLoads(GroupMiss miss, CachePolicy.Miss facts, long rowCount) {
+    boolean keepsOnDisk = !facts.isClustered() && !group.isSmall() && cache.hasDiskTier();
+    if (CachePolicy.includesNeighbors(facts) && (keepsOnDisk || cache.hasFreeBytes(0))) {
+      Plan plan = planNeighborLoads(miss);
+      if (plan != null
+          && (keepsOnDisk || cache.hasFreeBytes(SegmentLoad.estimateResultBytes(plan.loads())))) {
+        return plan;
       }
     }
-    return new LoadPlan(
-        cache.planGroups(set, directory, entry -> keys.contains(entry.key()), columnIndexes),
-        located);
+    return facts.isClustered()
+        ? new Plan(
+            List.of(SegmentLoad.forKeys(group, miss.listKeys(), columns, rowCount)),
+            LoadCause.DEMAND)
+        : planOwnLoads(miss, LoadCause.DEMAND);
   }
 
-  private static List<SegmentGroup> listGroups(@Nullable LoadPlan plan) {
-    return plan == null ? List.of() : plan.groups();
+  private @Nullable Plan planOwnLoads(GroupMiss miss, LoadCause cause) {
+    if (!loader.loadDirectories(group, miss.listBuckets(), cause)) {
+      return null;
+    }
+    Set<SegmentKey> keys = locateKeys(miss.expandBuckets());
+    return new Plan(
+        loader.planLoads(group, miss.listBuckets(), keys::contains, columns, cause), cause);
   }
 
-  /** Returns the groups of owned tenants that hold the segments of {@code located}. */
-  private List<SegmentGroup> planNeighborGroups(
-      List<SegmentRequest> located, TenantDirectory directory) {
-    Set<SegmentKey> keys = Set.copyOf(listKeys(located));
-    return cache
-        .planGroups(
-            set,
-            directory,
-            entry -> keys.contains(entry.key()) || cache.isOwned(entry),
-            columnIndexes)
-        .stream()
-        .filter(group -> !Collections.disjoint(keys, group.keys()))
-        .toList();
+  /** Plans those loads of all owned tenants that hold the missing ones. */
+  private @Nullable Plan planNeighborLoads(GroupMiss miss) {
+    BitSet owned = cache.getOwnedBuckets();
+    BitSet buckets = miss.listBuckets();
+    buckets.or(owned);
+    if (!loader.loadDirectories(group, buckets, LoadCause.DEMAND)) {
+      return null;
+    }
+    Set<SegmentKey> keys = locateKeys(miss);
+    List<SegmentLoad> loads =
+        loader.planLoads(
+            group,
+            buckets,
+            key -> keys.contains(key) || owned.get(key.getBucket()),
+            columns,
+            LoadCause.DEMAND);
+    return new Plan(
+        loads.stream()
+            .filter(load -> group.isSmall() || !Collections.disjoint(keys, load.keys()))
+            .toList(),
+        LoadCause.DEMAND);
   }
 
-  private static List<SegmentRequest> relocateRequests(
-      List<SegmentRequest> requests, TenantDirectory directory) {
-    return requests.stream().map(request -> request.relocate(directory)).toList();
+  private Set<SegmentKey> locateKeys(GroupMiss miss) {
+    return miss.listKeys().stream()
+        .map(group::locateKey)
+        .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
-  /** A scan larger than the pool would only evict its own segments before their next use. */
-  private boolean fitsInPool() {
-    return context.estimatedRowCount() * index.estimateRowBytes(columnIndexes)
-        <= cache.getCapacityBytes();
-  }
-
-  private boolean isAdmissible(List<SegmentGroup> groups) {
-    return (index.isClustered() || groups.size() <= MAX_UNCLUSTERED_GROUP_COUNT)
-        && fitsInPool()
-        && (context.isSelective() || cache.hasFreeBytes(estimateResultBytes(groups)));
-  }
-
-  private List<ColdTask> createLoads(List<SegmentGroup> groups, List<SegmentRequest> requests) {
+  /** Gives each load the requests that it satisfies. A tenant without rows belongs to none. */
+  private List<ColdTask> divideMiss(Plan plan, GroupMiss miss) {
     Map<SegmentKey, List<SegmentRequest>> requestsByKey =
-        requests.stream().collect(Collectors.groupingBy(SegmentRequest::key));
+        miss.requests().stream()
+            .collect(Collectors.groupingBy(request -> group.locateKey(request.key())));
     List<ColdTask> tasks = new ArrayList<>();
-    for (SegmentGroup group : groups) {
-      List<SegmentRequest> groupRequests = new ArrayList<>();
-      group.keys().forEach(key -> groupRequests.addAll(requestsByKey.getOrDefault(key, List.of())));
-      tasks.add(createLoad(group, groupRequests));
+    for (SegmentLoad load : plan.loads()) {
+      GroupMiss part = new GroupMiss(view);
+      load.keys()
+          .forEach(key -> part.requests().addAll(requestsByKey.getOrDefault(key, List.of())));
+      tasks.add(output -> runLoad(load, plan.cause(), part, output));
     }
     return tasks;
   }
 
-  private ColdTask createLoad(SegmentGroup group, List<SegmentRequest> requests) {
-    return output -> {
-      Consumer<Boolean> resume = output.holdTask(createLoad(group, requests));
-      LoadOutcome outcome =
-          cache.loadGroup(group, context.isSelective(), () -> resume.accept(true));
-      switch (outcome) {
-        case LoadOutcome.Loaded(var segments) -> deliverSegments(segments, requests, output);
-        case LoadOutcome.Refused _ -> output.addTasks(planStreams(requests));
-        case LoadOutcome.Deferred _ -> {
-          return;
-        }
+  private void runLoad(SegmentLoad load, LoadCause cause, GroupMiss miss, ColdTask.Output output) {
+    LoadOutcome outcome = readGroup(() -> loader.loadSegments(load, cause));
+    if (outcome instanceof LoadOutcome.Loaded(var segments)) {
+      try {
+        deliverRuns(miss.expandBuckets(), output);
+      } finally {
+        segments.forEach(Segment::releasePin);
       }
-      resume.accept(false);
-    };
+    } else if (outcome instanceof LoadOutcome.Deferred(var end)) {
+      output.addTaskAfter(end, next -> runLoad(load, cause, miss, next));
+    } else {
+      output.addTasks(planStreams(miss));
+    }
   }
 
-  private void deliverSegments(
-      Map<SegmentKey, Segment> segments, List<SegmentRequest> requests, ColdTask.Output output) {
-    long nanos = cache.getClock().getNanos();
-    for (SegmentRequest request : requests) {
-      Segment segment = requireNonNull(segments.get(request.key()));
-      segment.addPin();
-      segment.recordUse(nanos, context.isSelective());
-      RowRun run = request.createRun(set, segment, columnIndexes);
-      if (run != null) {
-        output.addRun(run);
+  /** A column that has become a join key since it was loaded counts as missing, and is streamed. */
+  private void deliverRuns(GroupMiss miss, ColdTask.Output output) {
+    GroupMiss remaining = new GroupMiss(view, new ArrayList<>(), miss.buckets());
+    for (SegmentRequest request : miss.requests()) {
+      if (!context.pinner().tryPinRun(view, request, output::addRun)) {
+        remaining.requests().add(request);
       }
     }
-    segments.values().forEach(Segment::releasePin);
+    if (!remaining.listBuckets().isEmpty()) {
+      output.addTasks(planStreams(remaining));
+    }
   }
 
-  private List<ColdTask> planStreams(List<SegmentRequest> requests) {
-    Set<SegmentKey> keys = new HashSet<>();
-    for (SegmentRequest request : requests) {
-      keys.add(request.tenant() == null ? request.key() : new SegmentKey.Tenant(request.tenant()));
+  /** Returns null if {@code reader} fails, possibly on a file that the scan does not need. */
+  private <T> @Nullable T readGroup(Supplier<@Nullable T> reader) {
+    try {
+      return reader.get();
+    } catch (QueryException failure) {
+      if (!view.hasAbsentParts()) {
+        throw failure;
+      }
+      cache.deleteAbsentParts(view);
+      return null;
     }
-    BitSet rowGroups = SegmentBuilder.findRowGroups(index, keys);
-    if (keys.contains(new SegmentKey.Whole())) {
-      return createStreams(rowGroups, null);
-    }
-    TenantDirectory directory = set.findDirectory();
-    return createStreams(
-        rowGroups,
-        tenant ->
-            keys.contains(new SegmentKey.Tenant(tenant))
-                || (directory != null && keys.contains(directory.findKey(tenant))));
   }
 
-  private List<ColdTask> createStreams(BitSet rowGroups, @Nullable Predicate<Value> tenantFilter) {
+  private List<ColdTask> planStreams(GroupMiss miss) {
+    GroupView.OpenFiles files = view.openFiles();
+    RowGroupIndex index = files.data().getIndex();
+    BitSet rowGroups =
+        miss.buckets().isEmpty()
+            ? FileRowSource.findRowGroups(index, miss.listKeys())
+            : index.selectAllRowGroups();
     context.conditions().pruneRowGroups(index, rowGroups);
     Queue<BitSet> queue = new ConcurrentLinkedQueue<>();
-    int batchSize = set.getData().isRemote() ? REMOTE_ROW_GROUPS_PER_BATCH : 1;
+    int batchSize = files.data().isRemote() ? REMOTE_ROW_GROUPS_PER_BATCH : 1;
     for (PrimitiveIterator.OfInt remaining = rowGroups.stream().iterator(); remaining.hasNext(); ) {
       BitSet batch = new BitSet();
       for (int count = 0; count < batchSize && remaining.hasNext(); count++) {
@@ -318,20 +280,22 @@ final class MissResolver {
     }
     int taskCount = Math.min(context.streamCount(), queue.size());
     MemoryBudget budget = context.streamBudget();
+    Predicate<Value> tenantFilter = miss.createTenantFilter();
     List<ColdTask> tasks = new ArrayList<>();
     while (tasks.size() < taskCount) {
       RowGroupStream stream =
-          new RowGroupStream(set.getData(), columnIndexes, tenantFilter, budget);
+          new RowGroupStream(
+              files.data(),
+              CachedColumn.listIndexes(columns),
+              tenantFilter,
+              files.deletedRows(),
+              budget);
       tasks.add(new StreamTask(stream, queue, budget));
     }
     return tasks;
   }
 
-  private static List<SegmentKey> listKeys(List<SegmentRequest> requests) {
-    return requests.stream().map(SegmentRequest::key).distinct().toList();
-  }
-
-  private static long estimateResultBytes(List<SegmentGroup> groups) {
-    return groups.stream().mapToLong(SegmentGroup::estimateResultBytes).sum();
+  private static List<SegmentLoad> listLoads(@Nullable Plan plan) {
+    return plan == null ? List.of() : plan.loads();
   }
 }

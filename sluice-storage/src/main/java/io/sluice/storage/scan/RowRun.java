@@ -1,6 +1,9 @@
 package io.sluice.storage.scan;
 
+import io.sluice.columnar.Value;
+import io.sluice.storage.cache.Segment;
 import io.sluice.storage.segment.EncodedColumn;
+import io.sluice.storage.segment.RowMask;
 import io.sluice.storage.source.ColumnConstraint;
 import org.jspecify.annotations.Nullable;
 
@@ -9,8 +12,24 @@ import org.jspecify.annotations.Nullable;
  * their memory accounted for until it is released. Its {@link TableScan} guards the mutable state.
  */
 public final class RowRun {
-  private final EncodedColumn[] columns;
-  private final @Nullable ColumnConstraint tenantConstraint;
+  /**
+   * All rows of the segment or chunk.
+   *
+   * @param mask removes those that are not in the scan's snapshot
+   * @param tenantConstraint selects the split's tenant from a segment that has others too
+   * @param segment null if the rows are streamed
+   * @param timePosition the scan column by which the segment's rows are ordered, or -1
+   */
+  record Rows(
+      EncodedColumn[] columns,
+      @Nullable RowMask mask,
+      @Nullable ColumnConstraint tenantConstraint,
+      Segment.@Nullable Identity segment,
+      int timePosition) {}
+
+  private record Identity(Segment.Identity segment, long maskHash, @Nullable Value tenant) {}
+
+  private final Rows rows;
   private final Runnable releaseAction;
 
   /** The number of runs that share the rows' memory, in one array for all of them. */
@@ -19,22 +38,13 @@ public final class RowRun {
   int startRow;
   int endRow;
 
-  RowRun(
-      EncodedColumn[] columns,
-      int rowCount,
-      @Nullable ColumnConstraint tenantConstraint,
-      Runnable releaseAction) {
-    this(columns, tenantConstraint, releaseAction, new int[1]);
+  RowRun(Rows rows, int rowCount, Runnable releaseAction) {
+    this(rows, releaseAction, new int[1]);
     this.endRow = rowCount;
   }
 
-  private RowRun(
-      EncodedColumn[] columns,
-      @Nullable ColumnConstraint tenantConstraint,
-      Runnable releaseAction,
-      int[] shareCount) {
-    this.columns = columns;
-    this.tenantConstraint = tenantConstraint;
+  private RowRun(Rows rows, Runnable releaseAction, int[] shareCount) {
+    this.rows = rows;
     this.releaseAction = releaseAction;
     this.shareCount = shareCount;
     shareCount[0]++;
@@ -42,12 +52,34 @@ public final class RowRun {
 
   /** Returns one encoded column for each column of the scan. */
   public EncodedColumn[] getColumns() {
-    return columns;
+    return rows.columns();
   }
 
-  /** Returns the condition that selects the split's tenant from a segment that has others too. */
-  @Nullable ColumnConstraint getTenantConstraint() {
-    return tenantConstraint;
+  /**
+   * Returns a small key that is equal for two runs only if equal row numbers mean equal rows, and
+   * the same of them are masked. Returns null if the rows are streamed.
+   */
+  public @Nullable Object getIdentity() {
+    Segment.Identity segment = rows.segment();
+    RowMask mask = rows.mask();
+    ColumnConstraint tenant = rows.tenantConstraint();
+    return segment == null
+        ? null
+        : new Identity(
+            segment,
+            mask == null ? 0 : mask.getHash(),
+            tenant == null ? null : tenant.getOperands().getValue(0));
+  }
+
+  /** Returns the scan column that holds the rows' ascending times without a NULL, or -1. */
+  public int getSortColumnPosition() {
+    return rows.timePosition() >= 0 && getColumns()[rows.timePosition()].isSorted()
+        ? rows.timePosition()
+        : -1;
+  }
+
+  Rows getRows() {
+    return rows;
   }
 
   int getRowCount() {
@@ -56,7 +88,7 @@ public final class RowRun {
 
   /** Moves the second half of the rows to a new run. */
   RowRun splitInHalf() {
-    RowRun second = new RowRun(columns, tenantConstraint, releaseAction, shareCount);
+    RowRun second = new RowRun(rows, releaseAction, shareCount);
     second.startRow = (startRow + getRowCount() / 2) & -EncodedColumn.BLOCK_ROW_COUNT;
     second.endRow = endRow;
     endRow = second.startRow;

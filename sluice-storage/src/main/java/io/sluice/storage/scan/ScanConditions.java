@@ -7,10 +7,10 @@ import io.sluice.storage.source.ColumnBounds;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.Int64Range;
 import io.sluice.storage.source.RowGroupIndex;
-import io.sluice.storage.source.TableLayout;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The constraints of one scan, in the form in which segments evaluate them. Immutable. */
@@ -54,7 +54,8 @@ public final class ScanConditions {
     for (ColumnConstraint constraint : otherConstraints) {
       addFilter(encoded[findPosition(constraint.getColumn())].createFilter(constraint), filters);
     }
-    ColumnConstraint tenant = run.getTenantConstraint();
+    addFilter(Objects.requireNonNullElse(run.getRows().mask(), RowFilter.ALL), filters);
+    ColumnConstraint tenant = run.getRows().tenantConstraint();
     if (tenant != null) {
       addFilter(encoded[findPosition(tenant.getColumn())].createFilter(tenant), filters);
     }
@@ -74,13 +75,8 @@ public final class ScanConditions {
     }
   }
 
-  /** Returns the position in {@code layout} of each of the scan's columns. */
-  int[] resolveColumns(TableLayout layout) {
-    int[] columnIndexes = new int[columns.size()];
-    for (int position = 0; position < columnIndexes.length; position++) {
-      columnIndexes[position] = layout.getColumnIndex(columns.get(position));
-    }
-    return columnIndexes;
+  List<Column> getColumns() {
+    return columns;
   }
 
   /** Clears the row groups whose statistics rule out every row. */

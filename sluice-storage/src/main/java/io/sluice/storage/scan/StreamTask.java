@@ -43,7 +43,10 @@ final class StreamTask implements ColdTask {
   private static RowRun createRun(RowGroupStream.Chunk chunk, MemoryBudget budget) {
     long byteCount = chunk.getRetainedBytes();
     budget.reserve(byteCount);
-    return new RowRun(chunk.columns(), chunk.rowCount(), null, () -> budget.release(byteCount));
+    return new RowRun(
+        new RowRun.Rows(chunk.columns(), chunk.mask(), null, null, -1),
+        chunk.rowCount(),
+        () -> budget.release(byteCount));
   }
 
   @Override

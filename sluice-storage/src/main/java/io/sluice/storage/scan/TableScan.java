@@ -6,7 +6,8 @@ import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.runtime.scheduler.TaskGroup;
 import io.sluice.runtime.scheduler.Waker;
-import io.sluice.storage.cache.CachedSet;
+import io.sluice.storage.cache.CachedTable;
+import io.sluice.storage.cache.Cover;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.segment.EncodedColumn;
@@ -14,7 +15,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +49,7 @@ public final class TableScan {
   private final @Nullable TaskGroup taskGroup;
   private final SharedBudget streamBudget;
   private final boolean isDescending;
-  private final boolean isSelective;
+  private final RunPinner pinner;
   private final long estimatedRowCount;
 
   @GuardedBy("this")
@@ -87,7 +89,7 @@ public final class TableScan {
   }
 
   /**
-   * Creates the scan of {@code splits}, which one snapshot selected.
+   * Creates the scan of one or more {@code splits}, which one snapshot selected.
    *
    * @param isDescending whether to visit later times first
    */
@@ -110,15 +112,12 @@ public final class TableScan {
       rowCount += split.estimatedRowCount();
     }
     this.estimatedRowCount = rowCount;
-    this.isSelective = rowCount <= MAX_SELECTIVE_ROW_COUNT || splits.getFirst().tenant() != null;
-    List<SetSelection> selections = SetSelection.mergeSplits(splits);
-    this.finder =
-        new CachedRunFinder(
-            cache,
-            conditions,
-            isDescending ? selections.reversed() : selections,
-            isSelective,
-            this::queueMiss);
+    boolean isSelective = rowCount <= MAX_SELECTIVE_ROW_COUNT || splits.getFirst().tenant() != null;
+    CachedTable table = cache.getTable(splits.getFirst().manifests().getFirst().table());
+    long nanos = cache.getClock().getNanos();
+    this.pinner =
+        new RunPinner(table.resolveColumns(conditions.getColumns(), nanos), isSelective, nanos);
+    this.finder = new CachedRunFinder(table, splits, pinner, isDescending, new MissHandler());
   }
 
   public boolean isDescending() {
@@ -153,6 +152,11 @@ public final class TableScan {
   /** Drops the rows of the cursor's run that no morsel has covered yet. */
   public synchronized void skipRun(MorselCursor cursor) {
     cursor.getRun().endRow = cursor.getRun().startRow;
+  }
+
+  /** Adds the segments that the scan has requested since the last call to {@code counters}. */
+  public synchronized void reportRequests(ScanCounters counters) {
+    finder.reportRequests(counters);
   }
 
   public void closeCursor(MorselCursor cursor) {
@@ -262,30 +266,22 @@ public final class TableScan {
     }
   }
 
-  private synchronized void queueMiss(
-      SetSelection selection, @Nullable CachedSet set, @Nullable List<SegmentRequest> requests) {
-    queuedTasks.add(output -> {
-      CachedSet openSet = set != null ? set : cache.openSet(selection.getSourceSet());
-      output.addTasks(
-          new MissResolver(createContext(selection), openSet).planTasks(selection, requests));
-    });
-  }
-
-  private synchronized MissResolver.Context createContext(SetSelection selection) {
-    if (tenantScan == null && selection.listsTenants()) {
+  private synchronized ColdTenantScan openTenantScan() {
+    if (tenantScan == null) {
       tenantScan = new ColdTenantScan(cache);
       if (isClosed) {
         tenantScan.close();
       }
     }
-    return new MissResolver.Context(
-        cache,
-        conditions,
-        streamBudget,
-        isSelective,
-        estimatedRowCount,
-        getTaskLimit(),
-        tenantScan);
+    return tenantScan;
+  }
+
+  private synchronized void queueTask(ColdTask task) {
+    queuedTasks.add(task);
+  }
+
+  private synchronized void addCover(Cover cover) {
+    finder.addCover(cover);
   }
 
   private synchronized int getTaskLimit() {
@@ -352,6 +348,30 @@ public final class TableScan {
     startTasks();
   }
 
+  private final class MissHandler implements CachedRunFinder.MissListener {
+    @Override
+    public void handleMiss(GroupMiss miss) {
+      MissResolver.Context context =
+          new MissResolver.Context(
+              cache,
+              conditions,
+              pinner,
+              streamBudget,
+              estimatedRowCount,
+              getTaskLimit(),
+              TableScan.this::openTenantScan);
+      queueTask(output -> new MissResolver(context, miss.view()).resolveMiss(miss, output));
+    }
+
+    /**
+     * No other task runs before the finder has all covers, so the last of these wakes the cursors.
+     */
+    @Override
+    public void openCover(Supplier<Cover> opener) {
+      queueTask(_ -> addCover(opener.get()));
+    }
+  }
+
   private final class TaskOutput implements ColdTask.Output {
     @Override
     public void addRun(RowRun run) {
@@ -376,17 +396,18 @@ public final class TableScan {
     }
 
     @Override
-    public Consumer<Boolean> holdTask(ColdTask task) {
+    public void addTaskAfter(CompletableFuture<Void> condition, ColdTask task) {
       synchronized (TableScan.this) {
         heldTaskCount++;
       }
-      return isScheduled -> {
-        addTasks(isScheduled ? List.of(task) : List.of());
-        synchronized (TableScan.this) {
-          heldTaskCount--;
-        }
-        resumeScan();
-      };
+      var _ =
+          condition.thenRun(() -> {
+            addTasks(List.of(task));
+            synchronized (TableScan.this) {
+              heldTaskCount--;
+            }
+            resumeScan();
+          });
     }
   }
 }

@@ -20,19 +20,38 @@ final class CodeArray {
 
   /** Copies the first {@code count} of {@code codes}, none of which exceeds {@code maxCode}. */
   CodeArray(int[] codes, int count, int maxCode) {
-    this.width = getWidth(maxCode);
-    this.maxCode = maxCode;
-    this.bytes = width == Byte.BYTES ? new byte[count] : NO_BYTES;
-    this.shorts = width == Short.BYTES ? new short[count] : NO_SHORTS;
-    this.ints = width == Integer.BYTES ? Arrays.copyOf(codes, count) : NO_INTS;
-    this.blockBounds = new int[2 * Math.ceilDiv(count, EncodedColumn.BLOCK_ROW_COUNT)];
+    this(count, maxCode);
+    System.arraycopy(codes, 0, ints, 0, ints.length);
     for (int start = 0; width > 0 && start < count; start += EncodedColumn.BLOCK_ROW_COUNT) {
       storeBlock(codes, start, Math.min(count, start + EncodedColumn.BLOCK_ROW_COUNT));
     }
   }
 
+  private CodeArray(int count, int maxCode) {
+    this.width = getWidth(maxCode);
+    this.maxCode = maxCode;
+    this.bytes = width == Byte.BYTES ? new byte[count] : NO_BYTES;
+    this.shorts = width == Short.BYTES ? new short[count] : NO_SHORTS;
+    this.ints = width == Integer.BYTES ? new int[count] : NO_INTS;
+    this.blockBounds = new int[2 * Math.ceilDiv(count, EncodedColumn.BLOCK_ROW_COUNT)];
+  }
+
   static CodeArray createZeros(int count) {
-    return new CodeArray(NO_INTS, count, 0);
+    return new CodeArray(count, 0);
+  }
+
+  /** Reads what {@link #encode} has written. This only copies the arrays. */
+  static CodeArray decode(ByteBuffer input, int rowCount) {
+    CodeArray codes = new CodeArray(rowCount, input.getInt());
+    input.get(codes.bytes).asShortBuffer().get(codes.shorts);
+    input
+        .position(input.position() + Short.BYTES * codes.shorts.length)
+        .asIntBuffer()
+        .get(codes.ints)
+        .get(codes.blockBounds);
+    input.position(
+        input.position() + Integer.BYTES * (codes.ints.length + codes.blockBounds.length));
+    return codes;
   }
 
   /**
@@ -44,28 +63,14 @@ final class CodeArray {
     }
   }
 
-  static CodeArray decode(ByteBuffer input, int rowCount) {
-    int maxCode = input.getInt();
-    int width = getWidth(maxCode);
-    int[] codes = new int[rowCount];
-    if (width == Byte.BYTES) {
-      VectorKernels.widenBytes(
-          input.array(), input.arrayOffset() + input.position(), rowCount, 0, codes);
-    } else if (width == Short.BYTES) {
-      short[] narrow = new short[rowCount];
-      input.asShortBuffer().get(narrow);
-      VectorKernels.widenShorts(narrow, 0, rowCount, 0, codes);
-    } else if (width == Integer.BYTES) {
-      input.asIntBuffer().get(codes);
-    }
-    input.position(input.position() + width * rowCount);
-    return new CodeArray(codes, rowCount, maxCode);
-  }
-
   void encode(ByteBuffer output) {
     output.putInt(maxCode).put(bytes).asShortBuffer().put(shorts);
-    output.asIntBuffer().put(ints);
-    output.position(output.position() + Short.BYTES * shorts.length + Integer.BYTES * ints.length);
+    output
+        .position(output.position() + Short.BYTES * shorts.length)
+        .asIntBuffer()
+        .put(ints)
+        .put(blockBounds);
+    output.position(output.position() + Integer.BYTES * (ints.length + blockBounds.length));
   }
 
   private static int getWidth(int maxCode) {
@@ -134,15 +139,24 @@ final class CodeArray {
 
   /** Returns the codes of all {@code rowCount} rows in a new array. */
   int[] copyCodes(int rowCount) {
+    int[] codes = new int[rowCount];
+    copyCodes(rowCount, 0, codes, 0);
+    return codes;
+  }
+
+  /** Writes {@code offset + code} for all {@code rowCount} rows, from {@code target[start]} on. */
+  void copyCodes(int rowCount, int offset, int[] target, int start) {
     // Loads run before the JIT has compiled the vector kernels, which are very slow until then.
-    int[] codes = Arrays.copyOf(ints, rowCount);
+    Arrays.fill(target, start, width == 0 ? start + rowCount : start, offset);
     for (int row = 0; row < bytes.length; row++) {
-      codes[row] = bytes[row] & 0xFF;
+      target[start + row] = (bytes[row] & 0xFF) + offset;
     }
     for (int row = 0; row < shorts.length; row++) {
-      codes[row] = shorts[row] & 0xFFFF;
+      target[start + row] = (shorts[row] & 0xFFFF) + offset;
     }
-    return codes;
+    for (int row = 0; row < ints.length; row++) {
+      target[start + row] = ints[row] + offset;
+    }
   }
 
   long getRetainedBytes() {

@@ -1,5 +1,6 @@
 package io.sluice.storage.segment;
 
+import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Layout;
@@ -11,8 +12,26 @@ public final class ColumnBuffer {
   private @Nullable FlatVector flat;
   private @Nullable DictionaryVector encoded;
 
-  public ColumnBuffer(Layout layout) {
+  private final DictionaryVersions versions;
+  private @Nullable DictionaryDomain domain;
+  private @Nullable Dictionary version;
+
+  public ColumnBuffer(Layout layout, DictionaryVersions versions) {
     this.layout = layout;
+    this.versions = versions;
+  }
+
+  public ColumnBuffer(Layout layout) {
+    this(layout, new DictionaryVersions());
+  }
+
+  /** Returns the query's version of {@code columnDomain}, which has {@code maxCode}. */
+  Dictionary getVersion(DictionaryDomain columnDomain, int maxCode) {
+    if (version == null || domain != columnDomain || version.getEntryCount() <= maxCode) {
+      domain = columnDomain;
+      version = versions.getVersion(columnDomain, maxCode);
+    }
+    return version;
   }
 
   FlatVector getFlatVector() {

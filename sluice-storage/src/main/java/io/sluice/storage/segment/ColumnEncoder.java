@@ -6,9 +6,9 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.Value;
-import io.sluice.storage.source.ColumnBounds;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.MemoryBudget;
+import java.util.function.DoubleSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +42,9 @@ final class ColumnEncoder {
 
   private final DataType type;
   private final StagedColumn staged;
-  private final boolean isKey;
+
   private final MemoryBudget budget;
-  private final ValueInterner interner;
+  private @Nullable ValueInterner interner;
   private final int[] codes;
 
   /** The entries that the current segment uses, in the order of their first occurrence. */
@@ -54,26 +54,27 @@ final class ColumnEncoder {
   private final int[] positionsByEntry;
 
   /** Creates an encoder of segments with at most {@code maxRowCount} rows. */
-  ColumnEncoder(
-      DataType type, StagedColumn staged, int maxRowCount, boolean isKey, MemoryBudget budget) {
-    int entryCount = staged.getEntryIndexes() == null ? 0 : staged.getEntries().getRowCount();
+  ColumnEncoder(DataType type, StagedColumn staged, int maxRowCount, MemoryBudget budget) {
+    int entryCount = staged.entryIndexes() == null ? 0 : staged.entries().getRowCount();
     int maxUsedCount = Math.min(maxRowCount, entryCount) + 1;
     int sharedCount = staged.hasDictionaryEntries() ? entryCount : 0;
     budget.reserve((long) Integer.BYTES * (maxRowCount + sharedCount + 2L * maxUsedCount));
     this.type = type;
     this.staged = staged;
-    this.isKey = isKey;
+
     this.budget = budget;
-    this.interner = new ValueInterner(type.getLayout(), budget);
+
     this.codes = new int[maxRowCount];
     this.usedEntries = new int[maxUsedCount];
     this.positionsByEntry = new int[sharedCount];
   }
 
   /**
-   * Returns whether a column with the set-wide {@code bounds} is staged as entries for the cache.
+   * Returns whether a column is staged as entries for the cache.
+   *
+   * @param integerRange supplies the difference of the largest and the smallest value
    */
-  static boolean mayUseDictionary(TableLayout table, int columnIndex, ColumnBounds bounds) {
+  static boolean mayUseDictionary(TableLayout table, int columnIndex, DoubleSupplier integerRange) {
     DataType type = table.getType(columnIndex);
     if (!type.isInteger()) {
       return type.getLayout() != Layout.INT64;
@@ -81,16 +82,14 @@ final class ColumnEncoder {
     boolean isIdentifier =
         table.tenantColumnIndex() >= 0
             && IDENTIFIER_NAME.matcher(table.columns().get(columnIndex).name()).matches();
-    return !bounds.isKnown(0)
-        || (double) bounds.getMaxes().getValue(0).toLong()
-                - (double) bounds.getMins().getValue(0).toLong()
-            > (isIdentifier ? MIN_IDENTIFIER_DICTIONARY_RANGE : MIN_DICTIONARY_RANGE);
+    return integerRange.getAsDouble()
+        > (isIdentifier ? MIN_IDENTIFIER_DICTIONARY_RANGE : MIN_DICTIONARY_RANGE);
   }
 
   /** Encodes all rows of a staged column for a single scan, which does not repay any hashing. */
   static EncodedColumn encodeForStream(DataType type, StagedColumn staged, int rowCount) {
-    FlatVector entries = staged.getEntries();
-    int[] entryIndexes = staged.getEntryIndexes();
+    FlatVector entries = staged.entries();
+    int[] entryIndexes = staged.entryIndexes();
     if (entryIndexes != null && staged.hasDictionaryEntries()) {
       CodeArray packed = new CodeArray(entryIndexes, rowCount, entries.getRowCount() - 1);
       return new DictionaryColumn(packed, new Dictionary(entries, false));
@@ -111,15 +110,16 @@ final class ColumnEncoder {
     return new DictionaryColumn(zeros, new Dictionary(entry, true));
   }
 
-  /** Encodes the non-empty rows {@code [start, end)} for the cache, and reserves the result. */
-  EncodedColumn encodeForCache(int start, int end) {
-    int[] entryIndexes = staged.getEntryIndexes();
-    EncodedColumn column =
-        entryIndexes == null
-            ? encodeNumbers((Int64Vector) staged.getEntries(), start, end)
-            : encodeEntries(entryIndexes, start, end);
-    budget.reserve(column.getRetainedBytes());
-    return column;
+  /**
+   * Encodes the non-empty rows {@code [start, end)} for the cache.
+   *
+   * @param isKey whether staged entries get a dictionary even if they do not repeat
+   */
+  EncodedColumn encodeForCache(int start, int end, boolean isKey) {
+    int[] entryIndexes = staged.entryIndexes();
+    return entryIndexes == null
+        ? encodeNumbers((Int64Vector) staged.entries(), start, end)
+        : encodeEntries(entryIndexes, start, end, isKey);
   }
 
   private EncodedColumn encodeNumbers(Int64Vector numbers, int start, int end) {
@@ -135,13 +135,16 @@ final class ColumnEncoder {
         : new PlainColumn(copy, packer.isSorted());
   }
 
-  private EncodedColumn encodeEntries(int[] entryIndexes, int start, int end) {
+  private EncodedColumn encodeEntries(int[] entryIndexes, int start, int end, boolean isKey) {
     int rowCount = end - start;
     int usedCount = listUsedEntries(entryIndexes, start, rowCount);
-    int[] codesByPosition = internUsedEntries(usedCount, rowCount);
+    if (interner == null) {
+      interner = new ValueInterner(type.getLayout(), budget);
+    }
+    int[] codesByPosition = internUsedEntries(interner, usedCount, rowCount, isKey);
     if (codesByPosition == null) {
       FlatVector values = type.createVector();
-      values.appendRows(staged.getEntries(), entryIndexes, start, rowCount);
+      values.appendRows(staged.entries(), entryIndexes, start, rowCount);
       return values instanceof Int64Vector integers
           ? encodeNumbers(integers, 0, rowCount)
           : new PlainColumn(values);
@@ -184,11 +187,12 @@ final class ColumnEncoder {
   }
 
   /** Returns the code of each used entry, or null if too few values repeat for a dictionary. */
-  private int @Nullable [] internUsedEntries(int usedCount, int rowCount) {
+  private int @Nullable [] internUsedEntries(
+      ValueInterner interner, int usedCount, int rowCount, boolean isKey) {
     int[] codesByPosition = new int[usedCount];
     int sampleCount = Math.min(usedCount, SAMPLE_ROW_COUNT);
     interner.reset(Math.min(usedCount, MAX_INITIAL_DISTINCT_COUNT));
-    interner.internRows(staged.getEntries(), usedEntries, 0, sampleCount, codesByPosition);
+    interner.internRows(staged.entries(), usedEntries, 0, sampleCount, codesByPosition);
     boolean isSampleDistinct =
         codes[Math.min(rowCount, SAMPLE_ROW_COUNT) - 1]
                 > MAX_DISTINCT_SAMPLE_SHARE * SAMPLE_ROW_COUNT
@@ -196,7 +200,7 @@ final class ColumnEncoder {
     if (isSampleDistinct && !isKey) {
       return null;
     }
-    interner.internRows(staged.getEntries(), usedEntries, sampleCount, usedCount, codesByPosition);
+    interner.internRows(staged.entries(), usedEntries, sampleCount, usedCount, codesByPosition);
     double maxShare = rowCount < SAMPLE_ROW_COUNT ? MAX_DISTINCT_SMALL_SHARE : MAX_DISTINCT_SHARE;
     return isKey || interner.getValues().getRowCount() <= Math.max(1, maxShare * rowCount)
         ? codesByPosition

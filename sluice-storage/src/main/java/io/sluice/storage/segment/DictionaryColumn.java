@@ -1,5 +1,7 @@
 package io.sluice.storage.segment;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
@@ -7,6 +9,7 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.Int64Range;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Codes into a dictionary whose entries are in the order of their first occurrence. Values that
@@ -16,35 +19,63 @@ import io.sluice.storage.source.Int64Range;
 final class DictionaryColumn extends EncodedColumn {
   private final CodeArray codes;
   private final int firstCode;
-  private final DictionaryDomain domain;
   private final int meanValueBytes;
 
-  /** The size of the dictionary if this column alone uses it, otherwise 0. */
-  private final long ownedBytes;
+  // Exactly one of these is set.
+  private final @Nullable Dictionary ownDictionary;
+  private final @Nullable DictionaryDomain domain;
 
   /** Creates a column with a dictionary of its own. */
   DictionaryColumn(CodeArray codes, Dictionary dictionary) {
     this.codes = codes;
     this.firstCode = 0;
-    this.domain = new DictionaryDomain(dictionary);
+    this.ownDictionary = dictionary;
+    this.domain = null;
     this.meanValueBytes = getMeanValueBytes(dictionary.getValues());
-    this.ownedBytes = OVERHEAD_BYTES + dictionary.getValues().getRetainedBytes();
   }
 
   /** Creates a column whose stored codes are offsets from {@code firstCode} in a shared domain. */
   DictionaryColumn(CodeArray codes, int firstCode, DictionaryDomain domain, int meanValueBytes) {
     this.codes = codes;
     this.firstCode = firstCode;
+    this.ownDictionary = null;
     this.domain = domain;
     this.meanValueBytes = meanValueBytes;
-    this.ownedBytes = 0;
+  }
+
+  /** Creates a column of the {@code domainCodes} of its rows, and overwrites that array. */
+  static DictionaryColumn packCodes(
+      int[] domainCodes, DictionaryDomain domain, int meanValueBytes) {
+    int minCode = Integer.MAX_VALUE;
+    int maxCode = 0;
+    for (int code : domainCodes) {
+      minCode = Math.min(minCode, code);
+      maxCode = Math.max(maxCode, code);
+    }
+    for (int row = 0; row < domainCodes.length; row++) {
+      domainCodes[row] -= minCode;
+    }
+    return new DictionaryColumn(
+        new CodeArray(domainCodes, domainCodes.length, maxCode - minCode),
+        minCode,
+        domain,
+        meanValueBytes);
+  }
+
+  @Override
+  public @Nullable DictionaryDomain getDomain() {
+    return domain;
   }
 
   @Override
   public ColumnVector readRows(RowSelection selection, ColumnBuffer buffer) {
     DictionaryVector vector = buffer.getDictionaryVector();
     int count = selection.getRowCount();
-    int[] target = vector.resetRows(domain.getDictionary(), count);
+    Dictionary dictionary =
+        domain == null
+            ? requireNonNull(ownDictionary)
+            : buffer.getVersion(domain, firstCode + codes.getMaxCode());
+    int[] target = vector.resetRows(dictionary, count);
     int offset = firstCode;
     codes.readCodes(selection, offset, target);
     int firstRow = selection.getFirstRow();
@@ -83,7 +114,11 @@ final class DictionaryColumn extends EncodedColumn {
 
   @Override
   public long getRetainedBytes() {
-    return OVERHEAD_BYTES + codes.getRetainedBytes() + ownedBytes;
+    return OVERHEAD_BYTES
+        + codes.getRetainedBytes()
+        + (ownDictionary == null
+            ? 0
+            : OVERHEAD_BYTES + ownDictionary.getValues().getRetainedBytes());
   }
 
   @Override
@@ -95,7 +130,18 @@ final class DictionaryColumn extends EncodedColumn {
     return codes;
   }
 
+  int getFirstCode() {
+    return firstCode;
+  }
+
+  @Override
+  void appendValues(int rowCount, FlatVector target) {
+    int[] entryRows = new int[rowCount];
+    codes.copyCodes(rowCount, firstCode, entryRows, 0);
+    target.appendRows(getEntries(), entryRows, 0, rowCount);
+  }
+
   FlatVector getEntries() {
-    return domain.getDictionary().getValues();
+    return (domain == null ? requireNonNull(ownDictionary) : domain.getDictionary()).getValues();
   }
 }

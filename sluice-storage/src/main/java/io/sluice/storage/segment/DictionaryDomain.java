@@ -1,45 +1,53 @@
 package io.sluice.storage.segment;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.FlatVector;
-import io.sluice.columnar.Layout;
 import io.sluice.storage.store.MemoryBudget;
-import io.sluice.storage.store.ScopedBudget;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An append-only dictionary that several segments share. A code never changes its meaning, so each
- * segment is read with the latest snapshot. Once loading has settled, a scan across segments
- * presents one {@link Dictionary} instance, and operators group and join on its codes without
- * hashing any value. Thread-safe.
+ * An append-only dictionary that several segments share, so that operators group and join on its
+ * codes without hashing any value. A code never changes its meaning. Each version is an immutable
+ * {@link Dictionary} that shares its arrays with the next ones, so adding values costs in
+ * proportion to them. Thread-safe.
  */
 public final class DictionaryDomain {
-  /** Adopting a column copies and probes the whole domain, so these bound that work. */
-  private static final long MAX_BYTES = 64 << 20;
+  /** A column has at most this many values, and a domain takes none once it has as many. */
+  public static final int MAX_ENTRY_COUNT = EntryIndex.MAX_ENTRY_COUNT / 2;
 
-  private static final int MAX_ENTRIES_PER_ADOPTED_ROW = 64;
   private static final int MAX_MEAN_VALUE_BYTES = 128;
-  private static final int[] NO_HASHES = {};
+
+  /** Arrays that must grow get room for this fraction of their previous content in addition. */
+  private static final int SLACK_DIVISOR = 8;
 
   private volatile Dictionary dictionary;
 
-  /** The hash of each entry if those are strings, which cost more to hash again than to store. */
-  private volatile int[] storedHashes = NO_HASHES;
+  @GuardedBy("this")
+  private FlatVector entries;
 
-  /** Creates an empty domain. */
-  public DictionaryDomain(Layout layout) {
-    this(new Dictionary(layout.createVector(), true));
-  }
+  @GuardedBy("this")
+  private int capacity;
 
-  DictionaryDomain(Dictionary dictionary) {
-    this.dictionary = dictionary;
+  /** Null while the domain is not growing. */
+  @GuardedBy("this")
+  private @Nullable EntryIndex index;
+
+  /** Creates a domain that owns the distinct {@code entries}. */
+  public DictionaryDomain(FlatVector entries) {
+    this.entries = entries;
+    this.capacity = entries.getRowCount();
+    this.dictionary = new Dictionary(entries.shareRows(), true);
   }
 
   /** Returns the number of distinct values of a newly built column if it can be adopted, else 0. */
   public static int countAdoptableValues(EncodedColumn column) {
     return column instanceof DictionaryColumn encoded
+            && encoded.getDomain() == null
             && column.getMeanValueBytes() <= MAX_MEAN_VALUE_BYTES
+            && encoded.getEntries().getRowCount() <= MAX_ENTRY_COUNT
         ? encoded.getEntries().getRowCount()
         : 0;
   }
@@ -49,124 +57,88 @@ public final class DictionaryDomain {
     return column instanceof PlainColumn && column.getMeanValueBytes() <= MAX_MEAN_VALUE_BYTES;
   }
 
-  /** Returns whether further segments should start a new domain. */
-  public boolean isFull() {
-    return getRetainedBytes() > MAX_BYTES;
+  /** Returns the latest version. */
+  public Dictionary getDictionary() {
+    return dictionary;
   }
 
-  /** Returns whether a column of {@code rowCount} rows repays a pass over the domain. */
-  public boolean isWorthAdopting(int rowCount) {
-    return dictionary.getEntryCount() <= (long) MAX_ENTRIES_PER_ADOPTED_ROW * rowCount;
+  public synchronized long getRetainedBytes() {
+    return entries.getRetainedBytes() + (index == null ? 0 : index.getRetainedBytes());
   }
 
-  public long getRetainedBytes() {
-    return dictionary.getValues().getRetainedBytes() + (long) Integer.BYTES * storedHashes.length;
+  /** Frees the hash table, which the next adoption rebuilds. */
+  public synchronized void dropIndex() {
+    index = null;
   }
 
   /**
    * Adds the values of an adoptable {@code column} and returns that column with this domain's
-   * codes. The result and the growth of the domain stay reserved in {@code budget}.
+   * codes. The result and the growth of the domain are reserved in {@code scratch} before they are
+   * allocated.
    */
   public synchronized EncodedColumn adoptColumn(
-      EncodedColumn column, int rowCount, MemoryBudget budget) {
+      EncodedColumn column, int rowCount, MemoryBudget scratch) {
     DictionaryColumn local = (DictionaryColumn) column;
-    FlatVector entries = local.getEntries();
-    FlatVector known = dictionary.getValues();
-
-    FlatVector extended = known;
-    int[] extendedHashes = storedHashes;
-    EncodedColumn adopted;
-    try (ScopedBudget scratch = new ScopedBudget(budget)) {
-      scratch.reserve(
-          3L * Integer.BYTES * (rowCount + entries.getRowCount()) + 2 * getRetainedBytes());
-      int[] hashes = ValueInterner.hashValues(entries);
-      int[] knownHashes =
-          known instanceof BytesVector ? storedHashes : ValueInterner.hashValues(known);
-      // The table is built on the column's entries, so the domain needs none between loads.
-      int[] domainCodes = ValueInterner.matchValues(entries, hashes, known, knownHashes, scratch);
-      int[] newEntries = assignNewCodes(domainCodes, known);
-      if (newEntries.length > 0) {
-        extended = extendEntries(known, entries, newEntries);
-        extendedHashes =
-            known instanceof BytesVector
-                ? extendHashes(knownHashes, hashes, newEntries)
-                : NO_HASHES;
+    FlatVector values = local.getEntries();
+    int valueCount = values.getRowCount();
+    scratch.reserve(2L * Integer.BYTES * rowCount + 3L * Integer.BYTES * valueCount);
+    int knownCount = entries.getRowCount();
+    int[] codes = new int[valueCount];
+    if (knownCount == 0) {
+      Arrays.fill(codes, -1);
+    } else {
+      if (index == null || !index.hasRoom(knownCount)) {
+        index = new EntryIndex(knownCount, scratch);
       }
-      adopted =
-          translateColumn(local, rowCount, domainCodes, newEntries.length == domainCodes.length);
+      index.findCodes(entries, values, codes);
     }
-    budget.reserve(
-        extended.getRetainedBytes()
-            + (long) Integer.BYTES * extendedHashes.length
-            - getRetainedBytes()
-            + adopted.getRetainedBytes());
-    if (extended != known) {
-      dictionary = new Dictionary(extended, true);
-      storedHashes = extendedHashes;
-    }
-    return adopted;
-  }
-
-  Dictionary getDictionary() {
-    return dictionary;
-  }
-
-  /** Gives each entry that has no code the next unused one, and returns those entries. */
-  private static int[] assignNewCodes(int[] domainCodes, FlatVector known) {
-    int[] newEntries = new int[domainCodes.length];
+    int[] newValues = new int[valueCount];
     int newCount = 0;
-    for (int entry = 0; entry < domainCodes.length; entry++) {
-      if (domainCodes[entry] < 0) {
-        domainCodes[entry] = known.getRowCount() + newCount;
-        newEntries[newCount++] = entry;
+    for (int value = 0; value < valueCount; value++) {
+      if (codes[value] < 0) {
+        codes[value] = knownCount + newCount;
+        newValues[newCount++] = value;
       }
     }
-    return Arrays.copyOf(newEntries, newCount);
+    if (newCount > 0) {
+      ensureCapacity(values, newValues, newCount, scratch);
+      entries.appendRows(values, newValues, 0, newCount);
+      dictionary = new Dictionary(entries.shareRows(), true);
+    }
+    // Values that are all new keep their order, so their codes only gain an offset.
+    if (newCount == valueCount) {
+      return new DictionaryColumn(local.getCodes(), knownCount, this, local.getMeanValueBytes());
+    }
+    int[] rowCodes = local.getCodes().copyCodes(rowCount);
+    CodeArray.translateCodes(rowCodes, rowCount, codes);
+    return DictionaryColumn.packCodes(rowCodes, this, local.getMeanValueBytes());
   }
 
-  /** Returns a copy of {@code known} with further entries, in arrays of the exact size. */
-  private static FlatVector extendEntries(FlatVector known, FlatVector entries, int[] newEntries) {
-    FlatVector extended = known.getLayout().createVector();
-    extended.ensureCapacity(known.getRowCount() + newEntries.length);
-    if (extended instanceof BytesVector strings) {
-      long byteCount = ((BytesVector) known).getDataLength();
-      for (int entry : newEntries) {
-        byteCount += ((BytesVector) entries).getLength(entry);
+  @GuardedBy("this")
+  private void ensureCapacity(
+      FlatVector values, int[] newValues, int newCount, MemoryBudget scratch) {
+    int knownCount = entries.getRowCount();
+    long dataBytes = 0;
+    boolean hasRoom = knownCount + newCount <= capacity;
+    if (entries instanceof BytesVector strings) {
+      dataBytes = strings.getDataLength();
+      for (int position = 0; position < newCount; position++) {
+        dataBytes += ((BytesVector) values).getLength(newValues[position]);
       }
-      strings.reserveData(byteCount);
+      hasRoom &= dataBytes <= strings.getData().length;
+      dataBytes += strings.getDataLength() / SLACK_DIVISOR;
     }
-    extended.appendRange(known, 0, known.getRowCount());
-    extended.appendRows(entries, newEntries, 0, newEntries.length);
-    return extended;
-  }
-
-  private static int[] extendHashes(int[] knownHashes, int[] hashes, int[] newEntries) {
-    int[] extended = Arrays.copyOf(knownHashes, knownHashes.length + newEntries.length);
-    for (int index = 0; index < newEntries.length; index++) {
-      extended[knownHashes.length + index] = hashes[newEntries[index]];
+    if (hasRoom) {
+      return;
     }
-    return extended;
-  }
-
-  /** Entries that are all new keep their order, so their codes only gain an offset. */
-  private EncodedColumn translateColumn(
-      DictionaryColumn local, int rowCount, int[] domainCodes, boolean areAllNew) {
-    int meanValueBytes = local.getMeanValueBytes();
-    if (areAllNew) {
-      return new DictionaryColumn(local.getCodes(), domainCodes[0], this, meanValueBytes);
+    scratch.reserve(2 * entries.getUsedBytes() + values.getRetainedBytes());
+    FlatVector grown = entries.getLayout().createVector();
+    capacity = knownCount + newCount + knownCount / SLACK_DIVISOR;
+    grown.ensureCapacity(capacity);
+    if (grown instanceof BytesVector strings) {
+      strings.reserveData(dataBytes);
     }
-    int firstCode = Integer.MAX_VALUE;
-    int lastCode = 0;
-    for (int code : domainCodes) {
-      firstCode = Math.min(firstCode, code);
-      lastCode = Math.max(lastCode, code);
-    }
-    for (int entry = 0; entry < domainCodes.length; entry++) {
-      domainCodes[entry] -= firstCode;
-    }
-    int[] codes = local.getCodes().copyCodes(rowCount);
-    CodeArray.translateCodes(codes, rowCount, domainCodes);
-    return new DictionaryColumn(
-        new CodeArray(codes, rowCount, lastCode - firstCode), firstCode, this, meanValueBytes);
+    grown.appendRange(entries, 0, knownCount);
+    entries = grown;
   }
 }

@@ -6,6 +6,7 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Layout;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.Int64Range;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One column of a segment. Immutable and thread-safe. Methods that take or return integers apply
@@ -75,6 +76,14 @@ public abstract sealed class EncodedColumn permits PackedColumn, DictionaryColum
     }
     return low;
   }
+
+  /** Returns the shared dictionary of the column's codes, if it has one. */
+  public @Nullable DictionaryDomain getDomain() {
+    return null;
+  }
+
+  /** Appends all {@code rowCount} rows to {@code target}. */
+  abstract void appendValues(int rowCount, FlatVector target);
 
   /** Returns the integer in a row that is not NULL. */
   abstract long getInteger(int row);

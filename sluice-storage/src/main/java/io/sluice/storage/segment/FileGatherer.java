@@ -5,25 +5,28 @@ import io.sluice.columnar.RowSelector;
 import io.sluice.storage.parquet.ColumnCursor;
 import java.util.Arrays;
 
-/** Gathers rows by decoding the files of their source set. */
-final class FileGatherer implements RowGatherer {
+/** Reads one column of a file group at a list of ascending rows. Calls block. */
+final class FileGatherer {
   /** A gap of at least this many source rows is skipped rather than decoded and discarded. */
   private static final int MIN_SKIPPED_ROW_COUNT = 64;
 
-  private final SetCursor cursor;
+  private final SourceCursor cursor;
   private final int[] sourceRows;
   private final int rowCount;
   private final RowSelector selector = new RowSelector();
   private int[] offsets = {};
 
-  FileGatherer(SetCursor cursor, RowPlacement placement) {
+  FileGatherer(SourceCursor cursor, RowPlacement placement) {
     this.cursor = cursor;
     this.sourceRows = placement.sourceRows();
     this.rowCount = placement.rowCount();
   }
 
-  @Override
-  public ColumnVector gatherRows(int start) {
+  /**
+   * Returns the values of one or more rows of the list, from position {@code start}, which follows
+   * those of the previous call. The vector is valid until the next call.
+   */
+  ColumnVector gatherRows(int start) {
     int firstRow = sourceRows[start];
     ColumnVector chunk = cursor.readRows(firstRow, measureRun(start));
     int end = Math.min(rowCount, start + chunk.getRowCount());

@@ -2,6 +2,7 @@ package io.sluice.storage.segment;
 
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.plan.ScanPredicate;
 import io.sluice.storage.source.ColumnConstraint;
@@ -103,10 +104,7 @@ final class PackedColumn extends EncodedColumn {
     return CodeFilters.createCodeFilter(
         codes,
         code -> {
-          candidate.getValues()[0] =
-              isFloatingPoint
-                  ? Double.doubleToRawLongBits((double) (base + code) / (double) step)
-                  : base + code * step;
+          candidate.getValues()[0] = decodeWord(code);
           return code <= maxValueCode && constraint.matchesRow(candidate, 0);
         });
   }
@@ -150,6 +148,28 @@ final class PackedColumn extends EncodedColumn {
   @Override
   long getInteger(int row) {
     return base + codes.getCode(row) * step;
+  }
+
+  @Override
+  void appendValues(int rowCount, FlatVector target) {
+    int[] rowCodes = codes.copyCodes(rowCount);
+    int start = target.extendRows(rowCount);
+    long[] words = ((Int64Vector) target).getValues();
+    for (int row = 0; row < rowCount; row++) {
+      words[start + row] = decodeWord(rowCodes[row]);
+    }
+    if (mayHaveNulls()) {
+      boolean[] nulls = target.getWritableNulls();
+      for (int row = 0; row < rowCount; row++) {
+        nulls[start + row] = rowCodes[row] > maxValueCode;
+      }
+    }
+  }
+
+  private long decodeWord(int code) {
+    return isFloatingPoint
+        ? Double.doubleToRawLongBits((double) (base + code) / (double) step)
+        : base + code * step;
   }
 
   private long decodeBound(int code) {

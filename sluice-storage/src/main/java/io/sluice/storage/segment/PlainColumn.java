@@ -121,6 +121,11 @@ final class PlainColumn extends EncodedColumn {
     return OVERHEAD_BYTES + values.getRetainedBytes() + (long) Long.BYTES * blockBounds.length;
   }
 
+  @Override
+  void appendValues(int rowCount, FlatVector target) {
+    target.appendRange(values, 0, rowCount);
+  }
+
   FlatVector getValues() {
     return values;
   }

@@ -1,8 +1,6 @@
 package io.sluice.storage.segment;
 
-import io.sluice.columnar.Batch;
 import io.sluice.columnar.FlatVector;
-import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Value;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.MemoryBudget;
@@ -41,13 +39,11 @@ final class RowCollector implements TenantConsumer {
   }
 
   @Override
-  public void addSlice(Batch slice) {
+  public void addCodes(int[] sourceRows) {
     int start = rowCount;
-    coder.encodeTenants(slice.getColumn(0));
-    addCodes(0, slice.getRowCount());
-    long[] sourceRows = ((Int64Vector) slice.getColumn(1)).getValues();
+    addCodes(0, sourceRows.length);
     for (int position = start; position < rowCount; position++) {
-      rows[position] = (int) sourceRows[rows[position]];
+      rows[position] = sourceRows[rows[position]];
     }
   }
 

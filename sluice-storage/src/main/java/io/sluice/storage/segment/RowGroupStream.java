@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 
 /**
  * Decodes row groups a few thousand rows at a time, for a scan that bypasses the cache. Its memory
@@ -28,8 +29,9 @@ public final class RowGroupStream implements AutoCloseable {
   private final int[] columnIndexes;
   private final ScopedBudget budget;
   private final SourceReader reader;
-  private final SetCursor[] cursors;
+  private final SourceCursor[] cursors;
   private final BitSet queuedRowGroups = new BitSet();
+  private final RoaringBitmap deletedRows;
   private final int stepRowCount;
 
   /** The tenant column has a reader of its own, since it may also be one of the columns. */
@@ -42,7 +44,7 @@ public final class RowGroupStream implements AutoCloseable {
   private record Selector(TenantCursor cursor, RowCollector collector) {}
 
   /** Decoded rows, with one column for each of the stream's columns. */
-  public record Chunk(int rowCount, EncodedColumn[] columns) {
+  public record Chunk(int rowCount, EncodedColumn[] columns, @Nullable RowMask mask) {
     public long getRetainedBytes() {
       return Arrays.stream(columns).mapToLong(EncodedColumn::getRetainedBytes).sum();
     }
@@ -53,7 +55,9 @@ public final class RowGroupStream implements AutoCloseable {
       SourceData data,
       int[] columnIndexes,
       @Nullable Predicate<Value> tenantFilter,
+      RoaringBitmap deletedRows,
       MemoryBudget budget) {
+    this.deletedRows = deletedRows;
     this.index = data.getIndex();
     this.columnIndexes = columnIndexes;
 
@@ -68,8 +72,8 @@ public final class RowGroupStream implements AutoCloseable {
                 new RowCollector(
                     index.getLayout(), tenant -> tenantFilter.test(tenant) ? 0 : -1, this.budget));
 
-    this.cursors = new SetCursor[columnIndexes.length];
-    Arrays.setAll(cursors, position -> new SetCursor(reader, index, columnIndexes[position]));
+    this.cursors = new SourceCursor[columnIndexes.length];
+    Arrays.setAll(cursors, position -> new SourceCursor(reader, index, columnIndexes[position]));
     this.stepRowCount =
         Math.clamp(
             TARGET_CHUNK_BYTES / index.estimateRowBytes(columnIndexes), 1, MAX_CHUNK_ROW_COUNT);
@@ -107,16 +111,21 @@ public final class RowGroupStream implements AutoCloseable {
       for (int position = 0; position < columns.length; position++) {
         DataType type = index.getLayout().getType(columnIndexes[position]);
         StagedColumn staged =
-            new StagedColumn(
+            ColumnStager.stageFileRows(
                 index,
                 columnIndexes[position],
                 type.getLayout() != Layout.INT64,
-                new FileGatherer(cursors[position], placement),
+                cursors[position],
                 placement,
                 scratch);
         columns[position] = ColumnEncoder.encodeForStream(type, staged, rowCount);
       }
-      return new Chunk(rowCount, columns);
+      return new Chunk(
+          rowCount,
+          columns,
+          deletedRows.isEmpty()
+              ? null
+              : RowMask.maskRows(new SourceRows(placement.sourceRows(), 0, rowCount), deletedRows));
     }
   }
 

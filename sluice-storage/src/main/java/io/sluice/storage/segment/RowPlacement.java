@@ -10,7 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Rows to read from a source set: row {@code sourceRows[i]} goes to {@code destinations[i]}, for
+ * Rows to read from a file group: row {@code sourceRows[i]} goes to {@code destinations[i]}, for
  * {@code i} below {@code rowCount}. The source rows ascend, and the destinations are a permutation:
  * the identity if {@code isInOrder}.
  */
@@ -19,7 +19,7 @@ record RowPlacement(int[] sourceRows, int[] destinations, int rowCount, boolean 
   /** Runs of consecutive source rows are sorted instead of rows if they average this length. */
   private static final int MIN_SORTED_RUN_LENGTH = 32;
 
-  /** They are also sorted if the set has this many rows for each of them. */
+  /** They are also sorted if the group has this many rows for each of them. */
   private static final int MIN_SORTED_RUN_DISTANCE = 4096;
 
   private record Run(int sourceRow, int destination, int length) {}
@@ -42,11 +42,10 @@ record RowPlacement(int[] sourceRows, int[] destinations, int rowCount, boolean 
 
   /** Places the rows of {@code segments} one segment after another. */
   static RowPlacement placeSegments(
-      List<SourceRows> segments, RowGroupIndex index, MemoryBudget budget) {
+      List<SourceRows> segments, int sourceRowCount, MemoryBudget budget) {
     int rowCount = segments.stream().mapToInt(SourceRows::getRowCount).sum();
     if (segments.stream().mapToLong(SourceRows::countRuns).sum()
-        <= Math.max(
-            rowCount / MIN_SORTED_RUN_LENGTH, index.getRowCount() / MIN_SORTED_RUN_DISTANCE)) {
+        <= Math.max(rowCount / MIN_SORTED_RUN_LENGTH, sourceRowCount / MIN_SORTED_RUN_DISTANCE)) {
       return placeRuns(segments, rowCount, budget);
     }
     budget.reserve(2L * Integer.BYTES * rowCount);
@@ -58,7 +57,7 @@ record RowPlacement(int[] sourceRows, int[] destinations, int rowCount, boolean 
     }
     RowPlacement placement = new RowPlacement(sourceRows, new int[rowCount], rowCount, false);
     try (ScopedBudget scratch = new ScopedBudget(budget)) {
-      placement.orderByRank(index.getRowCount() - 1, scratch);
+      placement.orderByRank(sourceRowCount - 1, scratch);
     }
     return placement;
   }

@@ -1,30 +1,28 @@
 package io.sluice.storage.segment;
 
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
-import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Value;
-import io.sluice.storage.parquet.ColumnCursor;
-import io.sluice.storage.source.RowGroupIndex;
-import io.sluice.storage.source.SourceData;
 import io.sluice.storage.source.TableLayout;
-import io.sluice.storage.source.TenantBuckets;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Transcodes several segments of one source set together, so that each row group is decoded once
- * however many of them it contributes to. Calls block. Results stay reserved in the budget.
+ * Transcodes several segments of one file group together, so that each row group is decoded once
+ * however many of them it contributes to. Calls block.
  */
 public final class SegmentBuilder {
-  private final SetScanner scanner;
-  private final RowGroupIndex index;
+  private static final int BYTES_PER_COUNTED_TENANT = 160;
+  private final RowSource source;
+  private final int sourceRowCount;
   private final TableLayout layout;
   private final MemoryBudget budget;
   private final ScopedBudget placementBudget;
@@ -39,34 +37,53 @@ public final class SegmentBuilder {
   private List<SourceRows> timedSegments = List.of();
   private final ScopedBudget timeBudget;
 
-  /** Creates a builder that reads {@code data} through {@code peers}, if they are given. */
-  public SegmentBuilder(SourceData data, @Nullable SliceSource peers, MemoryBudget budget) {
-    this.scanner = new SetScanner(data, peers);
-    this.index = data.getIndex();
-    this.layout = index.getLayout();
+  /** Creates a builder for a file group of {@code sourceRowCount} rows. */
+  public SegmentBuilder(
+      TableLayout layout, int sourceRowCount, RowSource source, MemoryBudget budget) {
+    this.source = source;
+    this.sourceRowCount = sourceRowCount;
+    this.layout = layout;
     this.budget = budget;
     this.placementBudget = new ScopedBudget(budget);
     this.timeBudget = new ScopedBudget(budget);
   }
 
+  /** Returns the tenant buckets whose rows the source supplies. */
+  public BitSet getBuckets() {
+    return source.getBuckets();
+  }
+
+  /** Counts the rows of each tenant that the source supplies, in the order of first occurrence. */
+  public Map<SegmentKey, Integer> countTenants() {
+    TenantCounter counter = new TenantCounter(layout, budget);
+    source.readTenants(null, counter, budget);
+    FlatVector tenants = counter.getCoder().getTenants();
+    budget.reserve((long) BYTES_PER_COUNTED_TENANT * tenants.getRowCount());
+    Map<SegmentKey, Integer> rowCounts = new LinkedHashMap<>();
+    for (int code = 0; code < tenants.getRowCount(); code++) {
+      rowCounts.put(new SegmentKey.Tenant(tenants.getValue(code)), counter.getRowCounts()[code]);
+    }
+    return rowCounts;
+  }
+
   /**
-   * Finds the source rows of each of the distinct {@code keys}, in the order of their time.
+   * Finds the source rows of each of the distinct {@code keys}, ordered by time and then by their
+   * number. They stay reserved in the budget.
    *
-   * @param directory required if a key is a remainder, in which case all keys are from it
+   * @param locator maps a tenant's key to that of its remainder, if it belongs to one
    */
-  public List<SourceRows> locateSegments(
-      List<SegmentKey> keys, @Nullable TenantDirectory directory) {
+  public List<SourceRows> locateSegments(List<SegmentKey> keys, UnaryOperator<SegmentKey> locator) {
     List<SourceRows> segments = new ArrayList<>(keys.size());
     try (ScopedBudget scratch = new ScopedBudget(budget)) {
       int[] offsets = new int[keys.size() + 1];
       int[] rows;
       if (keys.getFirst() instanceof SegmentKey.Whole) {
-        offsets[1] = index.getRowCount();
+        offsets[1] = sourceRowCount;
         scratch.reserve((long) Integer.BYTES * offsets[1]);
         rows = new int[offsets[1]];
         RowPlacement.fillAscending(rows, 0, 0, rows.length);
       } else {
-        rows = groupAndSortRows(collectRows(keys, directory, scratch), offsets, scratch);
+        rows = groupAndSortRows(collectRows(keys, locator, scratch), offsets, scratch);
       }
       for (int slot = 0; slot < keys.size(); slot++) {
         segments.add(new SourceRows(rows, offsets[slot], offsets[slot + 1]));
@@ -77,102 +94,66 @@ public final class SegmentBuilder {
     return segments;
   }
 
-  /**
-   * Encodes one column of each of the non-empty {@code segments}.
-   *
-   * @param isKey whether wide values get a dictionary even if they do not repeat
-   */
-  public List<EncodedColumn> buildColumns(
-      List<SourceRows> segments, int columnIndex, boolean isKey) {
-
-    List<EncodedColumn> columns = new ArrayList<>(segments.size());
+  /** Encodes one column of each of the non-empty {@code segments}. */
+  public void buildColumns(List<SourceRows> segments, int columnIndex, ColumnTarget target) {
     try (ScopedBudget scratch = new ScopedBudget(budget)) {
       boolean isTime = columnIndex == layout.timeColumnIndex();
       StagedColumn staged =
           isTime && sortedTimes != null && segments.equals(timedSegments)
               ? sortedTimes
-              : scanner.stageColumn(columnIndex, placeSegments(segments), scratch);
+              : source.stageColumn(
+                  columnIndex, target.hasDictionaries(), placeSegments(segments), scratch);
       int maxRowCount = segments.stream().mapToInt(SourceRows::getRowCount).max().orElse(0);
       ColumnEncoder encoder =
-          new ColumnEncoder(layout.getType(columnIndex), staged, maxRowCount, isKey, scratch);
-      int start = 0;
-      for (SourceRows segment : segments) {
-        columns.add(encoder.encodeForCache(start, start + segment.getRowCount()));
-        start += segment.getRowCount();
+          new ColumnEncoder(layout.getType(columnIndex), staged, maxRowCount, scratch);
+      // Covers one segment's column until the target has reserved it.
+      scratch.reserve(
+          Math.min(
+                  staged.entries().getRetainedBytes(),
+                  (long) maxRowCount * EncodedColumn.getMeanValueBytes(staged.entries()))
+              + (long) Integer.BYTES * maxRowCount);
+      for (int index = 0, start = 0; index < segments.size(); index++) {
+        int end = start + segments.get(index).getRowCount();
+        target.addColumn(
+            index, encoder.encodeForCache(start, end, target.requiresDictionary(index)));
+        start = end;
       }
       if (isTime) {
         sortedTimes = null;
         timeBudget.close();
       }
     }
-    budget.reserve(columns.stream().mapToLong(EncodedColumn::getRetainedBytes).sum());
-    return columns;
   }
 
   /** Encodes the tenant column of a segment that has only {@code tenant}, without reading it. */
-  public EncodedColumn buildTenantColumn(Value tenant, int rowCount) {
-    EncodedColumn column =
-        ColumnEncoder.encodeConstant(layout.getType(layout.tenantColumnIndex()), tenant, rowCount);
-    budget.reserve(column.getRetainedBytes());
-    return column;
+  public static EncodedColumn buildTenantColumn(DataType type, Value tenant, int rowCount) {
+    return ColumnEncoder.encodeConstant(type, tenant, rowCount);
   }
 
   private RowPlacement placeSegments(List<SourceRows> segments) {
     if (placement == null || !segments.equals(placedSegments)) {
       placementBudget.close();
-      placement = RowPlacement.placeSegments(segments, index, placementBudget);
+      placement = RowPlacement.placeSegments(segments, sourceRowCount, placementBudget);
       placedSegments = segments;
     }
     return placement;
   }
 
   private RowCollector collectRows(
-      List<SegmentKey> keys, @Nullable TenantDirectory directory, MemoryBudget scratch) {
+      List<SegmentKey> keys, UnaryOperator<SegmentKey> locator, MemoryBudget scratch) {
     Map<SegmentKey, Integer> slots = new HashMap<>();
     keys.forEach(key -> slots.put(key, slots.size()));
     RowCollector collector =
-        new RowCollector(layout, tenant -> findSlot(tenant, slots, directory), scratch);
-    if (directory != null) {
-      int rowCount = keys.stream().mapToInt(directory::getRowCount).sum();
-      collector.ensureCapacity(rowCount + ColumnCursor.MAX_ROW_COUNT);
-    }
-    BitSet buckets = new BitSet();
-    for (SegmentKey key : keys) {
-      buckets.set(
-          key instanceof SegmentKey.Tenant(Value tenant)
-              ? TenantBuckets.getBucket(tenant)
-              : ((SegmentKey.Remainder) key).bucket());
-    }
-    scanner.readTenants(
-        findRowGroups(index, keys),
-        part -> new SliceRequest.TenantRows(part, buckets),
-        collector,
-        scratch);
+        new RowCollector(
+            layout, tenant -> findSlot(new SegmentKey.Tenant(tenant), slots, locator), scratch);
+    source.readTenants(keys, collector, scratch);
     return collector;
   }
 
   private static int findSlot(
-      Value tenant, Map<SegmentKey, Integer> slots, @Nullable TenantDirectory directory) {
-    Integer slot = directory == null ? null : slots.get(directory.findKey(tenant));
-    return slot != null ? slot : slots.getOrDefault(new SegmentKey.Tenant(tenant), -1);
-  }
-
-  /** Returns the row groups that may hold rows of {@code keys}. */
-  public static BitSet findRowGroups(RowGroupIndex index, Collection<SegmentKey> keys) {
-    BitSet rowGroups = new BitSet();
-    for (SegmentKey key : keys) {
-      if (!(key instanceof SegmentKey.Tenant(Value tenant))) {
-        rowGroups.set(0, index.getRowGroupCount());
-      } else {
-        FlatVector tenants = index.getTenantBounds().getMins().getLayout().createVector();
-        tenants.appendValue(tenant);
-        index.findTenantRowGroups(tenants, 0, rowGroups::set);
-      }
-      if (rowGroups.nextClearBit(0) == index.getRowGroupCount()) {
-        break;
-      }
-    }
-    return rowGroups;
+      SegmentKey tenant, Map<SegmentKey, Integer> slots, UnaryOperator<SegmentKey> locator) {
+    Integer slot = slots.get(tenant);
+    return slot != null ? slot : slots.getOrDefault(locator.apply(tenant), -1);
   }
 
   /** Returns the rows ordered by slot and time, and sets the offset of each slot among them. */
@@ -187,10 +168,11 @@ public final class SegmentBuilder {
 
     if (layout.timeColumnIndex() >= 0) {
       RowPlacement grouped = new RowPlacement(sourceRows, destinations, rowCount, false);
-      StagedColumn staged = scanner.stageColumn(layout.timeColumnIndex(), grouped, timeBudget);
+      StagedColumn staged =
+          source.stageColumn(layout.timeColumnIndex(), false, grouped, timeBudget);
       // The sort moves no NULL flags.
-      sortedTimes = staged.getEntries().mayHaveNulls() ? null : staged;
-      long[] times = ((Int64Vector) staged.getEntries()).getValues();
+      sortedTimes = staged.entries().mayHaveNulls() ? null : staged;
+      long[] times = TimeSorter.getSortKeys(staged.entries());
       for (int slot = 0; slot + 1 < offsets.length; slot++) {
         TimeSorter.sortRows(times, rows, offsets[slot], offsets[slot + 1], scratch);
       }

@@ -3,9 +3,12 @@ package io.sluice.storage.segment;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** The workers that decode the parts of one source set. Thread-safe. */
+/** The workers that decode chunks for each other. Thread-safe. */
 @FunctionalInterface
 public interface SliceSource {
+  /** The source of a worker that decodes all chunks itself. */
+  SliceSource NONE = _ -> CompletableFuture.completedFuture(Optional.empty());
+
   /**
    * Returns the encoded slice, or an empty optional if its worker cannot supply it, for whatever
    * reason. The future completes within a bounded time, and never exceptionally.

@@ -78,7 +78,7 @@ public final class SourceRows {
     }
   }
 
-  void expandInto(int[] target, int offset) {
+  public void expandInto(int[] target, int offset) {
     if (entries.length == rowCount) {
       System.arraycopy(entries, 0, target, offset, rowCount);
       return;

@@ -1,194 +1,55 @@
 package io.sluice.storage.segment;
 
-import io.sluice.columnar.BytesVector;
-import io.sluice.columnar.ColumnVector;
-import io.sluice.columnar.Dictionary;
-import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
-import io.sluice.storage.source.RowGroupIndex;
+import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.MemoryBudget;
-import io.sluice.storage.store.ScopedBudget;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The decoded values of one column for the rows of a load, in the order of their segments. Values
  * are stored either by row, or as a list of entries and an index into it for each row. The second
  * form keeps Parquet's dictionary encoding, so that only entries need to be hashed, not rows.
+ *
+ * @param entries the values by row if there are no {@code entryIndexes}
+ * @param hasDictionaryEntries whether several rows may share an entry
  */
-final class StagedColumn {
-  /** Dictionaries are copied whole while that gives at most this many entries per row. */
-  private static final int MAX_ENTRIES_PER_ROW = 2;
-
-  private static final int MAX_PREALLOCATED_BYTES = 512 << 20;
-
-  private final RowPlacement placement;
-  private final ScopedBudget entryBudget;
-  private final FlatVector entries;
-  private final int @Nullable [] entryIndexes;
-
-  /** The dictionary that was copied last, and the index of its first entry. */
-  private @Nullable Dictionary dictionary;
-
-  private int dictionaryStart;
-
+record StagedColumn(
+    FlatVector entries, int @Nullable [] entryIndexes, boolean hasDictionaryEntries) {
   /**
-   * Reads the rows of {@code placement} of one column through {@code gatherer}.
+   * Stages the rows of {@code values} that {@code order} lists.
    *
-   * @param isIndexed whether to store entries; required unless the values have 64 bits
+   * @param hasDictionaries whether other segments of the column have them, whatever these values
+   *     are
    */
-  StagedColumn(
-      RowGroupIndex index,
+  static StagedColumn reorderValues(
+      TableLayout layout,
       int columnIndex,
-      boolean isIndexed,
-      RowGatherer gatherer,
-      RowPlacement placement,
+      boolean hasDictionaries,
+      FlatVector values,
+      int[] order,
       MemoryBudget budget) {
-    int rowCount = placement.rowCount();
-    budget.reserve((isIndexed ? Integer.BYTES : Long.BYTES + 1L) * rowCount);
-    this.placement = placement;
-    this.entryBudget = new ScopedBudget(budget);
-    this.entries = index.getLayout().getType(columnIndex).createVector();
-    this.entryIndexes = isIndexed ? new int[rowCount] : null;
-    if (!isIndexed) {
-      ((Int64Vector) entries).resetRows(rowCount);
-    } else if (entries instanceof BytesVector strings) {
-      long byteCount =
-          Math.min(index.estimateFileBytes(columnIndex, rowCount), MAX_PREALLOCATED_BYTES);
-      entryBudget.reserveAtLeast(byteCount);
-      strings.reserveData(byteCount);
+    if (hasDictionaries
+        || ColumnEncoder.mayUseDictionary(
+            layout, columnIndex, () -> measureRange((Int64Vector) values))) {
+      return new StagedColumn(values, order, false);
     }
-    for (int start = 0; start < rowCount; ) {
-      ColumnVector chunk = gatherer.gatherRows(start);
-      if (entryIndexes == null) {
-        stageWords(chunk, start);
-      } else {
-        stageEntries(chunk, start, entryIndexes);
-      }
-      start += chunk.getRowCount();
-    }
+    budget.reserve((Long.BYTES + 1L) * order.length);
+    FlatVector ordered = new Int64Vector();
+    ordered.appendRows(values, order, 0, order.length);
+    return new StagedColumn(ordered, null, false);
   }
 
-  /** Returns the entries, or the values by row if there are no entry indexes. */
-  FlatVector getEntries() {
-    return entries;
-  }
-
-  int @Nullable [] getEntryIndexes() {
-    return entryIndexes;
-  }
-
-  /** Returns whether several rows may share an entry. */
-  boolean hasDictionaryEntries() {
-    return dictionary != null;
-  }
-
-  private void stageWords(ColumnVector chunk, int start) {
-    int count = chunk.getRowCount();
-    long[] target = ((Int64Vector) entries).getValues();
-    if (chunk instanceof DictionaryVector encoded) {
-      long[] words = ((Int64Vector) encoded.getDictionary().getValues()).getValues();
-      scatterWords(words, encoded.getCodes(), count, placement.destinations(), start, target);
-    } else if (placement.isInOrder()) {
-      System.arraycopy(((Int64Vector) chunk).getValues(), 0, target, start, count);
-    } else {
-      scatterWords(
-          ((Int64Vector) chunk).getValues(), count, placement.destinations(), start, target);
-    }
-    if (chunk.mayHaveNulls()) {
-      stageNulls(chunk, start);
-    }
-  }
-
-  /** The dictionary of an optional column has a NULL entry whether or not any row uses it. */
-  private void stageNulls(ColumnVector chunk, int start) {
-    int count = chunk.getRowCount();
-    int[] destinations = placement.destinations();
-    if (chunk instanceof DictionaryVector encoded) {
-      boolean[] flags = encoded.getDictionary().getValues().getNulls();
-      if (entries.mayHaveNulls() || hasAnyFlag(flags, encoded.getCodes(), count)) {
-        scatterFlags(
-            flags, encoded.getCodes(), count, destinations, start, entries.getWritableNulls());
-      }
-    } else {
-      boolean[] flags = ((FlatVector) chunk).getNulls();
-      for (int index = 0; index < count; index++) {
-        if (flags[index]) {
-          entries.setNull(destinations[start + index]);
-        }
+  private static double measureRange(Int64Vector integers) {
+    long[] words = integers.getValues();
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    for (int row = 0; row < integers.getRowCount(); row++) {
+      if (!integers.isNull(row)) {
+        min = Math.min(min, words[row]);
+        max = Math.max(max, words[row]);
       }
     }
-  }
-
-  private void stageEntries(ColumnVector chunk, int start, int[] target) {
-    int count = chunk.getRowCount();
-    int[] destinations = placement.destinations();
-    if (chunk instanceof DictionaryVector encoded && tryCopyDictionary(encoded.getDictionary())) {
-      scatterIndexes(encoded.getCodes(), dictionaryStart, count, destinations, start, target);
-    } else {
-      if (start == 0) {
-        // A column that starts without a dictionary usually has an entry for every row.
-        entryBudget.reserveAtLeast(entries.getRetainedBytes() + (long) Long.BYTES * target.length);
-        entries.ensureCapacity(target.length);
-      }
-      scatterAscending(entries.getRowCount(), count, destinations, start, target);
-      entries.appendRange(chunk, 0, count);
-    }
-    // Half as much again covers the old array while the entries grow.
-    entryBudget.reserveAtLeast(entries.getRetainedBytes() * 3 / 2);
-  }
-
-  private boolean tryCopyDictionary(Dictionary next) {
-    if (dictionary != next
-        && entries.getRowCount() + next.getEntryCount()
-            <= (long) MAX_ENTRIES_PER_ROW * placement.rowCount()) {
-      dictionary = next;
-      dictionaryStart = entries.getRowCount();
-      entries.appendRange(next.getValues(), 0, next.getEntryCount());
-    }
-    return dictionary == next;
-  }
-
-  private static void scatterWords(
-      long[] words, int count, int[] destinations, int start, long[] target) {
-    for (int index = 0; index < count; index++) {
-      target[destinations[start + index]] = words[index];
-    }
-  }
-
-  private static void scatterWords(
-      long[] words, int[] codes, int count, int[] destinations, int start, long[] target) {
-    for (int index = 0; index < count; index++) {
-      target[destinations[start + index]] = words[codes[index]];
-    }
-  }
-
-  private static boolean hasAnyFlag(boolean[] flags, int[] codes, int count) {
-    boolean hasFlag = false;
-    for (int index = 0; index < count; index++) {
-      hasFlag |= flags[codes[index]];
-    }
-    return hasFlag;
-  }
-
-  private static void scatterFlags(
-      boolean[] flags, int[] codes, int count, int[] destinations, int start, boolean[] target) {
-    for (int index = 0; index < count; index++) {
-      target[destinations[start + index]] = flags[codes[index]];
-    }
-  }
-
-  private static void scatterIndexes(
-      int[] codes, int firstEntry, int count, int[] destinations, int start, int[] target) {
-    for (int index = 0; index < count; index++) {
-      target[destinations[start + index]] = firstEntry + codes[index];
-    }
-  }
-
-  private static void scatterAscending(
-      int firstEntry, int count, int[] destinations, int start, int[] target) {
-    for (int index = 0; index < count; index++) {
-      target[destinations[start + index]] = firstEntry + index;
-    }
+    return (double) max - (double) min;
   }
 }

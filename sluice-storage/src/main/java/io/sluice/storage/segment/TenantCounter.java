@@ -1,7 +1,5 @@
 package io.sluice.storage.segment;
 
-import io.sluice.columnar.Batch;
-import io.sluice.columnar.Int64Vector;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.MemoryBudget;
 import java.util.Arrays;
@@ -34,13 +32,8 @@ final class TenantCounter implements TenantConsumer {
   }
 
   @Override
-  public void addSlice(Batch slice) {
-    coder.encodeTenants(slice.getColumn(0));
-    coverTenants();
-    long[] counts = ((Int64Vector) slice.getColumn(1)).getValues();
-    for (int row = 0; row < slice.getRowCount(); row++) {
-      rowCounts[coder.getCodes()[row]] += (int) counts[row];
-    }
+  public void addCodes(int[] sourceRows) {
+    addCodes(0, sourceRows.length);
   }
 
   /** Returns the row count of each of the coder's tenants. */

@@ -7,16 +7,16 @@ import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.SourceReader;
 import java.util.BitSet;
 
-/** Reads the tenant column of a source set, except where statistics determine it. */
+/** Reads the tenant column of a file group, except where statistics determine it. */
 final class TenantCursor {
   private final SourceReader reader;
   private final RowGroupIndex index;
-  private final SetCursor cursor;
+  private final SourceCursor cursor;
 
   TenantCursor(SourceReader reader, RowGroupIndex index) {
     this.reader = reader;
     this.index = index;
-    this.cursor = new SetCursor(reader, index, index.getLayout().tenantColumnIndex());
+    this.cursor = new SourceCursor(reader, index, index.getLayout().tenantColumnIndex());
   }
 
   /** Hints that {@code rowGroups} will be read next. */

@@ -1,5 +1,7 @@
 package io.sluice.storage.segment;
 
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
 import java.util.Arrays;
@@ -9,7 +11,18 @@ final class TimeSorter {
   private static final int DIGIT_BITS = 8;
   private static final int DIGIT_COUNT = 1 << DIGIT_BITS;
 
+  private static final int MAX_INSERTION_SORT_ROW_COUNT = 64;
+
   private TimeSorter() {}
+
+  /** Returns the words of {@code times}, after giving NULL rows the one that sorts last. */
+  static long[] getSortKeys(FlatVector times) {
+    long[] keys = ((Int64Vector) times).getValues();
+    for (int row = 0; times.mayHaveNulls() && row < times.getRowCount(); row++) {
+      keys[row] = times.isNull(row) ? Long.MAX_VALUE : keys[row];
+    }
+    return keys;
+  }
 
   /** Sorts {@code times[start, end)}, and {@code rows[start, end)} with them. */
   static void sortRows(long[] times, int[] rows, int start, int end, MemoryBudget parentBudget) {
@@ -22,6 +35,9 @@ final class TimeSorter {
       max = Math.max(max, times[index]);
     }
     if (isSorted) {
+      return;
+    } else if (end - start <= MAX_INSERTION_SORT_ROW_COUNT) {
+      sortByInsertion(times, rows, start, end);
       return;
     }
     try (ScopedBudget budget = new ScopedBudget(parentBudget)) {
@@ -43,6 +59,20 @@ final class TimeSorter {
       }
       System.arraycopy(keys, 0, times, start, count);
       System.arraycopy(values, 0, rows, start, count);
+    }
+  }
+
+  private static void sortByInsertion(long[] times, int[] rows, int start, int end) {
+    for (int next = start + 1; next < end; next++) {
+      long time = times[next];
+      int row = rows[next];
+      int index = next;
+      for (; index > start && times[index - 1] > time; index--) {
+        times[index] = times[index - 1];
+        rows[index] = rows[index - 1];
+      }
+      times[index] = time;
+      rows[index] = row;
     }
   }
 

@@ -16,13 +16,11 @@ import java.util.Arrays;
 final class ValueInterner {
   private static final int INITIAL_SLOT_COUNT = 64;
 
-  private static final int SLOTS_PER_BITMAP_WORD = 16;
-  private static final int BITMAP_BIT_SHIFT = Integer.SIZE - 6;
   private static final int HASH_BATCH_SIZE = 256;
 
   private final ScopedBudget budget;
   private final int[] batchHashes = new int[HASH_BATCH_SIZE];
-  private FlatVector values;
+  private final FlatVector values;
 
   /** Each slot is 0, or the upper half of a hash above a code plus one. */
   private long[] slots = new long[INITIAL_SLOT_COUNT];
@@ -43,41 +41,6 @@ final class ValueInterner {
     } else {
       Arrays.fill(slots, 0, slotCount, 0);
     }
-  }
-
-  /**
-   * For each of the {@code distinctValues}, returns the row of {@code others} that has the same
-   * value, or -1. The hashes of both come from {@link #hashValues}. Rows are first tested against a
-   * bitmap, which fits in a smaller CPU cache than the table does.
-   */
-  static int[] matchValues(
-      FlatVector distinctValues,
-      int[] hashes,
-      FlatVector others,
-      int[] otherHashes,
-      MemoryBudget budget) {
-    int[] matches = new int[hashes.length];
-    Arrays.fill(matches, -1);
-    if (otherHashes.length > 0) {
-      ValueInterner interner = new ValueInterner(distinctValues.getLayout(), budget);
-      interner.reset(hashes.length);
-      interner.values = distinctValues;
-      long[] bitmap = interner.indexHashes(hashes);
-      int[] candidates = interner.batchHashes;
-      for (int start = 0; start < otherHashes.length; start += candidates.length) {
-        int count = selectCandidates(bitmap, otherHashes, start, candidates);
-        interner.matchRows(others, otherHashes, candidates, count, matches);
-      }
-    }
-    return matches;
-  }
-
-  static int[] hashValues(FlatVector source) {
-    int[] hashes = new int[source.getRowCount()];
-    for (int row = 0; row < hashes.length; row++) {
-      hashes[row] = hashRow(source, row);
-    }
-    return hashes;
   }
 
   /** Returns the values, by code. */
@@ -138,37 +101,6 @@ final class ValueInterner {
     }
   }
 
-  private long[] indexHashes(int[] hashes) {
-    long[] bitmap = new long[slotCount / SLOTS_PER_BITMAP_WORD];
-    for (int code = 0; code < hashes.length; code++) {
-      bitmap[hashes[code] & (bitmap.length - 1)] |= 1L << (hashes[code] >>> BITMAP_BIT_SHIFT);
-      placeSlot(createSlot(hashes[code], code));
-    }
-    return bitmap;
-  }
-
-  private static int selectCandidates(long[] bitmap, int[] hashes, int start, int[] candidates) {
-    int count = 0;
-    for (int row = start, end = Math.min(hashes.length, start + candidates.length);
-        row < end;
-        row++) {
-      candidates[count] = row;
-      count +=
-          (int) (bitmap[hashes[row] & (bitmap.length - 1)] >>> (hashes[row] >>> BITMAP_BIT_SHIFT))
-              & 1;
-    }
-    return count;
-  }
-
-  private void matchRows(FlatVector source, int[] hashes, int[] rows, int count, int[] matches) {
-    for (int index = 0; index < count; index++) {
-      long slot = slots[findSlotIndex(source, rows[index], hashes[rows[index]])];
-      if (slot != 0) {
-        matches[(int) slot - 1] = rows[index];
-      }
-    }
-  }
-
   private int internRow(FlatVector source, int row, int hash) {
     int index = findSlotIndex(source, row, hash);
     return slots[index] != 0 ? (int) slots[index] - 1 : insertRow(source, row, hash, index);
@@ -180,13 +112,15 @@ final class ValueInterner {
     for (int index = hash & mask; ; index = (index + 1) & mask) {
       long slot = slots[index];
       if (slot == 0
-          || ((int) (slot >>> Integer.SIZE) == hash && isEqual(source, row, (int) slot - 1))) {
+          || ((int) (slot >>> Integer.SIZE) == hash
+              && areEqual(source, row, values, (int) slot - 1))) {
         return index;
       }
     }
   }
 
-  private boolean isEqual(FlatVector source, int row, int code) {
+  /** Returns whether two rows are bitwise equal, or both NULL. */
+  static boolean areEqual(FlatVector source, int row, FlatVector values, int code) {
     if (source.isNull(row) || values.isNull(code)) {
       return source.isNull(row) == values.isNull(code);
     } else if (source instanceof Int64Vector longs) {

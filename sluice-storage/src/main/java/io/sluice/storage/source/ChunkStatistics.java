@@ -23,12 +23,6 @@ record ChunkStatistics(Value min, Value max, long nullCount, long distinctCount,
     return new ChunkStatistics(value, value, value.isNull() ? rowCount : 0, 1, 0);
   }
 
-  /** Describes any {@code subsetRowCount} of the chunk's {@code rowCount} rows. */
-  ChunkStatistics describeSubset(int rowCount, int subsetRowCount) {
-    long subsetNullCount = nullCount == rowCount ? subsetRowCount : nullCount == 0 ? 0 : -1;
-    return new ChunkStatistics(min, max, subsetNullCount, distinctCount, byteCount);
-  }
-
   static ChunkStatistics measureVector(DataType type, ColumnVector vector) {
     List<Value> values =
         IntStream.range(0, vector.getRowCount())

@@ -37,6 +37,19 @@ public final class ColumnBounds {
     return covers;
   }
 
+  /** Returns these runs, followed by those of {@code next}. */
+  ColumnBounds concatenateRuns(ColumnBounds next) {
+    ColumnBounds joined = new ColumnBounds(type, getRunCount() + next.getRunCount());
+    for (ColumnBounds part : List.of(this, next)) {
+      int offset = joined.getRunCount();
+      part.mayHaveNulls.stream().forEach(run -> joined.mayHaveNulls.set(offset + run));
+      part.hasOnlyNulls.stream().forEach(run -> joined.hasOnlyNulls.set(offset + run));
+      joined.mins.appendRange(part.mins, 0, part.getRunCount());
+      joined.maxes.appendRange(part.maxes, 0, part.getRunCount());
+    }
+    return joined;
+  }
+
   public int getRunCount() {
     return mins.getRowCount();
   }

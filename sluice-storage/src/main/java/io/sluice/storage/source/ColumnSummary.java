@@ -1,7 +1,7 @@
 package io.sluice.storage.source;
 
 /**
- * What is known of one column in a whole source set.
+ * What is known of one column in all row groups of an index.
  *
  * @param bounds one run
  * @param nullCount a lower bound
@@ -16,4 +16,15 @@ public record ColumnSummary(
     long maxDistinctCount,
     long summedDistinctCount,
     boolean isAscending,
-    long byteCount) {}
+    long byteCount) {
+  ColumnSummary appendSummary(ColumnSummary next) {
+    ColumnBounds runs = bounds.concatenateRuns(next.bounds);
+    return new ColumnSummary(
+        runs.mergeRuns(),
+        nullCount + next.nullCount,
+        Math.max(maxDistinctCount, next.maxDistinctCount),
+        summedDistinctCount + next.summedDistinctCount,
+        byteCount >= next.byteCount ? isAscending : next.isAscending,
+        byteCount + next.byteCount);
+  }
+}

@@ -22,7 +22,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -30,10 +29,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.zip.CRC32;
+import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /**
- * Finds the rows that Iceberg delete files remove from the data files of one source set. A delete
+ * Finds the rows that Iceberg delete files remove from the data files of one manifest. A delete
  * file that applies to several of them is read once. Calls block. What it reads is reserved from
  * the node's pool until it is closed, and SQLSTATE 53200 reports delete files that do not fit.
  */
@@ -78,8 +78,9 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
     memory.releaseAll();
   }
 
-  /** Returns the deleted rows of each row group of {@code slice}. */
-  List<BitSet> findDeletedRows(FileSlice slice, ParquetFooter footer, ColumnBinding[] bindings) {
+  /** Returns the deleted rows of {@code slice}, counted from its first row. */
+  RoaringBitmap findDeletedRows(FileSlice slice, ParquetFooter footer) {
+    ColumnBinding[] bindings = binder.bindColumns(slice.object(), footer, slice.overlay());
     Roaring64NavigableMap positions = new Roaring64NavigableMap();
     List<RowGroup> rowGroups =
         footer.rowGroups().subList(slice.firstRowGroup(), slice.endRowGroup());
@@ -118,27 +119,13 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
             position[0]++;
           });
     });
-    return divideByRowGroup(positions, firstPosition, rowGroups);
-  }
-
-  private static List<BitSet> divideByRowGroup(
-      Roaring64NavigableMap positions, long firstPosition, List<RowGroup> rowGroups) {
-    List<BitSet> deletedRows = new ArrayList<>();
-    var iterator = positions.getLongIterator();
-    long next = iterator.hasNext() ? iterator.next() : Long.MAX_VALUE;
-    long start = firstPosition;
-    for (RowGroup rowGroup : rowGroups) {
-      BitSet rows = new BitSet();
-      for (;
-          next < start + rowGroup.rowCount();
-          next = iterator.hasNext() ? iterator.next() : Long.MAX_VALUE) {
-        if (next >= start) {
-          rows.set((int) (next - start));
-        }
+    long rowCount = rowGroups.stream().mapToLong(RowGroup::rowCount).sum();
+    RoaringBitmap deletedRows = new RoaringBitmap();
+    positions.forEach(position -> {
+      if (position >= firstPosition && position - firstPosition < rowCount) {
+        deletedRows.add((int) (position - firstPosition));
       }
-      deletedRows.add(rows);
-      start += rowGroup.rowCount();
-    }
+    });
     return deletedRows;
   }
 

@@ -13,6 +13,15 @@ import java.util.List;
 public record FileSlice(
     StoredObject object, long footerHash, int firstRowGroup, int endRowGroup, FileOverlay overlay) {
 
+  FileSlice withDeletes(List<FileOverlay.DeleteFile> deletes) {
+    return new FileSlice(
+        object,
+        footerHash,
+        firstRowGroup,
+        endRowGroup,
+        new FileOverlay(overlay.partitionValues(), deletes));
+  }
+
   static void encodeSlices(ByteBuf output, String tableLocation, List<FileSlice> slices) {
     output.writeInt(slices.size());
     String previousLocation = tableLocation;

@@ -1,6 +1,5 @@
 package io.sluice.storage.source;
 
-import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchCodec;
 import io.sluice.columnar.Column;
@@ -12,7 +11,7 @@ import io.sluice.storage.store.MemoryBudget;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** A source set whose rows travel in its descriptor, for tests and simulation. */
+/** File parts whose rows travel in their descriptors, for tests and simulation. */
 public final class InlineSource implements SourceData {
   private final List<Batch> batches;
   private final RowGroupIndex index;
@@ -30,24 +29,14 @@ public final class InlineSource implements SourceData {
                     layout.getType(column), batches.get(rowGroup).getColumn(column)));
   }
 
-  static void encodeBatches(ByteBuf output, List<Batch> batches) {
-    WireFormat.writeList(
-        output,
-        batches,
-        batch -> {
-          ByteBuffer encoded = ByteBuffer.allocate(BatchCodec.getEncodedBytes(batch));
-          BatchCodec.encodeBatch(batch, encoded);
-          output.writeInt(encoded.position()).writeBytes(encoded.flip());
-        });
-  }
-
-  static InlineSource decode(TableLayout layout, ByteBuf input) {
+  /** Opens parts from {@link TableDefinition#describeBatch}. */
+  public static InlineSource openParts(TableLayout layout, List<FilePart> parts) {
     List<DataType> types = layout.columns().stream().map(Column::type).toList();
     return new InlineSource(
         layout,
-        WireFormat.readList(
-            input,
-            () -> BatchCodec.decodeBatch(ByteBuffer.wrap(WireFormat.readBytes(input)), types)));
+        parts.stream()
+            .map(part -> BatchCodec.decodeBatch(ByteBuffer.wrap(part.descriptor()), types))
+            .toList());
   }
 
   @Override

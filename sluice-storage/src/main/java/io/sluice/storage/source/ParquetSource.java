@@ -23,7 +23,7 @@ import java.util.function.Function;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
-/** A source set of Parquet row groups, without the rows that delete files remove. */
+/** The stored rows of Parquet row groups, including those that delete files remove. */
 final class ParquetSource implements SourceData {
   private static final int CONCURRENT_FOOTER_READS = 16;
 
@@ -35,16 +35,9 @@ final class ParquetSource implements SourceData {
 
   private record BoundFile(FileSlice slice, ColumnBinding[] bindings) {}
 
-  private record BoundRowGroup(BoundFile file, RowGroup rowGroup, @Nullable BitSet deletedRows) {
-    int getLiveRowCount() {
-      return rowGroup.rowCount() - (deletedRows == null ? 0 : deletedRows.cardinality());
-    }
-
+  private record BoundRowGroup(BoundFile file, RowGroup rowGroup) {
     ChunkStatistics getStatistics(int column) {
-      ChunkStatistics stored = file.bindings()[column].getStatistics(rowGroup);
-      return deletedRows == null
-          ? stored
-          : stored.describeSubset(rowGroup.rowCount(), getLiveRowCount());
+      return file.bindings()[column].getStatistics(rowGroup);
     }
   }
 
@@ -58,23 +51,17 @@ final class ParquetSource implements SourceData {
                 .gather(Gatherers.mapConcurrent(CONCURRENT_FOOTER_READS, reader))
                 .toList()
             : slices.stream().map(reader).toList();
-    try (DeleteResolver deletes = new DeleteResolver(binder, footers)) {
-      for (int position = 0; position < slices.size(); position++) {
-        FileSlice slice = slices.get(position);
-        ParquetFooter footer = sliceFooters.get(position);
-        BoundFile file =
-            new BoundFile(slice, binder.bindColumns(slice.object(), footer, slice.overlay()));
-        List<BitSet> deletedRows =
-            slice.overlay().deletes().isEmpty()
-                ? List.of()
-                : deletes.findDeletedRows(slice, footer, file.bindings());
-        addRowGroups(file, footer, deletedRows);
-      }
+    for (int position = 0; position < slices.size(); position++) {
+      FileSlice slice = slices.get(position);
+      ParquetFooter footer = sliceFooters.get(position);
+      addRowGroups(
+          new BoundFile(slice, binder.bindColumns(slice.object(), footer, slice.overlay())),
+          footer);
     }
     this.index =
         new RowGroupIndex(
             binder.layout(),
-            rowGroups.stream().mapToInt(BoundRowGroup::getLiveRowCount).toArray(),
+            rowGroups.stream().mapToInt(bound -> bound.rowGroup().rowCount()).toArray(),
             (rowGroup, column) -> rowGroups.get(rowGroup).getStatistics(column));
     retainedBytes += index.estimateRetainedBytes();
   }
@@ -99,23 +86,17 @@ final class ParquetSource implements SourceData {
     return new Reader(budget);
   }
 
-  private void addRowGroups(BoundFile file, ParquetFooter footer, List<BitSet> deletedRows) {
-    int first = file.slice().firstRowGroup();
-    for (int rowGroup = first; rowGroup < file.slice().endRowGroup(); rowGroup++) {
-      BitSet deleted =
-          deletedRows.isEmpty() || deletedRows.get(rowGroup - first).isEmpty()
-              ? null
-              : deletedRows.get(rowGroup - first);
-      BoundRowGroup bound = new BoundRowGroup(file, footer.rowGroups().get(rowGroup), deleted);
-      if (bound.getLiveRowCount() > 0) {
-        rowGroups.add(bound);
+  private void addRowGroups(BoundFile file, ParquetFooter footer) {
+    for (RowGroup rowGroup :
+        footer.rowGroups().subList(file.slice().firstRowGroup(), file.slice().endRowGroup())) {
+      if (rowGroup.rowCount() > 0) {
+        rowGroups.add(new BoundRowGroup(file, rowGroup));
         retainedBytes += footer.estimateRetainedBytes() / footer.rowGroups().size();
-        retainedBytes += deleted == null ? 0 : deleted.size() / Byte.SIZE;
       }
     }
   }
 
-  private static ParquetFooter readFooter(FileSlice slice, FooterCache footers) {
+  static ParquetFooter readFooter(FileSlice slice, FooterCache footers) {
     try {
       ParquetFooter footer = footers.getFooter(slice.object());
       if (footer.hash() == slice.footerHash()) {
@@ -161,7 +142,7 @@ final class ParquetSource implements SourceData {
               columnIndex,
               _ -> bound.file().bindings()[columnIndex].createReader(openFile, fileBudget));
       reader.openRowGroup(bound.rowGroup());
-      return bound.deletedRows() == null ? reader : new LiveRowCursor(reader, bound.deletedRows());
+      return reader;
     }
 
     @Override

@@ -12,11 +12,11 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sizes and statistics of a source set's row groups. Rows of the set are numbered from 0 in the
- * order of the row groups. Immutable and thread-safe.
+ * The sizes and statistics of the row groups of some file parts. Their rows are numbered from 0 in
+ * the order of the row groups. Immutable and thread-safe.
  */
 public final class RowGroupIndex {
-  /** A set is clustered if a typical tenant's row groups hold at most this share of its rows. */
+  /** The rows are clustered if a typical tenant's row groups hold at most this share of them. */
   private static final double CLUSTERED_READ_SHARE = 0.25;
 
   private static final int CLUSTERING_PROBE_COUNT = 16;
@@ -47,18 +47,38 @@ public final class RowGroupIndex {
       bounds[column] = columnBounds;
       summaries[column] = collectColumn(column, rowCounts, provider, columnBounds);
     }
-    boolean hasTenant = layout.tenantColumnIndex() >= 0;
-    this.isSortedByTenant = hasTenant && getTenantBounds().countAscendingRuns() == rowCounts.length;
-    this.tenantReadShare = hasTenant ? measureTenantReadShare() : 0;
+    this.isSortedByTenant = hasAscendingTenants();
+    this.tenantReadShare = measureTenantReadShare();
   }
 
-  private RowGroupIndex(RowGroupIndex source, @Nullable ColumnBounds[] bounds) {
-    this.layout = source.layout;
-    this.firstRows = source.firstRows;
+  private RowGroupIndex(
+      TableLayout layout,
+      int[] firstRows,
+      @Nullable ColumnBounds[] bounds,
+      ColumnSummary[] summaries) {
+    this.layout = layout;
+    this.firstRows = firstRows;
     this.bounds = bounds;
-    this.summaries = source.summaries;
-    this.isSortedByTenant = source.isSortedByTenant;
-    this.tenantReadShare = source.tenantReadShare;
+    this.summaries = summaries;
+    this.isSortedByTenant = hasAscendingTenants();
+    this.tenantReadShare = measureTenantReadShare();
+  }
+
+  /** Returns the index of these row groups followed by those of {@code next}. */
+  public RowGroupIndex appendIndex(RowGroupIndex next) {
+    int[] joinedRows = Arrays.copyOf(firstRows, firstRows.length + next.getRowGroupCount());
+    for (int rowGroup = 1; rowGroup <= next.getRowGroupCount(); rowGroup++) {
+      joinedRows[getRowGroupCount() + rowGroup] =
+          Math.addExact(getRowCount(), next.getFirstRow(rowGroup));
+    }
+    @Nullable ColumnBounds[] joinedBounds = new ColumnBounds[bounds.length];
+    ColumnSummary[] joinedSummaries = new ColumnSummary[bounds.length];
+    for (int column = 0; column < bounds.length; column++) {
+      ColumnBounds known = bounds[column];
+      joinedBounds[column] = known == null ? null : known.concatenateRuns(next.getBounds(column));
+      joinedSummaries[column] = summaries[column].appendSummary(next.summaries[column]);
+    }
+    return new RowGroupIndex(layout, joinedRows, joinedBounds, joinedSummaries);
   }
 
   /** Returns a smaller index that has row group bounds only for the tenant and time columns. */
@@ -69,7 +89,7 @@ public final class RowGroupIndex {
         retained[column] = bounds[column];
       }
     }
-    return new RowGroupIndex(this, retained);
+    return new RowGroupIndex(layout, firstRows, retained, summaries);
   }
 
   public TableLayout getLayout() {
@@ -119,7 +139,7 @@ public final class RowGroupIndex {
     return summaries[columnIndex];
   }
 
-  /** Returns whether a tenant's rows can be read without reading most of the set. */
+  /** Returns whether a tenant's rows can be read without reading most others. */
   public boolean isClustered() {
     return tenantReadShare <= CLUSTERED_READ_SHARE;
   }
@@ -181,6 +201,11 @@ public final class RowGroupIndex {
     return byteCount;
   }
 
+  private boolean hasAscendingTenants() {
+    return layout.tenantColumnIndex() >= 0
+        && getTenantBounds().countAscendingRuns() == getRowGroupCount();
+  }
+
   private int findFirstRowGroup(FlatVector tenants, int row) {
     DataType type = layout.getType(layout.tenantColumnIndex());
     FlatVector maxes = getTenantBounds().getMaxes();
@@ -198,10 +223,13 @@ public final class RowGroupIndex {
   }
 
   /**
-   * Returns the mean share of the set's rows that lie in row groups which may hold a tenant and
-   * also hold others. The probed tenants are the minimums of evenly spaced row groups.
+   * Returns the mean share of the rows that lie in row groups which may hold a tenant and also hold
+   * others. The probed tenants are the minimums of evenly spaced row groups.
    */
   private double measureTenantReadShare() {
+    if (layout.tenantColumnIndex() < 0) {
+      return 0;
+    }
     ColumnBounds tenantBounds = getTenantBounds();
     int probeCount = Math.min(CLUSTERING_PROBE_COUNT, getRowGroupCount());
     double rowCount = 0;

@@ -2,7 +2,7 @@ package io.sluice.storage.source;
 
 import io.sluice.storage.store.MemoryBudget;
 
-/** An opened {@link SourceSet}. Immutable and thread-safe. */
+/** Opened {@link FilePart file parts}. Immutable and thread-safe. */
 public interface SourceData {
   RowGroupIndex getIndex();
 

@@ -3,7 +3,7 @@ package io.sluice.storage.source;
 import io.sluice.storage.parquet.ColumnCursor;
 import java.util.BitSet;
 
-/** Reads the row groups of a source set, in the table's types. Calls block. */
+/** Reads the row groups of opened file parts, in the table's types. Calls block. */
 public interface SourceReader extends AutoCloseable {
   /**
    * Returns a cursor at the first row of a row group. It is valid until the next call with the same

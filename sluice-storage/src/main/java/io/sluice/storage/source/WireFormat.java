@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** The primitives of source set descriptors and splits. */
+/** The primitives of manifests and splits. */
 public final class WireFormat {
   private WireFormat() {}
 

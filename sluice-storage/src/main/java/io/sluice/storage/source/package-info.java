@@ -1,7 +1,7 @@
 /**
- * Source sets: the groups of row groups that coordinators prune and workers transcode.
+ * Manifests and their file parts: what coordinators prune and workers read.
  *
- * <p>A {@link io.sluice.storage.source.SourceSet} describes itself completely, so a worker needs no
+ * <p>A {@link io.sluice.storage.source.Manifest} describes itself completely, so a worker needs no
  * catalog and no agreement with the coordinator about the current files.
  */
 package io.sluice.storage.source;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.columnar.Value;
 import io.sluice.storage.DuckDbFiles;
-import io.sluice.storage.StorageConfig;
 import io.sluice.storage.TestWorker;
 import io.sluice.storage.catalog.TableSnapshot;
 import java.io.IOException;
@@ -19,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DiskTierTest {
-  private static final long POOL_BYTES = 1 << 28;
+  private static final long POOL_BYTES = 1 << 24;
 
   @TempDir Path directory;
   private Path parquetFile;
@@ -42,12 +41,6 @@ class DiskTierTest {
       table = startWorker(0).getStorage().openCatalog("tenant_id").getSnapshot().findTable("t");
       expectedRows = files.readRows("'" + parquetFile + "'", table.getColumns());
     }
-  }
-
-  @Test
-  void writesNothingWhileMemorySuffices() throws IOException {
-    startWorker(1 << 30).readTable(table);
-    assertThat(listCacheFiles()).isEmpty();
   }
 
   @Test
@@ -76,15 +69,20 @@ class DiskTierTest {
   }
 
   @Test
-  void deletesOnlyFilesOfObsoleteSets() throws IOException {
-    fillDiskTier(1 << 30);
-    long setId = table.selectSplits(List.of()).getFirst().sourceSets().getFirst().id();
-    SegmentCache cache = startWorker(1 << 30).getStorage().getSegmentCache();
+  void deletesOnlyRecordsOfObsoleteParts() throws IOException {
+    TestWorker worker = fillDiskTier(1 << 30);
     List<Path> files = listCacheFiles();
-    cache.deleteSets(candidate -> candidate != setId);
+
+    worker.getCache().deleteParts(new long[] {1});
+    worker.runOperations();
     assertThat(listCacheFiles()).isNotEmpty().isEqualTo(files);
-    cache.deleteSets(candidate -> candidate == setId);
-    assertThat(listCacheFiles()).isEmpty();
+
+    long filledBytes = worker.getCache().getDiskBytes();
+    worker.deleteTable(table);
+    assertThat(listCacheFiles()).doesNotContainAnyElementsOf(files);
+    assertThat(worker.getCache().getDiskBytes())
+        .as("the tenants' dictionaries")
+        .isLessThan(filledBytes / 4);
   }
 
   @Test
@@ -94,17 +92,16 @@ class DiskTierTest {
         .isBetween(1L, 200_000L);
   }
 
-  private void fillDiskTier(long capacityBytes) {
+  private TestWorker fillDiskTier(long capacityBytes) {
     TestWorker worker = startWorker(capacityBytes);
-    assertThat(worker.getStorage().getSegmentCache().hasFreeBytes(POOL_BYTES)).isFalse();
     TestWorker.assertSameRows(worker.readTable(table), expectedRows);
+    return worker;
   }
 
   private TestWorker startWorker(long capacityBytes) {
-    StorageConfig local = StorageConfig.forDirectory(directory.resolve("data").toString());
     return new TestWorker(
-        new StorageConfig(
-            local.dataLocation(), local.s3(), directory.resolve("cache"), capacityBytes),
+        TestWorker.configureDisk(
+            directory.resolve("data").toString(), directory.resolve("cache"), capacityBytes),
         POOL_BYTES);
   }
 

@@ -11,6 +11,7 @@ import io.sluice.storage.TestWorker;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.segment.SliceRequest;
+import io.sluice.storage.segment.SliceSource;
 import io.sluice.storage.source.ColumnConstraint;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,23 +68,23 @@ class SharedDecodingTest {
   void readsEachRowGroupOnceAmongAllWorkers() {
     connectWorkers(() -> true);
     TestWorker.assertSameRows(readOwnedBuckets(), expectedRows);
-    assertThat(workers.stream().mapToLong(worker -> getCache(worker).getReadBytes()).sum())
+    assertThat(workers.stream().mapToLong(worker -> worker.getCache().getReadBytes()).sum())
         .isBetween(fileBytes * 9 / 10, fileBytes * 11 / 10);
   }
 
   @Test
-  void decodesPartsWhoseSlicesAreUnavailable() {
+  void decodesChunksWhoseSlicesAreUnavailable() {
     connectWorkers(new Random(1)::nextBoolean);
     TestWorker.assertSameRows(readOwnedBuckets(), expectedRows);
   }
 
   @Test
-  void releasesDecodedPartsAndSegmentsOfDeletedSets() {
+  void releasesDecodedChunksAndSegmentsOfDeletedParts() {
     connectWorkers(() -> true);
     readOwnedBuckets();
     for (TestWorker worker : workers) {
-      getCache(worker).deleteSets(_ -> true);
-      assertThat(getCache(worker).getReservedBytes()).isZero();
+      worker.deleteTable(table);
+      assertThat(worker.getCache().getReservedBytes()).isZero();
     }
   }
 
@@ -103,9 +104,9 @@ class SharedDecodingTest {
       TestWorker.assertSameRows(
           worker.readRows(table.selectSplits(constraints), table.getColumns(), constraints),
           expected);
-      cachedBytes.add(getCache(worker).getReservedBytes());
+      cachedBytes.add(worker.getCache().getReservedBytes());
       worker.runOperations();
-      readBytes.add(getCache(worker).getReadBytes());
+      readBytes.add(worker.getCache().getReadBytes());
     }
     assertThat(expected).isNotEmpty();
     assertThat(cachedBytes.get(1))
@@ -116,23 +117,23 @@ class SharedDecodingTest {
 
   /** Lets the workers answer each other's requests, in their wire form, if they are available. */
   private void connectWorkers(BooleanSupplier isAvailable) {
-    PeerWorkers peers =
-        set ->
-            request -> {
-              ByteBuf encoded = Unpooled.buffer();
-              request.encode(encoded);
-              SliceServer server =
-                  getCache(workers.get(request.part().firstRowGroup() % WORKER_COUNT))
-                      .getSliceServer();
-              Optional<SliceServer.Slice> slice =
-                  Optional.ofNullable(
-                      isAvailable.getAsBoolean()
-                          ? server.createSlice(set, SliceRequest.decode(encoded))
-                          : null);
-              slice.ifPresent(supplied -> supplied.releaseAction().run());
-              return CompletableFuture.completedFuture(slice.map(SliceServer.Slice::content));
-            };
-    workers.forEach(worker -> getCache(worker).setPeers(peers));
+    SliceSource peers =
+        request -> {
+          if (!isAvailable.getAsBoolean()) {
+            return SliceSource.NONE.requestSlice(request);
+          }
+          ByteBuf encoded = Unpooled.buffer();
+          request.encode(encoded);
+          SliceServer.Slice slice =
+              workers
+                  .get(Math.floorMod(request.chunk().computeId(), WORKER_COUNT))
+                  .getCache()
+                  .getSliceServer()
+                  .createSlice(SliceRequest.decode(encoded));
+          slice.releaseAction().run();
+          return CompletableFuture.completedFuture(Optional.of(slice.content()));
+        };
+    workers.forEach(worker -> worker.getCache().getLoader().setPeers(peers, WORKER_COUNT));
   }
 
   private List<List<Value>> readOwnedBuckets() {
@@ -145,9 +146,5 @@ class SharedDecodingTest {
       rows.addAll(worker.readRows(splits, table.getColumns(), List.of()));
     }
     return rows;
-  }
-
-  private static SegmentCache getCache(TestWorker worker) {
-    return worker.getStorage().getSegmentCache();
   }
 }

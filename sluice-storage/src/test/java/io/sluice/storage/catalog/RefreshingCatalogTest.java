@@ -33,7 +33,10 @@ class RefreshingCatalogTest extends CatalogFixture {
     assertThat(refreshAndReadIds(catalog)).containsExactlyInAnyOrder(1L, 3L, 4L);
     Files.delete(first);
     assertThat(refreshAndReadIds(catalog)).containsExactlyInAnyOrder(3L, 4L);
-    assertThatThrownBy(() -> worker.readTable(initial.findTable("t")))
+    assertThat(worker.readTable(initial.findTable("t")))
+        .containsExactly(List.of(Value.fromLong(1)));
+    assertThatThrownBy(
+            () -> new TestWorker(directory.toString(), 1 << 28).readTable(initial.findTable("t")))
         .isInstanceOfSatisfying(
             QueryException.class,
             failure -> assertThat(failure.getSqlState().isRetryable()).isTrue())
@@ -74,13 +77,21 @@ class RefreshingCatalogTest extends CatalogFixture {
   }
 
   @Test
-  void retiresSetsOfDeletedFilesButNotOfUnreadableTables() throws Exception {
+  void retiresPartsOfDeletedFilesButNotOfUnreadableTables() throws Exception {
     Path first = files.writeFile("t/a.parquet", "SELECT 1 AS id");
     Path second = files.writeFile("u/a.parquet", "SELECT 2 AS id");
     RefreshingCatalog catalog = openCatalog();
     long deletedId =
-        catalog.getSnapshot().findTable("t").getSourceSets().getFirst().getSourceSet().id();
-    SetInventory inventory = new SetInventory();
+        catalog
+            .getSnapshot()
+            .findTable("t")
+            .getManifests()
+            .getFirst()
+            .getManifest()
+            .parts()
+            .getFirst()
+            .id();
+    PartInventory inventory = new PartInventory();
     inventory.updateSnapshot(catalog.getSnapshot(), 0);
 
     Files.delete(first);
@@ -89,10 +100,8 @@ class RefreshingCatalogTest extends CatalogFixture {
     inventory.updateSnapshot(catalog.getSnapshot(), 0);
 
     assertThat(inventory.takeObsoleteIds(1)).isEmpty();
-    assertThat(inventory.listLiveIds()).hasSize(2);
-    assertThat(inventory.takeObsoleteIds(SetInventory.RETENTION_TIME.toNanos()))
+    assertThat(inventory.takeObsoleteIds(PartInventory.RETENTION_TIME.toNanos()))
         .containsExactly(deletedId);
-    assertThat(inventory.listLiveIds()).hasSize(1).doesNotContain(deletedId);
   }
 
   @Test

@@ -24,6 +24,7 @@ import io.sluice.storage.segment.RowSelection;
 import io.sluice.storage.source.ColumnConstraint;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -164,7 +165,7 @@ class TableScanTest {
   }
 
   @Test
-  void presentsOneDictionaryForTenantAcrossSourceSetsAndTables() {
+  void presentsOneDictionaryForTenantAcrossManifestsAndTables() {
     Column key = new Column("user_id", DataType.BIGINT);
     List<Column> columns = List.of(new Column("tenant_id", DataType.INTEGER), key);
     IntFunction<List<Value>> createRow =
@@ -203,9 +204,11 @@ class TableScanTest {
     List<ColumnConstraint> constraints = selectTenant(table, 1);
     worker.readRows(table.selectSplits(constraints), table.getColumns(), constraints);
     SegmentCache cache = worker.getStorage().getSegmentCache();
-    cache.startFill(
-        cache.findSet(table.selectSplits(constraints).getFirst().sourceSets().getFirst().id()),
-        new int[] {0, 1, 2, 3, 4, 5, 6, 7});
+    BitSet columns = new BitSet();
+    columns.set(0, table.getColumns().size());
+    cache
+        .getPreloader()
+        .addTargets(table.selectSplits(constraints).getFirst().manifests(), columns);
     worker.runOperations();
     long filledBytes = cache.getReservedBytes();
     worker.getPool().createQueryMemory().createAccount().reserve((64 << 20) - filledBytes / 2);
@@ -240,8 +243,11 @@ class TableScanTest {
 
   private static boolean isCached(TestWorker worker, TableSnapshot table, int tenant) {
     List<ColumnConstraint> constraints = selectTenant(table, tenant);
-    TableScan scan =
-        worker.createScan(table.selectSplits(constraints), table.getColumns(), constraints);
+    List<Split> splits = table.selectSplits(constraints);
+    if (splits.isEmpty()) {
+      return true;
+    }
+    TableScan scan = worker.createScan(splits, table.getColumns(), constraints);
     MorselCursor cursor = scan.openCursor(() -> {});
     TableScan.Status status = scan.advanceCursor(cursor);
     scan.closeCursor(cursor);

@@ -1,0 +1,131 @@
+package io.sluice.cluster.cache;
+
+import io.sluice.cluster.membership.ClusterView;
+import io.sluice.cluster.membership.Member;
+import io.sluice.cluster.membership.WorkerRing;
+import io.sluice.cluster.protocol.CacheAdvice;
+import io.sluice.cluster.protocol.HotColumnsMessage;
+import io.sluice.columnar.Column;
+import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.storage.catalog.CatalogSnapshot;
+import io.sluice.storage.catalog.PartInventory;
+import io.sluice.storage.catalog.TableSnapshot;
+import io.sluice.storage.source.Manifest;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what a coordinator advises its workers. A column that tenant queries keep missing on one
+ * worker becomes <em>hot</em>: all workers load it from the newest manifests, as do workers that
+ * join later, and from files that arrive later. Not thread-safe.
+ */
+final class AdvicePlanner {
+  /** Bounds the links that slices need. */
+  private static final int MAX_PEER_COUNT = 256;
+
+  /** The descriptors of one table's advised files take at most this fraction of a worker's pool. */
+  private static final int DESCRIPTOR_CAPACITY_DIVISOR = 64;
+
+  private static final long[] NO_IDS = {};
+
+  private final PartInventory inventory = new PartInventory();
+  private final Map<String, Set<Column>> hotColumns = new HashMap<>();
+  private Map<String, CacheAdvice.Target> targets = Map.of();
+  private List<NodeAddress> peers = List.of();
+
+  /** Records a worker's report, unless the table's definition has changed since. */
+  void addHotColumns(HotColumnsMessage report, CatalogSnapshot snapshot) {
+    for (TableSnapshot table : snapshot.listTables()) {
+      if (table.hasDefinition(report.tableId())) {
+        report.columns().stream()
+            .mapToObj(table.getColumns()::get)
+            .forEach(hotColumns.computeIfAbsent(table.getName(), _ -> new HashSet<>())::add);
+      }
+    }
+  }
+
+  /** Returns the advice for workers that have had all earlier changes. */
+  CacheAdvice planChanges(CatalogSnapshot snapshot, ClusterView view, long nanos) {
+    inventory.updateSnapshot(snapshot, nanos);
+    WorkerRing ring = view.workers();
+    List<Member> workers =
+        IntStream.range(0, ring.getWorkerCount()).mapToObj(ring::getWorker).toList();
+    List<NodeAddress> previousPeers = peers;
+    Map<String, CacheAdvice.Target> previousTargets = targets;
+    peers = workers.stream().limit(MAX_PEER_COUNT).map(Member::getAddress).toList();
+    targets = selectTargets(snapshot, workers);
+    Set<Long> removedKeys = collectKeys(previousTargets);
+    removedKeys.removeAll(collectKeys(targets));
+    return new CacheAdvice(
+        peers.equals(previousPeers) ? null : peers,
+        inventory.takeObsoleteIds(nanos),
+        removedKeys.stream().mapToLong(Long::longValue).toArray(),
+        targets.entrySet().stream()
+            .map(entry -> subtractTarget(entry.getValue(), previousTargets.get(entry.getKey())))
+            .filter(target -> !target.manifests().isEmpty())
+            .toList());
+  }
+
+  /** Returns the advice that brings a new worker to the state after the last changes. */
+  CacheAdvice describeState() {
+    return new CacheAdvice(peers, NO_IDS, NO_IDS, List.copyOf(targets.values()));
+  }
+
+  private Map<String, CacheAdvice.Target> selectTargets(
+      CatalogSnapshot snapshot, List<Member> workers) {
+    long capacityBytes =
+        workers.stream().mapToLong(worker -> worker.getDescription().poolBytes()).sum();
+    long descriptorBytes =
+        capacityBytes / Math.max(1, workers.size()) / DESCRIPTOR_CAPACITY_DIVISOR;
+    Map<String, CacheAdvice.Target> selected = new LinkedHashMap<>();
+    for (TableSnapshot table : snapshot.listTables()) {
+      Set<Column> hot = hotColumns.getOrDefault(table.getName(), Set.of());
+      BitSet columns = new BitSet();
+      for (int index = 0; index < table.getColumns().size(); index++) {
+        columns.set(index, hot.contains(table.getColumns().get(index)));
+      }
+      if (!columns.isEmpty()) {
+        selected.put(
+            table.getName(),
+            new CacheAdvice.Target(
+                PartInventory.selectNewestManifests(table, columns, capacityBytes, descriptorBytes),
+                columns,
+                false));
+      }
+    }
+    return selected;
+  }
+
+  private static CacheAdvice.Target subtractTarget(
+      CacheAdvice.Target target, CacheAdvice.@Nullable Target advised) {
+    if (advised == null || !advised.columns().equals(target.columns())) {
+      return target;
+    }
+    Set<Long> advisedIds =
+        advised.manifests().stream().map(Manifest::id).collect(Collectors.toSet());
+    Set<Long> advisedKeys =
+        advised.manifests().stream().map(Manifest::key).collect(Collectors.toSet());
+    return new CacheAdvice.Target(
+        target.manifests().stream()
+            .filter(manifest ->
+                !advisedIds.contains(manifest.id()) || !advisedKeys.contains(manifest.key()))
+            .toList(),
+        target.columns(),
+        true);
+  }
+
+  private static Set<Long> collectKeys(Map<String, CacheAdvice.Target> targets) {
+    return targets.values().stream()
+        .flatMap(target -> target.manifests().stream())
+        .map(Manifest::key)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+}

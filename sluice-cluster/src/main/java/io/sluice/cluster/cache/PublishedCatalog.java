@@ -1,0 +1,107 @@
+package io.sluice.cluster.cache;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.runtime.io.Clock;
+import io.sluice.storage.catalog.Catalog;
+import io.sluice.storage.catalog.CatalogSnapshot;
+import io.sluice.storage.catalog.TableStatus;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog that queries see. It holds a new snapshot back until the workers have loaded its
+ * files. Thread-safe.
+ *
+ * <p>A snapshot is never returned later than {@link #MAX_DELAY} after it was last seen to be the
+ * source's latest. That bound depends on no timer and no message, so it also holds after a pause.
+ */
+public final class PublishedCatalog implements Catalog {
+  static final Duration MAX_DELAY = Duration.ofSeconds(1);
+
+  private static final class Candidate {
+    final CatalogSnapshot snapshot;
+
+    /** A time at which the source had nothing newer. */
+    long currentNanos;
+
+    Candidate(CatalogSnapshot snapshot) {
+      this.snapshot = snapshot;
+    }
+  }
+
+  private final Catalog source;
+  private final Clock clock;
+
+  /** The published snapshot, and then those that are held back. */
+  @GuardedBy("this")
+  private final Deque<Candidate> candidates = new ArrayDeque<>();
+
+  private volatile @Nullable CatalogSnapshot published;
+
+  public PublishedCatalog(Catalog source, Clock clock) {
+    this.source = source;
+    this.clock = clock;
+  }
+
+  @Override
+  public CatalogSnapshot getSnapshot() {
+    CatalogSnapshot latest = source.getSnapshot();
+    return latest == published ? latest : choosePublished();
+  }
+
+  @Override
+  public boolean isFresh() {
+    return source.isFresh();
+  }
+
+  /** The caller has found the published files outdated, so the result is not held back. */
+  @Override
+  public CompletableFuture<CatalogSnapshot> refreshTables(Collection<String> tableNames) {
+    return source
+        .refreshTables(tableNames)
+        .thenApply(_ -> {
+          publishSnapshot(observeLatest());
+          return getSnapshot();
+        });
+  }
+
+  @Override
+  public Map<String, TableStatus> getTableStatuses() {
+    return source.getTableStatuses();
+  }
+
+  /** Returns the source's latest snapshot, published or not. */
+  synchronized CatalogSnapshot observeLatest() {
+    long nanos = clock.getNanos();
+    CatalogSnapshot latest = source.getSnapshot();
+    if (candidates.isEmpty() || candidates.getLast().snapshot != latest) {
+      candidates.add(new Candidate(latest));
+    }
+    candidates.getLast().currentNanos = nanos;
+    while (nanos - candidates.getFirst().currentNanos > MAX_DELAY.toNanos()) {
+      candidates.removeFirst();
+    }
+    published = candidates.getFirst().snapshot;
+    return latest;
+  }
+
+  /** Publishes an observed {@code snapshot}, unless a later one is published already. */
+  synchronized void publishSnapshot(CatalogSnapshot snapshot) {
+    if (candidates.stream().anyMatch(candidate -> candidate.snapshot == snapshot)) {
+      while (candidates.getFirst().snapshot != snapshot) {
+        candidates.removeFirst();
+      }
+      published = snapshot;
+    }
+  }
+
+  private synchronized CatalogSnapshot choosePublished() {
+    observeLatest();
+    return candidates.getFirst().snapshot;
+  }
+}

@@ -1,0 +1,22 @@
+package io.sluice.cluster.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.sluice.runtime.transport.Message;
+import io.sluice.runtime.transport.MessageType;
+
+/** Tells a coordinator that the new files of its advice up to {@code sequence} are loaded. */
+public record AdviceLoadedMessage(long sequence) implements Message {
+  public static final MessageType<AdviceLoadedMessage> TYPE =
+      new MessageType<>(
+          MessageCodes.ADVICE_LOADED, input -> new AdviceLoadedMessage(input.readLong()));
+
+  @Override
+  public MessageType<?> getType() {
+    return TYPE;
+  }
+
+  @Override
+  public void encode(ByteBuf output) {
+    output.writeLong(sequence);
+  }
+}

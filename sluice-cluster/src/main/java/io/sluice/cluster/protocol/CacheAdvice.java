@@ -1,0 +1,93 @@
+package io.sluice.cluster.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.ManifestCodec;
+import io.sluice.storage.source.WireFormat;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a worker what to load ahead and what to delete. No answer of a query depends on it.
+ *
+ * @param peers the workers that decode chunks for each other, or null if unchanged
+ * @param obsoletePartIds the file parts that have left the catalog
+ * @param removedKeys the manifests that are no longer worth loading ahead
+ */
+public record CacheAdvice(
+    @Nullable List<NodeAddress> peers,
+    long[] obsoletePartIds,
+    long[] removedKeys,
+    List<Target> targets) {
+  /**
+   * Manifests of one table, the newest first, and the columns that tenant queries read from it.
+   *
+   * @param isArrival whether only the manifests' files have changed since the previous advice
+   */
+  public record Target(List<Manifest> manifests, BitSet columns, boolean isArrival) {}
+
+  public boolean isEmpty() {
+    return peers == null && obsoletePartIds.length + removedKeys.length + targets.size() == 0;
+  }
+
+  public boolean hasArrivals() {
+    return targets.stream().anyMatch(Target::isArrival);
+  }
+
+  public byte[] encode(ManifestCodec codec) {
+    ByteBuf output = Unpooled.buffer();
+    output.writeBoolean(peers != null);
+    if (peers != null) {
+      WireFormat.writeList(output, peers, peer -> peer.encode(output));
+    }
+    writeIds(output, obsoletePartIds);
+    writeIds(output, removedKeys);
+    WireFormat.writeList(
+        output,
+        targets,
+        target -> {
+          WireFormat.writeList(
+              output, target.manifests(), manifest -> codec.encodeManifest(output, manifest));
+          WireFormat.writeBytes(output, target.columns().toByteArray());
+          output.writeBoolean(target.isArrival());
+        });
+    Arrays.stream(removedKeys).forEach(codec::removeManifest);
+    return ByteBufUtil.getBytes(output);
+  }
+
+  public static CacheAdvice decode(byte[] content, ManifestCodec codec) {
+    ByteBuf input = Unpooled.wrappedBuffer(content);
+    CacheAdvice advice =
+        new CacheAdvice(
+            input.readBoolean()
+                ? WireFormat.readList(input, () -> NodeAddress.decode(input))
+                : null,
+            readIds(input),
+            readIds(input),
+            WireFormat.readList(
+                input,
+                () ->
+                    new Target(
+                        WireFormat.readList(input, () -> codec.decodeManifest(input)),
+                        BitSet.valueOf(WireFormat.readBytes(input)),
+                        input.readBoolean())));
+    Arrays.stream(advice.removedKeys).forEach(codec::removeManifest);
+    return advice;
+  }
+
+  private static void writeIds(ByteBuf output, long[] ids) {
+    output.writeInt(ids.length);
+    Arrays.stream(ids).forEach(output::writeLong);
+  }
+
+  private static long[] readIds(ByteBuf input) {
+    long[] ids = new long[WireFormat.readCount(input)];
+    Arrays.setAll(ids, _ -> input.readLong());
+    return ids;
+  }
+}

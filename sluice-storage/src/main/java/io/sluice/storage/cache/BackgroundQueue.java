@@ -1,0 +1,227 @@
+package io.sluice.storage.cache;
+
+import java.util.concurrent.Executor;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.io.Clock;
+import io.sluice.runtime.io.IoExecutor;
+import io.sluice.runtime.io.Timer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the cache's background work on the I/O executor, in steps that are short enough for the
+ * reads of queries to run between them. Thread-safe.
+ *
+ * <p>Arrivals and merges each have a lane of their own. Other steps would slow down the queries
+ * that stream, so during a short burst of cold scans none starts. Otherwise one runs at a time, and
+ * more as cold scans continue.
+ */
+final class BackgroundQueue {
+  static final CompletableFuture<Void> DONE = CompletableFuture.allOf();
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundQueue.class);
+  private static final int COLD_SCANS_PER_THREAD = 32;
+
+  /** A burst of cold scans ends when none has started for this long. */
+  private static final Duration BURST_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A standby step is followed by a pause of this many times its duration. */
+  private static final int STANDBY_PAUSE_FACTOR = 7;
+
+  /** The kinds of steps, from the most urgent. */
+  enum Urgency {
+    /** Loads new files, whose snapshot a coordinator is holding back. */
+    ARRIVAL,
+    MERGE,
+    /** Loads what a query has streamed. */
+    REQUESTED,
+    /** Loads the tenants whose queries this worker gets. */
+    OWNED,
+    /** Loads the tenants whose queries it gets if another worker fails. */
+    STANDBY
+  }
+
+  /** A blocking action that returns the future of the steps which it has submitted. */
+  @FunctionalInterface
+  interface Action {
+    CompletableFuture<Void> runStep();
+  }
+
+  private record Step(Urgency urgency, Action action, CompletableFuture<Void> end) {}
+
+  private final IoExecutor ioExecutor;
+  private volatile Executor arrivalExecutor;
+  private final Timer timer;
+  private final Clock clock;
+
+  @GuardedBy("this")
+  private final Map<Urgency, Lane> lanes = new EnumMap<>(Urgency.class);
+
+  /** The scans that have missed the cache since the queue was last idle outside a burst. */
+  @GuardedBy("this")
+  private int coldScanCount;
+
+  @GuardedBy("this")
+  private boolean isPausing;
+
+  /** Ends the current burst of cold scans; null if there is none. */
+  @GuardedBy("this")
+  private Timer.@Nullable Timeout burstTimeout;
+
+  private static final class Lane {
+    final Deque<Step> steps = new ArrayDeque<>();
+    int runningCount;
+  }
+
+  BackgroundQueue(IoExecutor ioExecutor, Timer timer, Clock clock) {
+    this.ioExecutor = ioExecutor;
+    this.timer = timer;
+    this.clock = clock;
+    this.arrivalExecutor = action -> ioExecutor.execute(null, action);
+  }
+
+  void setArrivalExecutor(Executor executor) {
+    arrivalExecutor = executor;
+  }
+
+  static CompletableFuture<Void> joinFutures(Stream<CompletableFuture<Void>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Queues a step. The future completes, never exceptionally, when it and its successors have. */
+  CompletableFuture<Void> submitLast(Urgency urgency, Action action) {
+    Step step = new Step(urgency, action, new CompletableFuture<>());
+    synchronized (this) {
+      getLane(urgency).steps.add(step);
+    }
+    startSteps();
+    return step.end();
+  }
+
+  /** Queues a step for each of {@code items}, ahead of the other steps of that urgency. */
+  <T> CompletableFuture<Void> submitFirst(
+      Urgency urgency, List<T> items, Function<T, CompletableFuture<Void>> action) {
+    List<Step> steps =
+        items.stream()
+            .map(item -> new Step(urgency, () -> action.apply(item), new CompletableFuture<>()))
+            .toList();
+    synchronized (this) {
+      steps.reversed().forEach(getLane(urgency).steps::addFirst);
+    }
+    startSteps();
+    return joinFutures(steps.stream().map(Step::end));
+  }
+
+  synchronized int countSteps(Urgency urgency) {
+    return getLane(urgency).steps.size();
+  }
+
+  /** Counts a cold scan of tenants. A contended one justifies another thread by itself. */
+  void recordColdScan(boolean isContended) {
+    synchronized (this) {
+      coldScanCount =
+          Math.min(
+              coldScanCount + (isContended ? COLD_SCANS_PER_THREAD : 1),
+              COLD_SCANS_PER_THREAD * ioExecutor.getThreadCount());
+      if (burstTimeout != null) {
+        burstTimeout.cancel();
+      }
+      burstTimeout = timer.scheduleAction(BURST_TIMEOUT.toNanos(), this::endBurst);
+    }
+    startSteps();
+  }
+
+  private void endBurst() {
+    synchronized (this) {
+      burstTimeout = null;
+    }
+    startSteps();
+  }
+
+  private void startSteps() {
+    for (Step next = pollStep(); next != null; next = pollStep()) {
+      Step step = next;
+      if (step.urgency() == Urgency.ARRIVAL) {
+        arrivalExecutor.execute(() -> runStep(step));
+      } else {
+        ioExecutor.execute(null, () -> runStep(step));
+      }
+    }
+  }
+
+  private synchronized @Nullable Step pollStep() {
+    for (Urgency urgency : Urgency.values()) {
+      Lane lane = getLane(urgency);
+      if (!lane.steps.isEmpty() && mayStart(urgency)) {
+        lane.runningCount++;
+        return lane.steps.remove();
+      }
+    }
+    coldScanCount = burstTimeout == null && countRunningLoads() == 0 ? 0 : coldScanCount;
+    return null;
+  }
+
+  @GuardedBy("this")
+  private boolean mayStart(Urgency urgency) {
+    int loadLimit = Math.max(coldScanCount / COLD_SCANS_PER_THREAD, burstTimeout == null ? 1 : 0);
+    return switch (urgency) {
+      case ARRIVAL -> getLane(urgency).runningCount < ioExecutor.getThreadCount();
+      case MERGE -> getLane(urgency).runningCount < Math.ceilDiv(ioExecutor.getThreadCount(), 2);
+      case REQUESTED, OWNED -> countRunningLoads() < loadLimit;
+      case STANDBY -> countRunningLoads() == 0 && loadLimit > 0 && !isPausing;
+    };
+  }
+
+  @GuardedBy("this")
+  private int countRunningLoads() {
+    return getLane(Urgency.REQUESTED).runningCount
+        + getLane(Urgency.OWNED).runningCount
+        + getLane(Urgency.STANDBY).runningCount;
+  }
+
+  private void runStep(Step step) {
+    long startNanos = clock.getNanos();
+    CompletableFuture<Void> successors = DONE;
+    try {
+      successors = step.action().runStep();
+    } catch (QueryException failure) {
+      // A query that needs the same data reports the failure to its client.
+      LOGGER.warn("background load failed: {}", failure.getMessage());
+    } finally {
+      long elapsedNanos = clock.getNanos() - startNanos;
+      boolean isPauseDue = step.urgency() == Urgency.STANDBY && elapsedNanos > 0;
+      synchronized (this) {
+        getLane(step.urgency()).runningCount--;
+        isPausing |= isPauseDue;
+      }
+      if (isPauseDue) {
+        timer.scheduleAction(STANDBY_PAUSE_FACTOR * elapsedNanos, this::endPause);
+      }
+      var _ = successors.whenComplete((_, _) -> step.end().complete(null));
+      startSteps();
+    }
+  }
+
+  private void endPause() {
+    synchronized (this) {
+      isPausing = false;
+    }
+    startSteps();
+  }
+
+  @GuardedBy("this")
+  private Lane getLane(Urgency urgency) {
+    return lanes.computeIfAbsent(urgency, _ -> new Lane());
+  }
+}

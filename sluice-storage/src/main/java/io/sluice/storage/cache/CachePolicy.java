@@ -1,0 +1,99 @@
+package io.sluice.storage.cache;
+
+import java.util.function.BooleanSupplier;
+
+/** The decisions of the cache, as pure functions. */
+public final class CachePolicy {
+  /** After this many misses of a column in sorted files, it is loaded for all owned tenants. */
+  private static final int MISSES_BEFORE_HOT = 3;
+
+  /**
+   * Misses that continue start another pass: memory may have become free, or tenants have moved.
+   */
+  private static final int MISSES_BETWEEN_PASSES = 256;
+
+  /** Fewer workers each decode everything, which costs less than shipping (journal/slices.md). */
+  private static final int MIN_PEER_COUNT = 5;
+
+  /** A group is merged with the smaller ones once it has at most this many times their rows. */
+  private static final int MERGE_RATIO = 1;
+
+  private CachePolicy() {}
+
+  /** How a scan of listed tenants gets rows that are not in memory or on disk. */
+  public enum MissAction {
+    /** Reads the files, past the cache. */
+    STREAM,
+    /** Reads the files, and loads the segments in the background afterwards. */
+    STREAM_THEN_LOAD,
+    /** Loads the segments, or waits for the load that is running. */
+    LOAD
+  }
+
+  /**
+   * What is known about a miss.
+   *
+   * @param isClustered whether a tenant's rows can be read without reading most others
+   * @param isLoadCheap whether a load decodes few rows, or other workers take part in it
+   * @param isContended whether many other scans are cold too
+   * @param isRepeated whether the same segments and columns have recently been missed
+   * @param missCount the group's misses of the column that has had the fewest, this one included
+   */
+  public record Miss(
+      boolean isClustered,
+      boolean isLoadCheap,
+      boolean isContended,
+      boolean isRepeated,
+      int missCount) {}
+
+  /**
+   * A stream is pruned by time, runs on all I/O threads and builds no dictionaries, so it answers
+   * sooner than a load. Streams share no work, though, and a load of unsorted files decodes them
+   * all.
+   */
+  public static MissAction chooseAction(Miss miss) {
+    boolean isLoadDue = miss.isClustered() || miss.missCount() >= getHotMissCount(miss);
+    if (miss.isLoadCheap()
+        || (miss.isContended() && isLoadDue)
+        || (miss.isClustered() && miss.isRepeated())) {
+      return MissAction.LOAD;
+    }
+    return isLoadDue ? MissAction.STREAM_THEN_LOAD : MissAction.STREAM;
+  }
+
+  /** Returns whether the load also takes the owned tenants that share its row groups. */
+  public static boolean includesNeighbors(Miss miss) {
+    return !miss.isClustered() || (miss.isContended() && miss.missCount() >= MISSES_BEFORE_HOT);
+  }
+
+  /** Returns whether a column's miss number {@code missCount} loads it for all owned tenants. */
+  public static boolean startsPass(Miss miss, int missCount) {
+    return missCount % MISSES_BETWEEN_PASSES == getHotMissCount(miss);
+  }
+
+  /** Returns whether workers divide the decoding of a group, and ship each other the rows. */
+  static boolean usesPeers(int peerCount, boolean isArrival, BooleanSupplier isCheapAlone) {
+    return isArrival ? peerCount > 1 : peerCount >= MIN_PEER_COUNT && !isCheapAlone.getAsBoolean();
+  }
+
+  /**
+   * Returns how many of the smallest groups to merge, given all their ascending {@code rowCounts}.
+   * Afterwards the sizes grow geometrically, so both the number of groups and the number of merges
+   * of a row are logarithmic.
+   */
+  static int countMergeInputs(int[] rowCounts) {
+    int inputCount = 0;
+    long smallerRowCount = 0;
+    for (int index = 0; index < rowCounts.length; index++) {
+      if (rowCounts[index] <= MERGE_RATIO * smallerRowCount) {
+        inputCount = index + 1;
+      }
+      smallerRowCount += rowCounts[index];
+    }
+    return inputCount;
+  }
+
+  private static int getHotMissCount(Miss miss) {
+    return miss.isClustered() ? MISSES_BEFORE_HOT : miss.isLoadCheap() ? 1 : 2;
+  }
+}

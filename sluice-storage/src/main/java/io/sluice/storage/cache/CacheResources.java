@@ -1,0 +1,19 @@
+package io.sluice.storage.cache;
+
+import io.sluice.runtime.io.Clock;
+import io.sluice.runtime.io.Timer;
+import io.sluice.storage.source.FooterCache;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all parts of a worker's cache share.
+ *
+ * @param diskTier null if there is none
+ * @param timer runs its actions on the I/O executor, so they may block
+ */
+record CacheResources(
+    EvictionQueue queue,
+    @Nullable DiskTier diskTier,
+    FooterCache footers,
+    Clock clock,
+    Timer timer) {}

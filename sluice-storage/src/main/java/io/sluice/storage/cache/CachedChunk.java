@@ -1,0 +1,50 @@
+package io.sluice.storage.cache;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.storage.segment.DecodedChunk;
+import io.sluice.storage.segment.SliceRequest;
+import io.sluice.storage.segment.SourceChunk;
+import io.sluice.storage.source.FooterCache;
+import io.sluice.storage.store.ScopedBudget;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A decoded chunk that this worker keeps until the other workers have taken their slices. */
+final class CachedChunk extends CacheItem {
+  private final Consumer<CachedChunk> onEviction;
+
+  @GuardedBy("this")
+  private @Nullable DecodedChunk decoded;
+
+  @GuardedBy("this")
+  private long retainedBytes;
+
+  CachedChunk(Consumer<CachedChunk> onEviction) {
+    this.onEviction = onEviction;
+  }
+
+  /** Returns a slice of this pinned chunk. The first request for a column decodes it. Blocks. */
+  synchronized byte[] encodeSlice(SliceRequest request, FooterCache footers, LoadBudget budget) {
+    SourceChunk chunk = request.chunk();
+    DecodedChunk current =
+        decoded != null
+            ? decoded
+            : new DecodedChunk(chunk, chunk.table().openParts(chunk.parts(), footers));
+    // After a failure, columns that are not accounted for must not remain.
+    decoded = null;
+    byte[] content;
+    try (ScopedBudget scratch = new ScopedBudget(budget)) {
+      content = current.encodeSlice(request, scratch);
+    }
+    budget.reserveForItem(current.getRetainedBytes() - retainedBytes, this);
+    retainedBytes = current.getRetainedBytes();
+    decoded = current;
+    return content;
+  }
+
+  @Override
+  long detachItem() {
+    onEviction.accept(this);
+    return 0;
+  }
+}

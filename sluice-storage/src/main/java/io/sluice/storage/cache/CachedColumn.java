@@ -1,0 +1,81 @@
+package io.sluice.storage.cache;
+
+import io.sluice.columnar.Layout;
+import io.sluice.storage.source.RowGroupIndex;
+import io.sluice.storage.source.TableLayout;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column that a table's segments can hold, and what the worker has learned of it. Thread-safe.
+ */
+public final class CachedColumn {
+  private static final int DEFAULT_STRING_BYTES = 16;
+
+  private final TableLayout layout;
+  private final int index;
+  private final ColumnFamily family;
+
+  /** Null while undecided. A decision never changes, so a race only repeats it. */
+  private @Nullable Boolean isReferencedKey;
+
+  private volatile long bytesPerRow;
+
+  CachedColumn(TableLayout layout, int index, ColumnFamily family) {
+    this.layout = layout;
+    this.index = index;
+    this.family = family;
+    this.bytesPerRow =
+        family.getType().getLayout() == Layout.INT64 ? Integer.BYTES : DEFAULT_STRING_BYTES;
+  }
+
+  /** Returns the positions of {@code columns} in their table. */
+  public static int[] listIndexes(List<CachedColumn> columns) {
+    return columns.stream().mapToInt(CachedColumn::getIndex).toArray();
+  }
+
+  /** Estimates the encoded size of one row of {@code columns}; at least 1. */
+  public static long estimateRowBytes(List<CachedColumn> columns) {
+    return 1 + columns.stream().mapToLong(CachedColumn::getBytesPerRow).sum();
+  }
+
+  public boolean isTimeColumn() {
+    return index == layout.timeColumnIndex();
+  }
+
+  /** Returns the position in the table's layout, and in each segment. */
+  int getIndex() {
+    return index;
+  }
+
+  /** Returns what identifies the column within its table, in every process. */
+  long getId() {
+    return family.getId();
+  }
+
+  ColumnFamily getFamily() {
+    return family;
+  }
+
+  boolean isTenantColumn() {
+    return index == layout.tenantColumnIndex();
+  }
+
+  long getBytesPerRow() {
+    return bytesPerRow;
+  }
+
+  void measureBytesPerRow(RowGroupIndex files) {
+    bytesPerRow = files.estimateRowBytes(new int[] {index}) - 1;
+  }
+
+  /** Returns whether the column has been found to repeat in another table. */
+  boolean isReferencedKey() {
+    Boolean isKey = isReferencedKey;
+    if (isKey == null && family.isReferenced()) {
+      isKey = family.isReferencedKey(layout);
+      isReferencedKey = isKey;
+    }
+    return isKey != null && isKey;
+  }
+}

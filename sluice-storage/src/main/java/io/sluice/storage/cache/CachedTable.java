@@ -1,0 +1,302 @@
+package io.sluice.storage.cache;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.Column;
+import io.sluice.storage.source.DeletedRows;
+import io.sluice.storage.source.FilePart;
+import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.SourceData;
+import io.sluice.storage.source.TableDefinition;
+import io.sluice.storage.source.TableLayout;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table's file groups on one worker, and the covers that they give its manifests. Thread-safe.
+ *
+ * <p>Each known part is assigned to one group. A cover takes each part of its manifest from that
+ * group and masks the group's other parts, so it is correct whatever merges and evictions run
+ * meanwhile. Parts without a group form a new one. Eviction takes no lock of this class.
+ */
+public final class CachedTable {
+  /** Coordinators may be at different snapshots, and one more is being loaded. */
+  private static final int COVERS_PER_MANIFEST = 4;
+
+  private final TableDefinition definition;
+  private final CacheResources resources;
+  private final List<CachedColumn> columns = new ArrayList<>();
+  private final Consumer<Manifest> coverListener;
+  private final Map<Long, FileGroup> groupsByPart = new ConcurrentHashMap<>();
+
+  /** By manifest key, the latest first. */
+  private final Map<Long, List<Cover>> covers = new ConcurrentHashMap<>();
+
+  /** By part, for the version that was resolved last. */
+  private final Map<Long, DeletedRows> deletesByPart = new ConcurrentHashMap<>();
+
+  /** Parts that have left the table. The next merge of their group omits them. */
+  private final Set<Long> obsoletePartIds = ConcurrentHashMap.newKeySet();
+
+  /** Held while delete files are read. */
+  private final Object deleteLock = new Object();
+
+  private final RecentUses usedBuckets;
+  private final RecentUses usedColumns;
+
+  /** Creates a table that reports each manifest for which it makes a cover. */
+  CachedTable(
+      TableDefinition definition,
+      CacheResources resources,
+      Function<Column, ColumnFamily> families,
+      Consumer<Manifest> coverListener) {
+    this.definition = definition;
+    this.resources = resources;
+    this.coverListener = coverListener;
+    this.usedBuckets = new RecentUses(resources.clock().getNanos());
+    this.usedColumns = new RecentUses(resources.clock().getNanos());
+    for (Column column : definition.getLayout().columns()) {
+      columns.add(new CachedColumn(definition.getLayout(), columns.size(), families.apply(column)));
+    }
+  }
+
+  /** Returns the cached form of each of a scan's columns, and records their use. */
+  public List<CachedColumn> resolveColumns(List<Column> scanColumns, long nanos) {
+    List<CachedColumn> resolved = new ArrayList<>(scanColumns.size());
+    for (Column column : scanColumns) {
+      int index = definition.getLayout().getColumnIndex(column);
+      usedColumns.recordUse(index, nanos);
+      resolved.add(columns.get(index));
+    }
+    return resolved;
+  }
+
+  /** Records that a scan reads {@code bucket}, so that its new rows are loaded when they arrive. */
+  public void recordBucketUse(int bucket, long nanos) {
+    usedBuckets.recordUse(bucket, nanos);
+  }
+
+  /** Returns a cover of {@code manifest}, or null if that needs delete files to be read. */
+  public @Nullable Cover findCover(Manifest manifest) {
+    Cover known = findKnownCover(manifest);
+    if (known != null) {
+      return known;
+    }
+    Map<Long, DeletedRows> deletes = new HashMap<>();
+    return collectDeletes(manifest, deletes).isEmpty() ? createCover(manifest, deletes) : null;
+  }
+
+  /** Returns a cover of {@code manifest}. Blocks while it reads delete files. */
+  public Cover openCover(Manifest manifest) {
+    Cover known = findCover(manifest);
+    if (known != null) {
+      return known;
+    }
+    synchronized (deleteLock) {
+      Map<Long, DeletedRows> deletes = new HashMap<>();
+      List<DeletedRows> resolved =
+          definition.findDeletedRows(
+              collectDeletes(manifest, deletes), deletes, resources.footers());
+      resolved.forEach(rows -> deletes.put(rows.part().id(), rows));
+      Cover cover = createCover(manifest, deletes);
+      resolved.forEach(this::retainDeletes);
+      return cover;
+    }
+  }
+
+  /** Returns the current cover of {@code manifest}, if a scan or a load has needed one. */
+  @Nullable Cover findKnownCover(Manifest manifest) {
+    for (Cover cover : covers.getOrDefault(manifest.key(), List.of())) {
+      if (cover.manifest().id() == manifest.id() && cover.isCurrent()) {
+        return cover;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the tenant column and then the time column, as far as the layout has them. */
+  List<CachedColumn> listOrderColumns() {
+    TableLayout layout = definition.getLayout();
+    return IntStream.of(layout.tenantColumnIndex(), layout.timeColumnIndex())
+        .filter(index -> index >= 0)
+        .mapToObj(columns::get)
+        .toList();
+  }
+
+  TableDefinition getDefinition() {
+    return definition;
+  }
+
+  CacheResources getResources() {
+    return resources;
+  }
+
+  List<CachedColumn> listColumns(BitSet columnIndexes) {
+    return columnIndexes.stream().mapToObj(columns::get).toList();
+  }
+
+  BitSet listUsedBuckets() {
+    return usedBuckets.listIndexes();
+  }
+
+  BitSet listUsedColumns() {
+    return usedColumns.listIndexes();
+  }
+
+  Set<FileGroup> listGroups() {
+    return new LinkedHashSet<>(groupsByPart.values());
+  }
+
+  SourceData openParts(List<FilePart> parts) {
+    SourceData data = definition.openParts(parts, resources.footers());
+    // In few rows, page headers would dominate the sizes.
+    if (data.getIndex().getRowCount() >= Batch.MAX_ROW_COUNT) {
+      columns.forEach(column -> column.measureBytesPerRow(data.getIndex()));
+    }
+    return data;
+  }
+
+  /** Records that {@code partIds} have left the table, and returns their groups. */
+  Set<FileGroup> markObsolete(long[] partIds) {
+    Set<FileGroup> groups = new LinkedHashSet<>();
+    for (long partId : partIds) {
+      FileGroup group = groupsByPart.get(partId);
+      if (group != null) {
+        obsoletePartIds.add(partId);
+        groups.add(group);
+      }
+    }
+    return groups;
+  }
+
+  boolean isObsolete(FilePart part) {
+    return obsoletePartIds.contains(part.id());
+  }
+
+  /** Assigns the parts of the pinned {@code merged} group to it, and retires its inputs. */
+  synchronized void replaceGroups(List<FileGroup> inputs, FileGroup merged) {
+    long deleteBytes = 0;
+    for (FilePart part : merged.getParts()) {
+      groupsByPart.put(part.id(), merged);
+      deleteBytes += estimateBytes(deletesByPart.get(part.id()));
+    }
+    if (!merged.tryReserveBytes(deleteBytes)) {
+      merged.getParts().forEach(part -> deletesByPart.remove(part.id()));
+    }
+    inputs.forEach(FileGroup::markRetired);
+  }
+
+  void removeGroup(FileGroup group) {
+    for (FilePart part : group.getParts()) {
+      if (groupsByPart.remove(part.id(), group)) {
+        deletesByPart.remove(part.id());
+        obsoletePartIds.remove(part.id());
+      }
+    }
+    removeOutdatedCovers(group.getManifestKey());
+  }
+
+  /** Also finds those of other coordinators' manifests, whose keys the groups do not know. */
+  void removeOutdatedCovers() {
+    covers.keySet().forEach(this::removeOutdatedCovers);
+  }
+
+  private void removeOutdatedCovers(long manifestKey) {
+    covers.computeIfPresent(
+        manifestKey,
+        (_, known) -> {
+          List<Cover> current = known.stream().filter(Cover::isCurrent).toList();
+          return current.isEmpty() ? null : current;
+        });
+  }
+
+  /** Collects the known deletes of any version, and returns the parts whose version differs. */
+  private List<FilePart> collectDeletes(Manifest manifest, Map<Long, DeletedRows> deletes) {
+    List<FilePart> unresolved = new ArrayList<>();
+    for (FilePart part : manifest.parts()) {
+      if (part.hasDeletes()) {
+        DeletedRows known = deletes.computeIfAbsent(part.id(), deletesByPart::get);
+        if (known == null || known.part().versionId() != part.versionId()) {
+          unresolved.add(part);
+        }
+      }
+    }
+    return unresolved;
+  }
+
+  private void retainDeletes(DeletedRows rows) {
+    long partId = rows.part().id();
+    FileGroup group = groupsByPart.get(partId);
+    if (group != null
+        && group.tryReserveBytes(
+            Math.max(0, estimateBytes(rows) - estimateBytes(deletesByPart.get(partId))))) {
+      deletesByPart.put(partId, rows);
+    }
+  }
+
+  /** The views of each cover hold two copies of the bitmap. */
+  private static long estimateBytes(@Nullable DeletedRows deletes) {
+    return deletes == null
+        ? 0
+        : deletes.part().estimateRetainedBytes()
+            + (1 + 2 * COVERS_PER_MANIFEST) * deletes.rows().getLongSizeInBytes();
+  }
+
+  private Cover createCover(Manifest manifest, Map<Long, DeletedRows> deletes) {
+    List<GroupView> views = new ArrayList<>();
+    assignParts(manifest)
+        .forEach((group, parts) -> {
+          LongPredicate partIds =
+              parts.size() == group.getParts().size()
+                  ? _ -> true
+                  : parts.stream().map(FilePart::id).collect(Collectors.toSet())::contains;
+          views.add(new GroupView(group, manifest, partIds, deletes));
+        });
+    Cover cover = new Cover(manifest, views);
+    if (cover.isCurrent()) {
+      covers.merge(
+          manifest.key(),
+          List.of(cover),
+          (known, added) ->
+              Stream.concat(
+                      added.stream(),
+                      known.stream().filter(each -> each.manifest().id() != manifest.id()))
+                  .limit(COVERS_PER_MANIFEST)
+                  .toList());
+      coverListener.accept(manifest);
+    }
+    return cover;
+  }
+
+  private synchronized Map<FileGroup, List<FilePart>> assignParts(Manifest manifest) {
+    Map<FileGroup, List<FilePart>> partsByGroup = new LinkedHashMap<>();
+    List<FilePart> newParts = new ArrayList<>();
+    for (FilePart part : manifest.parts()) {
+      FileGroup group = groupsByPart.get(part.id());
+      (group == null ? newParts : partsByGroup.computeIfAbsent(group, _ -> new ArrayList<>()))
+          .add(part);
+    }
+    if (!newParts.isEmpty()) {
+      FileGroup group = new FileGroup(this, newParts, manifest.key());
+      partsByGroup.put(group, newParts);
+      if (group.tryAdmit()) {
+        newParts.forEach(part -> groupsByPart.put(part.id(), group));
+        group.releasePin();
+      }
+    }
+    return partsByGroup;
+  }
+}

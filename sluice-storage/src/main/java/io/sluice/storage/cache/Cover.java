@@ -1,0 +1,17 @@
+package io.sluice.storage.cache;
+
+import io.sluice.storage.source.Manifest;
+import java.util.List;
+
+/** Views of file groups that together hold each row of {@code manifest} exactly once. */
+public record Cover(Manifest manifest, List<GroupView> views) {
+  /** Returns whether no group has been retired. An outdated cover is still correct, but cold. */
+  public boolean isCurrent() {
+    for (int index = 0; index < views.size(); index++) {
+      if (views.get(index).getGroup().isRetired()) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,309 @@
+package io.sluice.storage.cache;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.VectorHasher;
+import io.sluice.storage.segment.BucketDirectory;
+import io.sluice.storage.segment.SegmentKey;
+import io.sluice.storage.segment.SourceChunk;
+import io.sluice.storage.segment.SourceRows;
+import io.sluice.storage.source.FilePart;
+import io.sluice.storage.source.SourceData;
+import io.sluice.storage.source.TableLayout;
+import io.sluice.storage.source.TenantBuckets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * File parts whose rows a worker caches together, with one segment for each tenant. Grouping is
+ * local to the worker, and a group's parts never change: a merge makes a new group and retires its
+ * inputs. The stored rows are numbered from 0 in the order of the parts. Thread-safe.
+ *
+ * <p>Each segment pins its group. A group that has been evicted can still be streamed.
+ */
+public final class FileGroup extends CacheItem {
+  private static final int OVERHEAD_BYTES = 2048;
+  private static final int BYTES_PER_PART = 96;
+  private static final int POOL_BYTES_PER_SMALL_ROW = 2048;
+
+  private final CachedTable table;
+  private final List<FilePart> parts;
+  private final int[] firstRows;
+  private final long id;
+  private final long manifestKey;
+  private final Map<SegmentKey, Segment> segments = new ConcurrentHashMap<>();
+  private final AtomicReferenceArray<@Nullable BucketDirectory> directories =
+      new AtomicReferenceArray<>(TenantBuckets.COUNT);
+  private final MissHistory missHistory = new MissHistory();
+
+  /** Held while the files are opened. */
+  private final Object openLock = new Object();
+
+  /** Held while directories are read. */
+  final Object directoryLock = new Object();
+
+  /** Set while the group is an input of a merge, or is being loaded because it has arrived. */
+  final AtomicBoolean isBusy = new AtomicBoolean();
+
+  /** Whether the group has been loaded on its arrival, or merged from groups that had. */
+  volatile boolean isPreloaded;
+
+  /** Whether decoding a chunk has taken too much memory. */
+  volatile boolean hasOversizedChunk;
+
+  private volatile @Nullable SourceData data;
+  private volatile boolean isRetired;
+
+  // What loads have covered. Eviction does not reduce these.
+  @GuardedBy("this")
+  private final BitSet loadedBuckets = new BitSet();
+
+  @GuardedBy("this")
+  private final Set<CachedColumn> loadedColumns = new LinkedHashSet<>();
+
+  /**
+   * Creates a pinned group that holds no memory yet.
+   *
+   * @param manifestKey that of the manifest in which the parts were first seen
+   */
+  FileGroup(CachedTable table, List<FilePart> parts, long manifestKey) {
+    this.table = table;
+    this.parts = parts;
+    this.id = FilePart.hashIds(parts);
+    this.manifestKey = manifestKey;
+    this.firstRows = new int[parts.size() + 1];
+    for (int index = 0; index < parts.size(); index++) {
+      firstRows[index + 1] = Math.addExact(firstRows[index], parts.get(index).rowCount());
+    }
+    if (!hasTenants()) {
+      directories.set(
+          0,
+          new BucketDirectory(
+              List.of(new BucketDirectory.Entry(new SegmentKey.Whole(), getRowCount()))));
+    }
+    isProtected = true;
+  }
+
+  public CachedTable getTable() {
+    return table;
+  }
+
+  public TableLayout getLayout() {
+    return table.getDefinition().getLayout();
+  }
+
+  public boolean hasTenants() {
+    return getLayout().tenantColumnIndex() >= 0;
+  }
+
+  public int getRowCount() {
+    return firstRows[parts.size()];
+  }
+
+  /** Returns whether decoding all rows is so cheap that the group is loaded in one step. */
+  public boolean isSmall() {
+    return getRowCount()
+        <= Math.min(
+            SourceChunk.MAX_ROW_COUNT,
+            getResources().queue().getCapacityBytes() / POOL_BYTES_PER_SMALL_ROW);
+  }
+
+  public MissHistory getMissHistory() {
+    return missHistory;
+  }
+
+  /** Returns the segments of {@code bucket}, or null if no load has needed them. Never changes. */
+  public @Nullable BucketDirectory findDirectory(int bucket) {
+    return directories.get(bucket);
+  }
+
+  /** Pins and returns the segment of {@code key} if it is cached with all the given columns. */
+  public @Nullable Segment tryPinSegment(SegmentKey key, List<CachedColumn> columns) {
+    Segment segment = segments.get(key);
+    return segment != null && segment.hasColumns(columns) && segment.tryPin() ? segment : null;
+  }
+
+  /** Returns the key of the segment that holds the rows of {@code key}, as far as it is known. */
+  public SegmentKey locateKey(SegmentKey key) {
+    BucketDirectory directory = findDirectory(key.getBucket());
+    BucketDirectory.Entry entry = directory == null ? null : directory.findEntry(key);
+    return entry == null ? key : entry.key();
+  }
+
+  /** Returns the segments of those of {@code buckets} whose directories are known. */
+  public List<BucketDirectory.Entry> listEntries(BitSet buckets) {
+    List<BucketDirectory.Entry> entries = new ArrayList<>();
+    buckets.stream()
+        .forEach(bucket ->
+            entries.addAll(
+                Objects.requireNonNullElse(findDirectory(bucket), BucketDirectory.EMPTY)
+                    .entries()));
+    return entries;
+  }
+
+  /** Returns the opened files. The first call blocks while it reads their footers. */
+  public SourceData openData() {
+    synchronized (openLock) {
+      SourceData opened = data;
+      if (opened == null) {
+        opened = table.openParts(parts);
+        if (tryReserveBytes(opened.estimateRetainedBytes()) || isRetired) {
+          data = opened;
+        }
+      }
+      return opened;
+    }
+  }
+
+  long getId() {
+    return id;
+  }
+
+  long getManifestKey() {
+    return manifestKey;
+  }
+
+  CacheResources getResources() {
+    return table.getResources();
+  }
+
+  List<FilePart> getParts() {
+    return parts;
+  }
+
+  /** Returns the number of the first row of a part. {@code partIndex} may be the part count. */
+  int getFirstRow(int partIndex) {
+    return firstRows[partIndex];
+  }
+
+  /** Returns the index of the part that holds {@code row}. */
+  int findPart(int row) {
+    int index = Arrays.binarySearch(firstRows, row);
+    return index >= 0 ? index : -index - 2;
+  }
+
+  /** Returns the tier that stores the segments. Small groups are merged before they repay that. */
+  @Nullable DiskTier findDiskTier() {
+    return isSmall() ? null : getResources().diskTier();
+  }
+
+  boolean isRetired() {
+    return isRetired;
+  }
+
+  /** Makes the next scans choose other groups. Those that have chosen this one continue. */
+  void markRetired() {
+    isRetired = true;
+    table.removeGroup(this);
+  }
+
+  /** Reserves the memory of the new group, or evicts it. The creator's pin remains on success. */
+  boolean tryAdmit() {
+    if (!tryReserveBytes(
+        OVERHEAD_BYTES
+            + parts.stream()
+                .mapToLong(part -> BYTES_PER_PART + part.estimateRetainedBytes())
+                .sum())) {
+      releasePin();
+      getResources().queue().evictItem(this);
+      return false;
+    }
+    getResources().queue().addItem(this);
+    return true;
+  }
+
+  /** Reserves {@code bytes} until the group is evicted. */
+  boolean tryReserveBytes(long bytes) {
+    if (!tryPin()) {
+      return false;
+    }
+    boolean isReserved = getResources().queue().tryReserve(bytes, true);
+    addReservedBytes(isReserved ? bytes : 0);
+    releasePin();
+    return isReserved;
+  }
+
+  /** Evicts the segments and then the group, and returns false if a pin has prevented that. */
+  boolean evictSegments() {
+    segments.values().forEach(getResources().queue()::evictItem);
+    return getResources().queue().evictItem(this);
+  }
+
+  /** Returns those of {@code buckets} whose directories are unknown. */
+  BitSet findUnknownBuckets(BitSet buckets) {
+    BitSet unknown = new BitSet();
+    buckets.stream().filter(bucket -> findDirectory(bucket) == null).forEach(unknown::set);
+    return unknown;
+  }
+
+  /** Sets the directory of a bucket of this pinned group, unless it has one. */
+  void addDirectory(int bucket, BucketDirectory directory, LoadBudget budget) {
+    budget.reserveForItem(directory.estimateRetainedBytes(), this);
+    directories.compareAndSet(bucket, null, directory);
+  }
+
+  /** Returns a hash of what decides, besides {@code key}, which tenants its segment holds. */
+  long hashMembership(SegmentKey key) {
+    long hash = 0;
+    if (key instanceof SegmentKey.Remainder(int bucket)) {
+      for (BucketDirectory.Entry entry : requireNonNull(findDirectory(bucket)).entries()) {
+        hash =
+            entry.key() instanceof SegmentKey.Tenant(Value tenant)
+                ? VectorHasher.hashWords(hash + 1, VectorHasher.hashValue(tenant))
+                : hash;
+      }
+    }
+    return hash;
+  }
+
+  boolean hasColumn(SegmentKey key, CachedColumn column) {
+    Segment segment = segments.get(key);
+    return segment != null && segment.hasColumn(column);
+  }
+
+  /** Adds a pinned segment without columns to this pinned group. */
+  Segment createSegment(SegmentKey key, SourceRows rows, LoadBudget budget) {
+    Segment segment = new Segment(this, key, rows, budget);
+    segments.put(key, segment);
+    getResources().queue().addItem(segment);
+    return segment;
+  }
+
+  void removeSegment(Segment segment) {
+    segments.remove(segment.getKey(), segment);
+    releasePin();
+  }
+
+  synchronized void recordLoad(BitSet buckets, List<CachedColumn> columns) {
+    lastUseNanos = getResources().clock().getNanos();
+    loadedBuckets.or(buckets);
+    loadedColumns.addAll(columns);
+  }
+
+  synchronized BitSet listLoadedBuckets() {
+    return (BitSet) loadedBuckets.clone();
+  }
+
+  synchronized List<CachedColumn> listLoadedColumns() {
+    return List.copyOf(loadedColumns);
+  }
+
+  @Override
+  long detachItem() {
+    markRetired();
+    data = null;
+    return 0;
+  }
+}

@@ -1,0 +1,100 @@
+package io.sluice.storage.cache;
+
+import io.sluice.columnar.VectorHasher;
+import io.sluice.storage.source.DeletedRows;
+import io.sluice.storage.source.FilePart;
+import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.SourceData;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import org.roaringbitmap.RoaringBitmap;
+
+/** The rows of a file group that belong to one manifest. Immutable. */
+public final class GroupView {
+  private final FileGroup group;
+  private final Manifest manifest;
+
+  /** The indexes of the group's parts that the manifest lacks, or takes from another group. */
+  private final BitSet absentParts = new BitSet();
+
+  private final RoaringBitmap excludedRows = new RoaringBitmap();
+
+  /** The deleted rows, numbered as if the absent parts were not in the group. */
+  private final RoaringBitmap deletedRows = new RoaringBitmap();
+
+  private final long maskId;
+
+  /** The files of the view's parts, and the rows to omit from them. */
+  public record OpenFiles(SourceData data, RoaringBitmap deletedRows) {}
+
+  /**
+   * Creates the view of the parts in {@code partIds}, without their rows in {@code deletesById}.
+   */
+  GroupView(
+      FileGroup group,
+      Manifest manifest,
+      LongPredicate partIds,
+      Map<Long, DeletedRows> deletesById) {
+    this.group = group;
+    this.manifest = manifest;
+    long hash = 0;
+    int presentRowCount = 0;
+    for (int index = 0; index < group.getParts().size(); index++) {
+      FilePart part = group.getParts().get(index);
+      if (!partIds.test(part.id())) {
+        absentParts.set(index);
+        excludedRows.add((long) group.getFirstRow(index), group.getFirstRow(index + 1));
+        hash = VectorHasher.hashWords(hash, part.id());
+        continue;
+      }
+      DeletedRows deletes = deletesById.get(part.id());
+      if (deletes != null && !deletes.rows().isEmpty()) {
+        excludedRows.or(RoaringBitmap.addOffset(deletes.rows(), group.getFirstRow(index)));
+        deletedRows.or(RoaringBitmap.addOffset(deletes.rows(), presentRowCount));
+        hash = VectorHasher.hashWords(hash, deletes.part().versionId());
+      }
+      presentRowCount += part.rowCount();
+    }
+    this.maskId = hash;
+  }
+
+  public FileGroup getGroup() {
+    return group;
+  }
+
+  /** Opens only the manifest's files, because the group's others may no longer exist. Blocks. */
+  public OpenFiles openFiles() {
+    return new OpenFiles(
+        absentParts.isEmpty() ? group.openData() : group.getTable().openParts(listParts(false)),
+        deletedRows);
+  }
+
+  public boolean hasAbsentParts() {
+    return !absentParts.isEmpty();
+  }
+
+  Manifest getManifest() {
+    return manifest;
+  }
+
+  /** Returns the group's parts that are absent from the view, or else the others. */
+  List<FilePart> listParts(boolean isAbsent) {
+    return IntStream.range(0, group.getParts().size())
+        .filter(index -> absentParts.get(index) == isAbsent)
+        .mapToObj(group.getParts()::get)
+        .toList();
+  }
+
+  /** Returns the group's rows that are in absent parts or deleted. Nobody may modify them. */
+  RoaringBitmap getExcludedRows() {
+    return excludedRows;
+  }
+
+  /** Returns a hash that is equal for views of the group that exclude the same rows. */
+  long getMaskId() {
+    return maskId;
+  }
+}

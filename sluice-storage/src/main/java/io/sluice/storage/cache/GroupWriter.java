@@ -1,0 +1,150 @@
+package io.sluice.storage.cache;
+
+import io.netty.buffer.Unpooled;
+import io.sluice.storage.segment.BucketDirectory;
+import io.sluice.storage.segment.SegmentBuilder;
+import io.sluice.storage.segment.SegmentCodec;
+import io.sluice.storage.segment.SegmentKey;
+import io.sluice.storage.segment.SourceRows;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds directories and segments to a pinned file group, each from the disk tier if it is stored
+ * there. The segments stay pinned until the writer is closed or hands them over. Calls block.
+ */
+final class GroupWriter implements AutoCloseable {
+  private final FileGroup group;
+  private final @Nullable DiskTier diskTier;
+  private final LoadBudget budget;
+  private List<Segment> segments = new ArrayList<>();
+
+  GroupWriter(FileGroup group, LoadBudget budget) {
+    this.group = group;
+    this.diskTier = group.findDiskTier();
+    this.budget = budget;
+  }
+
+  /** Reads the stored directories of {@code buckets}, and returns the buckets that have none. */
+  BitSet restoreDirectories(BitSet buckets) {
+    for (int bucket : group.findUnknownBuckets(buckets).stream().toArray()) {
+      BucketDirectory stored =
+          readRecord(
+              () -> RecordKey.forDirectory(group, bucket),
+              input ->
+                  BucketDirectory.decode(
+                      Unpooled.wrappedBuffer(input.order(ByteOrder.BIG_ENDIAN))));
+      if (stored != null) {
+        group.addDirectory(bucket, stored, budget);
+      }
+    }
+    return group.findUnknownBuckets(buckets);
+  }
+
+  /**
+   * Gives each of {@code buckets} that has none the directory of its tenants in {@code rowCounts}.
+   */
+  void addDirectories(
+      BitSet buckets, Map<SegmentKey, Integer> rowCounts, Predicate<SegmentKey> isSeparate) {
+    Map<Integer, Map<SegmentKey, Integer>> rowCountsByBucket = new HashMap<>();
+    rowCounts.forEach((key, rowCount) ->
+        rowCountsByBucket
+            .computeIfAbsent(key.getBucket(), _ -> new LinkedHashMap<>())
+            .put(key, rowCount));
+    for (int bucket : group.findUnknownBuckets(buckets).stream().toArray()) {
+      BucketDirectory directory =
+          BucketDirectory.divideTenants(
+              bucket, rowCountsByBucket.getOrDefault(bucket, Map.of()), isSeparate);
+      group.addDirectory(bucket, directory, budget);
+      if (diskTier != null) {
+        diskTier.writeRecord(
+            RecordKey.forDirectory(group, bucket), ByteBuffer.wrap(directory.encode()));
+      }
+    }
+  }
+
+  /** Adds a segment without columns. */
+  Segment addSegment(SegmentKey key, SourceRows rows) {
+    segments.add(group.createSegment(key, rows, budget));
+    if (diskTier != null) {
+      budget.reserve(rows.getRetainedBytes());
+      diskTier.writeRecord(RecordKey.forSegment(group, key, null), SegmentCodec.encodeRows(rows));
+      budget.release(rows.getRetainedBytes());
+    }
+    return segments.getLast();
+  }
+
+  /**
+   * Loads what the segments of the claimed {@code keys} lack, and hands over one pin of each.
+   *
+   * @param builder supplies the same builder whenever rows have to be decoded
+   */
+  List<Segment> loadSegments(
+      List<SegmentKey> keys, List<CachedColumn> columns, Supplier<SegmentBuilder> builder) {
+    List<SegmentKey> absentKeys = keys.stream().filter(key -> !tryOpenSegment(key)).toList();
+    if (!absentKeys.isEmpty()) {
+      Iterator<SourceRows> located =
+          builder.get().locateSegments(absentKeys, group::locateKey).iterator();
+      for (SegmentKey key : absentKeys) {
+        SourceRows rows = located.next();
+        budget.release(rows.getRetainedBytes());
+        addSegment(key, rows);
+      }
+    }
+    columns.forEach(column -> loadColumn(column, builder));
+    List<Segment> loaded = segments;
+    segments = new ArrayList<>();
+    return loaded;
+  }
+
+  @Override
+  public void close() {
+    segments.forEach(Segment::releasePin);
+  }
+
+  private boolean tryOpenSegment(SegmentKey key) {
+    Segment segment = group.tryPinSegment(key, List.of());
+    if (segment == null) {
+      SourceRows rows =
+          readRecord(() -> RecordKey.forSegment(group, key, null), SegmentCodec::decodeRows);
+      segment = rows == null ? null : group.createSegment(key, rows, budget);
+    }
+    return segment != null && segments.add(segment);
+  }
+
+  private void loadColumn(CachedColumn column, Supplier<SegmentBuilder> builder) {
+    ColumnStore store = new ColumnStore(column, segments, budget);
+    List<Segment> lacking = new ArrayList<>();
+    for (int index = 0; index < segments.size(); index++) {
+      if (!segments.get(index).hasColumn(column)
+          && !store.tryDeriveColumn(index)
+          && !store.tryRestoreColumn(index)) {
+        lacking.add(segments.get(index));
+      }
+    }
+    if (!lacking.isEmpty()) {
+      builder
+          .get()
+          .buildColumns(
+              lacking.stream().map(Segment::getSourceRows).toList(),
+              column.getIndex(),
+              new ColumnStore(column, lacking, budget));
+    }
+  }
+
+  private <T> @Nullable T readRecord(
+      Supplier<RecordKey> key, Function<ByteBuffer, @Nullable T> decoder) {
+    return diskTier == null ? null : diskTier.readRecord(key.get(), budget, decoder);
+  }
+}

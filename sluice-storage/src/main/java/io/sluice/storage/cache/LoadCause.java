@@ -1,0 +1,15 @@
+package io.sluice.storage.cache;
+
+/** Why a load runs, which decides whether it may evict. */
+public enum LoadCause {
+  /** A selective scan or a merge needs the segments. */
+  DEMAND,
+  /** The files are new, so all workers load them at the same time. */
+  ARRIVAL,
+  /** The segments may be of use, and take only free memory. */
+  SPECULATION;
+
+  boolean mayEvict() {
+    return this != SPECULATION;
+  }
+}

@@ -1,0 +1,72 @@
+package io.sluice.storage.cache;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.storage.segment.SegmentKey;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The running loads, with a future for each segment that one of them builds. No two loads build the
+ * same segment, and their scratch memory together stays bounded. Thread-safe.
+ *
+ * <p>A load claims its keys only once it runs, never while it is queued. So a deferred load waits
+ * for work in progress, and not for work that has a lower priority in the I/O queue.
+ */
+final class LoadClaims {
+  private record Key(FileGroup group, SegmentKey segmentKey) {}
+
+  private final long maxScratchBytes;
+
+  @GuardedBy("this")
+  private final SequencedMap<Key, CompletableFuture<Void>> futures = new LinkedHashMap<>();
+
+  @GuardedBy("this")
+  private long claimedScratchBytes;
+
+  LoadClaims(long maxScratchBytes) {
+    this.maxScratchBytes = maxScratchBytes;
+  }
+
+  /** Runs {@code action} with the segments of {@code load} claimed, unless it must be deferred. */
+  LoadOutcome runClaimed(SegmentLoad load, long scratchBytes, Supplier<LoadOutcome> action) {
+    // The keys of a small group are not known before it is loaded.
+    List<SegmentKey> segmentKeys =
+        load.group().isSmall() ? List.of(new SegmentKey.Whole()) : load.keys();
+    List<Key> keys = segmentKeys.stream().map(key -> new Key(load.group(), key)).toList();
+    CompletableFuture<Void> end = new CompletableFuture<>();
+    CompletableFuture<Void> obstacle = tryClaim(keys, scratchBytes, end);
+    if (obstacle != null) {
+      return new LoadOutcome.Deferred(obstacle);
+    }
+    try {
+      return action.get();
+    } finally {
+      synchronized (this) {
+        keys.forEach(futures::remove);
+        claimedScratchBytes -= scratchBytes;
+      }
+      end.complete(null);
+    }
+  }
+
+  /** Returns null on success, or else the future of a load that is in the way. */
+  private synchronized @Nullable CompletableFuture<Void> tryClaim(
+      List<Key> keys, long scratchBytes, CompletableFuture<Void> end) {
+    for (Key key : keys) {
+      if (futures.containsKey(key)) {
+        return futures.get(key);
+      }
+    }
+    if (Math.min(claimedScratchBytes, scratchBytes) > 0
+        && claimedScratchBytes + scratchBytes > maxScratchBytes) {
+      return futures.sequencedValues().getFirst();
+    }
+    keys.forEach(key -> futures.put(key, end));
+    claimedScratchBytes += scratchBytes;
+    return null;
+  }
+}

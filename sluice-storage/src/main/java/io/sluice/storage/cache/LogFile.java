@@ -1,0 +1,207 @@
+package io.sluice.storage.cache;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One file of the disk tier's log. A record is a CRC-32C of the rest, its length, its group, the
+ * length of its name, the name and the content. Nothing is synced, because a torn or damaged record
+ * only causes its data to be read from Parquet again. One thread at a time appends; any may read.
+ */
+final class LogFile {
+  private static final int LENGTH_OFFSET = Integer.BYTES;
+  private static final int HEADER_BYTES = 3 * Integer.BYTES + Long.BYTES;
+
+  /** The JDK keeps a direct buffer of the largest transfer size for each thread. */
+  static final int MAX_TRANSFER_BYTES = 256 * 1024;
+
+  private static final int TYPICAL_NAME_BYTES = 64;
+
+  /** Receives the records of a file. */
+  @FunctionalInterface
+  interface RecordVisitor {
+    void visitRecord(RecordKey key, RecordIndex.Extent extent) throws IOException;
+  }
+
+  private final Path path;
+  private final FileChannel channel;
+  private final long startPosition;
+  private final Map<Long, Long> byteCountsByGroup = new ConcurrentHashMap<>();
+  private final AtomicLong size = new AtomicLong();
+
+  /** Opens or creates the file whose first byte has {@code startPosition} in the log. */
+  LogFile(Path path, long startPosition) throws IOException {
+    this.path = path;
+    this.startPosition = startPosition;
+    this.channel =
+        FileChannel.open(
+            path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    size.set(channel.size());
+  }
+
+  long getStartPosition() {
+    return startPosition;
+  }
+
+  long getSize() {
+    return size.get();
+  }
+
+  Set<Long> listGroupIds() {
+    return byteCountsByGroup.keySet();
+  }
+
+  /** Marks the records of the groups in {@code groupIds} obsolete. */
+  void removeGroups(LongPredicate groupIds) {
+    byteCountsByGroup
+        .keySet()
+        .removeIf(groupId -> groupId != RecordKey.NO_GROUP && groupIds.test(groupId));
+  }
+
+  long countGroupBytes(long groupId) {
+    return byteCountsByGroup.getOrDefault(groupId, 0L);
+  }
+
+  long countLiveBytes() {
+    return byteCountsByGroup.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /** Adds the records of a file from an earlier process to {@code index}. */
+  void indexRecords(RecordIndex index) throws IOException {
+    visitRecords((key, extent) -> {
+      index.putExtent(key.computeHash(), extent);
+      byteCountsByGroup.merge(key.groupId(), (long) extent.length(), Long::sum);
+    });
+  }
+
+  /** Visits the records up to the first whose header is torn, without verifying them. */
+  void visitRecords(RecordVisitor visitor) throws IOException {
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES + TYPICAL_NAME_BYTES);
+    for (long offset = 0, end = getSize(); end - offset >= HEADER_BYTES; ) {
+      readFully(offset, header.clear().limit((int) Math.min(header.capacity(), end - offset)));
+      int length = header.position(LENGTH_OFFSET).getInt();
+      long groupId = header.getLong();
+      int nameLength = header.getInt();
+      if (length > end - offset || nameLength < 0 || (long) HEADER_BYTES + nameLength > length) {
+        return;
+      }
+      byte[] name = new byte[nameLength];
+      if (nameLength <= header.remaining()) {
+        header.get(name);
+      } else {
+        readFully(offset + HEADER_BYTES, ByteBuffer.wrap(name));
+      }
+      visitor.visitRecord(
+          new RecordKey(groupId, name), new RecordIndex.Extent(startPosition + offset, length));
+      offset += length;
+    }
+  }
+
+  /** Returns the verified content of a record, or null if it has another key. */
+  @Nullable ByteBuffer readRecord(RecordKey key, RecordIndex.Extent extent, ByteBuffer buffer)
+      throws IOException {
+    readFully(extent.position() - startPosition, buffer.clear().limit(extent.length()));
+    if (buffer.getInt() != computeChecksum(buffer)) {
+      throw new IOException("record at position=" + extent.position() + " has a wrong checksum");
+    }
+    ByteBuffer expected = encodeHeader(key, extent.length()).position(LENGTH_OFFSET);
+    int contentOffset = expected.limit();
+    return contentOffset <= buffer.limit()
+            && expected.equals(buffer.slice(LENGTH_OFFSET, expected.remaining()))
+        ? buffer.position(contentOffset).slice().order(ByteOrder.LITTLE_ENDIAN)
+        : null;
+  }
+
+  RecordIndex.Extent appendRecord(RecordKey key, ByteBuffer content) throws IOException {
+    int length = HEADER_BYTES + key.name().length + content.remaining();
+    ByteBuffer header = encodeHeader(key, length);
+    header.putInt(0, computeChecksum(header.duplicate().position(LENGTH_OFFSET), content));
+    long offset = getSize();
+    for (ByteBuffer buffer : List.of(header, content)) {
+      while (buffer.hasRemaining()) {
+        int byteCount = channel.write(sliceTransfer(buffer), offset);
+        buffer.position(buffer.position() + byteCount);
+        offset += byteCount;
+      }
+    }
+    return commitRecord(key, length);
+  }
+
+  /** Appends a record of {@code source} as it is, without holding it in memory. */
+  RecordIndex.Extent copyRecord(LogFile source, RecordKey key, RecordIndex.Extent extent)
+      throws IOException {
+    channel.position(getSize());
+    for (long copiedBytes = 0; copiedBytes < extent.length(); ) {
+      long byteCount =
+          source.channel.transferTo(
+              extent.position() - source.startPosition + copiedBytes,
+              extent.length() - copiedBytes,
+              channel);
+      if (byteCount == 0) {
+        throw new EOFException("file ends within the record at position=" + extent.position());
+      }
+      copiedBytes += byteCount;
+    }
+    return commitRecord(key, extent.length());
+  }
+
+  private RecordIndex.Extent commitRecord(RecordKey key, int length) {
+    byteCountsByGroup.merge(key.groupId(), (long) length, Long::sum);
+    return new RecordIndex.Extent(startPosition + size.getAndAdd(length), length);
+  }
+
+  void closeFile(boolean isDeleted) throws IOException {
+    channel.close();
+    if (isDeleted) {
+      Files.deleteIfExists(path);
+    }
+  }
+
+  private void readFully(long offset, ByteBuffer buffer) throws IOException {
+    while (buffer.hasRemaining()) {
+      int byteCount = channel.read(sliceTransfer(buffer), offset + buffer.position());
+      if (byteCount < 0) {
+        throw new EOFException(
+            "file ends within length=" + buffer.limit() + " at offset=" + offset);
+      }
+      buffer.position(buffer.position() + byteCount);
+    }
+    buffer.flip();
+  }
+
+  private static ByteBuffer encodeHeader(RecordKey key, int length) {
+    return ByteBuffer.allocate(HEADER_BYTES + key.name().length)
+        .putInt(0)
+        .putInt(length)
+        .putLong(key.groupId())
+        .putInt(key.name().length)
+        .put(key.name())
+        .flip();
+  }
+
+  private static ByteBuffer sliceTransfer(ByteBuffer buffer) {
+    return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
+  }
+
+  private static int computeChecksum(ByteBuffer... buffers) {
+    CRC32C checksum = new CRC32C();
+    for (ByteBuffer buffer : buffers) {
+      checksum.update(buffer.duplicate());
+    }
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,52 @@
+package io.sluice.storage.cache;
+
+import io.sluice.storage.source.TenantBuckets;
+import java.util.BitSet;
+
+/** The tenant buckets that a worker loads ahead of their queries. Thread-safe. */
+final class Ownership {
+  /** Tenants of which the worker is the second owner only fill this share of the pool. */
+  private static final double STANDBY_MEMORY_LIMIT = 0.6;
+
+  private final EvictionQueue queue;
+  private volatile BitSet ownedBuckets = TenantBuckets.selectAllBuckets();
+  private volatile BitSet standbyBuckets = new BitSet();
+
+  Ownership(EvictionQueue queue) {
+    this.queue = queue;
+  }
+
+  /**
+   * Takes over both sets, which nobody may modify afterwards. Returns whether they have changed.
+   */
+  boolean setBuckets(BitSet owned, BitSet standby) {
+    boolean hasChanged = !owned.equals(ownedBuckets) || !standby.equals(standbyBuckets);
+    ownedBuckets = owned;
+    standbyBuckets = standby;
+    return hasChanged;
+  }
+
+  BitSet getOwnedBuckets() {
+    return ownedBuckets;
+  }
+
+  BitSet getStandbyBuckets() {
+    return standbyBuckets;
+  }
+
+  boolean hasStandbyRoom(long bytes) {
+    return queue.getUsedShare(bytes) <= STANDBY_MEMORY_LIMIT;
+  }
+
+  /** Returns a new set of the buckets whose new rows of {@code table} this worker keeps. */
+  BitSet listActiveBuckets(CachedTable table) {
+    BitSet buckets = table.listUsedBuckets();
+    if (table.getDefinition().getLayout().tenantColumnIndex() >= 0) {
+      buckets.or(ownedBuckets);
+      if (hasStandbyRoom(0)) {
+        buckets.or(standbyBuckets);
+      }
+    }
+    return buckets;
+  }
+}

@@ -1,0 +1,226 @@
+package io.sluice.storage.cache;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.storage.cache.BackgroundQueue.Urgency;
+import io.sluice.storage.source.Manifest;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Loads segments ahead of their queries. Thread-safe. No method blocks.
+ *
+ * <p>A <em>target</em> is a manifest with the columns that are loaded for all owned tenants, into
+ * free memory. A <em>pass</em> over a target plans its loads, and repeats when its columns or the
+ * ownership change. Files that arrive are loaded at once instead, and may evict older data.
+ */
+public final class Preloader {
+  /** The most manifests that a worker loads ahead. */
+  private static final int MAX_TARGET_COUNT = 4096;
+
+  private static final int MAX_REQUESTED_STEP_COUNT = 256;
+
+  /** A larger group takes too long for a snapshot to wait for it, so a pass loads it. */
+  private static final int MAX_ARRIVAL_ROW_COUNT = 8 << 20;
+
+  private static final class Target {
+    Manifest manifest;
+    final BitSet columns = new BitSet();
+
+    /** Identifies the latest pass. The remaining steps of earlier ones do nothing. */
+    int passNumber;
+
+    Target(Manifest manifest) {
+      this.manifest = manifest;
+    }
+  }
+
+  private final SegmentCache cache;
+  private final SegmentLoader loader;
+  private final BackgroundQueue steps;
+  private final Ownership ownership;
+
+  /** By manifest key. */
+  @GuardedBy("this")
+  private final SequencedMap<Long, Target> targets = new LinkedHashMap<>();
+
+  Preloader(SegmentCache cache, SegmentLoader loader, BackgroundQueue steps, Ownership ownership) {
+    this.cache = cache;
+    this.loader = loader;
+    this.steps = steps;
+    this.ownership = ownership;
+  }
+
+  /** Runs the loads that {@code planner} returns, unless too many such loads are waiting. */
+  public void requestLoads(Supplier<List<SegmentLoad>> planner) {
+    if (steps.countSteps(Urgency.REQUESTED) < MAX_REQUESTED_STEP_COUNT) {
+      var _ =
+          steps.submitLast(
+              Urgency.REQUESTED,
+              () -> submitLoads(Urgency.REQUESTED, planner.get(), LoadCause.DEMAND, _ -> true));
+    }
+  }
+
+  /** Makes {@code manifests} targets, and loads {@code columns} of them in that order. */
+  public void addTargets(List<Manifest> manifests, BitSet columns) {
+    for (Manifest manifest : manifests) {
+      startPass(updateTarget(manifest, columns, true));
+    }
+  }
+
+  /**
+   * Makes {@code manifest} a target, and loads its new files and deletes. The future completes when
+   * queries can read it without a miss, or when nothing more will be done for that.
+   */
+  public CompletableFuture<Void> loadArrivals(Manifest manifest, BitSet columns) {
+    Target target = updateTarget(manifest, columns, true);
+    return steps.submitFirst(
+        Urgency.ARRIVAL,
+        List.of(manifest),
+        _ -> {
+          CachedTable table = cache.getTable(manifest.table());
+          List<FileGroup> newGroups =
+              table.openCover(manifest).views().stream()
+                  .map(GroupView::getGroup)
+                  .filter(group -> !group.isPreloaded)
+                  .toList();
+          newGroups.forEach(group -> group.isPreloaded = true);
+          if (newGroups.stream().anyMatch(group -> group.getRowCount() > MAX_ARRIVAL_ROW_COUNT)) {
+            startPass(target);
+          }
+          BitSet columnIndexes = table.listUsedColumns();
+          columnIndexes.or(columns);
+          return BackgroundQueue.joinFutures(
+                  newGroups.stream()
+                      .filter(group ->
+                          group.getRowCount() <= MAX_ARRIVAL_ROW_COUNT
+                              && group.isBusy.compareAndSet(false, true))
+                      .map(group ->
+                          loadArrival(group, table.listColumns(columnIndexes))
+                              .thenRun(() -> group.isBusy.set(false))))
+              .thenRun(() -> cache.scheduleMerge(manifest));
+        });
+  }
+
+  public synchronized void removeTarget(long manifestKey) {
+    Target target = targets.remove(manifestKey);
+    if (target != null) {
+      target.passNumber++;
+    }
+  }
+
+  /** Starts a pass for columns that queries keep missing in some version of {@code manifest}. */
+  void addHotColumns(Manifest manifest, BitSet columns) {
+    startPass(updateTarget(manifest, columns, false));
+  }
+
+  /** Starts a pass over all targets. */
+  void repeatPasses() {
+    List<Target> current;
+    synchronized (this) {
+      current = List.copyOf(targets.values());
+    }
+    current.forEach(this::startPass);
+  }
+
+  /** Queues a step for each of {@code loads}, which runs it if it then passes {@code filter}. */
+  CompletableFuture<Void> submitLoads(
+      Urgency urgency, List<SegmentLoad> loads, LoadCause cause, Predicate<SegmentLoad> filter) {
+    return steps.submitFirst(
+        urgency,
+        loads,
+        load -> {
+          LoadOutcome outcome =
+              filter.test(load) ? loader.loadSegments(load, cause) : new LoadOutcome.Refused();
+          if (outcome instanceof LoadOutcome.Deferred(var end)) {
+            return end.thenCompose(_ -> submitLoads(urgency, List.of(load), cause, filter));
+          } else if (outcome instanceof LoadOutcome.Loaded(var segments)) {
+            for (Segment segment : segments) {
+              segment.isProtected |=
+                  cause == LoadCause.ARRIVAL || (cause == LoadCause.DEMAND && segments.size() == 1);
+              segment.releasePin();
+            }
+          }
+          return BackgroundQueue.DONE;
+        });
+  }
+
+  private CompletableFuture<Void> loadArrival(FileGroup group, List<CachedColumn> columns) {
+    return steps.submitFirst(
+        Urgency.ARRIVAL,
+        List.of(group),
+        _ -> {
+          BitSet buckets = ownership.listActiveBuckets(group.getTable());
+          return submitLoads(
+              Urgency.ARRIVAL,
+              loader.planMissingLoads(group, buckets, columns, LoadCause.ARRIVAL),
+              LoadCause.ARRIVAL,
+              _ -> true);
+        });
+  }
+
+  private synchronized Target updateTarget(Manifest manifest, BitSet columns, boolean isLatest) {
+    Target target = targets.computeIfAbsent(manifest.key(), _ -> new Target(manifest));
+    target.manifest = isLatest ? manifest : target.manifest;
+    target.columns.or(columns);
+    if (targets.size() > MAX_TARGET_COUNT) {
+      removeTarget(targets.sequencedKeySet().getFirst());
+    }
+    return target;
+  }
+
+  private void startPass(Target target) {
+    int passNumber;
+    synchronized (this) {
+      passNumber = ++target.passNumber;
+    }
+    for (Urgency urgency : List.of(Urgency.OWNED, Urgency.STANDBY)) {
+      var _ = steps.submitLast(urgency, () -> planPass(target, passNumber, urgency));
+    }
+  }
+
+  private CompletableFuture<Void> planPass(Target target, int passNumber, Urgency urgency) {
+    Manifest manifest;
+    BitSet columnIndexes;
+    synchronized (this) {
+      manifest = target.manifest;
+      columnIndexes = (BitSet) target.columns.clone();
+    }
+    LongPredicate mayLoad =
+        bytes ->
+            isCurrent(target, passNumber)
+                && (urgency == Urgency.OWNED
+                    ? cache.hasFreeBytes(bytes)
+                    : ownership.hasStandbyRoom(bytes));
+    if (manifest.table().getLayout().tenantColumnIndex() < 0 || !mayLoad.test(0)) {
+      return BackgroundQueue.DONE;
+    }
+    BitSet buckets =
+        urgency == Urgency.OWNED ? ownership.getOwnedBuckets() : ownership.getStandbyBuckets();
+    CachedTable table = cache.getTable(manifest.table());
+    List<SegmentLoad> loads = new ArrayList<>();
+    for (GroupView view : table.openCover(manifest).views().reversed()) {
+      loads.addAll(
+          loader.planMissingLoads(
+              view.getGroup(), buckets, table.listColumns(columnIndexes), LoadCause.SPECULATION));
+    }
+    return submitLoads(
+        urgency,
+        loads,
+        LoadCause.SPECULATION,
+        load ->
+            !load.group().isRetired()
+                && mayLoad.test(
+                    load.estimateScratchBytes() + SegmentLoad.estimateResultBytes(List.of(load))));
+  }
+
+  private synchronized boolean isCurrent(Target target, int passNumber) {
+    return target.passNumber == passNumber;
+  }
+}

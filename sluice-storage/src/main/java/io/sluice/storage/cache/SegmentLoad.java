@@ -1,0 +1,130 @@
+package io.sluice.storage.cache;
+
+import io.sluice.columnar.Value;
+import io.sluice.columnar.ValueOrder;
+import io.sluice.storage.segment.BucketDirectory;
+import io.sluice.storage.segment.SegmentKey;
+import io.sluice.storage.source.RowGroupIndex;
+import io.sluice.storage.source.TableLayout;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Segments of one file group that are loaded together.
+ *
+ * @param keys from the group's directories, or tenants; empty for all segments of {@code buckets}
+ * @param rowCount an upper bound of their rows
+ */
+public record SegmentLoad(
+    FileGroup group,
+    List<SegmentKey> keys,
+    BitSet buckets,
+    List<CachedColumn> columns,
+    long rowCount) {
+  /** Row numbers, destinations, staged values and sort buffers. */
+  private static final int SCRATCH_BYTES_PER_ROW = 28;
+
+  private static final int MIN_TARGET_ROW_COUNT = 128 * 1024;
+
+  /** A load has this many rows for each row of other tenants that it has to decode. */
+  private static final int ROWS_PER_NEIGHBOR_ROW = 6;
+
+  public static SegmentLoad forKeys(
+      FileGroup group, List<SegmentKey> keys, List<CachedColumn> columns, long rowCount) {
+    BitSet buckets = new BitSet();
+    keys.forEach(key -> buckets.set(key.getBucket()));
+    return new SegmentLoad(group, keys, buckets, columns, rowCount);
+  }
+
+  /** Describes a load of a small group, which also finds the directories of {@code buckets}. */
+  static SegmentLoad forBuckets(FileGroup group, BitSet buckets, List<CachedColumn> columns) {
+    return new SegmentLoad(group, List.of(), buckets, columns, group.getRowCount());
+  }
+
+  /**
+   * Divides {@code entries} into loads that each need at most {@code maxScratchBytes}, unless one
+   * tenant needs more. In sorted files, a load has neighboring tenants. Blocks.
+   *
+   * @param readsSlices whether loads take the rows of their buckets from slices
+   */
+  static List<SegmentLoad> divideEntries(
+      FileGroup group,
+      List<BucketDirectory.Entry> entries,
+      List<CachedColumn> columns,
+      boolean readsSlices,
+      long maxScratchBytes) {
+    long targetRowCount = MIN_TARGET_ROW_COUNT;
+    if (!readsSlices) {
+      RowGroupIndex index = group.openData().getIndex();
+      targetRowCount =
+          Math.max(targetRowCount, ROWS_PER_NEIGHBOR_ROW * index.estimateNeighborRowCount());
+      entries =
+          entries.stream()
+              .sorted((left, right) -> compareKeys(group.getLayout(), left.key(), right.key()))
+              .toList();
+    }
+    targetRowCount = Math.min(targetRowCount, maxScratchBytes / getScratchRowBytes(columns));
+    List<SegmentLoad> loads = new ArrayList<>();
+    List<SegmentKey> keys = new ArrayList<>();
+    long rowCount = 0;
+    for (BucketDirectory.Entry entry : entries) {
+      if (rowCount > 0
+          && rowCount + entry.rowCount() > targetRowCount
+          && !(readsSlices && keys.getLast().getBucket() == entry.key().getBucket())) {
+        loads.add(forKeys(group, keys, columns, rowCount));
+        keys = new ArrayList<>();
+        rowCount = 0;
+      }
+      keys.add(entry.key());
+      rowCount += entry.rowCount();
+    }
+    if (rowCount > 0) {
+      loads.add(forKeys(group, keys, columns, rowCount));
+    }
+    return loads;
+  }
+
+  /** Estimates the memory that the columns of all {@code loads} hold. */
+  public static long estimateResultBytes(List<SegmentLoad> loads) {
+    return loads.stream()
+        .mapToLong(load -> load.rowCount * CachedColumn.estimateRowBytes(load.columns))
+        .sum();
+  }
+
+  /** Returns the keys, as far as the directories are known. */
+  public List<SegmentKey> listKeys() {
+    return keys.isEmpty()
+        ? group.listEntries(buckets).stream().map(BucketDirectory.Entry::key).toList()
+        : keys;
+  }
+
+  /** Estimates the memory that the load needs while it runs, apart from its result. */
+  long estimateScratchBytes() {
+    return rowCount * getScratchRowBytes(columns);
+  }
+
+  /** Returns the columns that any of the segments lacks. */
+  List<CachedColumn> findMissingColumns() {
+    List<SegmentKey> known = listKeys();
+    return keys.isEmpty() && !group.findUnknownBuckets(buckets).isEmpty()
+        ? columns
+        : columns.stream()
+            .filter(column -> !known.stream().allMatch(key -> group.hasColumn(key, column)))
+            .toList();
+  }
+
+  /** Columns are staged one at a time, so only the widest counts. */
+  private static long getScratchRowBytes(List<CachedColumn> columns) {
+    return SCRATCH_BYTES_PER_ROW
+        + 3 * (1 + columns.stream().mapToLong(CachedColumn::getBytesPerRow).max().orElse(0));
+  }
+
+  /** Orders tenants by their values, and remainders after them. */
+  private static int compareKeys(TableLayout layout, SegmentKey left, SegmentKey right) {
+    return left instanceof SegmentKey.Tenant(Value first)
+            && right instanceof SegmentKey.Tenant(Value second)
+        ? ValueOrder.compareValues(layout.getType(layout.tenantColumnIndex()), first, second)
+        : Boolean.compare(right instanceof SegmentKey.Tenant, left instanceof SegmentKey.Tenant);
+  }
+}

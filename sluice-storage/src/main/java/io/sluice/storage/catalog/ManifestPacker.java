@@ -1,0 +1,223 @@
+package io.sluice.storage.catalog;
+
+import io.sluice.storage.source.FilePart;
+import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.RowGroupIndex;
+import io.sluice.storage.source.TableDefinition;
+import io.sluice.storage.store.StoredObject;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a table's files in manifests of about a target weight, which is a row count unless values
+ * are long. Not thread-safe.
+ *
+ * <p>A large file is divided into manifests of one part each. Any other file is appended to the
+ * open manifest of its size class, and stays there until it leaves the table. Footers are read only
+ * for new files, and for the rest of a manifest that has lost one.
+ */
+final class ManifestPacker {
+  /** Workers merge a manifest's files, so large manifests give a tenant few segments. */
+  private static final long CLUSTERED_TARGET_WEIGHT = 16 << 20;
+
+  /** A manifest of a table without tenants is one segment and one split, so it is smaller. */
+  private static final long UNCLUSTERED_TARGET_WEIGHT = 1 << 20;
+
+  /** A file of this fraction of the target weight is large. */
+  private static final int LARGE_FILE_DIVISOR = 4;
+
+  /** Files below this fraction are kept apart from the others: compaction will replace them. */
+  private static final int SMALL_FILE_DIVISOR = 64;
+
+  /** Bounds the work for each new version of a manifest. */
+  private static final int MAX_PART_COUNT = 2048;
+
+  /** A manifest that has shrunk to this share of the limits hands its files to the open one. */
+  private static final double MIN_FILL = 0.125;
+
+  private static final class FileEntry {
+    CatalogFile file;
+    int listingNumber;
+
+    FileEntry(CatalogFile file) {
+      this.file = file;
+    }
+  }
+
+  /** Row groups of the {@code file} that {@code entry} had when {@code part} was described. */
+  private record Member(
+      FileEntry entry, CatalogFile file, int firstRowGroup, int endRowGroup, FilePart part) {}
+
+  private static final class Draft {
+    final long key;
+    final List<Member> members = new ArrayList<>();
+    long weight;
+
+    /** Covers the first {@link #indexedCount} members. */
+    @Nullable RowGroupIndex index;
+
+    int indexedCount;
+
+    /** Null if the members have changed. */
+    @Nullable ManifestSummary summary;
+
+    Draft(long key) {
+      this.key = key;
+    }
+  }
+
+  private final TableDefinition table;
+  private final Function<List<FilePart>, RowGroupIndex> indexReader;
+  private final long targetWeight;
+  private final Map<StoredObject, FileEntry> entries = new HashMap<>();
+  private final Map<Long, Draft> drafts = new LinkedHashMap<>();
+
+  /** By whether their files are small. */
+  private final Map<Boolean, Draft> openDrafts = new HashMap<>();
+
+  private int listingNumber;
+
+  ManifestPacker(TableDefinition table, Function<List<FilePart>, RowGroupIndex> indexReader) {
+    this.table = table;
+    this.indexReader = indexReader;
+    this.targetWeight =
+        table.getLayout().tenantColumnIndex() >= 0
+            ? CLUSTERED_TARGET_WEIGHT
+            : UNCLUSTERED_TARGET_WEIGHT;
+  }
+
+  long getTableId() {
+    return table.getId();
+  }
+
+  /** Returns the manifests of {@code files}. If this throws, the next call repeats the work. */
+  List<ManifestSummary> packFiles(List<CatalogFile> files) {
+    listingNumber++;
+    List<FileEntry> unpacked = new ArrayList<>();
+    for (CatalogFile file : files) {
+      FileEntry entry = entries.get(file.object());
+      if (entry == null || entry.file.footerHash() != file.footerHash()) {
+        entry = new FileEntry(file);
+        entries.put(file.object(), entry);
+        unpacked.add(entry);
+      }
+      entry.file = file;
+      entry.listingNumber = listingNumber;
+    }
+    if (entries.size() > files.size()) {
+      entries.values().removeIf(entry -> entry.listingNumber != listingNumber);
+    }
+    for (Draft draft : List.copyOf(drafts.values())) {
+      updateDraft(draft, unpacked);
+    }
+    unpacked.forEach(this::addFile);
+    return drafts.values().stream().map(this::summarizeDraft).toList();
+  }
+
+  private void updateDraft(Draft draft, List<FileEntry> unpacked) {
+    if (draft.members.removeIf(member -> member.entry().listingNumber != listingNumber)) {
+      draft.weight = draft.members.stream().mapToLong(member -> member.file().getWeight()).sum();
+      draft.index = null;
+      draft.summary = null;
+      if (getFill(draft.weight, draft.members.size()) < MIN_FILL
+          && (draft.members.isEmpty() || !openDrafts.containsValue(draft))) {
+        draft.members.forEach(member -> unpacked.add(member.entry()));
+        drafts.remove(draft.key);
+        openDrafts.values().remove(draft);
+        return;
+      }
+    }
+    draft.members.replaceAll(member -> {
+      CatalogFile file = member.entry().file;
+      if (file.overlay().equals(member.file().overlay())) {
+        return member;
+      }
+      Member changed = createMember(member.entry(), member.firstRowGroup(), member.endRowGroup());
+      draft.index = changed.part().id() == member.part().id() ? draft.index : null;
+      draft.summary = null;
+      return changed;
+    });
+  }
+
+  private void addFile(FileEntry entry) {
+    long weight = entry.file.getWeight();
+    if (weight >= targetWeight / LARGE_FILE_DIVISOR) {
+      divideFile(entry);
+    } else if (entry.file.rowCount() > 0) {
+      Member member = createMember(entry, 0, entry.file.rowGroupWeights().length);
+      Draft draft =
+          openDrafts.compute(
+              weight < targetWeight / SMALL_FILE_DIVISOR,
+              (_, open) ->
+                  open != null && getFill(open.weight + weight, open.members.size() + 1) <= 1
+                      ? open
+                      : createDraft(member));
+      draft.members.add(member);
+      draft.weight += weight;
+      draft.summary = null;
+    }
+  }
+
+  private void divideFile(FileEntry entry) {
+    int[] weights = entry.file.rowGroupWeights();
+    long fileWeight = entry.file.getWeight();
+    long partWeight = fileWeight / Math.max(1, Math.round((double) fileWeight / targetWeight));
+    int start = 0;
+    long weight = 0;
+    for (int end = 1; end <= weights.length; end++) {
+      weight += weights[end - 1];
+      if ((weight >= partWeight || end == weights.length) && entry.file.countRows(start, end) > 0) {
+        Member member = createMember(entry, start, end);
+        createDraft(member).members.add(member);
+        start = end;
+        weight = 0;
+      }
+    }
+  }
+
+  private double getFill(long weight, int partCount) {
+    return Math.max((double) weight / targetWeight, (double) partCount / MAX_PART_COUNT);
+  }
+
+  /** Coordinators that begin a manifest with the same part give it the same key. */
+  private Draft createDraft(Member first) {
+    long key = first.part().id();
+    while (drafts.containsKey(key)) {
+      key++;
+    }
+    Draft draft = new Draft(key);
+    drafts.put(key, draft);
+    return draft;
+  }
+
+  private Member createMember(FileEntry entry, int firstRowGroup, int endRowGroup) {
+    CatalogFile file = entry.file;
+    FilePart part =
+        table.describeSlice(
+            file.sliceRowGroups(firstRowGroup, endRowGroup),
+            file.countRows(firstRowGroup, endRowGroup));
+    return new Member(entry, file, firstRowGroup, endRowGroup, part);
+  }
+
+  private ManifestSummary summarizeDraft(Draft draft) {
+    if (draft.summary == null) {
+      List<FilePart> parts = draft.members.stream().map(Member::part).toList();
+      RowGroupIndex index = draft.index;
+      if (index == null) {
+        index = indexReader.apply(parts);
+      } else if (draft.indexedCount < parts.size()) {
+        index =
+            index.appendIndex(indexReader.apply(parts.subList(draft.indexedCount, parts.size())));
+      }
+      draft.summary = new ManifestSummary(Manifest.createManifest(draft.key, table, parts), index);
+      draft.index = draft.summary.getIndex();
+      draft.indexedCount = parts.size();
+    }
+    return draft.summary;
+  }
+}

@@ -1,0 +1,104 @@
+package io.sluice.storage.catalog;
+
+import io.sluice.storage.source.FilePart;
+import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.RowGroupIndex;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the file parts of a catalog from one snapshot to the next, so that workers can be told
+ * what to cache and what to delete. Not thread-safe.
+ */
+public final class PartInventory {
+  /**
+   * A removed part stays cached for this long: queries and other coordinators may still read it.
+   */
+  public static final Duration RETENTION_TIME = Duration.ofSeconds(15);
+
+  /** The last readable snapshot of each table. */
+  private Map<String, TableSnapshot> tables = Map.of();
+
+  /** The time at which each retained part was removed, the earliest first. */
+  private final SequencedMap<Long, Long> removalNanos = new LinkedHashMap<>();
+
+  /** Takes over {@code snapshot}. A table that has become unreadable keeps its previous parts. */
+  public void updateSnapshot(CatalogSnapshot snapshot, long nanos) {
+    Map<String, TableSnapshot> current = new HashMap<>();
+    for (TableSnapshot table : snapshot.listTables()) {
+      current.compute(table.getName(), (name, _) -> table.isReadable() ? table : tables.get(name));
+    }
+    Stream.concat(tables.keySet().stream(), current.keySet().stream())
+        .distinct()
+        .forEach(name -> {
+          if (tables.get(name) != current.get(name)) {
+            compareManifests(
+                indexManifests(tables.get(name)), indexManifests(current.get(name)), nanos);
+          }
+        });
+    tables = current;
+  }
+
+  /** Returns and forgets the parts whose retention has ended. */
+  public long[] takeObsoleteIds(long nanos) {
+    long[] partIds =
+        removalNanos.entrySet().stream()
+            .takeWhile(entry -> nanos - entry.getValue() >= RETENTION_TIME.toNanos())
+            .mapToLong(Map.Entry::getKey)
+            .toArray();
+    Arrays.stream(partIds).forEach(removalNanos::remove);
+    return partIds;
+  }
+
+  /**
+   * Returns the newest manifests of a table with tenants, until their {@code columns} have {@code
+   * capacityBytes} or their parts' descriptors {@code descriptorBytes}.
+   */
+  public static List<Manifest> selectNewestManifests(
+      TableSnapshot table, BitSet columns, long capacityBytes, long descriptorBytes) {
+    int[] columnIndexes = columns.stream().toArray();
+    List<Manifest> selected = new ArrayList<>();
+    for (ManifestSummary summary : table.getManifests().reversed()) {
+      RowGroupIndex index = summary.getIndex();
+      if (capacityBytes <= 0 || descriptorBytes <= 0 || index.getLayout().tenantColumnIndex() < 0) {
+        break;
+      }
+      selected.add(summary.getManifest());
+      capacityBytes -= index.getRowCount() * index.estimateRowBytes(columnIndexes);
+      descriptorBytes -= summary.getManifest().estimateRetainedBytes();
+    }
+    return selected;
+  }
+
+  private void compareManifests(
+      Map<Long, Manifest> previous, Map<Long, Manifest> next, long nanos) {
+    listOwnParts(previous, next).forEach(part -> removalNanos.putLast(part.id(), nanos));
+    listOwnParts(next, previous).forEach(part -> removalNanos.remove(part.id()));
+  }
+
+  /** Returns the parts of those {@code manifests} that {@code others} lacks. */
+  private static Stream<FilePart> listOwnParts(
+      Map<Long, Manifest> manifests, Map<Long, Manifest> others) {
+    return manifests.values().stream()
+        .filter(manifest -> !others.containsKey(manifest.id()))
+        .flatMap(manifest -> manifest.parts().stream());
+  }
+
+  private static Map<Long, Manifest> indexManifests(@Nullable TableSnapshot table) {
+    return table == null
+        ? Map.of()
+        : table.getManifests().stream()
+            .map(ManifestSummary::getManifest)
+            .collect(Collectors.toMap(Manifest::id, manifest -> manifest));
+  }
+}

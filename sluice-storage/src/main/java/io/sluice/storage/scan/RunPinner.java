@@ -1,0 +1,74 @@
+package io.sluice.storage.scan;
+
+import io.sluice.columnar.Value;
+import io.sluice.plan.ScanPredicate;
+import io.sluice.storage.cache.CachedColumn;
+import io.sluice.storage.cache.FileGroup;
+import io.sluice.storage.cache.GroupView;
+import io.sluice.storage.cache.Segment;
+import io.sluice.storage.segment.BucketDirectory;
+import io.sluice.storage.segment.EncodedColumn;
+import io.sluice.storage.segment.SegmentKey;
+import io.sluice.storage.source.ColumnConstraint;
+import io.sluice.storage.source.TableLayout;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the cached segments of one scan into runs.
+ *
+ * @param isSelective whether the scan protects its segments from eviction
+ * @param nanos the time of the scan's start
+ */
+record RunPinner(List<CachedColumn> columns, boolean isSelective, long nanos) {
+  /** Passes on the requested rows, if there are any. Returns false if they are not in memory. */
+  boolean tryPinRun(GroupView view, SegmentRequest request, Consumer<RowRun> output) {
+    FileGroup group = view.getGroup();
+    Segment segment = group.tryPinSegment(request.key(), columns);
+    BucketDirectory directory =
+        segment == null && request.tenant() != null
+            ? group.findDirectory(request.key().getBucket())
+            : null;
+    if (directory != null) {
+      BucketDirectory.Entry entry = directory.findEntry(request.key());
+      if (entry == null) {
+        return true;
+      }
+      segment = group.tryPinSegment(entry.key(), columns);
+    }
+    if (segment == null) {
+      return false;
+    }
+    segment.recordUse(nanos, isSelective);
+    if (segment.getRowCount() == 0) {
+      segment.releasePin();
+    } else {
+      output.accept(createRun(view, segment, request.tenant()));
+    }
+    return true;
+  }
+
+  /** Returns the pinned {@code segment} as a run that takes over the pin. */
+  private RowRun createRun(GroupView view, Segment segment, @Nullable Value tenant) {
+    TableLayout layout = view.getGroup().getLayout();
+    ColumnConstraint constraint =
+        tenant != null && segment.getKey() instanceof SegmentKey.Remainder
+            ? new ColumnConstraint(
+                layout.columns().get(layout.tenantColumnIndex()),
+                ScanPredicate.Comparison.EQUAL,
+                List.of(tenant))
+            : null;
+    EncodedColumn[] encoded = new EncodedColumn[columns.size()];
+    int timePosition = -1;
+    for (int position = 0; position < encoded.length; position++) {
+      encoded[position] = segment.getColumn(columns.get(position));
+      timePosition = columns.get(position).isTimeColumn() ? position : timePosition;
+    }
+    return new RowRun(
+        new RowRun.Rows(
+            encoded, segment.findMask(view), constraint, segment.getIdentity(), timePosition),
+        segment.getRowCount(),
+        segment::releasePin);
+  }
+}

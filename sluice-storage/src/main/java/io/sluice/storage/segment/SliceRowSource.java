@@ -1,0 +1,202 @@
+package io.sluice.storage.segment;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.storage.source.TableLayout;
+import io.sluice.storage.source.TenantBuckets;
+import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.ScopedBudget;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the rows of some tenant buckets from slices, so that it reads neither the files nor their
+ * footers. A few rows are fetched with all their columns in one round trip. Many rows are fetched
+ * one column at a time, a bounded number of slices ahead of their use.
+ */
+public final class SliceRowSource extends RowSource {
+  /** The estimated size up to which the slices of all columns are fetched together and kept. */
+  private static final long MAX_KEPT_BYTES = 32 << 20;
+
+  private static final long MAX_WINDOW_BYTES = 4 << 20;
+  private static final int MAX_REQUEST_COUNT = 32;
+  private static final int ESTIMATED_VALUE_BYTES = 16;
+
+  private final List<SourceChunk> chunks;
+  private final TableLayout layout;
+  private final BitSet buckets;
+  private final SliceSource peers;
+  private final Function<SliceRequest, byte[]> localDecoder;
+  private final MemoryBudget keptBudget;
+
+  /** Empty if columns are fetched one at a time. */
+  private final List<Integer> keptColumns;
+
+  private final List<Slice> keptSlices = new ArrayList<>();
+
+  private record Slice(int[] sourceRows, List<Integer> columnIndexes, Batch batch) {
+    FlatVector getColumn(int columnIndex) {
+      return (FlatVector) batch.getColumn(columnIndexes.indexOf(columnIndex));
+    }
+  }
+
+  private record PendingSlice(SliceRequest request, CompletableFuture<Optional<byte[]>> content) {}
+
+  /**
+   * Creates the source of a load of {@code columnIndexes}.
+   *
+   * @param chunks all rows of the file group, in their order
+   * @param localDecoder supplies the slices that {@code peers} cannot
+   */
+  public SliceRowSource(
+      List<SourceChunk> chunks,
+      BitSet buckets,
+      int[] columnIndexes,
+      SliceSource peers,
+      Function<SliceRequest, byte[]> localDecoder,
+      MemoryBudget budget) {
+    this.chunks = chunks;
+    this.layout = chunks.getFirst().table().getLayout();
+    this.buckets = buckets;
+    this.peers = peers;
+    this.localDecoder = localDecoder;
+    this.keptBudget = budget;
+    List<Integer> columns =
+        IntStream.concat(
+                IntStream.of(layout.tenantColumnIndex(), layout.timeColumnIndex()),
+                Arrays.stream(columnIndexes))
+            .filter(column -> column >= 0)
+            .distinct()
+            .boxed()
+            .toList();
+    this.keptColumns =
+        columnIndexes.length > 0 && estimateBytes(columns) <= MAX_KEPT_BYTES ? columns : List.of();
+  }
+
+  @Override
+  public BitSet getBuckets() {
+    return buckets;
+  }
+
+  @Override
+  void readTenants(
+      @Nullable Collection<SegmentKey> keys, TenantConsumer consumer, MemoryBudget budget) {
+    visitSlices(
+        layout.tenantColumnIndex(),
+        budget,
+        slice -> {
+          consumer.getCoder().encodeTenants(slice.getColumn(layout.tenantColumnIndex()));
+          consumer.addCodes(slice.sourceRows());
+        });
+  }
+
+  @Override
+  StagedColumn stageColumn(
+      int columnIndex, boolean hasDictionaries, RowPlacement rows, MemoryBudget budget) {
+    FlatVector values = layout.getType(columnIndex).createVector();
+    budget.reserve((long) (Long.BYTES + Integer.BYTES) * rows.rowCount());
+    values.ensureCapacity(rows.rowCount());
+    ScopedBudget valueBudget = new ScopedBudget(budget);
+    visitSlices(
+        columnIndex,
+        budget,
+        slice -> {
+          appendPlacedRows(slice.sourceRows(), slice.getColumn(columnIndex), rows, values);
+          valueBudget.reserveAtLeast(
+              values.getRetainedBytes() * 3 / 2 - (long) Long.BYTES * rows.rowCount());
+        });
+    int[] order = new int[rows.rowCount()];
+    for (int position = 0; position < order.length; position++) {
+      order[rows.destinations()[position]] = position;
+    }
+    return StagedColumn.reorderValues(layout, columnIndex, hasDictionaries, values, order, budget);
+  }
+
+  /** Appends those rows of a slice that come next in {@code placement}. */
+  private static void appendPlacedRows(
+      int[] sourceRows, FlatVector column, RowPlacement placement, FlatVector target) {
+    int[] selected = new int[sourceRows.length];
+    int start = target.getRowCount();
+    int count = 0;
+    for (int row = 0; row < sourceRows.length && start + count < placement.rowCount(); row++) {
+      selected[count] = row;
+      count += sourceRows[row] == placement.sourceRows()[start + count] ? 1 : 0;
+    }
+    target.appendRows(column, selected, 0, count);
+  }
+
+  private void visitSlices(int columnIndex, MemoryBudget budget, Consumer<Slice> visitor) {
+    if (!keptColumns.contains(columnIndex)) {
+      fetchSlices(List.of(columnIndex), budget, visitor);
+      return;
+    }
+    if (keptSlices.isEmpty()) {
+      fetchSlices(
+          keptColumns,
+          budget,
+          slice -> {
+            keptBudget.reserve(
+                slice.batch().getRetainedBytes()
+                    + (long) Integer.BYTES * slice.sourceRows().length);
+            keptSlices.add(slice);
+          });
+    }
+    keptSlices.forEach(visitor);
+  }
+
+  private void fetchSlices(
+      List<Integer> columnIndexes, MemoryBudget budget, Consumer<Slice> visitor) {
+    long sliceBytes = 1 + estimateBytes(columnIndexes) / chunks.size();
+    Iterator<SourceChunk> unrequested = chunks.iterator();
+    Deque<PendingSlice> window = new ArrayDeque<>();
+    int firstRow = 0;
+    try (ScopedBudget windowBudget = new ScopedBudget(budget)) {
+      for (SourceChunk chunk : chunks) {
+        while (unrequested.hasNext()
+            && window.size() < Math.clamp(MAX_WINDOW_BYTES / sliceBytes, 1, MAX_REQUEST_COUNT)) {
+          // The slice in use exists in encoded and in decoded form.
+          windowBudget.reserveAtLeast((window.size() + 2) * sliceBytes);
+          SliceRequest request = new SliceRequest(unrequested.next(), buckets, columnIndexes);
+          window.add(new PendingSlice(request, peers.requestSlice(request)));
+        }
+        PendingSlice next = window.remove();
+        byte[] content = next.content().join().orElseGet(() -> localDecoder.apply(next.request()));
+        sliceBytes = Math.max(sliceBytes, content.length);
+        windowBudget.reserveAtLeast((window.size() + 2) * sliceBytes);
+        visitor.accept(createSlice(next.request().decodeSlice(content), columnIndexes, firstRow));
+        firstRow += chunk.getRowCount();
+      }
+    }
+  }
+
+  private static Slice createSlice(Batch batch, List<Integer> columnIndexes, int firstRow) {
+    long[] chunkRows = ((Int64Vector) batch.getColumn(columnIndexes.size())).getValues();
+    int[] sourceRows = new int[batch.getRowCount()];
+    for (int row = 0; row < sourceRows.length; row++) {
+      sourceRows[row] = firstRow + (int) chunkRows[row];
+    }
+    return new Slice(sourceRows, columnIndexes, batch);
+  }
+
+  private long estimateBytes(List<Integer> columnIndexes) {
+    long rowCount = chunks.stream().mapToLong(SourceChunk::getRowCount).sum();
+    return rowCount
+        * (columnIndexes.size() + 1)
+        * ESTIMATED_VALUE_BYTES
+        * buckets.cardinality()
+        / TenantBuckets.COUNT;
+  }
+}

@@ -1,0 +1,81 @@
+package io.sluice.storage.segment;
+
+import io.netty.buffer.ByteBuf;
+import io.sluice.columnar.VectorHasher;
+import io.sluice.storage.source.FilePart;
+import io.sluice.storage.source.FooterCache;
+import io.sluice.storage.source.RowGroupIndex;
+import io.sluice.storage.source.TableDefinition;
+import io.sluice.storage.source.WireFormat;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Rows {@code [firstRow, endRow)} of {@code parts}, which one worker decodes for all the others.
+ */
+public record SourceChunk(TableDefinition table, List<FilePart> parts, int firstRow, int endRow) {
+  /**
+   * Gives each of 200 workers several hundred rows in a slice, and a large file over a hundred
+   * chunks. A larger row group is a chunk by itself.
+   */
+  public static final int MAX_ROW_COUNT = 128 * 1024;
+
+  private static final int MAX_PART_COUNT = 128;
+
+  /** Divides the rows of {@code parts}, in their order. Only parts of several chunks are opened. */
+  public static List<SourceChunk> divideParts(
+      TableDefinition table, List<FilePart> parts, FooterCache footers) {
+    List<SourceChunk> chunks = new ArrayList<>();
+    for (int start = 0, end = 1, rowCount = 0; end <= parts.size(); end++) {
+      rowCount += parts.get(end - 1).rowCount();
+      if (end == parts.size()
+          || end - start == MAX_PART_COUNT
+          || parts.get(end).rowCount() > MAX_ROW_COUNT - rowCount) {
+        new SourceChunk(table, parts.subList(start, end), 0, rowCount)
+            .divideRowGroups(footers, chunks);
+        start = end;
+        rowCount = 0;
+      }
+    }
+    return chunks;
+  }
+
+  static SourceChunk decode(ByteBuf input) {
+    return new SourceChunk(
+        TableDefinition.decode(input),
+        WireFormat.readList(input, () -> FilePart.decode(input)),
+        input.readInt(),
+        input.readInt());
+  }
+
+  void encode(ByteBuf output) {
+    table.encode(output);
+    WireFormat.writeList(output, parts, part -> part.encode(output));
+    output.writeInt(firstRow).writeInt(endRow);
+  }
+
+  /** Returns a hash that identifies the chunk's rows. */
+  public long computeId() {
+    return VectorHasher.hashWords(
+        FilePart.hashIds(parts), ((long) firstRow << Integer.SIZE) | endRow);
+  }
+
+  public int getRowCount() {
+    return endRow - firstRow;
+  }
+
+  private void divideRowGroups(FooterCache footers, List<SourceChunk> chunks) {
+    if (getRowCount() <= MAX_ROW_COUNT) {
+      chunks.add(this);
+      return;
+    }
+    RowGroupIndex index = table.openParts(parts, footers).getIndex();
+    int count = index.getRowGroupCount();
+    for (int start = 0, end = 1; end <= count; end++) {
+      if (end == count || index.getFirstRow(end + 1) - index.getFirstRow(start) > MAX_ROW_COUNT) {
+        chunks.add(new SourceChunk(table, parts, index.getFirstRow(start), index.getFirstRow(end)));
+        start = end;
+      }
+    }
+  }
+}

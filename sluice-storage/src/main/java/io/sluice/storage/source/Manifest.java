@@ -1,0 +1,25 @@
+package io.sluice.storage.source;
+
+import io.sluice.columnar.VectorHasher;
+import java.util.List;
+
+/**
+ * One version of a list of file parts. A table's snapshot is a list of manifests: coordinators
+ * prune and place those, so the cost of a query does not depend on the number of files.
+ *
+ * @param id a hash of the versions of all parts
+ * @param key stays the same from one version of the manifest to the next
+ */
+public record Manifest(long id, long key, TableDefinition table, List<FilePart> parts) {
+  public long estimateRetainedBytes() {
+    return parts.stream().mapToLong(FilePart::estimateRetainedBytes).sum();
+  }
+
+  public static Manifest createManifest(long key, TableDefinition table, List<FilePart> parts) {
+    long id = table.getId();
+    for (FilePart part : parts) {
+      id = VectorHasher.hashWords(id, part.versionId());
+    }
+    return new Manifest(id, key, table, parts);
+  }
+}

@@ -1,0 +1,153 @@
+package io.sluice.storage.source;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.BatchCodec;
+import io.sluice.columnar.VectorHasher;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
+
+/**
+ * A table's layout and the way in which its columns are found in files. It describes file parts on
+ * a coordinator and opens them on a worker, which therefore needs no catalog. Immutable.
+ */
+public final class TableDefinition {
+  private static final int BYTES_PER_DESCRIPTOR_BYTE = 8;
+
+  private final TableLayout layout;
+
+  /** Null if the table's parts carry their own rows. */
+  private final @Nullable FileBinder binder;
+
+  private final byte[] descriptor;
+  private final long id;
+
+  private TableDefinition(TableLayout layout, @Nullable FileBinder binder) {
+    this.layout = layout;
+    this.binder = binder;
+    ByteBuf output = Unpooled.buffer();
+    layout.encode(output);
+    output.writeBoolean(binder != null);
+    if (binder != null) {
+      binder.encode(output);
+    }
+    this.descriptor = ByteBufUtil.getBytes(output);
+    this.id = VectorHasher.hashBytes(descriptor, 0, descriptor.length);
+  }
+
+  public static TableDefinition defineFileTable(FileBinder binder) {
+    return new TableDefinition(binder.layout(), binder);
+  }
+
+  /** Defines a table whose parts come from {@link #describeBatch}. */
+  public static TableDefinition defineInlineTable(TableLayout layout) {
+    return new TableDefinition(layout, null);
+  }
+
+  public static TableDefinition decode(ByteBuf input) {
+    TableLayout layout = TableLayout.decode(input);
+    return new TableDefinition(
+        layout, input.readBoolean() ? FileBinder.decode(layout, input) : null);
+  }
+
+  public void encode(ByteBuf output) {
+    output.writeBytes(descriptor);
+  }
+
+  public long getId() {
+    return id;
+  }
+
+  public TableLayout getLayout() {
+    return layout;
+  }
+
+  /** Describes {@code slice}, whose row groups store {@code rowCount} rows. */
+  public FilePart describeSlice(FileSlice slice, int rowCount) {
+    byte[] encoded = encodeSlice(slice);
+    long versionId = hashDescriptor(encoded);
+    long partId =
+        slice.overlay().deletes().isEmpty()
+            ? versionId
+            : hashDescriptor(encodeSlice(slice.withDeletes(List.of())));
+    return new FilePart(partId, versionId, rowCount, encoded);
+  }
+
+  /** Describes a part that carries {@code batch}. The {@code ordinal} tells equal batches apart. */
+  public FilePart describeBatch(Batch batch, long ordinal) {
+    ByteBuffer encoded = ByteBuffer.allocate(BatchCodec.getEncodedBytes(batch) + Long.BYTES);
+    BatchCodec.encodeBatch(batch, encoded);
+    long partId = hashDescriptor(encoded.putLong(ordinal).array());
+    return new FilePart(partId, partId, batch.getRowCount(), encoded.array());
+  }
+
+  /** Opens the stored rows of {@code parts}. This blocks while it reads footers. */
+  public SourceData openParts(List<FilePart> parts, FooterCache footers) {
+    return binder == null
+        ? InlineSource.openParts(layout, parts)
+        : new ParquetSource(binder, parts.stream().map(this::decodeSlice).toList(), footers);
+  }
+
+  /**
+   * Reads the delete files of {@code parts}. Blocks.
+   *
+   * @param knownById the results for other versions of the parts. If a part only adds delete files
+   *     to that version, only those are read
+   */
+  public List<DeletedRows> findDeletedRows(
+      List<FilePart> parts, Map<Long, DeletedRows> knownById, FooterCache footers) {
+    try (DeleteResolver resolver = new DeleteResolver(requireNonNull(binder), footers)) {
+      return parts.stream()
+          .map(part -> resolveDeletes(part, knownById.get(part.id()), resolver, footers))
+          .toList();
+    }
+  }
+
+  private DeletedRows resolveDeletes(
+      FilePart part, @Nullable DeletedRows known, DeleteResolver resolver, FooterCache footers) {
+    FileSlice slice = decodeSlice(part);
+    Set<FileOverlay.DeleteFile> deletes = new LinkedHashSet<>(slice.overlay().deletes());
+    RoaringBitmap rows = new RoaringBitmap();
+    if (known != null) {
+      List<FileOverlay.DeleteFile> knownDeletes = decodeSlice(known.part()).overlay().deletes();
+      if (deletes.containsAll(knownDeletes)) {
+        knownDeletes.forEach(deletes::remove);
+        rows.or(known.rows());
+      }
+    }
+    rows.or(
+        resolver.findDeletedRows(
+            slice.withDeletes(List.copyOf(deletes)), ParquetSource.readFooter(slice, footers)));
+    rows.runOptimize();
+    return new DeletedRows(part, rows);
+  }
+
+  long estimateRetainedBytes() {
+    return (long) BYTES_PER_DESCRIPTOR_BYTE * descriptor.length;
+  }
+
+  private byte[] encodeSlice(FileSlice slice) {
+    ByteBuf output = Unpooled.buffer();
+    FileSlice.encodeSlices(output, requireNonNull(binder).location(), List.of(slice));
+    return ByteBufUtil.getBytes(output);
+  }
+
+  private FileSlice decodeSlice(FilePart part) {
+    return FileSlice.decodeSlices(
+            Unpooled.wrappedBuffer(part.descriptor()), requireNonNull(binder).location())
+        .getFirst();
+  }
+
+  private long hashDescriptor(byte[] encoded) {
+    return VectorHasher.hashWords(id, VectorHasher.hashBytes(encoded, 0, encoded.length));
+  }
+}

@@ -1,0 +1,254 @@
+package io.sluice.storage.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.columnar.Column;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.Values;
+import io.sluice.columnar.VectorHasher;
+import io.sluice.plan.ScanPredicate;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.memory.MemoryAccount;
+import io.sluice.storage.TestWorker;
+import io.sluice.storage.catalog.MemoryCatalog;
+import io.sluice.storage.catalog.TableSnapshot;
+import io.sluice.storage.scan.MorselCursor;
+import io.sluice.storage.scan.TableScan;
+import io.sluice.storage.source.ColumnConstraint;
+import io.sluice.storage.source.FilePart;
+import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.TableDefinition;
+import io.sluice.storage.source.TenantBuckets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Interleaves scans with file changes, loads, merges, evictions and restarts in an order that a
+ * seed determines. Two coordinators divide the same files differently, and scans may use old
+ * snapshots.
+ */
+class ChangingTableTest {
+  private static final int POOL_BYTES = 6 << 20;
+  private static final int TENANT_COUNT = 600;
+  private static final List<Column> COLUMNS =
+      List.of(
+          new Column("tenant_id", DataType.INTEGER),
+          new Column("event_time", DataType.TIMESTAMP),
+          new Column("row_number", DataType.BIGINT),
+          new Column("session_id", DataType.BIGINT),
+          new Column("page", DataType.TEXT),
+          new Column("score", DataType.DOUBLE));
+
+  private record Snapshot(TableSnapshot table, List<FilePart> parts) {}
+
+  @TempDir Path directory;
+  private final Map<FilePart, List<List<Value>>> rowsByPart = new LinkedHashMap<>();
+  private final List<FilePart> currentParts = new ArrayList<>();
+  private final List<Snapshot> snapshots = new ArrayList<>();
+  private final Random random = new Random();
+  private MemoryCatalog catalog;
+  private TableDefinition definition;
+  private TestWorker worker;
+  private long rowNumber;
+
+  static LongStream listSeeds() {
+    return LongStream.range(0, Long.getLong("sluice.cache.seeds", 4));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void returnsEachRowOfItsSnapshotOnce(long seed) {
+    createTable(seed, seed % 4 == 3 ? "none" : "tenant_id");
+    restartWorker();
+    for (int step = 0; step < 160; step++) {
+      switch (step == 0 ? 0 : random.nextInt(20)) {
+        case 0, 1, 2, 3, 4 -> addFile(random.nextInt(5) == 0 ? 2500 : 1 + random.nextInt(300));
+        case 5 -> removeFile();
+        case 6, 7, 8 -> announceSnapshot(drawColumns());
+        case 9 -> worker.runOperations();
+        case 10 -> {
+          if (random.nextInt(3) == 0) {
+            worker.getStorage().close();
+            restartWorker();
+          }
+        }
+        case 11 -> worker.getCache().setOwnership(drawBuckets(), drawBuckets());
+        default ->
+            checkScan(
+                snapshots.get(
+                    snapshots.size() - 1 - random.nextInt(Math.min(snapshots.size(), 6))));
+      }
+    }
+    worker.runOperations();
+    worker.getPool().createQueryMemory().createAccount().reserve(POOL_BYTES);
+    assertThat(worker.getCache().getReservedBytes()).isZero();
+    worker.getStorage().close();
+  }
+
+  @Test
+  void mergesArrivalsIntoFewGroupsThatScansNeverMiss() {
+    createTable(1, "tenant_id");
+    worker = new TestWorker("unused", 1 << 28);
+    BitSet allColumns = new BitSet();
+    allColumns.set(0, COLUMNS.size());
+    for (int fileCount = 1; fileCount <= 100; fileCount++) {
+      addFile(200);
+      snapshots.add(createSnapshot(Integer.MAX_VALUE));
+      announceSnapshot(allColumns);
+      worker.runOperations();
+
+      TableScan scan =
+          worker.createScan(
+              snapshots.getLast().table().selectSplits(List.of()), COLUMNS, List.of());
+      MorselCursor cursor = scan.openCursor(() -> {});
+      int rowCount = 0;
+      while (scan.advanceCursor(cursor) == TableScan.Status.HAS_MORSEL) {
+        rowCount += cursor.getEndRow() - cursor.getStartRow();
+      }
+      scan.closeCursor(cursor);
+
+      assertThat(rowCount).isEqualTo(200 * fileCount);
+      assertThat(worker.getCache().countGroups()).isLessThanOrEqualTo(7);
+    }
+  }
+
+  private void createTable(long seed, String tenantColumn) {
+    random.setSeed(seed);
+    catalog = new MemoryCatalog(tenantColumn);
+    definition = catalog.defineTable(COLUMNS);
+  }
+
+  private void restartWorker() {
+    long diskBytes = List.of(0, 1 << 19, 1 << 26, 1 << 26).get(random.nextInt(4));
+    worker = new TestWorker(TestWorker.configureDisk("unused", directory, diskBytes), POOL_BYTES);
+    worker.setScanInterleaving(this::disturbScan);
+  }
+
+  private void disturbScan() {
+    if (random.nextInt(3) == 0) {
+      worker.runRandomOperation(random);
+    }
+    if (random.nextInt(400) == 0) {
+      MemoryAccount pressure = worker.getPool().createQueryMemory().createAccount();
+      try {
+        pressure.reserve(random.nextInt(POOL_BYTES));
+      } catch (QueryException failure) {
+        assertThat(failure.getSqlState()).isEqualTo(SqlState.OUT_OF_MEMORY);
+      }
+      pressure.releaseAll();
+    }
+  }
+
+  private void addFile(int rowCount) {
+    List<List<Value>> rows = Stream.generate(this::drawRow).limit(rowCount).toList();
+    FilePart part = MemoryCatalog.describeRows(definition, rows, rowsByPart.size());
+    rowsByPart.put(part, rows);
+    currentParts.add(part);
+    publishSnapshots();
+  }
+
+  private void removeFile() {
+    if (currentParts.size() > 1) {
+      FilePart part = currentParts.remove(random.nextInt(currentParts.size()));
+      publishSnapshots();
+      if (random.nextBoolean()) {
+        worker.getCache().deleteParts(new long[] {part.id()});
+      }
+    }
+  }
+
+  private void publishSnapshots() {
+    snapshots.addAll(
+        random.nextInt(4) == 0
+            ? List.of(createSnapshot(17), createSnapshot(40))
+            : List.of(createSnapshot(40)));
+  }
+
+  private Snapshot createSnapshot(int filesPerManifest) {
+    List<FilePart> allParts = List.copyOf(rowsByPart.keySet());
+    catalog.putManifests(
+        "t",
+        definition,
+        List.copyOf(
+            currentParts.stream()
+                .collect(Collectors.groupingBy(part -> allParts.indexOf(part) / filesPerManifest))
+                .values()));
+    return new Snapshot(catalog.getSnapshot().findTable("t"), List.copyOf(currentParts));
+  }
+
+  private void announceSnapshot(BitSet columns) {
+    for (Manifest manifest : TestWorker.listManifests(snapshots.getLast().table())) {
+      var _ = worker.getCache().getPreloader().loadArrivals(manifest, columns);
+    }
+  }
+
+  private void checkScan(Snapshot snapshot) {
+    List<Value> tenants = Stream.generate(this::drawTenant).limit(random.nextInt(4)).toList();
+    List<ColumnConstraint> constraints =
+        tenants.isEmpty()
+            ? List.of()
+            : List.of(
+                new ColumnConstraint(COLUMNS.getFirst(), ScanPredicate.Comparison.IN, tenants));
+    BitSet columns = drawColumns();
+    columns.set(0);
+
+    List<List<Value>> actual =
+        worker.readRows(
+            snapshot.table().selectSplits(constraints),
+            columns.stream().mapToObj(COLUMNS::get).toList(),
+            constraints);
+
+    TestWorker.assertSameRows(
+        actual,
+        snapshot.parts().stream()
+            .flatMap(part -> rowsByPart.get(part).stream())
+            .filter(row ->
+                tenants.isEmpty() || (!row.getFirst().isNull() && tenants.contains(row.getFirst())))
+            .map(row -> columns.stream().mapToObj(row::get).toList())
+            .toList());
+  }
+
+  private List<Value> drawRow() {
+    long number = rowNumber++;
+    return List.of(
+        drawTenant(),
+        drawNullable(Value.fromLong(number / 50 - random.nextInt(20))),
+        Value.fromLong(number),
+        drawNullable(Value.fromLong(VectorHasher.hashLong(number / 100))),
+        drawNullable(Value.fromText("page-" + random.nextInt(10 + (int) number / 200))),
+        drawNullable(
+            Value.fromDouble(
+                random.nextInt(3000) == 0 ? random.nextDouble() : random.nextInt(100) / 4.0)));
+  }
+
+  private Value drawTenant() {
+    return drawNullable(
+        Value.fromLong((long) Math.pow(TENANT_COUNT, Math.pow(random.nextDouble(), 2))));
+  }
+
+  private Value drawNullable(Value value) {
+    return random.nextInt(50) == 0 ? Values.NULL : value;
+  }
+
+  private BitSet drawColumns() {
+    return BitSet.valueOf(new long[] {random.nextInt(1 << COLUMNS.size())});
+  }
+
+  private BitSet drawBuckets() {
+    return BitSet.valueOf(random.longs(TenantBuckets.COUNT / Long.SIZE).toArray());
+  }
+}
