@@ -198,7 +198,9 @@ public final class ClusterNode implements AutoCloseable {
   }
 
   private Executor startPlanners() {
-    return startThreads(Thread.ofPlatform().name("sluice-planner-", 0).stackSize(PLANNER_STACK_BYTES), Math.clamp(config.threadCount(), 2, MAX_PLANNER_THREAD_COUNT));
+    return startThreads(
+        Thread.ofPlatform().name("sluice-planner-", 0).stackSize(PLANNER_STACK_BYTES),
+        Math.clamp(config.threadCount(), 2, MAX_PLANNER_THREAD_COUNT));
   }
 
   private Executor startThreads(Thread.Builder.OfPlatform builder, int threadCount) {
@@ -224,13 +226,20 @@ public final class ClusterNode implements AutoCloseable {
   }
 
   private void startCacheAgent(NodeRuntime runtime, SegmentCache cache) {
-    // The I/O threads give way to queries, but a snapshot waits for its arrivals. Both kinds may all
+    // The I/O threads give way to queries, but a snapshot waits for its arrivals. Both kinds may
+    // all
     // be waiting for slices, so yet others have to supply those.
     int threadCount = Math.ceilDiv(config.threadCount(), 2);
-    cache.setArrivalExecutor(startThreads(Thread.ofPlatform().name("sluice-arrival-", 0), threadCount));
-    SliceService slices = new SliceService(runtime, cache, startThreads(Thread.ofPlatform().name("sluice-slice-", 0), threadCount));
+    cache.setArrivalExecutor(
+        startThreads(Thread.ofPlatform().name("sluice-arrival-", 0), threadCount));
+    SliceService slices =
+        new SliceService(
+            runtime,
+            cache,
+            startThreads(Thread.ofPlatform().name("sluice-slice-", 0), threadCount));
     closeActions.push(slices::close);
     cache.setOwnership(new BitSet(), new BitSet());
+    cache.getWarmUp().startLoading();
     new CacheAgent(runtime, cache, slices).registerHandlers();
   }
 

@@ -121,9 +121,7 @@ public final class Node implements NodeMonitor {
 
   @Override
   public Health getHealth() {
-    return coordinator != null
-        ? coordinator.getHealth()
-        : new Health(sessions.hasSession(), false, 0);
+    return coordinator != null ? coordinator.getHealth() : new Health(sessions.isReady(), false, 0);
   }
 
   @Override

@@ -31,6 +31,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 
 /** A node's storage whose clock and I/O queue the test drives. */
 public final class TestWorker implements Clock {
@@ -219,9 +220,10 @@ public final class TestWorker implements Clock {
     getCache()
         .deleteParts(
             listManifests(table).stream()
-                .flatMap(manifest -> manifest.parts().stream())
-                .mapToLong(FilePart::id)
-                .toArray());
+                    .flatMap(manifest -> manifest.parts().stream())
+                    .map(FilePart::id)
+                    .collect(Collectors.toSet())
+                ::contains);
     runOperations();
   }
 

@@ -34,12 +34,16 @@ final class AdvicePlanner {
   /** The descriptors of one table's advised files take at most this fraction of a worker's pool. */
   private static final int DESCRIPTOR_CAPACITY_DIVISOR = 64;
 
+  /** What exceeds the workers' memory is loaded for their disk tiers. */
+  private static final int DISK_BYTES_PER_POOL_BYTE = 8;
+
   private static final long[] NO_IDS = {};
 
   private final PartInventory inventory = new PartInventory();
   private final Map<String, Set<Column>> hotColumns = new HashMap<>();
   private Map<String, CacheAdvice.Target> targets = Map.of();
   private List<NodeAddress> peers = List.of();
+  private boolean areAllReadable;
 
   /** Records a worker's report, unless the table's definition has changed since. */
   void addHotColumns(HotColumnsMessage report, CatalogSnapshot snapshot) {
@@ -55,6 +59,7 @@ final class AdvicePlanner {
   /** Returns the advice for workers that have had all earlier changes. */
   CacheAdvice planChanges(CatalogSnapshot snapshot, ClusterView view, long nanos) {
     inventory.updateSnapshot(snapshot, nanos);
+    areAllReadable = snapshot.listTables().stream().allMatch(table -> table.getFailure() == null);
     WorkerRing ring = view.workers();
     List<Member> workers =
         IntStream.range(0, ring.getWorkerCount()).mapToObj(ring::getWorker).toList();
@@ -76,7 +81,11 @@ final class AdvicePlanner {
 
   /** Returns the advice that brings a new worker to the state after the last changes. */
   CacheAdvice describeState() {
-    return new CacheAdvice(peers, NO_IDS, NO_IDS, List.copyOf(targets.values()));
+    return new CacheAdvice(
+        peers,
+        areAllReadable ? inventory.listLiveIds() : NO_IDS,
+        NO_IDS,
+        List.copyOf(targets.values()));
   }
 
   private Map<String, CacheAdvice.Target> selectTargets(
@@ -96,7 +105,8 @@ final class AdvicePlanner {
         selected.put(
             table.getName(),
             new CacheAdvice.Target(
-                PartInventory.selectNewestManifests(table, columns, capacityBytes, descriptorBytes),
+                PartInventory.selectNewestManifests(
+                    table, columns, DISK_BYTES_PER_POOL_BYTE * capacityBytes, descriptorBytes),
                 columns,
                 false));
       }

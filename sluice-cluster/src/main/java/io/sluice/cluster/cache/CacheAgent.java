@@ -1,15 +1,18 @@
 package io.sluice.cluster.cache;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.protocol.AdviceLoadedMessage;
 import io.sluice.cluster.protocol.CacheAdvice;
 import io.sluice.cluster.protocol.CacheAdviceMessage;
 import io.sluice.cluster.protocol.HotColumnsMessage;
+import io.sluice.runtime.io.Timer;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
 import io.sluice.storage.cache.Preloader;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.source.ManifestCodec;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,6 +22,9 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Applies the coordinators' advice to a worker's cache, and reports its hot columns to them. */
 public final class CacheAgent {
+  /** The time in which all coordinators send their file parts to a worker that has joined them. */
+  private static final Duration SWEEP_DELAY = Duration.ofSeconds(30);
+
   /** The advice of one coordinator, whose messages are handled one at a time. */
   private static final class AdviceStream {
     final ManifestCodec codec = new ManifestCodec();
@@ -33,11 +39,17 @@ public final class CacheAgent {
   }
 
   private final Transport transport;
+  private final Timer timer;
   private final SegmentCache cache;
   private final SliceService slices;
   private final Map<NodeAddress, AdviceStream> streams = new ConcurrentHashMap<>();
 
+  /** The lists of parts that the next sweep keeps. */
+  @GuardedBy("this")
+  private List<long[]> livePartLists = new ArrayList<>();
+
   public CacheAgent(NodeRuntime runtime, SegmentCache cache, SliceService slices) {
+    this.timer = runtime.eventLoop();
     this.transport = runtime.transport();
     this.cache = cache;
     this.slices = slices;
@@ -64,11 +76,32 @@ public final class CacheAgent {
     stream.nextSequence++;
     CacheAdvice advice = CacheAdvice.decode(message.content(), stream.codec);
     stream.arrivals = CompletableFuture.allOf(stream.arrivals, applyAdvice(advice));
+    if (message.isComplete()) {
+      cache.getWarmUp().recordAdvice(!advice.targets().isEmpty());
+      scheduleSweep(advice.partIds());
+    } else if (advice.partIds().length > 0) {
+      cache.deleteParts(partId -> Arrays.binarySearch(advice.partIds(), partId) >= 0);
+    }
     if (advice.hasArrivals()) {
       var _ =
           stream.arrivals.thenRun(
               () -> transport.send(coordinator, new AdviceLoadedMessage(message.sequence())));
     }
+  }
+
+  private synchronized void scheduleSweep(long[] livePartIds) {
+    if (livePartLists.isEmpty()) {
+      timer.scheduleAction(SWEEP_DELAY.toNanos(), this::sweepDisk);
+    }
+    livePartLists.add(livePartIds);
+  }
+
+  /** Deletes what left the catalog while this worker was away, if all coordinators agree on it. */
+  private synchronized void sweepDisk() {
+    List<long[]> lists = livePartLists;
+    livePartLists = new ArrayList<>();
+    cache.deleteStoredParts(partId ->
+        lists.stream().allMatch(live -> live.length > 0 && Arrays.binarySearch(live, partId) < 0));
   }
 
   /** Returns the future of the advice's arrivals. */
@@ -77,9 +110,7 @@ public final class CacheAgent {
     if (peers != null) {
       slices.setPeers(peers);
     }
-    if (advice.obsoletePartIds().length > 0) {
-      cache.deleteParts(advice.obsoletePartIds());
-    }
+
     Preloader preloader = cache.getPreloader();
     Arrays.stream(advice.removedKeys()).forEach(preloader::removeTarget);
     List<CompletableFuture<Void>> arrivals = new ArrayList<>();

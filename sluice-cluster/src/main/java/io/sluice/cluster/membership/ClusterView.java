@@ -1,13 +1,16 @@
 package io.sluice.cluster.membership;
 
+import io.sluice.cluster.protocol.OwnedBuckets;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The members at one moment. Immutable.
  *
  * @param members all nodes that have answered a probe
- * @param workers the workers for new attempts: the active ones or, if there is none, the suspected
+ * @param workers the workers for new attempts: the active ones or, if there is none, the suspected.
+ *     Those that are loading their caches are left out, unless they are the majority
  * @param connectedWorkers the subset of {@code workers} for attempts that span several of them
  */
 public record ClusterView(
@@ -24,6 +27,16 @@ public record ClusterView(
         .toList();
   }
 
+  /** Returns each worker's buckets. One that is loading gets those that it will have afterwards. */
+  Map<Member, OwnedBuckets> assignBuckets() {
+    List<Member> activeWorkers = selectWorkers(members, Member.State.ACTIVE);
+    Map<Member, OwnedBuckets> buckets = workers.assignBuckets();
+    if (activeWorkers.size() > workers.getWorkerCount()) {
+      new WorkerRing(activeWorkers).assignBuckets().forEach(buckets::putIfAbsent);
+    }
+    return buckets;
+  }
+
   static ClusterView createView(Collection<Member> allMembers, FailedLinks failedLinks) {
     List<Member> members =
         allMembers.stream().filter(member -> member.state != Member.State.JOINING).toList();
@@ -31,6 +44,8 @@ public record ClusterView(
     if (workers.isEmpty()) {
       workers = selectWorkers(members, Member.State.SUSPECTED);
     }
+    List<Member> loadedWorkers = workers.stream().filter(worker -> !worker.isLoading).toList();
+    workers = 2 * loadedWorkers.size() >= workers.size() ? loadedWorkers : workers;
     WorkerRing ring = new WorkerRing(workers);
     List<Member> connected = failedLinks.selectConnectedWorkers(workers);
     return new ClusterView(

@@ -54,6 +54,7 @@ public final class Member {
   final FailureDetector detector = new FailureDetector();
   volatile State state = State.JOINING;
   volatile boolean isDraining;
+  volatile boolean isLoading;
 
   private volatile NodeUsage usage = NodeUsage.NONE;
   private volatile long lastStatusNanos;
@@ -207,6 +208,7 @@ public final class Member {
             || status.usage().liveInstanceCount() != usage.liveInstanceCount();
     usage = status.usage();
     isDraining = status.isDraining();
+    isLoading = status.isLoading();
   }
 
   /** Returns whether {@code ownedBuckets} differ from those that the node was last sent. */

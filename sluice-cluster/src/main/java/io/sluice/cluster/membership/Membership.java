@@ -99,6 +99,9 @@ public final class Membership {
     if (member == null || member.sessionId != status.sessionId()) {
       return;
     }
+    if (member.isLoading != status.isLoading()) {
+      scheduleViewRefresh();
+    }
     member.recordStatus(status, runtime.clock().getNanos());
     status.attempts().forEach(listener::handleProgress);
     Member.State state = status.isDraining() ? Member.State.DRAINING : Member.State.ACTIVE;
@@ -160,7 +163,9 @@ public final class Membership {
   private boolean isProbeDue(Member member, int busyTicks, int idleTicks) {
     return member.detector.isProbeDue(idleTicks)
         || (member.detector.isProbeDue(busyTicks)
-            && (member.isBusy() || member.needsBuckets(getOwnedBuckets().get(member))));
+            && (member.isBusy()
+                || member.isLoading
+                || member.needsBuckets(getOwnedBuckets().get(member))));
   }
 
   private void removeMember(@Nullable Member member, String reason) {
@@ -196,7 +201,7 @@ public final class Membership {
 
   private Map<Member, OwnedBuckets> getOwnedBuckets() {
     if (ownedBuckets == null) {
-      ownedBuckets = view.workers().assignBuckets();
+      ownedBuckets = view.assignBuckets();
     }
     return ownedBuckets;
   }

@@ -16,14 +16,12 @@ import org.jspecify.annotations.Nullable;
  * Tells a worker what to load ahead and what to delete. No answer of a query depends on it.
  *
  * @param peers the workers that decode chunks for each other, or null if unchanged
- * @param obsoletePartIds the file parts that have left the catalog
+ * @param partIds sorted. In the complete advice, all file parts of the catalog, or none if some are
+ *     unknown. In any other, those that have left it
  * @param removedKeys the manifests that are no longer worth loading ahead
  */
 public record CacheAdvice(
-    @Nullable List<NodeAddress> peers,
-    long[] obsoletePartIds,
-    long[] removedKeys,
-    List<Target> targets) {
+    @Nullable List<NodeAddress> peers, long[] partIds, long[] removedKeys, List<Target> targets) {
   /**
    * Manifests of one table, the newest first, and the columns that tenant queries read from it.
    *
@@ -32,7 +30,7 @@ public record CacheAdvice(
   public record Target(List<Manifest> manifests, BitSet columns, boolean isArrival) {}
 
   public boolean isEmpty() {
-    return peers == null && obsoletePartIds.length + removedKeys.length + targets.size() == 0;
+    return peers == null && partIds.length + removedKeys.length + targets.size() == 0;
   }
 
   public boolean hasArrivals() {
@@ -45,7 +43,7 @@ public record CacheAdvice(
     if (peers != null) {
       WireFormat.writeList(output, peers, peer -> peer.encode(output));
     }
-    writeIds(output, obsoletePartIds);
+    writeIds(output, partIds);
     writeIds(output, removedKeys);
     WireFormat.writeList(
         output,

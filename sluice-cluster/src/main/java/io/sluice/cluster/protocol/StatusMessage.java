@@ -10,10 +10,15 @@ import java.util.List;
  * Answers a {@link ProbeMessage}.
  *
  * @param isDraining whether the node is about to stop, and so wants no new attempts
+ * @param isLoading whether the worker has just started, and is loading its cache
  * @param attempts the session's attempts that have run since the previous status
  */
 public record StatusMessage(
-    long sessionId, boolean isDraining, NodeUsage usage, List<AttemptUsage> attempts)
+    long sessionId,
+    boolean isDraining,
+    boolean isLoading,
+    NodeUsage usage,
+    List<AttemptUsage> attempts)
     implements Message {
   public static final MessageType<StatusMessage> TYPE =
       new MessageType<>(MessageCodes.STATUS, StatusMessage::decode);
@@ -25,13 +30,14 @@ public record StatusMessage(
 
   @Override
   public void encode(ByteBuf output) {
-    usage.encode(output.writeLong(sessionId).writeBoolean(isDraining));
+    usage.encode(output.writeLong(sessionId).writeBoolean(isDraining).writeBoolean(isLoading));
     WireFormat.writeList(output, attempts, attempt -> attempt.encode(output));
   }
 
   private static StatusMessage decode(ByteBuf input) {
     return new StatusMessage(
         input.readLong(),
+        input.readBoolean(),
         input.readBoolean(),
         NodeUsage.decode(input),
         WireFormat.readList(input, () -> AttemptUsage.decode(input)));

@@ -16,6 +16,7 @@ import io.sluice.storage.cache.SegmentCache;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -67,8 +68,9 @@ public final class SessionManager {
     sessions.values().forEach(session -> sendStatus(session, List.of()));
   }
 
-  public boolean hasSession() {
-    return !sessions.isEmpty();
+  /** Returns whether the node has a session, and has warmed up if it is a worker. */
+  public boolean isReady() {
+    return !sessions.isEmpty() && (segmentCache == null || segmentCache.getWarmUp().isReady());
   }
 
   /** Returns whether the node holds no attempt and no reservation. */
@@ -144,7 +146,12 @@ public final class SessionManager {
   private void sendStatus(CoordinatorSession session, List<AttemptUsage> progress) {
     session.sendMessage(
         Transport.CONTROL_PRIORITY,
-        new StatusMessage(session.getSessionId(), isDraining, measureUsage(), progress));
+        new StatusMessage(
+            session.getSessionId(),
+            isDraining,
+            segmentCache != null && segmentCache.getWarmUp().isLoading(),
+            measureUsage(),
+            progress));
   }
 
   private void handleLinkFailure(NodeAddress peer, String reason) {

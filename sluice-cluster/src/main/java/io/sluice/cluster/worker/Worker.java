@@ -70,10 +70,20 @@ public final class Worker {
             "sluice_storage_read_bytes_total",
             "Bytes read from the tables' files.",
             (double) services.segmentCache().getReadBytes()),
-        new NodeMonitor.Metric("sluice_cache_file_groups", "File groups in the segment cache.", services.segmentCache().countGroups()),
-new NodeMonitor.Metric("sluice_disk_cache_bytes", "Bytes in the disk tier.", (double) services.segmentCache().getDiskBytes()),
-new NodeMonitor.Metric("sluice_disk_cache_read_bytes_total", "Bytes read from the disk tier.", (double) services.segmentCache().getDiskReadBytes()),
-new NodeMonitor.Metric("sluice_spill_bytes",
+        new NodeMonitor.Metric(
+            "sluice_cache_file_groups",
+            "File groups in the segment cache.",
+            services.segmentCache().countGroups()),
+        new NodeMonitor.Metric(
+            "sluice_disk_cache_bytes",
+            "Bytes in the disk tier.",
+            (double) services.segmentCache().getDiskBytes()),
+        new NodeMonitor.Metric(
+            "sluice_disk_cache_read_bytes_total",
+            "Bytes read from the disk tier.",
+            (double) services.segmentCache().getDiskReadBytes()),
+        new NodeMonitor.Metric(
+            "sluice_spill_bytes",
             "Bytes in spill files.",
             (double) services.spillSpace().getUsedBytes()));
   }

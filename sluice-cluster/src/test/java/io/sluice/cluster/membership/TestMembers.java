@@ -38,7 +38,8 @@ public final class TestMembers {
 
   public static void setUptime(Member worker, long uptimeMillis) {
     NodeUsage usage = new NodeUsage(0, 0, 0, 0, new ProcessUsage(uptimeMillis, 0, 0, 0, 0));
-    worker.recordStatus(new StatusMessage(worker.getSessionId(), false, usage, List.of()), 0);
+    worker.recordStatus(
+        new StatusMessage(worker.getSessionId(), false, false, usage, List.of()), 0);
   }
 
   public static ClusterView createView(List<Member> workers) {

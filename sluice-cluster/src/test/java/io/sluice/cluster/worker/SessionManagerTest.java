@@ -52,7 +52,7 @@ class SessionManagerTest {
     sessions.startJoining();
     simulation.runFor(Duration.ofSeconds(5));
 
-    assertThat(sessions.hasSession()).isTrue();
+    assertThat(sessions.isReady()).isTrue();
     assertThat(joinCount).hasValue(1);
   }
 }

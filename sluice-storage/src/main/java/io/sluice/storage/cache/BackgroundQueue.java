@@ -1,6 +1,5 @@
 package io.sluice.storage.cache;
 
-import java.util.concurrent.Executor;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.Clock;
@@ -13,6 +12,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,9 @@ final class BackgroundQueue {
     /** Loads the tenants whose queries this worker gets. */
     OWNED,
     /** Loads the tenants whose queries it gets if another worker fails. */
-    STANDBY
+    STANDBY,
+    /** Writes the owned tenants to the disk tier, also those that do not fit in memory. */
+    OVERFLOW
   }
 
   /** A blocking action that returns the future of the steps which it has submitted. */
@@ -74,6 +76,9 @@ final class BackgroundQueue {
 
   @GuardedBy("this")
   private boolean isPausing;
+
+  @GuardedBy("this")
+  private boolean isUnrestricted;
 
   /** Ends the current burst of cold scans; null if there is none. */
   @GuardedBy("this")
@@ -123,6 +128,16 @@ final class BackgroundQueue {
     return joinFutures(steps.stream().map(Step::end));
   }
 
+  /** Sets whether the worker has no queries to make room for, so that loads use all threads. */
+  synchronized void setUnrestricted(boolean isUnrestricted) {
+    this.isUnrestricted = isUnrestricted;
+  }
+
+  /** Returns whether steps of that urgency are queued or running. */
+  synchronized boolean isBusy(Urgency urgency) {
+    return getLane(urgency).runningCount + countSteps(urgency) > 0;
+  }
+
   synchronized int countSteps(Urgency urgency) {
     return getLane(urgency).steps.size();
   }
@@ -133,7 +148,7 @@ final class BackgroundQueue {
       coldScanCount =
           Math.min(
               coldScanCount + (isContended ? COLD_SCANS_PER_THREAD : 1),
-              COLD_SCANS_PER_THREAD * ioExecutor.getThreadCount());
+              COLD_SCANS_PER_THREAD * Math.ceilDiv(ioExecutor.getThreadCount(), 2));
       if (burstTimeout != null) {
         burstTimeout.cancel();
       }
@@ -174,12 +189,16 @@ final class BackgroundQueue {
 
   @GuardedBy("this")
   private boolean mayStart(Urgency urgency) {
-    int loadLimit = Math.max(coldScanCount / COLD_SCANS_PER_THREAD, burstTimeout == null ? 1 : 0);
+    int loadLimit =
+        isUnrestricted
+            ? ioExecutor.getThreadCount()
+            : Math.max(coldScanCount / COLD_SCANS_PER_THREAD, burstTimeout == null ? 1 : 0);
     return switch (urgency) {
       case ARRIVAL -> getLane(urgency).runningCount < ioExecutor.getThreadCount();
       case MERGE -> getLane(urgency).runningCount < Math.ceilDiv(ioExecutor.getThreadCount(), 2);
-      case REQUESTED, OWNED -> countRunningLoads() < loadLimit;
-      case STANDBY -> countRunningLoads() == 0 && loadLimit > 0 && !isPausing;
+      case REQUESTED, OWNED, OVERFLOW -> countRunningLoads() < loadLimit;
+      case STANDBY ->
+          countRunningLoads() < (isUnrestricted ? loadLimit : Math.min(1, loadLimit)) && !isPausing;
     };
   }
 
@@ -187,7 +206,8 @@ final class BackgroundQueue {
   private int countRunningLoads() {
     return getLane(Urgency.REQUESTED).runningCount
         + getLane(Urgency.OWNED).runningCount
-        + getLane(Urgency.STANDBY).runningCount;
+        + getLane(Urgency.STANDBY).runningCount
+        + getLane(Urgency.OVERFLOW).runningCount;
   }
 
   private void runStep(Step step) {
@@ -200,8 +220,9 @@ final class BackgroundQueue {
       LOGGER.warn("background load failed: {}", failure.getMessage());
     } finally {
       long elapsedNanos = clock.getNanos() - startNanos;
-      boolean isPauseDue = step.urgency() == Urgency.STANDBY && elapsedNanos > 0;
+      boolean isPauseDue;
       synchronized (this) {
+        isPauseDue = step.urgency() == Urgency.STANDBY && elapsedNanos > 0 && !isUnrestricted;
         getLane(step.urgency()).runningCount--;
         isPausing |= isPauseDue;
       }

@@ -36,6 +36,7 @@ public final class CachePolicy {
    * @param isClustered whether a tenant's rows can be read without reading most others
    * @param isLoadCheap whether a load decodes few rows, or other workers take part in it
    * @param isContended whether many other scans are cold too
+   * @param isPreloading whether all owned tenants are being loaded in the background
    * @param isRepeated whether the same segments and columns have recently been missed
    * @param missCount the group's misses of the column that has had the fewest, this one included
    */
@@ -43,6 +44,7 @@ public final class CachePolicy {
       boolean isClustered,
       boolean isLoadCheap,
       boolean isContended,
+      boolean isPreloading,
       boolean isRepeated,
       int missCount) {}
 
@@ -52,6 +54,9 @@ public final class CachePolicy {
    * all.
    */
   public static MissAction chooseAction(Miss miss) {
+    if (miss.isClustered() && miss.isContended() && miss.isPreloading()) {
+      return MissAction.STREAM;
+    }
     boolean isLoadDue = miss.isClustered() || miss.missCount() >= getHotMissCount(miss);
     if (miss.isLoadCheap()
         || (miss.isContended() && isLoadDue)

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 record CacheResources(
     EvictionQueue queue,
     @Nullable DiskTier diskTier,
+    StoredGroups storedGroups,
     FooterCache footers,
     Clock clock,
     Timer timer) {}

@@ -170,15 +170,14 @@ public final class CachedTable {
   }
 
   /** Records that {@code partIds} have left the table, and returns their groups. */
-  Set<FileGroup> markObsolete(long[] partIds) {
+  Set<FileGroup> markObsolete(LongPredicate partIds) {
     Set<FileGroup> groups = new LinkedHashSet<>();
-    for (long partId : partIds) {
-      FileGroup group = groupsByPart.get(partId);
-      if (group != null) {
+    groupsByPart.forEach((partId, group) -> {
+      if (partIds.test(partId)) {
         obsoletePartIds.add(partId);
         groups.add(group);
       }
-    }
+    });
     return groups;
   }
 
@@ -289,11 +288,11 @@ public final class CachedTable {
       (group == null ? newParts : partsByGroup.computeIfAbsent(group, _ -> new ArrayList<>()))
           .add(part);
     }
-    if (!newParts.isEmpty()) {
-      FileGroup group = new FileGroup(this, newParts, manifest.key());
-      partsByGroup.put(group, newParts);
+    for (List<FilePart> parts : resources.storedGroups().divideParts(newParts)) {
+      FileGroup group = new FileGroup(this, parts, manifest.key());
+      partsByGroup.put(group, parts);
       if (group.tryAdmit()) {
-        newParts.forEach(part -> groupsByPart.put(part.id(), group));
+        parts.forEach(part -> groupsByPart.put(part.id(), group));
         group.releasePin();
       }
     }

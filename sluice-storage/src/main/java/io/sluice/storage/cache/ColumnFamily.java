@@ -26,6 +26,7 @@ final class ColumnFamily {
   /** A segment with fewer rows or distinct values than this shows nothing about its column. */
   private static final int MIN_EVIDENCE_COUNT = 64;
 
+  private static final long MIN_RETIRED_BYTES = 1 << 20;
   private static final long MAX_DICTIONARY_BYTES = 64 << 20;
   private static final int DICTIONARY_CAPACITY_DIVISOR = 16;
   private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(30);
@@ -156,7 +157,7 @@ final class ColumnFamily {
       if (dictionary.getDomain().getDictionary().getValues().getUsedBytes() <= maxDictionaryBytes) {
         return dictionary;
       }
-      generations.merge(segmentKey, key.generation() + 1, Math::max);
+      retireDictionary(key);
       releaseDictionary(dictionary);
     }
   }
@@ -170,6 +171,18 @@ final class ColumnFamily {
     resources.queue().evictItem(dictionary);
   }
 
+  /** Otherwise arriving rows would keep the identifiers of deleted and evicted rows in memory. */
+  private void retireIfWasteful(SharedDictionary dictionary) {
+    if (dictionary.hasUnusedEntries()
+        && dictionary.getDomain().getRetainedBytes() > MIN_RETIRED_BYTES) {
+      retireDictionary(dictionary.getKey());
+    }
+  }
+
+  private void retireDictionary(SharedDictionary.Key key) {
+    generations.merge(key.segmentKey(), key.generation() + 1, Math::max);
+  }
+
   private void scheduleSweep() {
     if (isSweepScheduled.compareAndSet(false, true)) {
       resources.timer().scheduleAction(SWEEP_INTERVAL.toNanos(), this::sweepIndexes);
@@ -181,6 +194,7 @@ final class ColumnFamily {
     for (SharedDictionary dictionary : dictionaries.values()) {
       if (dictionary.tryPin()) {
         if (dictionary.sweepIndex(resources.queue())) {
+          retireIfWasteful(dictionary);
           scheduleSweep();
         }
         releaseDictionary(dictionary);

@@ -56,11 +56,17 @@ final class ColumnStore implements ColumnTarget {
   @Override
   public void addColumn(int segmentIndex, EncodedColumn built) {
     Segment segment = segments.get(segmentIndex);
-    EncodedColumn shared = family.shareColumn(built, segment, budget);
-    publishColumn(segment, shared);
-    DiskTier diskTier = segment.getGroup().findDiskTier();
-    if (diskTier != null && !isDerived(column, segment.getKey())) {
-      writeColumn(segment, shared, diskTier);
+    publishColumn(segment, family.shareColumn(built, segment, budget));
+  }
+
+  /** Writes the column if the segment has it, and {@code diskTier} does not. */
+  void storeColumn(int segmentIndex, DiskTier diskTier) {
+    Segment segment = segments.get(segmentIndex);
+    if (segment.getRowCount() > 0
+        && segment.hasColumn(column)
+        && !isDerived(column, segment.getKey())
+        && !diskTier.hasRecord(createRecordKey(segment))) {
+      writeColumn(segment, segment.getColumn(column), diskTier);
     }
   }
 
@@ -85,12 +91,13 @@ final class ColumnStore implements ColumnTarget {
   boolean tryRestoreColumn(int segmentIndex) {
     Segment segment = segments.get(segmentIndex);
     DiskTier diskTier = segment.getGroup().findDiskTier();
-    EncodedColumn stored =
-        diskTier == null
-            ? null
-            : diskTier.readRecord(
-                createRecordKey(segment), budget, input -> decodeColumn(segment, input));
+    if (diskTier == null) {
+      return false;
+    }
+    RecordKey key = createRecordKey(segment);
+    EncodedColumn stored = diskTier.readRecord(key, budget, input -> decodeColumn(segment, input));
     if (stored == null || (isKey && DictionaryDomain.mayBeKey(stored))) {
+      diskTier.removeRecord(key);
       return false;
     }
     publishColumn(segment, stored);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,6 +23,7 @@ import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -96,6 +98,18 @@ public final class DiskTier implements AutoCloseable {
     return usedBytes.get();
   }
 
+  /** Returns whether more records fit without displacing any, with room left for merges. */
+  boolean hasFreeSpace() {
+    return usedBytes.get() < capacityBytes / 4 * 3;
+  }
+
+  Set<Long> listGroupIds() {
+    return files.values().stream()
+        .flatMap(file -> file.listGroupIds().stream())
+        .filter(groupId -> groupId != RecordKey.NO_GROUP)
+        .collect(Collectors.toSet());
+  }
+
   long getReadBytes() {
     return readBytes.sum();
   }
@@ -135,6 +149,11 @@ public final class DiskTier implements AutoCloseable {
   void writeRecord(RecordKey key, ByteBuffer content) {
     appendRecord(key, content);
     enforceCapacity();
+  }
+
+  /** Forgets a record that is of no use, so that it is written again. */
+  void removeRecord(RecordKey key) {
+    index.removeExtent(key.computeHash());
   }
 
   /** Deletes the records of the file groups in {@code groupIds}. */

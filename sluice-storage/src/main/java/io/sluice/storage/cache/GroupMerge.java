@@ -112,6 +112,7 @@ final class GroupMerge {
               assignSources(sources)
                   .forEach((key, keySources) -> mergeSegment(key, keySources, writer, budget));
               merged.recordLoad(buckets, columns);
+              writer.storeSegments(columns);
             }
             return sources != null;
           });

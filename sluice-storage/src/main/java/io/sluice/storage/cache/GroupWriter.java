@@ -67,30 +67,26 @@ final class GroupWriter implements AutoCloseable {
           BucketDirectory.divideTenants(
               bucket, rowCountsByBucket.getOrDefault(bucket, Map.of()), isSeparate);
       group.addDirectory(bucket, directory, budget);
-      if (diskTier != null) {
-        diskTier.writeRecord(
-            RecordKey.forDirectory(group, bucket), ByteBuffer.wrap(directory.encode()));
-      }
+      writeRecord(
+          () -> RecordKey.forDirectory(group, bucket),
+          directory.estimateRetainedBytes(),
+          () -> ByteBuffer.wrap(directory.encode()));
     }
   }
 
   /** Adds a segment without columns. */
   Segment addSegment(SegmentKey key, SourceRows rows) {
     segments.add(group.createSegment(key, rows, budget));
-    if (diskTier != null) {
-      budget.reserve(rows.getRetainedBytes());
-      diskTier.writeRecord(RecordKey.forSegment(group, key, null), SegmentCodec.encodeRows(rows));
-      budget.release(rows.getRetainedBytes());
-    }
+
     return segments.getLast();
   }
 
   /**
-   * Loads what the segments of the claimed {@code keys} lack, and hands over one pin of each.
+   * Loads what the segments of the claimed {@code keys} lack.
    *
    * @param builder supplies the same builder whenever rows have to be decoded
    */
-  List<Segment> loadSegments(
+  void loadSegments(
       List<SegmentKey> keys, List<CachedColumn> columns, Supplier<SegmentBuilder> builder) {
     List<SegmentKey> absentKeys = keys.stream().filter(key -> !tryOpenSegment(key)).toList();
     if (!absentKeys.isEmpty()) {
@@ -103,6 +99,27 @@ final class GroupWriter implements AutoCloseable {
       }
     }
     columns.forEach(column -> loadColumn(column, builder));
+  }
+
+  /** Writes what the disk tier lacks of the segments and their {@code columns}. */
+  void storeSegments(List<CachedColumn> columns) {
+    if (diskTier == null) {
+      return;
+    }
+    for (Segment segment : segments) {
+      RecordKey key = RecordKey.forSegment(group, segment.getKey(), null);
+      SourceRows rows = segment.getSourceRows();
+      if (!diskTier.hasRecord(key)) {
+        writeRecord(() -> key, rows.getRetainedBytes(), () -> SegmentCodec.encodeRows(rows));
+      }
+      for (CachedColumn column : columns) {
+        new ColumnStore(column, List.of(segment), budget).storeColumn(0, diskTier);
+      }
+    }
+  }
+
+  /** Hands over one pin of each segment. */
+  List<Segment> takeSegments() {
     List<Segment> loaded = segments;
     segments = new ArrayList<>();
     return loaded;
@@ -140,6 +157,15 @@ final class GroupWriter implements AutoCloseable {
               lacking.stream().map(Segment::getSourceRows).toList(),
               column.getIndex(),
               new ColumnStore(column, lacking, budget));
+    }
+  }
+
+  private void writeRecord(Supplier<RecordKey> key, long byteCount, Supplier<ByteBuffer> encoder) {
+    if (diskTier != null) {
+      group.getResources().storedGroups().addGroup(group);
+      budget.reserve(byteCount);
+      diskTier.writeRecord(key.get(), encoder.get());
+      budget.release(byteCount);
     }
   }
 

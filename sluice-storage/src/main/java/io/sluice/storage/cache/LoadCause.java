@@ -6,6 +6,8 @@ public enum LoadCause {
   DEMAND,
   /** The files are new, so all workers load them at the same time. */
   ARRIVAL,
+  /** The segments are loaded for the disk tier. They are evicted first, so they displace little. */
+  OVERFLOW,
   /** The segments may be of use, and take only free memory. */
   SPECULATION;
 

@@ -8,11 +8,13 @@ import io.sluice.storage.source.TenantBuckets;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -155,12 +157,10 @@ final class MergeScheduler {
                 scheduleEviction(groups);
                 return;
               }
-              for (FileGroup group : groups) {
-                DiskTier diskTier = group.findDiskTier();
-                if (diskTier != null) {
-                  diskTier.deleteGroups(groupId -> groupId == group.getId());
-                }
-              }
+              cache.deleteStoredGroups(
+                  groups.stream()
+                      .map(FileGroup::getId)
+                      .collect(Collectors.toCollection(HashSet::new)));
             });
   }
 }

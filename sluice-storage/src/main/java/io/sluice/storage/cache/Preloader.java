@@ -3,8 +3,8 @@ package io.sluice.storage.cache;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.cache.BackgroundQueue.Urgency;
 import io.sluice.storage.source.Manifest;
-import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -180,7 +180,7 @@ public final class Preloader {
     synchronized (this) {
       passNumber = ++target.passNumber;
     }
-    for (Urgency urgency : List.of(Urgency.OWNED, Urgency.STANDBY)) {
+    for (Urgency urgency : List.of(Urgency.OWNED, Urgency.STANDBY, Urgency.OVERFLOW)) {
       var _ = steps.submitLast(urgency, () -> planPass(target, passNumber, urgency));
     }
   }
@@ -192,32 +192,44 @@ public final class Preloader {
       manifest = target.manifest;
       columnIndexes = (BitSet) target.columns.clone();
     }
-    LongPredicate mayLoad =
-        bytes ->
-            isCurrent(target, passNumber)
-                && (urgency == Urgency.OWNED
-                    ? cache.hasFreeBytes(bytes)
-                    : ownership.hasStandbyRoom(bytes));
+    LongPredicate mayLoad = bytes -> isCurrent(target, passNumber) && hasRoom(urgency, bytes);
     if (manifest.table().getLayout().tenantColumnIndex() < 0 || !mayLoad.test(0)) {
       return BackgroundQueue.DONE;
     }
     BitSet buckets =
-        urgency == Urgency.OWNED ? ownership.getOwnedBuckets() : ownership.getStandbyBuckets();
+        urgency == Urgency.STANDBY ? ownership.getStandbyBuckets() : ownership.getOwnedBuckets();
     CachedTable table = cache.getTable(manifest.table());
-    List<SegmentLoad> loads = new ArrayList<>();
-    for (GroupView view : table.openCover(manifest).views().reversed()) {
-      loads.addAll(
-          loader.planMissingLoads(
-              view.getGroup(), buckets, table.listColumns(columnIndexes), LoadCause.SPECULATION));
-    }
+    List<CachedColumn> columns = table.listColumns(columnIndexes);
+
+    boolean isOverflow = urgency == Urgency.OVERFLOW;
+    LoadCause cause = isOverflow ? LoadCause.OVERFLOW : LoadCause.SPECULATION;
+    List<SegmentLoad> loads =
+        table.openCover(manifest).views().reversed().stream()
+            .map(GroupView::getGroup)
+            .flatMap(group ->
+                (isOverflow
+                        ? loader.planUnstoredLoads(group, buckets, columns)
+                        : loader.planMissingLoads(group, buckets, columns, cause))
+                    .stream())
+            // Large tenants share few row groups with others, and their streams cost the most.
+            .sorted(Comparator.comparingInt(load -> load.keys().size()))
+            .toList();
     return submitLoads(
         urgency,
         loads,
-        LoadCause.SPECULATION,
+        cause,
         load ->
             !load.group().isRetired()
                 && mayLoad.test(
                     load.estimateScratchBytes() + SegmentLoad.estimateResultBytes(List.of(load))));
+  }
+
+  private boolean hasRoom(Urgency urgency, long bytes) {
+    return switch (urgency) {
+      case STANDBY -> ownership.hasStandbyRoom(bytes);
+      case OVERFLOW -> cache.hasFreeDiskSpace();
+      default -> cache.hasFreeBytes(bytes);
+    };
   }
 
   private synchronized boolean isCurrent(Target target, int passNumber) {

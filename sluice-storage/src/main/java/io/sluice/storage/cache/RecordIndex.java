@@ -45,6 +45,14 @@ final class RecordIndex {
     lengths[slot] = extent.length();
   }
 
+  synchronized void removeExtent(long hash) {
+    int slot = findSlot(hash);
+    if (hashes[slot] == hash) {
+      hashes[slot] = 0;
+      endPositions[slot] = 0;
+    }
+  }
+
   /** Returns the slot of {@code hash}, or else the oldest one of its set. */
   @GuardedBy("this")
   private int findSlot(long hash) {

@@ -18,10 +18,15 @@ record RecordKey(long groupId, byte[] name) {
   static final long NO_GROUP = 0;
 
   private enum Kind {
+    PARTS,
     DIRECTORY,
     SOURCE_ROWS,
     COLUMN,
     DICTIONARY
+  }
+
+  static RecordKey forParts(long groupId) {
+    return createKey(groupId, Kind.PARTS, _ -> {});
   }
 
   static RecordKey forDirectory(FileGroup group, int bucket) {

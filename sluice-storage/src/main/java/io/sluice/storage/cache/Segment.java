@@ -140,6 +140,7 @@ public final class Segment extends CacheItem {
   /** Takes over one pin of {@code dictionary} until the segment is evicted, and returns it. */
   SharedDictionary attachDictionary(SharedDictionary dictionary) {
     dictionaries.add(dictionary);
+    dictionary.addAttachedRows(getRowCount());
     return dictionary;
   }
 
@@ -158,6 +159,7 @@ public final class Segment extends CacheItem {
     group.removeSegment(this);
     long evictedBytes = 0;
     for (SharedDictionary dictionary : dictionaries) {
+      dictionary.addAttachedRows(-getRowCount());
       dictionary.releasePin();
       evictedBytes += Math.max(0, dictionary.tryEvict());
     }

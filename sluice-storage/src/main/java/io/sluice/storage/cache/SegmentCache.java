@@ -1,6 +1,5 @@
 package io.sluice.storage.cache;
 
-import java.util.concurrent.Executor;
 import io.sluice.columnar.Column;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
@@ -14,9 +13,13 @@ import io.sluice.storage.source.TableDefinition;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The segments in one worker's memory and on its disk. Thread-safe. Methods that block say so. */
@@ -30,6 +33,7 @@ public final class SegmentCache {
   private final BackgroundQueue steps;
   private final Preloader preloader;
   private final MergeScheduler merges;
+  private final WarmUp warmUp;
   private final AtomicInteger coldScanCount = new AtomicInteger();
   private final Map<Long, CachedTable> tables = new ConcurrentHashMap<>();
   private final Map<Column, ColumnFamily> families = new ConcurrentHashMap<>();
@@ -46,11 +50,15 @@ public final class SegmentCache {
     Timer blockingTimer =
         (nanos, action) -> timer.scheduleAction(nanos, () -> ioExecutor.execute(null, action));
     EvictionQueue queue = new EvictionQueue(pool, clock);
-    this.resources = new CacheResources(queue, diskTier, footers, clock, blockingTimer);
+    this.resources =
+        new CacheResources(
+            queue, diskTier, new StoredGroups(diskTier, queue), footers, clock, blockingTimer);
     this.ownership = new Ownership(queue);
     this.sliceServer = new SliceServer(resources);
-    this.loader = new SegmentLoader(queue, sliceServer, this::hasDictionary);
+
     this.steps = new BackgroundQueue(ioExecutor, timer, clock);
+    this.loader = new SegmentLoader(queue, sliceServer, steps, this::hasDictionary);
+    this.warmUp = new WarmUp(steps, clock);
     this.preloader = new Preloader(this, loader, steps, ownership);
     this.merges = new MergeScheduler(this, resources, steps, ownership);
   }
@@ -71,6 +79,10 @@ public final class SegmentCache {
 
   public Preloader getPreloader() {
     return preloader;
+  }
+
+  public WarmUp getWarmUp() {
+    return warmUp;
   }
 
   public SliceServer getSliceServer() {
@@ -94,6 +106,7 @@ public final class SegmentCache {
     if (ownership.setBuckets(owned, standby)) {
       preloader.repeatPasses();
     }
+    warmUp.recordBuckets();
   }
 
   /** Returns the buckets whose queries are placed on this worker. Nobody may modify them. */
@@ -102,16 +115,31 @@ public final class SegmentCache {
   }
 
   /** Starts removing the rows of {@code partIds}, which have left their tables. */
-  public void deleteParts(long[] partIds) {
-    for (CachedTable table : tables.values()) {
-      table.markObsolete(partIds).forEach(merges::rewriteGroup);
-      table.removeOutdatedCovers();
-    }
+  public void deleteParts(LongPredicate partIds) {
+    resources
+        .timer()
+        .scheduleAction(
+            0,
+            () -> {
+              for (CachedTable table : tables.values()) {
+                table.markObsolete(partIds).forEach(merges::rewriteGroup);
+                table.removeOutdatedCovers();
+              }
+            });
+    deleteStoredParts(partIds);
+  }
+
+  /** Starts deleting the stored groups that have any of {@code partIds}, unless they are in use. */
+  public void deleteStoredParts(LongPredicate partIds) {
+    resources
+        .timer()
+        .scheduleAction(0, () -> deleteStoredGroups(resources.storedGroups().findGroups(partIds)));
   }
 
   /** Starts removing the parts that {@code view} masks, because their files cannot be read. */
   public void deleteAbsentParts(GroupView view) {
-    deleteParts(view.listParts(true).stream().mapToLong(FilePart::id).toArray());
+    deleteParts(
+        view.listParts(true).stream().map(FilePart::id).collect(Collectors.toSet())::contains);
   }
 
   /** Starts loading {@code columns} of all owned tenants of a manifest into free memory. */
@@ -138,6 +166,12 @@ public final class SegmentCache {
     boolean isContended = coldScanCount.incrementAndGet() > MAX_STREAMING_SCAN_COUNT;
     steps.recordColdScan(isContended);
     return isContended;
+  }
+
+  /** Returns whether the owned tenants are being loaded in the background. */
+  public boolean isPreloading() {
+    return steps.isBusy(BackgroundQueue.Urgency.OWNED)
+        || steps.isBusy(BackgroundQueue.Urgency.OVERFLOW);
   }
 
   public void closeColdScan() {
@@ -183,6 +217,24 @@ public final class SegmentCache {
 
   public boolean hasDiskTier() {
     return resources.diskTier() != null;
+  }
+
+  boolean hasFreeDiskSpace() {
+    DiskTier diskTier = resources.diskTier();
+    return diskTier != null && diskTier.hasFreeSpace();
+  }
+
+  /**
+   * Deletes the records of {@code groupIds}, after removing the groups in use from them. Blocks.
+   */
+  void deleteStoredGroups(Set<Long> groupIds) {
+    groupIds.removeIf(groupId -> !resources.storedGroups().hasGroup(groupId));
+    if (!groupIds.isEmpty()) {
+      tables
+          .values()
+          .forEach(table -> table.listGroups().forEach(group -> groupIds.remove(group.getId())));
+      resources.storedGroups().deleteGroups(groupIds);
+    }
   }
 
   void scheduleMerge(Manifest manifest) {

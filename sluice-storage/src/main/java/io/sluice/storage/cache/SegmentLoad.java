@@ -46,16 +46,16 @@ public record SegmentLoad(
    * Divides {@code entries} into loads that each need at most {@code maxScratchBytes}, unless one
    * tenant needs more. In sorted files, a load has neighboring tenants. Blocks.
    *
-   * @param readsSlices whether loads take the rows of their buckets from slices
+   * @param isByBucket whether loads read only their own buckets, from slices or from disk
    */
   static List<SegmentLoad> divideEntries(
       FileGroup group,
       List<BucketDirectory.Entry> entries,
       List<CachedColumn> columns,
-      boolean readsSlices,
+      boolean isByBucket,
       long maxScratchBytes) {
     long targetRowCount = MIN_TARGET_ROW_COUNT;
-    if (!readsSlices) {
+    if (!isByBucket) {
       RowGroupIndex index = group.openData().getIndex();
       targetRowCount =
           Math.max(targetRowCount, ROWS_PER_NEIGHBOR_ROW * index.estimateNeighborRowCount());
@@ -71,7 +71,7 @@ public record SegmentLoad(
     for (BucketDirectory.Entry entry : entries) {
       if (rowCount > 0
           && rowCount + entry.rowCount() > targetRowCount
-          && !(readsSlices && keys.getLast().getBucket() == entry.key().getBucket())) {
+          && !(isByBucket && keys.getLast().getBucket() == entry.key().getBucket())) {
         loads.add(forKeys(group, keys, columns, rowCount));
         keys = new ArrayList<>();
         rowCount = 0;

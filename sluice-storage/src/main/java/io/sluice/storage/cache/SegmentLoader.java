@@ -28,6 +28,7 @@ public final class SegmentLoader {
 
   private final EvictionQueue queue;
   private final SliceServer sliceServer;
+  private final BackgroundQueue steps;
   private final Predicate<SegmentKey> hasDictionary;
   private final long maxScratchBytes;
   private final LoadClaims claims;
@@ -35,7 +36,12 @@ public final class SegmentLoader {
   private volatile int peerCount;
 
   /** Creates a loader that gives a segment of its own to each tenant that has a dictionary. */
-  SegmentLoader(EvictionQueue queue, SliceServer sliceServer, Predicate<SegmentKey> hasDictionary) {
+  SegmentLoader(
+      EvictionQueue queue,
+      SliceServer sliceServer,
+      BackgroundQueue steps,
+      Predicate<SegmentKey> hasDictionary) {
+    this.steps = steps;
     this.queue = queue;
     this.sliceServer = sliceServer;
     this.hasDictionary = hasDictionary;
@@ -76,12 +82,7 @@ public final class SegmentLoader {
                 keys.stream().map(group::locateKey),
                 group.listEntries(buckets).stream().map(BucketDirectory.Entry::key))
             .allMatch(key ->
-                diskTier.hasRecord(RecordKey.forSegment(group, key, null))
-                    && columns.stream()
-                        .allMatch(column ->
-                            ColumnStore.isDerived(column, key)
-                                || group.hasColumn(key, column)
-                                || diskTier.hasRecord(RecordKey.forSegment(group, key, column))));
+                isStored(diskTier, group, key, columns, column -> group.hasColumn(key, column)));
   }
 
   /** Prepares {@link #planLoads} for {@code buckets}. Returns false if memory does not suffice. */
@@ -115,10 +116,15 @@ public final class SegmentLoader {
     }
     List<BucketDirectory.Entry> entries =
         group.listEntries(buckets).stream().filter(entry -> filter.test(entry.key())).toList();
-    return entries.isEmpty()
-        ? List.of()
-        : SegmentLoad.divideEntries(
-            group, entries, columns, usesPeers(group, cause), maxScratchBytes);
+    boolean isByBucket =
+        entries.isEmpty()
+            || isOnDisk(
+                group,
+                entries.stream().map(BucketDirectory.Entry::key).toList(),
+                new BitSet(),
+                columns)
+            || usesPeers(group, cause);
+    return SegmentLoad.divideEntries(group, entries, columns, isByBucket, maxScratchBytes);
   }
 
   /** Plans the loads of those segments of {@code buckets} that lack any of {@code columns}. */
@@ -134,6 +140,19 @@ public final class SegmentLoader {
             key -> !missing.stream().allMatch(column -> group.hasColumn(key, column)),
             missing,
             cause);
+  }
+
+  /** Plans the loads of those segments of {@code buckets} that the disk tier lacks. */
+  List<SegmentLoad> planUnstoredLoads(FileGroup group, BitSet buckets, List<CachedColumn> columns) {
+    DiskTier diskTier = group.findDiskTier();
+    return diskTier == null || !loadDirectories(group, buckets, LoadCause.OVERFLOW)
+        ? List.of()
+        : planLoads(
+            group,
+            buckets,
+            key -> !isStored(diskTier, group, key, columns, _ -> false),
+            columns,
+            LoadCause.OVERFLOW);
   }
 
   /** Loads what the segments lack, from the disk tier or else from their files. */
@@ -156,8 +175,15 @@ public final class SegmentLoader {
                       readDirectories(writer, load.buckets(), builder);
                     }
                     load.group().recordLoad(load.buckets(), load.columns());
-                    return writer.loadSegments(
-                        load.listKeys(), load.columns(), builder::getBuilder);
+                    writer.loadSegments(load.listKeys(), load.columns(), builder::getBuilder);
+                    // While memory is being filled, the writes are left to the pass that follows.
+                    if (cause == LoadCause.OVERFLOW
+                        || (builder.builder != null
+                            && !(steps.isBusy(BackgroundQueue.Urgency.OWNED)
+                                && queue.hasFreeBytes(0)))) {
+                      writer.storeSegments(load.columns());
+                    }
+                    return writer.takeSegments();
                   });
           return segments == null ? new LoadOutcome.Refused() : new LoadOutcome.Loaded(segments);
         });
@@ -184,6 +210,20 @@ public final class SegmentLoader {
     } finally {
       group.releasePin();
     }
+  }
+
+  private static boolean isStored(
+      DiskTier diskTier,
+      FileGroup group,
+      SegmentKey key,
+      List<CachedColumn> columns,
+      Predicate<CachedColumn> isExempt) {
+    return diskTier.hasRecord(RecordKey.forSegment(group, key, null))
+        && columns.stream()
+            .allMatch(column ->
+                ColumnStore.isDerived(column, key)
+                    || isExempt.test(column)
+                    || diskTier.hasRecord(RecordKey.forSegment(group, key, column)));
   }
 
   /** Returns whether the tenant column had to be read. */

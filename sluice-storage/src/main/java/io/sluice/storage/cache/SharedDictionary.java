@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,9 @@ final class SharedDictionary extends CacheItem {
   /** Whether a small group has been adopted since the last sweep. */
   @GuardedBy("this")
   private boolean isGrowing;
+
+  /** The rows of the segments in memory that use the dictionary. */
+  private final AtomicLong attachedRowCount = new AtomicLong();
 
   private SharedDictionary(ColumnFamily family, Key key, FlatVector entries, long[] checkpoints) {
     this.family = family;
@@ -92,6 +96,15 @@ final class SharedDictionary extends CacheItem {
 
   DictionaryDomain getDomain() {
     return domain;
+  }
+
+  void addAttachedRows(long rowCount) {
+    attachedRowCount.addAndGet(rowCount);
+  }
+
+  /** Returns whether there are more entries than rows in memory that could use them. */
+  boolean hasUnusedEntries() {
+    return domain.getDictionary().getEntryCount() > attachedRowCount.get();
   }
 
   /**
@@ -145,7 +158,8 @@ final class SharedDictionary extends CacheItem {
     added.appendRange(entries, savedCount, addedCount);
     ByteBuffer content = SegmentCodec.allocateBuffer(added.getRetainedBytes());
     SegmentCodec.encodeVector(added, content.putLong(checkpoint));
-    long nextCheckpoint = VectorHasher.hashBytes(content.array(), content.arrayOffset(), content.position());
+    long nextCheckpoint =
+        VectorHasher.hashBytes(content.array(), content.arrayOffset(), content.position());
     diskTier.writeRecord(
         createRecordKey(family, key, checkpoint), content.putLong(0, nextCheckpoint).flip());
     checkpoints = Arrays.copyOf(checkpoints, checkpoints.length + 1);

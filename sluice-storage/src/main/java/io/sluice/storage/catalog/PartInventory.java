@@ -55,9 +55,20 @@ public final class PartInventory {
         removalNanos.entrySet().stream()
             .takeWhile(entry -> nanos - entry.getValue() >= RETENTION_TIME.toNanos())
             .mapToLong(Map.Entry::getKey)
+            .sorted()
             .toArray();
     Arrays.stream(partIds).forEach(removalNanos::remove);
     return partIds;
+  }
+
+  /** Returns the sorted ids of all parts that are not obsolete. */
+  public long[] listLiveIds() {
+    Stream<FilePart> parts =
+        tables.values().stream().flatMap(table -> listOwnParts(indexManifests(table), Map.of()));
+    return Stream.concat(parts.map(FilePart::id), removalNanos.keySet().stream())
+        .mapToLong(Long::longValue)
+        .sorted()
+        .toArray();
   }
 
   /**

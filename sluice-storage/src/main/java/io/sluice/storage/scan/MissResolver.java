@@ -134,6 +134,7 @@ final class MissResolver {
             index != null && index.isClustered(),
             rowCount <= MAX_EAGER_ROW_COUNT || loader.usesPeers(group, LoadCause.DEMAND),
             scan.isContended(),
+            cache.isPreloading(),
             history.recordMiss(miss.listKeys(), columns),
             Arrays.stream(missCounts).min().orElse(0));
     if (Arrays.stream(missCounts).anyMatch(count -> CachePolicy.startsPass(facts, count))) {

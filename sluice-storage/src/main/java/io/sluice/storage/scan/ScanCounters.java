@@ -1,6 +1,7 @@
 package io.sluice.storage.scan;
 
 import java.util.concurrent.atomic.AtomicLong;
+
 /** Counts the segments that the scans of one query have requested on a worker. Thread-safe. */
 public final class ScanCounters {
   private final AtomicLong hitCount = new AtomicLong();

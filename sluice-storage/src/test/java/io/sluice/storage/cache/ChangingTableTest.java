@@ -166,7 +166,7 @@ class ChangingTableTest {
       FilePart part = currentParts.remove(random.nextInt(currentParts.size()));
       publishSnapshots();
       if (random.nextBoolean()) {
-        worker.getCache().deleteParts(new long[] {part.id()});
+        worker.getCache().deleteParts(partId -> partId == part.id());
       }
     }
   }

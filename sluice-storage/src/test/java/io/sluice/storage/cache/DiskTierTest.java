@@ -38,7 +38,7 @@ class DiskTierTest {
                      nullif(i % 300, 7) AS narrow, i % 50 / 4 AS score, md5((i % 9)::VARCHAR)::UUID AS identifier
               FROM range(10000) t(i)\
               """);
-      table = startWorker(0).getStorage().openCatalog("tenant_id").getSnapshot().findTable("t");
+      table = openTable();
       expectedRows = files.readRows("'" + parquetFile + "'", table.getColumns());
     }
   }
@@ -47,9 +47,21 @@ class DiskTierTest {
   void servesSegmentsAfterRestartWithoutDecodingParquet() throws IOException {
     fillDiskTier(1 << 30);
     TestWorker restarted = startWorker(1 << 30);
-    restarted.readRows(table.selectSplits(List.of()), List.of(), List.of());
+
     Files.delete(parquetFile);
     TestWorker.assertSameRows(restarted.readTable(table), expectedRows);
+  }
+
+  @Test
+  void keepsStoredGroupAfterRestartAlthoughFileHasArrived() throws IOException {
+    Path second = Files.copy(parquetFile, parquetFile.resolveSibling("b.parquet"));
+    startWorker(1 << 30).readTable(openTable());
+    Files.copy(parquetFile, parquetFile.resolveSibling("ab.parquet"));
+    TableSnapshot extended = openTable();
+    Files.delete(parquetFile);
+    Files.delete(second);
+
+    assertThat(startWorker(1 << 30).readTable(extended)).hasSize(3 * expectedRows.size());
   }
 
   @Test
@@ -73,7 +85,7 @@ class DiskTierTest {
     TestWorker worker = fillDiskTier(1 << 30);
     List<Path> files = listCacheFiles();
 
-    worker.getCache().deleteParts(new long[] {1});
+    worker.getCache().deleteParts(partId -> partId == 1);
     worker.runOperations();
     assertThat(listCacheFiles()).isNotEmpty().isEqualTo(files);
 
@@ -90,6 +102,10 @@ class DiskTierTest {
     fillDiskTier(200_000);
     assertThat(listCacheFiles().stream().mapToLong(path -> path.toFile().length()).sum())
         .isBetween(1L, 200_000L);
+  }
+
+  private TableSnapshot openTable() {
+    return startWorker(0).getStorage().openCatalog("tenant_id").getSnapshot().findTable("t");
   }
 
   private TestWorker fillDiskTier(long capacityBytes) {
