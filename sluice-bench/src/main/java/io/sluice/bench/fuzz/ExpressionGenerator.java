@@ -61,12 +61,11 @@ final class ExpressionGenerator {
     return choices.chooseItem(operands);
   }
 
-  String createAggregate(ValueType type) {
-    return expandSection(type, ".aggregate", 1);
+  String createAggregate(ValueType type) { boolean collects = type != ValueType.APPROX && choices.drawTies(30); return expandSection(type, collects ? ".collection" : ".aggregate", 1);
   }
 
   String createWindowCall(ValueType type) {
-    boolean positional = type != ValueType.APPROX && !uniqueKey.isEmpty() && choices.drawChance(50);
+    boolean positional = type != ValueType.APPROX && (choices.allowsTies() || (!uniqueKey.isEmpty() && choices.drawChance(50)));
     return expandSection(type, positional ? ".sequence" : ".window", choices.drawInteger(0, 1));
   }
 
@@ -80,7 +79,10 @@ final class ExpressionGenerator {
         .replace("@", alias + ".");
   }
 
-  String createDirection() {
+  /** Expands a template of a section that has no type. */
+String expandSymbol(String symbol) { return expandTemplate(choices.chooseTemplate(symbol), choices.chooseType(), 1); }
+
+String createDirection() {
     return expandTemplate(choices.chooseTemplate("direction"), ValueType.INT, 0);
   }
 
@@ -138,12 +140,11 @@ final class ExpressionGenerator {
     return switch (parts[0]) {
       case "key" -> createKey().sql();
       case "sequence" ->
-          createKey().sql() + " " + createDirection() + ", " + String.join(", ", uniqueKey);
-      case "filter", "frame", "rows", "partition", "direction", "window" ->
-          expandTemplate(choices.chooseTemplate(name), type, depth);
+          createKey().sql() + " " + createDirection() + (choices.drawTies(uniqueKey.isEmpty() ? 100 : 70) ? "" : ", " + String.join(", ", uniqueKey));
+      
       case "T" -> expandTyped(type, parts, depth);
       case "U" -> expandTyped(otherType, parts, depth);
-      default -> expandTyped(ValueType.valueOf(parts[0].toUpperCase(Locale.ROOT)), parts, depth);
+      default -> ValueType.findBySymbol(parts[0]) instanceof ValueType named ? expandTyped(named, parts, depth) : expandTemplate(choices.chooseTemplate(name), type, depth);
     };
   }
 

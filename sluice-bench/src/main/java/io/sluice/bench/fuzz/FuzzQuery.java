@@ -8,12 +8,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A query whose rows do not depend on the engine.
+ * A generated query.
  *
+ * @param types the types of the leading columns; any others are compared as text
  * @param ordered whether the query orders by all its exact columns
- * @param needsPostgres whether it uses something that DuckDB lacks or defines differently
- */
-record FuzzQuery(String sql, List<ValueType> types, boolean ordered, boolean needsPostgres) {
+ * @param timeZone the session's zone
+ */ record FuzzQuery(String sql, List<ValueType> types, boolean ordered, Reference reference, String timeZone) {
+/** The engines that define the rows of a query. */
+enum Reference { DUCKDB_OR_POSTGRES, POSTGRES,
+/** The rows depend on how ties are broken, so only the target's plans must agree. */
+NONE }
+
+
   /** These enclose SQL that only PostgreSQL gets. For the other engines it is a comment. */
   static final String POSTGRES_START = "/*postgres ";
 
@@ -55,12 +61,13 @@ record FuzzQuery(String sql, List<ValueType> types, boolean ordered, boolean nee
     return null;
   }
 
-  private boolean matchRows(@Nullable String[] expected, @Nullable String[] actual) {
-    for (int column = 0; column < types.size(); column++) {
-      String left = expected[column];
+  private ValueType getType(int column) { return column < types.size() ? types.get(column) : ValueType.TEXT; }
+
+private boolean matchRows(@Nullable String[] expected, @Nullable String[] actual) {
+    for (int column = 0; column < expected.length; column++) { String left = expected[column];
       String right = actual[column];
-      if (compareValues(types.get(column), left, right) != 0
-          && (types.get(column) != ValueType.APPROX
+      if (compareValues(getType(column), left, right) != 0
+          && (getType(column) != ValueType.APPROX
               || left == null
               || right == null
               || Math.abs(Double.parseDouble(left) - Double.parseDouble(right))
@@ -74,9 +81,9 @@ record FuzzQuery(String sql, List<ValueType> types, boolean ordered, boolean nee
   /** Compares either the exact or the approximate columns. */
   private int compareRows(@Nullable String[] left, @Nullable String[] right, boolean approximate) {
     int order = 0;
-    for (int column = 0; column < types.size() && order == 0; column++) {
-      if ((types.get(column) == ValueType.APPROX) == approximate) {
-        order = compareValues(types.get(column), left[column], right[column]);
+    for (int column = 0; column < left.length && order == 0; column++) {
+      if ((getType(column) == ValueType.APPROX) == approximate) {
+        order = compareValues(getType(column), left[column], right[column]);
       }
     }
     return order;

@@ -1,5 +1,6 @@
 package io.sluice.bench.fuzz;
 
+import java.util.HashMap;
 import io.sluice.bench.client.ClientSettings;
 import io.sluice.bench.client.Credentials;
 import io.sluice.bench.client.QueryClient;
@@ -30,67 +31,57 @@ final class FuzzSession implements AutoCloseable {
   enum Verdict {
     MATCHES_DUCKDB,
     MATCHES_POSTGRES,
-    /** No oracle could run the query. Its results on the target agree with each other. */
+    /** The rows depend on ties, and all of the target's plans return the same ones. */
+CONSISTENT,
+/** The target and the oracle both raise an error. */
+REJECTED,
+/** No oracle could run the query. Its results on the target agree with each other. */
     UNCHECKED,
     /** The target refused the query with SQLSTATE 0A000. */
     UNSUPPORTED,
-    MISMATCH
-  }
+    MISMATCH;
+
+boolean isConfirmed() { return compareTo(UNCHECKED) < 0; } }
 
   record Outcome(Verdict verdict, String detail) {}
 
-  private final Map<Integer, QueryClient> clients = new LinkedHashMap<>();
-  private final DuckDb database;
-  private final @Nullable Connection postgres;
+  private final Map<Map<String, String>, QueryClient> clientsBySettings = new HashMap<>();
+private final String url; private final List<Map<String, String>> variants; private final DuckDb database; private final @Nullable Connection postgres;
 
-  FuzzSession(
-      String url, List<Integer> partitionCounts, DuckDb database, @Nullable String postgresUrl)
-      throws IOException, SQLException {
-    this.database = database;
-    for (int partitionCount : partitionCounts) {
-      var settings =
-          new ClientSettings(
-              ClientSettings.DEFAULT_USER,
-              Map.of("sluice.partition_count", Integer.toString(partitionCount), "TimeZone", "UTC"),
-              Duration.ofSeconds(TIMEOUT_SECONDS),
-              0,
-              true,
-              Credentials.NONE);
-      clients.put(partitionCount, new Target(List.of(url), null, settings).createClient(0, null));
-    }
-    postgres = postgresUrl == null ? null : DriverManager.getConnection(postgresUrl);
+/** Creates a session that runs each query once with each of the settings in {@code variants}. */
+FuzzSession(String url, List<Map<String, String>> variants, DuckDb database, @Nullable String postgresUrl) throws IOException, SQLException {
+this.url = url; this.variants = variants; this.database = database;
+postgres = postgresUrl == null ? null : DriverManager.getConnection(postgresUrl);
     if (postgres != null) {
-      try (Statement statement = postgres.createStatement()) {
-        statement.execute("SET TimeZone = 'UTC'");
-      }
+      
       FuzzData.copyTables(database, postgres);
     }
   }
 
   Outcome checkQuery(FuzzQuery query) {
     QueryResult first = null;
-    for (Map.Entry<Integer, QueryClient> client : clients.entrySet()) {
+    for (Map<String, String> variant : variants) {
       try {
-        QueryResult result = client.getValue().executeQuery(query.sql(), MAX_RESULT_BYTES);
+        QueryResult result = getClient(variant, query.timeZone()).executeQuery(query.sql(), MAX_RESULT_BYTES);
         first = first == null ? result : first;
         if (query.ordered()
             ? result.orderedDigest() != first.orderedDigest()
             : result.checksum() != first.checksum()) {
           return new Outcome(
               Verdict.MISMATCH,
-              "the bytes change at partition_count=%d: %s"
-                  .formatted(client.getKey(), query.findDifference(first, result)));
+              "the bytes change with %s: %s"
+                  .formatted(variant, query.findDifference(first, result)));
         }
       } catch (SQLException exception) {
-        return judgeFailure(query, client.getKey(), exception);
+        return judgeFailure(query, variant, exception);
       }
     }
-    return compareWithOracles(query, Objects.requireNonNull(first));
+    return query.reference() == FuzzQuery.Reference.NONE ? new Outcome(Verdict.CONSISTENT, "") : compareWithOracles(query, Objects.requireNonNull(first));
   }
 
   @Override
   public void close() throws SQLException {
-    for (QueryClient client : clients.values()) {
+    for (QueryClient client : clientsBySettings.values()) {
       client.close();
     }
     if (postgres != null) {
@@ -98,26 +89,30 @@ final class FuzzSession implements AutoCloseable {
     }
   }
 
-  /** An error is a mismatch unless it is a user error that the last oracle raises too. */
-  private Outcome judgeFailure(FuzzQuery query, int partitionCount, SQLException exception) {
+  private QueryClient getClient(Map<String, String> variant, String timeZone) {
+ Map<String, String> settings = new HashMap<>(variant); settings.put("TimeZone", timeZone);
+ return clientsBySettings.computeIfAbsent(settings, _ -> new Target(List.of(url), null, new ClientSettings(ClientSettings.DEFAULT_USER, settings, Duration.ofSeconds(TIMEOUT_SECONDS), 0, true, Credentials.NONE)).createClient(0, null));
+}
+
+/** An error is a mismatch unless it is a user error that the last oracle raises too. */
+  private Outcome judgeFailure(FuzzQuery query, Map<String, String> variant, SQLException exception) {
     String state = String.valueOf(exception.getSQLState());
     String detail =
-        "partition_count=%d sqlstate=%s %s"
-            .formatted(partitionCount, state, exception.getMessage());
+        "%s sqlstate=%s %s"
+            .formatted(variant, state, exception.getMessage());
     if (state.equals("0A000")) {
       return new Outcome(Verdict.UNSUPPORTED, detail);
     }
     boolean userError = state.startsWith("22") || state.startsWith("42");
     return new Outcome(
         userError && (postgres != null ? queryPostgres(query) : queryDuckDb(query)) == null
-            ? Verdict.UNCHECKED
-            : Verdict.MISMATCH,
+            ? Verdict.REJECTED : Verdict.MISMATCH,
         detail);
   }
 
   /** PostgreSQL decides whenever DuckDB does not confirm the result. */
   private Outcome compareWithOracles(FuzzQuery query, QueryResult actual) {
-    QueryResult expected = query.needsPostgres() ? null : queryDuckDb(query);
+    QueryResult expected = query.reference() == FuzzQuery.Reference.POSTGRES ? null : queryDuckDb(query);
     String difference = expected == null ? null : query.findDifference(expected, actual);
     if (expected != null && difference == null) {
       return new Outcome(Verdict.MATCHES_DUCKDB, "");
@@ -152,7 +147,7 @@ final class FuzzSession implements AutoCloseable {
 
   private QueryResult readResult(Connection connection, FuzzQuery query) throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      statement.setQueryTimeout(TIMEOUT_SECONDS);
+      statement.setQueryTimeout(TIMEOUT_SECONDS); if (connection == postgres) { statement.execute("SET TimeZone = '" + query.timeZone() + "'"); }
       try (ResultSet rows =
           statement.executeQuery(connection == postgres ? query.buildPostgresSql() : query.sql())) {
         var builder = new ResultBuilder(MAX_RESULT_BYTES);

@@ -1,5 +1,6 @@
 package io.sluice.bench.fuzz;
 
+import java.util.ArrayList;
 import io.sluice.bench.duckdb.DuckDb;
 import io.sluice.bench.fuzz.FuzzSession.Outcome;
 import io.sluice.bench.fuzz.FuzzSession.Verdict;
@@ -26,15 +27,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param url the target, which serves the tables of {@link FuzzData} in {@code dataDirectory}
  * @param postgresUrl a PostgreSQL database with the C.UTF-8 locale. It enables further templates
- *     for odd seeds
+ *     for three seeds of four
  * @param partitionCounts each query runs with all of these, and must return the same bytes
+ * @param comparesRewrites whether each query also runs without the optimizer's rewrites
  */
 public record Fuzzer(
     String url,
     Path dataDirectory,
     @Nullable String postgresUrl,
     List<Integer> partitionCounts,
-    int threadCount,
+    boolean comparesRewrites, int threadCount,
     DuckDb.Limits limits) {
 
   /** The number of queries with each verdict, by its name in lower case. */
@@ -55,21 +57,20 @@ public record Fuzzer(
         ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
       Callable<@Nullable Void> task =
           () -> {
-            try (var session = new FuzzSession(url, partitionCounts, database, postgresUrl)) {
+            try (var session = new FuzzSession(url, listVariants(), database, postgresUrl)) {
               for (long seed = nextSeed.getAndIncrement();
                   seed < firstSeed + queryCount;
                   seed = nextSeed.getAndIncrement()) {
                 FuzzQuery query =
-                    QueryGenerator.generateQuery(seed % 2 == 0 ? portable : extended, seed);
+                    QueryGenerator.generateQuery(seed / 16 % 4 == 0 ? portable : extended, seed);
                 Outcome outcome = session.checkQuery(query);
                 String verdict = outcome.verdict().name().toLowerCase(Locale.ROOT);
                 counts.merge(verdict, 1, Integer::sum);
-                if (outcome.verdict() != Verdict.MATCHES_DUCKDB
-                    && outcome.verdict() != Verdict.MATCHES_POSTGRES) {
+                if (!outcome.verdict().isConfirmed()) {
                   reporter.accept(
-                      "%s seed=%d %s%n    %s"
+                      "%s seed=%d time_zone=%s %s%n    %s"
                           .formatted(
-                              verdict, seed, outcome.detail().replace('\n', ' '), query.sql()));
+                              verdict, seed, query.timeZone(), outcome.detail().replace('\n', ' '), query.sql()));
                 }
               }
             }
@@ -81,4 +82,10 @@ public record Fuzzer(
     }
     return new Summary(new TreeMap<>(counts));
   }
+
+private List<Map<String, String>> listVariants() {
+ List<Map<String, String>> variants = new ArrayList<>();
+ partitionCounts.forEach(count -> variants.add(Map.of("sluice.partition_count", count.toString())));
+ if (comparesRewrites) { variants.add(Map.of("sluice.optimizer_rewrites", "off")); }
+ return variants; }
 }

@@ -30,6 +30,11 @@ final class QueryGenerator {
   }
 
   private FuzzQuery createStatement() {
+ExpressionGenerator templates = new ExpressionGenerator(choices, FuzzData.COLUMNS, List.of("id"), null);
+String timeZone = templates.expandSymbol("session_zone");
+if (!choices.allowsTies() && choices.hasTemplates("statement") && choices.drawChance(45)) {
+ return new FuzzQuery(templates.expandSymbol("statement"), List.of(), false, choices.getReference(), timeZone);
+}
     StringJoiner definitions = new StringJoiner(", ", "WITH ", " ").setEmptyValue("");
     while (commonTables.size() < 2 && choices.drawChance(12)) {
       Relation query = createQuery(choices.chooseTypes(4), 0, List.of(), MAX_ROW_COUNT);
@@ -49,7 +54,7 @@ final class QueryGenerator {
             ? createOrder(types) + (!approximate && choices.drawChance(50) ? createLimit() : "")
             : "";
     return new FuzzQuery(
-        definitions + query.sql() + suffix, types, ordered, choices.needsPostgres());
+        definitions + query.sql() + suffix, types, ordered, choices.getReference(), timeZone);
   }
 
   /**
@@ -71,9 +76,7 @@ final class QueryGenerator {
           left.rowCount() + right.rowCount());
     }
     Relation query = createSelect(types, depth, outer, maxRowCount, false);
-    if (exact && !query.sql().startsWith("(") && choices.drawChance(8)) {
-      return createResult(
-          "(" + query.sql() + createOrder(types) + createLimit() + ")",
+    if (exact && !query.sql().startsWith("(") && choices.drawChance(choices.allowsTies() ? 20 : 8)) { return createResult( "(" + query.sql() + createPartialOrder(types) + createLimit() + ")",
           types,
           Math.min(query.rowCount(), 50));
     }
@@ -93,7 +96,7 @@ final class QueryGenerator {
       return createAggregation(types, from, local, clauses, scalar);
     }
     boolean exact = !types.contains(ValueType.APPROX);
-    boolean windows = choices.drawChance(20);
+    boolean windows = choices.drawChance(choices.allowsTies() ? 45 : 20);
     List<String> items = new ArrayList<>();
     String namedWindow =
         windows && types.getFirst() == ValueType.BIG ? " WINDOW w AS " + local.createWindow() : "";
@@ -105,9 +108,8 @@ final class QueryGenerator {
                   ? local.createWindowCall(type)
                   : nesting.createExpression(type, choices.drawInteger(0, 2)));
     }
-    if (exact && !windows && choices.drawChance(5)) {
-      String key = choices.chooseItem(from.columns()).sql();
-      String order = createOrder(types).replace("ORDER BY", "ORDER BY " + key + ",");
+    if (exact && !windows && choices.drawChance(choices.allowsTies() ? 50 : 5)) { String key = choices.chooseItem(from.columns()).sql();
+      String order = choices.drawTies(40) ? choices.chooseText("", " ORDER BY " + key) : createPartialOrder(types).replace("ORDER BY", "ORDER BY " + key + ",");
       return createResult(
           "(SELECT DISTINCT ON (%s) %s%s%s)".formatted(key, nameItems(items), clauses, order),
           types,
@@ -398,7 +400,10 @@ final class QueryGenerator {
     return " ORDER BY " + String.join(", ", keys);
   }
 
-  private String createLimit() {
+  /** Orders by the first column only if the query may have ties. */
+private String createPartialOrder(List<ValueType> types) { return createOrder(choices.drawTies(70) ? types.subList(0, 1) : types); }
+
+private String createLimit() {
     return " LIMIT "
         + choices
             .chooseText("%s", "%s", "%s", "(SELECT %s)")

@@ -1,5 +1,7 @@
 package io.sluice.bench.fuzz;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Locale;
 
@@ -29,7 +31,9 @@ enum ValueType {
     this.sqlName = sqlName;
   }
 
-  String getSqlName() {
+  static @Nullable ValueType findBySymbol(String symbol) { return Stream.of(values()).filter(type -> type.name().equalsIgnoreCase(symbol)).findFirst().orElse(null); }
+
+String getSqlName() {
     return sqlName;
   }
 

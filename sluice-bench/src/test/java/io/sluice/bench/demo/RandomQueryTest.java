@@ -12,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A short run of the random-query check, on two workers and against DuckDB alone. */
+/** A short run of the random-query check, on two workers and against DuckDB and PostgreSQL. */
 class RandomQueryTest {
   private static final DuckDb.Limits LIMITS = new DuckDb.Limits(1, "1GB", "1GB");
   private static final int QUERY_COUNT = 400;
@@ -20,11 +20,11 @@ class RandomQueryTest {
   @TempDir private Path directory;
 
   @Test
-  void matchesDuckDbAtEveryPartitionCount() throws Exception {
+  void matchesOraclesWithEveryPlan() throws Exception {
     Path data = directory.resolve("data");
     FuzzData.writeTables(data, 1, LIMITS);
     List<String> reports = Collections.synchronizedList(new ArrayList<>());
-    try (ManagedCluster cluster =
+    try (TestPostgres postgres = TestPostgres.startIfInstalled(); ManagedCluster cluster =
         ManagedCluster.startCluster(
             directory.resolve("state"),
             "--data=" + data,
@@ -32,10 +32,10 @@ class RandomQueryTest {
             "--memory=512MB",
             "--threads=2")) {
       Fuzzer.Summary summary =
-          new Fuzzer(cluster.getJdbcUrl(), data, null, List.of(0, 1, 3, 64), 2, LIMITS)
+          new Fuzzer(cluster.getJdbcUrl(), data, postgres == null ? null : postgres.getJdbcUrl(), List.of(0, 1, 3, 64), true, 2, LIMITS)
               .checkQueries(1, QUERY_COUNT, reports::add);
       assertThat(summary.getMismatchCount()).as(String.join("\n", reports)).isZero();
-      assertThat(summary.counts().get("matches_duckdb")).isGreaterThan(QUERY_COUNT * 95 / 100);
+      assertThat(reports).hasSizeLessThan(QUERY_COUNT / 50); assertThat(summary.counts().getOrDefault("rejected", 0)).isLessThan(QUERY_COUNT / 20);
     }
   }
 }
