@@ -68,6 +68,11 @@
         <artifactId>big-math</artifactId>
         <version>2.3.2</version>
       </dependency>
+      <dependency>
+        <groupId>com.ibm.icu</groupId>
+        <artifactId>icu4j</artifactId>
+        <version>79.1</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 

@@ -1,5 +1,7 @@
 package io.sluice.columnar.text;
 
+import java.math.BigInteger;
+import java.util.regex.Matcher;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads PostgreSQL's text input of every type. */
 public final class TextParser {
   private static final int MAX_NUMBER_LENGTH = 2_000;
-  private static final Pattern UUID_TEXT = Pattern.compile("(?:\\p{XDigit}{4}-?){7}\\p{XDigit}{4}");
+  private static final Pattern RADIX_NUMBER = Pattern.compile("(?i)([+-]?)0(?:x((?:_?\\p{XDigit})++)|o((?:_?[0-7])++)|b((?:_?[01])++))"); private static final Pattern DIGIT_SEPARATOR = Pattern.compile("(?<=\\d)_(?=\\d)"); private static final Pattern UUID_TEXT = Pattern.compile("(?:\\p{XDigit}{4}-?){7}\\p{XDigit}{4}");
 
   private TextParser() {}
 
@@ -53,8 +55,7 @@ public final class TextParser {
   }
 
   /** Parses a numeric literal and keeps its scale. */
-  public static BigDecimal parseDecimal(String text) {
-    String number = text.strip();
+  public static BigDecimal parseDecimal(String text) { String number = normalizeDigits(text.strip());
     if (!isNumber(number)) {
       if (parseNonFinite(number) != null) {
         throw QueryException.createUnsupported("numeric value \"" + number + "\"");
@@ -95,8 +96,7 @@ public final class TextParser {
     throw createSyntaxError(DataType.BOOLEAN, text);
   }
 
-  private static long parseInteger(DataType type, String text) {
-    String number = text.strip();
+  private static long parseInteger(DataType type, String text) { String number = normalizeDigits(text.strip());
     int start = number.startsWith("-") || number.startsWith("+") ? 1 : 0;
     boolean valid = number.length() > start;
     for (int index = start; index < number.length(); index++) {
@@ -116,7 +116,16 @@ public final class TextParser {
     }
   }
 
-  private static double parseFloatingPoint(DataType type, String text) {
+  /** Converts a number with a radix prefix or with underscores to plain decimal digits. */
+private static String normalizeDigits(String number) {
+ if (number.length() > MAX_NUMBER_LENGTH || isNumber(number)) { return number; }
+ Matcher matcher = RADIX_NUMBER.matcher(number);
+ if (!matcher.matches()) { return DIGIT_SEPARATOR.matcher(number).replaceAll(""); }
+ int radix = matcher.group(2) != null ? 16 : matcher.group(3) != null ? 8 : 2;
+ return matcher.group(1) + new BigInteger(number.substring(matcher.end(1) + 2).replace("_", ""), radix);
+}
+
+private static double parseFloatingPoint(DataType type, String text) {
     String number = text.strip();
     if (!isNumber(number)) {
       Double nonFinite = parseNonFinite(number);

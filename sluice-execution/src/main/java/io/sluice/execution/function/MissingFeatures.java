@@ -17,9 +17,9 @@ public final class MissingFeatures {
   private static final Pattern FUNCTIONS =
       Pattern.compile(
           RANGES
-              + "|@@|@\\?|(pg|lo|ts|inet|txid|xml|range|uuid)_\\w+|xml\\w+|\\w+_to_xml\\w*|\\w*to_ts(query|vector)"
+              + "|(pg|lo|ts|inet|txid|xml|range|uuid)_\\w+|xml\\w+|\\w+_to_xml\\w*|\\w*to_ts(query|vector)"
               + "|jsonb?_(path_\\w+|populate_\\w+|each|each_text|to_record|to_recordset|object|insert|set_lax)"
-              + "|json_(array|arrayagg|objectagg|exists|query|scalar|serialize|strip_nulls|table|value)"
+              + "|json_(array|arrayagg|objectagg|scalar|serialize|strip_nulls|table)"
               + "|(sin|cos|tan|cot|asin|acos|atan|atan2)d|a(sin|cos|tan)h|erfc?|l?gamma|(min_|trim_)?scale"
               + "|array_(sample|shuffle)|bit_count|[gs]et_bit|set_byte|crc32c?|hash\\w+|casefold|to_ascii|unistr"
               + "|random_normal|setseed|timeofday|uuidv7|convert|point|current_query|(next|curr|last|set)val");

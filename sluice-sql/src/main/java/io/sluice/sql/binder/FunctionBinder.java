@@ -99,7 +99,7 @@ final class FunctionBinder {
           "json_build_array",
           "jsonb_build_array" ->
           bindScalar(name, bindJsonArguments(binder, call));
-      default -> bindScalar(name, binder.bindAll(call.arguments()));
+      default -> bindScalar(name, binder.bindAll(CastBinder.removePathCast(name, call.arguments())));
     };
   }
 

@@ -1,0 +1,45 @@
+package io.sluice.execution.jsonpath;
+
+import java.util.function.BiFunction;
+import java.util.Map;
+import java.util.function.Predicate;
+import io.sluice.execution.regex.Regex;
+/** A compiled path. Not thread-safe. */
+public final class JsonPath {
+  /** Counts what an evaluation uses, and may throw to end it. */
+  public interface Budget {
+    /** Counts steps of about 10 ns. */
+    void chargeWork(long stepCount);
+
+    /** Reserves memory until the evaluation ends. */
+    void reserveBytes(long byteCount);
+  }
+
+  private final boolean strict;
+  private final PathNode root;
+
+  /** Parses {@code source}; {@code regexCompiler} receives a pattern and PostgreSQL's flags. */
+  public JsonPath(String source, BiFunction<String, String, Regex> regexCompiler) {
+    PathParser parser = new PathParser(source, regexCompiler);
+    strict = parser.parseMode();
+    root = parser.parsePath();
+  }
+
+  /** Returns whether the mode is strict, in which an error counts even after an item was found. */
+  public boolean isStrict() { return strict; }
+
+  /**
+   * Passes the items to {@code sink} until that returns true.
+   *
+   * @return false if {@code silent} has suppressed an error, which also ends the items
+   */
+  public boolean selectItems(Object document, Map<?, ?> variables, boolean silent, Budget budget, Predicate<Object> sink) {
+    try {
+      new PathEvaluator(strict, document, variables, budget).evaluateRoot(root, sink);
+      return true;
+    } catch (ItemException exception) {
+      if (!silent) { throw exception.createQueryException(); }
+      return false;
+    }
+  }
+}
