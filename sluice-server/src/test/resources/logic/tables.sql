@@ -55,3 +55,7 @@ INSERT INTO shipments VALUES
   (1, ('Oslo', 9, '2026-01-02 03:04:05', [1, NULL], {'lat': 59.9}), [('a', 9.50), ('b', 10.25)], MAP {'net': 9, 'gross': 11}),
   (2, ('null', 10, NULL, NULL, NULL), [('a', 1.00), NULL], MAP {'net': 10}),
   (3, NULL, NULL, NULL);
+
+CREATE TABLE tariffs AS SELECT
+  MAP {1.50::DECIMAL(4, 2): 'low', 2.00::DECIMAL(4, 2): 'high'} AS by_price,
+  MAP {TIMESTAMPTZ '2026-01-01 00:00:00+00': 7} AS by_time;

@@ -42,10 +42,12 @@ final class FuzzCommand implements Callable<Integer> {
       description = "Values of sluice.partition_count for every query.")
   List<Integer> partitionCounts = List.of(0, 1, 3, 64);
 
-  @Option(names = "--optimized-only", description = "Do not repeat queries with sluice.optimizer_rewrites off.")
-boolean optimizedOnly;
+  @Option(
+      names = "--optimized-only",
+      description = "Do not repeat queries with sluice.optimizer_rewrites off.")
+  boolean optimizedOnly;
 
-@Option(names = "--clients", description = "Number of queries that are checked at once.")
+  @Option(names = "--clients", description = "Number of queries that are checked at once.")
   int clientCount = 2;
 
   @Override
@@ -59,7 +61,9 @@ boolean optimizedOnly;
                 url,
                 dataDirectory,
                 postgresUrl,
-                partitionCounts, !optimizedOnly, clientCount,
+                partitionCounts,
+                !optimizedOnly,
+                clientCount,
                 duckDb.createLimits())
             .checkQueries(seed, queryCount, IO::println);
     IO.println(summary.counts());

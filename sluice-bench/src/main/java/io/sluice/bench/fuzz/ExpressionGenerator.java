@@ -2,7 +2,6 @@ package io.sluice.bench.fuzz;
 
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -61,11 +60,15 @@ final class ExpressionGenerator {
     return choices.chooseItem(operands);
   }
 
-  String createAggregate(ValueType type) { boolean collects = type != ValueType.APPROX && choices.drawTies(30); return expandSection(type, collects ? ".collection" : ".aggregate", 1);
+  String createAggregate(ValueType type) {
+    boolean collects = type != ValueType.APPROX && choices.drawTies(30);
+    return expandSection(type, collects ? ".collection" : ".aggregate", 1);
   }
 
   String createWindowCall(ValueType type) {
-    boolean positional = type != ValueType.APPROX && (choices.allowsTies() || (!uniqueKey.isEmpty() && choices.drawChance(50)));
+    boolean positional =
+        type != ValueType.APPROX
+            && (choices.allowsTies() || (!uniqueKey.isEmpty() && choices.drawChance(50)));
     return expandSection(type, positional ? ".sequence" : ".window", choices.drawInteger(0, 1));
   }
 
@@ -80,9 +83,11 @@ final class ExpressionGenerator {
   }
 
   /** Expands a template of a section that has no type. */
-String expandSymbol(String symbol) { return expandTemplate(choices.chooseTemplate(symbol), choices.chooseType(), 1); }
+  String expandSymbol(String symbol) {
+    return expandTemplate(choices.chooseTemplate(symbol), choices.chooseType(), 1);
+  }
 
-String createDirection() {
+  String createDirection() {
     return expandTemplate(choices.chooseTemplate("direction"), ValueType.INT, 0);
   }
 
@@ -140,11 +145,19 @@ String createDirection() {
     return switch (parts[0]) {
       case "key" -> createKey().sql();
       case "sequence" ->
-          createKey().sql() + " " + createDirection() + (choices.drawTies(uniqueKey.isEmpty() ? 100 : 70) ? "" : ", " + String.join(", ", uniqueKey));
-      
+          createKey().sql()
+              + " "
+              + createDirection()
+              + (choices.drawTies(uniqueKey.isEmpty() ? 100 : 70)
+                  ? ""
+                  : ", " + String.join(", ", uniqueKey));
+
       case "T" -> expandTyped(type, parts, depth);
       case "U" -> expandTyped(otherType, parts, depth);
-      default -> ValueType.findBySymbol(parts[0]) instanceof ValueType named ? expandTyped(named, parts, depth) : expandTemplate(choices.chooseTemplate(name), type, depth);
+      default ->
+          ValueType.findBySymbol(parts[0]) instanceof ValueType named
+              ? expandTyped(named, parts, depth)
+              : expandTemplate(choices.chooseTemplate(name), type, depth);
     };
   }
 

@@ -13,12 +13,16 @@ import org.jspecify.annotations.Nullable;
  * @param types the types of the leading columns; any others are compared as text
  * @param ordered whether the query orders by all its exact columns
  * @param timeZone the session's zone
- */ record FuzzQuery(String sql, List<ValueType> types, boolean ordered, Reference reference, String timeZone) {
-/** The engines that define the rows of a query. */
-enum Reference { DUCKDB_OR_POSTGRES, POSTGRES,
-/** The rows depend on how ties are broken, so only the target's plans must agree. */
-NONE }
-
+ */
+record FuzzQuery(
+    String sql, List<ValueType> types, boolean ordered, Reference reference, String timeZone) {
+  /** The engines that define the rows of a query. */
+  enum Reference {
+    DUCKDB_OR_POSTGRES,
+    POSTGRES,
+    /** The rows depend on how ties are broken, so only the target's plans must agree. */
+    NONE
+  }
 
   /** These enclose SQL that only PostgreSQL gets. For the other engines it is a comment. */
   static final String POSTGRES_START = "/*postgres ";
@@ -61,10 +65,13 @@ NONE }
     return null;
   }
 
-  private ValueType getType(int column) { return column < types.size() ? types.get(column) : ValueType.TEXT; }
+  private ValueType getType(int column) {
+    return column < types.size() ? types.get(column) : ValueType.TEXT;
+  }
 
-private boolean matchRows(@Nullable String[] expected, @Nullable String[] actual) {
-    for (int column = 0; column < expected.length; column++) { String left = expected[column];
+  private boolean matchRows(@Nullable String[] expected, @Nullable String[] actual) {
+    for (int column = 0; column < expected.length; column++) {
+      String left = expected[column];
       String right = actual[column];
       if (compareValues(getType(column), left, right) != 0
           && (getType(column) != ValueType.APPROX

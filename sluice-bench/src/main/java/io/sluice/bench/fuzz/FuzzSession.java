@@ -1,6 +1,5 @@
 package io.sluice.bench.fuzz;
 
-import java.util.HashMap;
 import io.sluice.bench.client.ClientSettings;
 import io.sluice.bench.client.Credentials;
 import io.sluice.bench.client.QueryClient;
@@ -16,7 +15,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,28 +31,38 @@ final class FuzzSession implements AutoCloseable {
     MATCHES_DUCKDB,
     MATCHES_POSTGRES,
     /** The rows depend on ties, and all of the target's plans return the same ones. */
-CONSISTENT,
-/** The target and the oracle both raise an error. */
-REJECTED,
-/** No oracle could run the query. Its results on the target agree with each other. */
+    CONSISTENT,
+    /** The target and the oracle both raise an error. */
+    REJECTED,
+    /** No oracle could run the query. Its results on the target agree with each other. */
     UNCHECKED,
     /** The target refused the query with SQLSTATE 0A000. */
     UNSUPPORTED,
     MISMATCH;
 
-boolean isConfirmed() { return compareTo(UNCHECKED) < 0; } }
+    boolean isConfirmed() {
+      return compareTo(UNCHECKED) < 0;
+    }
+  }
 
   record Outcome(Verdict verdict, String detail) {}
 
   private final Map<Map<String, String>, QueryClient> clientsBySettings = new HashMap<>();
-private final String url; private final List<Map<String, String>> variants; private final DuckDb database; private final @Nullable Connection postgres;
+  private final String url;
+  private final List<Map<String, String>> variants;
+  private final DuckDb database;
+  private final @Nullable Connection postgres;
 
-/** Creates a session that runs each query once with each of the settings in {@code variants}. */
-FuzzSession(String url, List<Map<String, String>> variants, DuckDb database, @Nullable String postgresUrl) throws IOException, SQLException {
-this.url = url; this.variants = variants; this.database = database;
-postgres = postgresUrl == null ? null : DriverManager.getConnection(postgresUrl);
+  /** Creates a session that runs each query once with each of the settings in {@code variants}. */
+  FuzzSession(
+      String url, List<Map<String, String>> variants, DuckDb database, @Nullable String postgresUrl)
+      throws IOException, SQLException {
+    this.url = url;
+    this.variants = variants;
+    this.database = database;
+    postgres = postgresUrl == null ? null : DriverManager.getConnection(postgresUrl);
     if (postgres != null) {
-      
+
       FuzzData.copyTables(database, postgres);
     }
   }
@@ -62,7 +71,8 @@ postgres = postgresUrl == null ? null : DriverManager.getConnection(postgresUrl)
     QueryResult first = null;
     for (Map<String, String> variant : variants) {
       try {
-        QueryResult result = getClient(variant, query.timeZone()).executeQuery(query.sql(), MAX_RESULT_BYTES);
+        QueryResult result =
+            getClient(variant, query.timeZone()).executeQuery(query.sql(), MAX_RESULT_BYTES);
         first = first == null ? result : first;
         if (query.ordered()
             ? result.orderedDigest() != first.orderedDigest()
@@ -76,7 +86,9 @@ postgres = postgresUrl == null ? null : DriverManager.getConnection(postgresUrl)
         return judgeFailure(query, variant, exception);
       }
     }
-    return query.reference() == FuzzQuery.Reference.NONE ? new Outcome(Verdict.CONSISTENT, "") : compareWithOracles(query, Objects.requireNonNull(first));
+    return query.reference() == FuzzQuery.Reference.NONE
+        ? new Outcome(Verdict.CONSISTENT, "")
+        : compareWithOracles(query, Objects.requireNonNull(first));
   }
 
   @Override
@@ -90,29 +102,44 @@ postgres = postgresUrl == null ? null : DriverManager.getConnection(postgresUrl)
   }
 
   private QueryClient getClient(Map<String, String> variant, String timeZone) {
- Map<String, String> settings = new HashMap<>(variant); settings.put("TimeZone", timeZone);
- return clientsBySettings.computeIfAbsent(settings, _ -> new Target(List.of(url), null, new ClientSettings(ClientSettings.DEFAULT_USER, settings, Duration.ofSeconds(TIMEOUT_SECONDS), 0, true, Credentials.NONE)).createClient(0, null));
-}
+    Map<String, String> settings = new HashMap<>(variant);
+    settings.put("TimeZone", timeZone);
+    return clientsBySettings.computeIfAbsent(
+        settings,
+        _ ->
+            new Target(
+                    List.of(url),
+                    null,
+                    new ClientSettings(
+                        ClientSettings.DEFAULT_USER,
+                        settings,
+                        Duration.ofSeconds(TIMEOUT_SECONDS),
+                        0,
+                        true,
+                        Credentials.NONE))
+                .createClient(0, null));
+  }
 
-/** An error is a mismatch unless it is a user error that the last oracle raises too. */
-  private Outcome judgeFailure(FuzzQuery query, Map<String, String> variant, SQLException exception) {
+  /** An error is a mismatch unless it is a user error that the last oracle raises too. */
+  private Outcome judgeFailure(
+      FuzzQuery query, Map<String, String> variant, SQLException exception) {
     String state = String.valueOf(exception.getSQLState());
-    String detail =
-        "%s sqlstate=%s %s"
-            .formatted(variant, state, exception.getMessage());
+    String detail = "%s sqlstate=%s %s".formatted(variant, state, exception.getMessage());
     if (state.equals("0A000")) {
       return new Outcome(Verdict.UNSUPPORTED, detail);
     }
     boolean userError = state.startsWith("22") || state.startsWith("42");
     return new Outcome(
         userError && (postgres != null ? queryPostgres(query) : queryDuckDb(query)) == null
-            ? Verdict.REJECTED : Verdict.MISMATCH,
+            ? Verdict.REJECTED
+            : Verdict.MISMATCH,
         detail);
   }
 
   /** PostgreSQL decides whenever DuckDB does not confirm the result. */
   private Outcome compareWithOracles(FuzzQuery query, QueryResult actual) {
-    QueryResult expected = query.reference() == FuzzQuery.Reference.POSTGRES ? null : queryDuckDb(query);
+    QueryResult expected =
+        query.reference() == FuzzQuery.Reference.POSTGRES ? null : queryDuckDb(query);
     String difference = expected == null ? null : query.findDifference(expected, actual);
     if (expected != null && difference == null) {
       return new Outcome(Verdict.MATCHES_DUCKDB, "");
@@ -147,7 +174,10 @@ postgres = postgresUrl == null ? null : DriverManager.getConnection(postgresUrl)
 
   private QueryResult readResult(Connection connection, FuzzQuery query) throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      statement.setQueryTimeout(TIMEOUT_SECONDS); if (connection == postgres) { statement.execute("SET TimeZone = '" + query.timeZone() + "'"); }
+      statement.setQueryTimeout(TIMEOUT_SECONDS);
+      if (connection == postgres) {
+        statement.execute("SET TimeZone = '" + query.timeZone() + "'");
+      }
       try (ResultSet rows =
           statement.executeQuery(connection == postgres ? query.buildPostgresSql() : query.sql())) {
         var builder = new ResultBuilder(MAX_RESULT_BYTES);

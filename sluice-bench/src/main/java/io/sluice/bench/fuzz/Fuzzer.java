@@ -1,12 +1,11 @@
 package io.sluice.bench.fuzz;
 
-import java.util.ArrayList;
 import io.sluice.bench.duckdb.DuckDb;
 import io.sluice.bench.fuzz.FuzzSession.Outcome;
-import io.sluice.bench.fuzz.FuzzSession.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
@@ -36,7 +35,8 @@ public record Fuzzer(
     Path dataDirectory,
     @Nullable String postgresUrl,
     List<Integer> partitionCounts,
-    boolean comparesRewrites, int threadCount,
+    boolean comparesRewrites,
+    int threadCount,
     DuckDb.Limits limits) {
 
   /** The number of queries with each verdict, by its name in lower case. */
@@ -70,7 +70,11 @@ public record Fuzzer(
                   reporter.accept(
                       "%s seed=%d time_zone=%s %s%n    %s"
                           .formatted(
-                              verdict, seed, query.timeZone(), outcome.detail().replace('\n', ' '), query.sql()));
+                              verdict,
+                              seed,
+                              query.timeZone(),
+                              outcome.detail().replace('\n', ' '),
+                              query.sql()));
                 }
               }
             }
@@ -83,9 +87,13 @@ public record Fuzzer(
     return new Summary(new TreeMap<>(counts));
   }
 
-private List<Map<String, String>> listVariants() {
- List<Map<String, String>> variants = new ArrayList<>();
- partitionCounts.forEach(count -> variants.add(Map.of("sluice.partition_count", count.toString())));
- if (comparesRewrites) { variants.add(Map.of("sluice.optimizer_rewrites", "off")); }
- return variants; }
+  private List<Map<String, String>> listVariants() {
+    List<Map<String, String>> variants = new ArrayList<>();
+    partitionCounts.forEach(
+        count -> variants.add(Map.of("sluice.partition_count", count.toString())));
+    if (comparesRewrites) {
+      variants.add(Map.of("sluice.optimizer_rewrites", "off"));
+    }
+    return variants;
+  }
 }

@@ -30,11 +30,13 @@ final class QueryGenerator {
   }
 
   private FuzzQuery createStatement() {
-ExpressionGenerator templates = new ExpressionGenerator(choices, FuzzData.COLUMNS, List.of("id"), null);
-String timeZone = templates.expandSymbol("session_zone");
-if (!choices.allowsTies() && choices.hasTemplates("statement") && choices.drawChance(45)) {
- return new FuzzQuery(templates.expandSymbol("statement"), List.of(), false, choices.getReference(), timeZone);
-}
+    ExpressionGenerator templates =
+        new ExpressionGenerator(choices, FuzzData.COLUMNS, List.of("id"), null);
+    String timeZone = templates.expandSymbol("session_zone");
+    if (!choices.allowsTies() && choices.hasTemplates("statement") && choices.drawChance(45)) {
+      return new FuzzQuery(
+          templates.expandSymbol("statement"), List.of(), false, choices.getReference(), timeZone);
+    }
     StringJoiner definitions = new StringJoiner(", ", "WITH ", " ").setEmptyValue("");
     while (commonTables.size() < 2 && choices.drawChance(12)) {
       Relation query = createQuery(choices.chooseTypes(4), 0, List.of(), MAX_ROW_COUNT);
@@ -76,7 +78,11 @@ if (!choices.allowsTies() && choices.hasTemplates("statement") && choices.drawCh
           left.rowCount() + right.rowCount());
     }
     Relation query = createSelect(types, depth, outer, maxRowCount, false);
-    if (exact && !query.sql().startsWith("(") && choices.drawChance(choices.allowsTies() ? 20 : 8)) { return createResult( "(" + query.sql() + createPartialOrder(types) + createLimit() + ")",
+    if (exact
+        && !query.sql().startsWith("(")
+        && choices.drawChance(choices.allowsTies() ? 20 : 8)) {
+      return createResult(
+          "(" + query.sql() + createPartialOrder(types) + createLimit() + ")",
           types,
           Math.min(query.rowCount(), 50));
     }
@@ -108,8 +114,12 @@ if (!choices.allowsTies() && choices.hasTemplates("statement") && choices.drawCh
                   ? local.createWindowCall(type)
                   : nesting.createExpression(type, choices.drawInteger(0, 2)));
     }
-    if (exact && !windows && choices.drawChance(choices.allowsTies() ? 50 : 5)) { String key = choices.chooseItem(from.columns()).sql();
-      String order = choices.drawTies(40) ? choices.chooseText("", " ORDER BY " + key) : createPartialOrder(types).replace("ORDER BY", "ORDER BY " + key + ",");
+    if (exact && !windows && choices.drawChance(choices.allowsTies() ? 50 : 5)) {
+      String key = choices.chooseItem(from.columns()).sql();
+      String order =
+          choices.drawTies(40)
+              ? choices.chooseText("", " ORDER BY " + key)
+              : createPartialOrder(types).replace("ORDER BY", "ORDER BY " + key + ",");
       return createResult(
           "(SELECT DISTINCT ON (%s) %s%s%s)".formatted(key, nameItems(items), clauses, order),
           types,
@@ -401,9 +411,11 @@ if (!choices.allowsTies() && choices.hasTemplates("statement") && choices.drawCh
   }
 
   /** Orders by the first column only if the query may have ties. */
-private String createPartialOrder(List<ValueType> types) { return createOrder(choices.drawTies(70) ? types.subList(0, 1) : types); }
+  private String createPartialOrder(List<ValueType> types) {
+    return createOrder(choices.drawTies(70) ? types.subList(0, 1) : types);
+  }
 
-private String createLimit() {
+  private String createLimit() {
     return " LIMIT "
         + choices
             .chooseText("%s", "%s", "%s", "(SELECT %s)")

@@ -8,15 +8,18 @@ import java.util.stream.Stream;
 final class RandomChoices {
   private final SplittableRandom random;
   private final SplittableRandom literalRandom;
-  private final Grammar grammar; private final boolean allowsTies;
-  private boolean needsPostgres; private boolean hasTies;
+  private final Grammar grammar;
+  private final boolean allowsTies;
+  private boolean needsPostgres;
+  private boolean hasTies;
   private int aliasCount;
 
   /** Some seeds repeat an earlier query with other literals, which tests the plan cache. */
   RandomChoices(Grammar grammar, long seed) {
     this.grammar = grammar;
     this.random = new SplittableRandom(seed % 16 >= 14 ? seed - 14 : seed);
-    this.literalRandom = new SplittableRandom(~seed); this.allowsTies = drawChance(30);
+    this.literalRandom = new SplittableRandom(~seed);
+    this.allowsTies = drawChance(30);
   }
 
   boolean drawChance(int percent) {
@@ -63,9 +66,19 @@ final class RandomChoices {
   }
 
   /** Decides whether the next order is partial. A query with one has no external reference. */
-boolean drawTies(int percent) { boolean ties = allowsTies && drawChance(percent); hasTies |= ties; return ties; }
+  boolean drawTies(int percent) {
+    boolean ties = allowsTies && drawChance(percent);
+    hasTies |= ties;
+    return ties;
+  }
 
-boolean allowsTies() { return allowsTies; }
+  boolean allowsTies() {
+    return allowsTies;
+  }
 
-FuzzQuery.Reference getReference() { return hasTies ? FuzzQuery.Reference.NONE : needsPostgres ? FuzzQuery.Reference.POSTGRES : FuzzQuery.Reference.DUCKDB_OR_POSTGRES; }
+  FuzzQuery.Reference getReference() {
+    return hasTies
+        ? FuzzQuery.Reference.NONE
+        : needsPostgres ? FuzzQuery.Reference.POSTGRES : FuzzQuery.Reference.DUCKDB_OR_POSTGRES;
+  }
 }

@@ -1,9 +1,9 @@
 package io.sluice.bench.fuzz;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The type of a generated expression. Its symbol in the grammar is its name in lower case. */
 enum ValueType {
@@ -31,9 +31,14 @@ enum ValueType {
     this.sqlName = sqlName;
   }
 
-  static @Nullable ValueType findBySymbol(String symbol) { return Stream.of(values()).filter(type -> type.name().equalsIgnoreCase(symbol)).findFirst().orElse(null); }
+  static @Nullable ValueType findBySymbol(String symbol) {
+    return Stream.of(values())
+        .filter(type -> type.name().equalsIgnoreCase(symbol))
+        .findFirst()
+        .orElse(null);
+  }
 
-String getSqlName() {
+  String getSqlName() {
     return sqlName;
   }
 

@@ -24,18 +24,27 @@ class RandomQueryTest {
     Path data = directory.resolve("data");
     FuzzData.writeTables(data, 1, LIMITS);
     List<String> reports = Collections.synchronizedList(new ArrayList<>());
-    try (TestPostgres postgres = TestPostgres.startIfInstalled(); ManagedCluster cluster =
-        ManagedCluster.startCluster(
-            directory.resolve("state"),
-            "--data=" + data,
-            "--workers=2",
-            "--memory=512MB",
-            "--threads=2")) {
+    try (TestPostgres postgres = TestPostgres.startIfInstalled();
+        ManagedCluster cluster =
+            ManagedCluster.startCluster(
+                directory.resolve("state"),
+                "--data=" + data,
+                "--workers=2",
+                "--memory=512MB",
+                "--threads=2")) {
       Fuzzer.Summary summary =
-          new Fuzzer(cluster.getJdbcUrl(), data, postgres == null ? null : postgres.getJdbcUrl(), List.of(0, 1, 3, 64), true, 2, LIMITS)
+          new Fuzzer(
+                  cluster.getJdbcUrl(),
+                  data,
+                  postgres == null ? null : postgres.getJdbcUrl(),
+                  List.of(0, 1, 3, 64),
+                  true,
+                  2,
+                  LIMITS)
               .checkQueries(1, QUERY_COUNT, reports::add);
       assertThat(summary.getMismatchCount()).as(String.join("\n", reports)).isZero();
-      assertThat(reports).hasSizeLessThan(QUERY_COUNT / 50); assertThat(summary.counts().getOrDefault("rejected", 0)).isLessThan(QUERY_COUNT / 20);
+      assertThat(reports).hasSizeLessThan(QUERY_COUNT / 50);
+      assertThat(summary.counts().getOrDefault("rejected", 0)).isLessThan(QUERY_COUNT / 20);
     }
   }
 }

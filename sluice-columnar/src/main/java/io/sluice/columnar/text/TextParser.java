@@ -1,7 +1,5 @@
 package io.sluice.columnar.text;
 
-import java.math.BigInteger;
-import java.util.regex.Matcher;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
@@ -9,6 +7,7 @@ import io.sluice.columnar.decimal.Decimals;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -17,13 +16,17 @@ import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads PostgreSQL's text input of every type. */
 public final class TextParser {
   private static final int MAX_NUMBER_LENGTH = 2_000;
-  private static final Pattern RADIX_NUMBER = Pattern.compile("(?i)([+-]?)0(?:x((?:_?\\p{XDigit})++)|o((?:_?[0-7])++)|b((?:_?[01])++))"); private static final Pattern DIGIT_SEPARATOR = Pattern.compile("(?<=\\d)_(?=\\d)"); private static final Pattern UUID_TEXT = Pattern.compile("(?:\\p{XDigit}{4}-?){7}\\p{XDigit}{4}");
+  private static final Pattern RADIX_NUMBER =
+      Pattern.compile("(?i)([+-]?)0(?:x((?:_?\\p{XDigit})++)|o((?:_?[0-7])++)|b((?:_?[01])++))");
+  private static final Pattern DIGIT_SEPARATOR = Pattern.compile("(?<=\\d)_(?=\\d)");
+  private static final Pattern UUID_TEXT = Pattern.compile("(?:\\p{XDigit}{4}-?){7}\\p{XDigit}{4}");
 
   private TextParser() {}
 
@@ -55,7 +58,8 @@ public final class TextParser {
   }
 
   /** Parses a numeric literal and keeps its scale. */
-  public static BigDecimal parseDecimal(String text) { String number = normalizeDigits(text.strip());
+  public static BigDecimal parseDecimal(String text) {
+    String number = normalizeDigits(text.strip());
     if (!isNumber(number)) {
       if (parseNonFinite(number) != null) {
         throw QueryException.createUnsupported("numeric value \"" + number + "\"");
@@ -96,7 +100,8 @@ public final class TextParser {
     throw createSyntaxError(DataType.BOOLEAN, text);
   }
 
-  private static long parseInteger(DataType type, String text) { String number = normalizeDigits(text.strip());
+  private static long parseInteger(DataType type, String text) {
+    String number = normalizeDigits(text.strip());
     int start = number.startsWith("-") || number.startsWith("+") ? 1 : 0;
     boolean valid = number.length() > start;
     for (int index = start; index < number.length(); index++) {
@@ -117,15 +122,20 @@ public final class TextParser {
   }
 
   /** Converts a number with a radix prefix or with underscores to plain decimal digits. */
-private static String normalizeDigits(String number) {
- if (number.length() > MAX_NUMBER_LENGTH || isNumber(number)) { return number; }
- Matcher matcher = RADIX_NUMBER.matcher(number);
- if (!matcher.matches()) { return DIGIT_SEPARATOR.matcher(number).replaceAll(""); }
- int radix = matcher.group(2) != null ? 16 : matcher.group(3) != null ? 8 : 2;
- return matcher.group(1) + new BigInteger(number.substring(matcher.end(1) + 2).replace("_", ""), radix);
-}
+  private static String normalizeDigits(String number) {
+    if (number.length() > MAX_NUMBER_LENGTH || isNumber(number)) {
+      return number;
+    }
+    Matcher matcher = RADIX_NUMBER.matcher(number);
+    if (!matcher.matches()) {
+      return DIGIT_SEPARATOR.matcher(number).replaceAll("");
+    }
+    int radix = matcher.group(2) != null ? 16 : matcher.group(3) != null ? 8 : 2;
+    return matcher.group(1)
+        + new BigInteger(number.substring(matcher.end(1) + 2).replace("_", ""), radix);
+  }
 
-private static double parseFloatingPoint(DataType type, String text) {
+  private static double parseFloatingPoint(DataType type, String text) {
     String number = text.strip();
     if (!isNumber(number)) {
       Double nonFinite = parseNonFinite(number);

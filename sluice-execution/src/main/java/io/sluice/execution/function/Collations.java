@@ -1,15 +1,15 @@
 package io.sluice.execution.function;
 
-import io.sluice.columnar.DataType;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
-import io.sluice.runtime.error.QueryException;
-import io.sluice.runtime.error.SqlState;
-import java.util.stream.Stream;
 import com.ibm.icu.text.Collator;
 import com.ibm.icu.text.RawCollationKey;
 import com.ibm.icu.util.ULocale;
+import io.sluice.columnar.DataType;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** {@code collation.key}, whose bytes sort as its text does in an ICU collation. */
 final class Collations {
@@ -23,7 +23,8 @@ final class Collations {
     static final Map<String, ULocale> LOCALES = new HashMap<>();
 
     static {
-      Stream.of(ULocale.getAvailableLocales()).forEach(locale -> LOCALES.put(locale.toLanguageTag() + "-x-icu", locale));
+      Stream.of(ULocale.getAvailableLocales())
+          .forEach(locale -> LOCALES.put(locale.toLanguageTag() + "-x-icu", locale));
       LOCALES.put("und-x-icu", ULocale.ROOT);
       LOCALES.put("unicode", ULocale.ROOT);
     }
@@ -32,19 +33,31 @@ final class Collations {
   private Collations() {}
 
   static void registerFunctions(Registry registry) {
-    registry.addKernel("collation.key(text, text) bytea",
-        (_, literals) -> { findLocale(Objects.requireNonNull(literals.apply(1)).toText()); return DataType.BYTEA; },
-        () -> { RawCollationKey key = new RawCollationKey(); return new RowKernel(row -> computeKey(row, key)); });
+    registry.addKernel(
+        "collation.key(text, text) bytea",
+        (_, literals) -> {
+          findLocale(Objects.requireNonNull(literals.apply(1)).toText());
+          return DataType.BYTEA;
+        },
+        () -> {
+          RawCollationKey key = new RawCollationKey();
+          return new RowKernel(row -> computeKey(row, key));
+        });
   }
 
   private static ULocale findLocale(String name) {
     ULocale locale = Names.LOCALES.get(name);
-    if (locale == null) { throw new QueryException(SqlState.UNDEFINED_OBJECT, "collation \"" + name + "\" does not exist"); }
+    if (locale == null) {
+      throw new QueryException(
+          SqlState.UNDEFINED_OBJECT, "collation \"" + name + "\" does not exist");
+    }
     return locale;
   }
 
   private static void computeKey(Row row, RawCollationKey key) {
-    Collator collator = row.getPrepared(1, 1, Collator.class, current -> Collator.getInstance(findLocale(current.getText(1))));
+    Collator collator =
+        row.getPrepared(
+            1, 1, Collator.class, current -> Collator.getInstance(findLocale(current.getText(1))));
     row.getCall().chargeWork((long) STEPS_PER_BYTE * row.getLength(0));
     row.reserveObjects((long) MAX_KEY_BYTES_PER_BYTE * row.getLength(0));
     collator.getRawCollationKey(row.getText(0), key);

@@ -45,7 +45,10 @@ public final class FunctionCatalog {
     QuantifiedComparisons.registerFunctions(REGISTRY);
     JsonExtraction.registerFunctions(REGISTRY);
     JsonFunctions.registerFunctions(REGISTRY);
-    JsonEditing.registerFunctions(REGISTRY); JsonPathFunctions.registerFunctions(REGISTRY); InputValidation.registerFunctions(REGISTRY); Collations.registerFunctions(REGISTRY);
+    JsonEditing.registerFunctions(REGISTRY);
+    JsonPathFunctions.registerFunctions(REGISTRY);
+    InputValidation.registerFunctions(REGISTRY);
+    Collations.registerFunctions(REGISTRY);
     SizeFormatting.registerFunctions(REGISTRY);
     JsonConstruction.registerFunctions(REGISTRY);
   }

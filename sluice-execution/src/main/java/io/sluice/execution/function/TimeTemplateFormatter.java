@@ -101,6 +101,14 @@ final class TimeTemplateFormatter implements RowFunction {
       target.appendByte('-');
       width -= keyword.isFraction() || SIGN_IN_WIDTH.contains(keyword) ? 1 : 0;
     }
+    // PostgreSQL pads for the sign of a negative hour even where that becomes 12.
+    width +=
+        value == 12
+                && time <= -Dates.MICROS_PER_HOUR
+                && item.padded()
+                && (keyword == Keyword.HH || keyword == Keyword.HH12)
+            ? 1
+            : 0;
     target.appendPadded(Math.abs(value), width);
     if (!item.ordinalSuffix().isEmpty() && keyword != Keyword.TZM) {
       target.appendText(TemplateText.getOrdinalSuffix(Math.abs(value), item.ordinalSuffix()));

@@ -1,12 +1,14 @@
 package io.sluice.execution.function;
 
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.text.TextFormatter;
 import io.sluice.columnar.text.TextParser;
 import io.sluice.columnar.text.Utf8;
 import io.sluice.columnar.time.Dates;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.math.RoundingMode;
+import java.time.ZoneOffset;
 import java.util.List;
 
 /** The functions with which the binder applies what a {@link DataType} does not represent. */
@@ -23,6 +25,9 @@ public final class TypeModifiers {
 
   /** The text of a decimal with a given number of fractional digits. */
   public static final String FORMAT_DECIMAL = "numeric.text";
+
+  /** The text of a value within a map or struct, which no session setting affects. */
+  public static final String FORMAT_STORED = "stored.text";
 
   private static final int MAX_NAME_BYTES = 63;
 
@@ -42,6 +47,11 @@ public final class TypeModifiers {
         row ->
             row.returnWords(
                 row.getHighWord(0), Dates.roundMicros(row.getLowWord(0), row.getInt(1))));
+    registry.addRowFunction(
+        FORMAT_STORED + "(any) text",
+        row ->
+            row.returnText(
+                TextFormatter.formatValue(row.getType(0), row.getValue(0), ZoneOffset.UTC)));
     registry.addRowFunction(TO_NAME + "(text) text", TypeModifiers::truncateName);
     registry.addRowFunction(
         TO_NAME + "(text[]) text[]",

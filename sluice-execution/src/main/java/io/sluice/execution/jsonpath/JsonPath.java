@@ -1,9 +1,10 @@
 package io.sluice.execution.jsonpath;
 
-import java.util.function.BiFunction;
-import java.util.Map;
-import java.util.function.Predicate;
 import io.sluice.execution.regex.Regex;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+
 /** A compiled path. Not thread-safe. */
 public final class JsonPath {
   /** Counts what an evaluation uses, and may throw to end it. */
@@ -26,19 +27,24 @@ public final class JsonPath {
   }
 
   /** Returns whether the mode is strict, in which an error counts even after an item was found. */
-  public boolean isStrict() { return strict; }
+  public boolean isStrict() {
+    return strict;
+  }
 
   /**
    * Passes the items to {@code sink} until that returns true.
    *
    * @return false if {@code silent} has suppressed an error, which also ends the items
    */
-  public boolean selectItems(Object document, Map<?, ?> variables, boolean silent, Budget budget, Predicate<Object> sink) {
+  public boolean selectItems(
+      Object document, Map<?, ?> variables, boolean silent, Budget budget, Predicate<Object> sink) {
     try {
       new PathEvaluator(strict, document, variables, budget).evaluateRoot(root, sink);
       return true;
     } catch (ItemException exception) {
-      if (!silent) { throw exception.createQueryException(); }
+      if (!silent) {
+        throw exception.createQueryException();
+      }
       return false;
     }
   }

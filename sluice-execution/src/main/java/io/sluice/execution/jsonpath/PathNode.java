@@ -1,12 +1,17 @@
 package io.sluice.execution.jsonpath;
 
+import io.sluice.execution.regex.Regex;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.sluice.execution.regex.Regex;
+
 /** The syntax tree of a path. Each node gives a sequence of JSON items. */
 sealed interface PathNode {
   /** The items {@code $}, {@code @} and {@code last}. */
-  enum Context implements PathNode { ROOT, CURRENT, LAST }
+  enum Context implements PathNode {
+    ROOT,
+    CURRENT,
+    LAST
+  }
 
   record Literal(Object item) implements PathNode {}
 

@@ -38,12 +38,19 @@ final class CastBinder {
   }
 
   /** A JSON path is text, so its type exists only in the argument of a function that takes one. */
-static List<ExpressionNode> removePathCast(String function, List<ExpressionNode> arguments) {
- if (arguments.size() < 2 || !(arguments.get(1) instanceof Cast cast) || !cast.type().name().equals("jsonpath") || !function.matches("@[?@]|jsonb_path_\\w+|json_(exists|query|value)")) { return arguments; }
- List<ExpressionNode> converted = new ArrayList<>(arguments); converted.set(1, cast.operand()); return converted;
-}
+  static List<ExpressionNode> removePathCast(String function, List<ExpressionNode> arguments) {
+    if (arguments.size() < 2
+        || !(arguments.get(1) instanceof Cast cast)
+        || !cast.type().name().equals("jsonpath")
+        || !function.matches("@[?@]|jsonb_path_\\w+|json_(exists|query|value)")) {
+      return arguments;
+    }
+    List<ExpressionNode> converted = new ArrayList<>(arguments);
+    converted.set(1, cast.operand());
+    return converted;
+  }
 
-Expression bindCast(Cast cast) {
+  Expression bindCast(Cast cast) {
     TypeName name = cast.type();
     if (CatalogFunctions.isObjectIdentifierType(name.name())) {
       return new CatalogFunctions(binder.getContext())

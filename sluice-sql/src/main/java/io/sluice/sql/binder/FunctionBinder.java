@@ -99,7 +99,8 @@ final class FunctionBinder {
           "json_build_array",
           "jsonb_build_array" ->
           bindScalar(name, bindJsonArguments(binder, call));
-      default -> bindScalar(name, binder.bindAll(CastBinder.removePathCast(name, call.arguments())));
+      default ->
+          bindScalar(name, binder.bindAll(CastBinder.removePathCast(name, call.arguments())));
     };
   }
 
@@ -207,16 +208,18 @@ final class FunctionBinder {
           SqlState.INVALID_COLUMN_REFERENCE,
           "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
     }
-    return block
-        .grouping()
-        .addCall(
-            new Grouping.BoundCall(
-                call.name(),
-                arguments,
-                modifiers.distinct(),
-                filter,
-                order,
-                signature.resultType()));
+    Expression result =
+        block
+            .grouping()
+            .addCall(
+                new Grouping.BoundCall(
+                    call.name(),
+                    arguments,
+                    modifiers.distinct(),
+                    filter,
+                    order,
+                    signature.resultType()));
+    return context.getNestedValues().deriveType(call.name(), arguments, result);
   }
 
   /** Returns the fields of a row in {@code count}, or nothing if the call has other arguments. */

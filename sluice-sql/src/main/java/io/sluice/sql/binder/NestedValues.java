@@ -4,6 +4,7 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.NestedType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
+import io.sluice.execution.function.TypeModifiers;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
@@ -12,9 +13,11 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.parser.Identifiers;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +43,20 @@ final class NestedValues {
     declareType(column, findType(source));
   }
 
+  /** Notes the type of the {@code result} of an aggregate or window function, and returns it. */
+  Expression deriveType(String function, List<Expression> arguments, Expression result) {
+    if (function.equals("array_agg")) {
+      declareType(
+          result,
+          findType(arguments.getFirst()) instanceof NestedType element
+              ? NestedType.createList(element)
+              : null);
+    } else if (!function.startsWith("json")) {
+      declareType(result, findCommonType(result.type(), arguments));
+    }
+    return result;
+  }
+
   /** Returns whether {@code value} is a struct or a map. */
   boolean isObject(Expression value) {
     return value.type().kind() == TypeKind.JSON && findType(value) != null;
@@ -61,7 +78,8 @@ final class NestedValues {
       return types.resolveCall(asText ? "->>" : "->", object, TypeResolver.createText(name));
     }
     if (type.element() != null) {
-      return selectPart(object, TypeResolver.createText(name), type.element());
+      return selectPart(
+          object, formatKey(TypeResolver.createText(name), type.keyType()), type.element());
     }
     String key =
         type.fields().containsKey(name)
@@ -81,15 +99,42 @@ final class NestedValues {
 
   /** Selects {@code object[key]} of a map, or of a struct if {@code key} is a literal. */
   Expression selectEntry(Expression object, Expression key, ParameterTable parameters) {
-    NestedType element = Objects.requireNonNull(findType(object)).element();
-    if (element != null) {
-      return selectPart(object, types.convertType(key, DataType.TEXT), element);
+    NestedType type = Objects.requireNonNull(findType(object));
+    if (type.element() != null) {
+      return selectPart(object, formatKey(key, type.keyType()), type.element());
     }
     String name = parameters.readText(key);
     if (name == null) {
       throw QueryException.createUnsupported("a subscript of a struct that is not a literal");
     }
     return selectField(object, name, true);
+  }
+
+  /**
+   * Returns the text under which a map stores the key that equals {@code key}, or NULL if none can.
+   */
+  private Expression formatKey(Expression key, @Nullable DataType keyType) {
+    if (keyType == null || keyType.kind() == TypeKind.TEXT) {
+      return types.convertType(key, DataType.TEXT);
+    }
+    Expression typed =
+        TypeResolver.isUntyped(key) && keyType.kind() == TypeKind.DECIMAL
+            ? types.assignDecimalType(key)
+            : key;
+    Expression converted = types.convertType(typed, keyType);
+    Expression text = types.resolveCall(TypeModifiers.FORMAT_STORED, converted);
+    if (TypeResolver.isUntyped(typed)
+        || typed.type().kind() == TypeKind.TEXT
+        || typed.type().equals(keyType)) {
+      return text;
+    }
+    return Expressions.createCall(
+        FunctionNames.CASE,
+        DataType.TEXT,
+        types.resolveCall(
+            FunctionNames.EQUAL, types.unifyTypes("map key", List.of(converted, typed))),
+        text,
+        Expressions.createNull(DataType.TEXT));
   }
 
   private Expression selectPart(Expression object, Expression key, NestedType part) {
@@ -128,10 +173,32 @@ final class NestedValues {
       return type;
     }
     return switch (call.name()) {
-      case "subscript", "unnest" ->
+      case "subscript", "unnest", "array.flatten" ->
           findType(call.getArgument(0)) instanceof NestedType list ? list.element() : null;
-      case "slice", FunctionNames.COALESCE -> findType(call.getArgument(0));
+      case "slice",
+          "nullif",
+          "array_cat",
+          "||",
+          "array_reverse",
+          "trim_array",
+          FunctionNames.COALESCE,
+          FunctionNames.CASE ->
+          findCommonType(call.type(), call.arguments());
+
       default -> null;
     };
+  }
+
+  /**
+   * Returns the type of a result that is one of {@code arguments}, if those that have one agree.
+   */
+  private @Nullable NestedType findCommonType(DataType resultType, List<Expression> arguments) {
+    List<NestedType> candidates =
+        arguments.stream()
+            .filter(argument -> argument.type().equals(resultType))
+            .flatMap(argument -> Stream.ofNullable(findType(argument)))
+            .distinct()
+            .toList();
+    return candidates.size() == 1 ? candidates.getFirst() : null;
   }
 }

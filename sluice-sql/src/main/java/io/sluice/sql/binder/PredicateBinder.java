@@ -68,7 +68,10 @@ final class PredicateBinder {
       }
     }
     Expression rangeTest = new RangePredicates(binder).bindOperator(call);
-    return rangeTest != null ? rangeTest : applyOperator(call.symbol(), binder.bindAll(CastBinder.removePathCast(call.symbol(), operands)));
+    return rangeTest != null
+        ? rangeTest
+        : applyOperator(
+            call.symbol(), binder.bindAll(CastBinder.removePathCast(call.symbol(), operands)));
   }
 
   Expression bindNullTest(NullTest test) {

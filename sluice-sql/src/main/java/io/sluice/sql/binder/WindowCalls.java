@@ -91,9 +91,11 @@ final class WindowCalls {
 
     Partitioning partitioning =
         new Partitioning(window.partitionBy().stream().map(binder::bindTyped).toList(), order);
-    return calls
-        .computeIfAbsent(partitioning, _ -> new LinkedHashMap<>())
-        .computeIfAbsent(bound, _ -> context.allocateColumn(bound.type()));
+    Expression result =
+        calls
+            .computeIfAbsent(partitioning, _ -> new LinkedHashMap<>())
+            .computeIfAbsent(bound, _ -> context.allocateColumn(bound.type()));
+    return context.getNestedValues().deriveType(call.name(), arguments, result);
   }
 
   /**

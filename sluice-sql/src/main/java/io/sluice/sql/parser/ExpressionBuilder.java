@@ -1,6 +1,5 @@
 package io.sluice.sql.parser;
 
-import io.sluice.sql.ast.TypeName;
 import static io.sluice.sql.parser.QueryBuilder.createUnsupported;
 import static io.sluice.sql.parser.QueryBuilder.findPosition;
 
@@ -37,6 +36,7 @@ import io.sluice.sql.ast.ExpressionNode.Subquery;
 import io.sluice.sql.ast.ExpressionNode.Subscript;
 import io.sluice.sql.ast.ExpressionNode.WhenClause;
 import io.sluice.sql.ast.SortItem;
+import io.sluice.sql.ast.TypeName;
 import io.sluice.sql.ast.WindowNode;
 import io.sluice.sql.ast.WindowNode.BoundKind;
 import io.sluice.sql.parser.grammar.SqlBaseVisitor;
@@ -95,9 +95,15 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
       }
       boolean descending = item.DESC() != null || operator.equals(">");
       boolean nullsFirst = item.NULLS() == null ? descending : item.FIRST() != null;
-      if (item.expression() instanceof PredicatedContext operand && operand.predicate() == null && operand.operand() instanceof CollateContext collate && buildSystemName(collate.qualifiedName()).matches("unicode|.+-x-icu")) {
- buildCollatedKeys(collate).forEach(key -> items.add(new SortItem(key, descending, nullsFirst))); continue; }
-// A row is never null, and its fields sort with the default order of nulls.
+      if (item.expression() instanceof PredicatedContext operand
+          && operand.predicate() == null
+          && operand.operand() instanceof CollateContext collate
+          && buildSystemName(collate.qualifiedName()).matches("unicode|.+-x-icu")) {
+        buildCollatedKeys(collate)
+            .forEach(key -> items.add(new SortItem(key, descending, nullsFirst)));
+        continue;
+      }
+      // A row is never null, and its fields sort with the default order of nulls.
       ExpressionNode key = visit(item.expression());
       for (ExpressionNode field : Row.listFields(key)) {
         items.add(new SortItem(field, descending, key instanceof Row ? descending : nullsFirst));
@@ -245,7 +251,9 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
   public ExpressionNode visitCollate(CollateContext context) {
     String collation = buildSystemName(context.qualifiedName());
     if (!BYTE_ORDER_COLLATIONS.contains(collation)) {
-      throw createUnsupported("collation \"" + collation + "\", other than an ICU collation of a whole sort key,", context.COLLATE().getSymbol());
+      throw createUnsupported(
+          "collation \"" + collation + "\", other than an ICU collation of a whole sort key,",
+          context.COLLATE().getSymbol());
     }
     return visit(context.operand());
   }
@@ -474,15 +482,18 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
   }
 
   /** Strings that a collation does not distinguish sort by their bytes. */
-private List<ExpressionNode> buildCollatedKeys(CollateContext context) {
- int position = findPosition(context.COLLATE().getSymbol());
- ExpressionNode text = visit(context.operand());
- Literal name = new Literal(buildSystemName(context.qualifiedName()), false, Literal.SYNTHETIC, position);
- // The cast keeps a column name from matching an output column.
- return List.of(new FunctionCall("collation.key", List.of(text, name), position), new Cast(text, new TypeName("text", List.of(), false, position), position));
-}
+  private List<ExpressionNode> buildCollatedKeys(CollateContext context) {
+    int position = findPosition(context.COLLATE().getSymbol());
+    ExpressionNode text = visit(context.operand());
+    Literal name =
+        new Literal(buildSystemName(context.qualifiedName()), false, Literal.SYNTHETIC, position);
+    // The cast keeps a column name from matching an output column.
+    return List.of(
+        new FunctionCall("collation.key", List.of(text, name), position),
+        new Cast(text, new TypeName("text", List.of(), false, position), position));
+  }
 
-private List<ExpressionNode> visitAll(List<? extends ParserRuleContext> contexts) {
+  private List<ExpressionNode> visitAll(List<? extends ParserRuleContext> contexts) {
     List<ExpressionNode> nodes = new ArrayList<>(contexts.size());
     for (ParserRuleContext context : contexts) {
       nodes.add(visit(context));
