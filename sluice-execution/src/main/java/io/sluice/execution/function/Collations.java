@@ -4,11 +4,11 @@ import com.ibm.icu.text.Collator;
 import com.ibm.icu.text.RawCollationKey;
 import com.ibm.icu.util.ULocale;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 
 /** {@code collation.key}, whose bytes sort as its text does in an ICU collation. */
@@ -36,7 +36,9 @@ final class Collations {
     registry.addKernel(
         "collation.key(text, text) bytea",
         (_, literals) -> {
-          findLocale(Objects.requireNonNull(literals.apply(1)).toText());
+          if (literals.apply(1) instanceof Value.Bytes name) {
+            findLocale(name.toText());
+          }
           return DataType.BYTEA;
         },
         () -> {

@@ -131,8 +131,10 @@ final class JsonConstruction {
     if (type.isFloatingPoint() && Double.isFinite(value.toDouble())) {
       target.appendText(text);
     } else if (type.kind() == TypeKind.TIMESTAMP || type.kind() == TypeKind.TIMESTAMPTZ) {
-      boolean lacksMinutes = "+-".indexOf(text.charAt(text.length() - 3)) >= 0;
-      JsonTree.appendJsonb(text.replaceFirst(" ", "T") + (lacksMinutes ? ":00" : ""), target);
+      int end = text.length() - (text.endsWith(" BC") ? " BC".length() : 0);
+      String minutes = "+-".indexOf(text.charAt(end - 3)) >= 0 ? ":00" : "";
+      JsonTree.appendJsonb(
+          text.substring(0, end).replace(' ', 'T') + minutes + text.substring(end), target);
     } else {
       JsonTree.appendJsonb(text, target);
     }

@@ -356,7 +356,9 @@ final class PathEvaluator {
     evaluateNode(
         node,
         scope,
-        item -> (unwraps && item instanceof List<?> elements) ? emitItems(elements, sink)
+        item ->
+            (unwraps && item instanceof List<?> elements)
+                ? emitItems(elements, sink)
                 : sink.test(item));
     return items;
   }

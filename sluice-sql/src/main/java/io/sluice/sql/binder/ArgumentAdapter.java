@@ -31,6 +31,9 @@ final class ArgumentAdapter {
           "json_build_object",
           "jsonb_build_object");
 
+  /** The functions of two arguments that have no overload for doubles in PostgreSQL. */
+  private static final Set<String> NUMERIC_ONLY_FUNCTIONS = Set.of("round", "trunc", "log");
+
   private final TypeResolver types;
 
   ArgumentAdapter(TypeResolver types) {
@@ -46,6 +49,11 @@ final class ArgumentAdapter {
     List<Expression> adapted = new ArrayList<>(arguments);
     if (formats) {
       adapted.replaceAll(types.getDecimalScales()::formatValue);
+    }
+    if (NUMERIC_ONLY_FUNCTIONS.contains(name)
+        && arguments.size() == 2
+        && TypeResolver.isUntyped(arguments.getFirst())) {
+      adapted.set(0, types.assignDecimalType(arguments.getFirst()));
     }
     if (name.startsWith("quote_")) {
       adapted.replaceAll(

@@ -60,7 +60,7 @@ final class CatalogFunctions {
     return switch (name) {
       case "format_type" -> formatType(first, arguments.getLast());
       case "pg_typeof" ->
-          TypeResolver.createText(first.type().toString().replaceAll("\\(.*\\)", ""));
+          TypeResolver.createText(first.type().toString().replaceAll("\\(.*\\)|(?<=])\\[]", ""));
       case "to_regclass", "to_regtype", "to_regnamespace" ->
           findOid(types.requireType(first, DataType.TEXT, name), name.substring("to_".length()));
       case "pg_get_userbyid" ->

@@ -89,6 +89,7 @@ final class FunctionBinder {
     return switch (name) {
       case "make_interval" -> bindScalar(name, binder.bindAll(orderIntervalArguments(call)));
       case FunctionNames.COALESCE -> bindScalar(name, binder.bindAlternatives(call.arguments()));
+      case "nullif" -> bindScalar(name, call.arguments().stream().map(binder::bindShared).toList());
       case "position" -> bindScalar("strpos", binder.bindAll(call.arguments()));
       case "row_to_json" -> bindScalar("to_json", bindJsonArguments(binder, call));
       case "to_json",
@@ -251,7 +252,21 @@ final class FunctionBinder {
 
   /** Binds the arguments of a function that converts them to JSON, which may be whole rows. */
   private static List<Expression> bindJsonArguments(ExpressionBinder binder, FunctionCall call) {
-    return call.arguments().stream().map(new ColumnResolver(binder)::resolveJsonArgument).toList();
+    List<Expression> arguments =
+        call.arguments().stream().map(new ColumnResolver(binder)::resolveJsonArgument).toList();
+    if (!call.name().endsWith("_object_agg")
+        || arguments.size() != 2
+        || !arguments.getFirst().type().isDateOrTimestamp()) {
+      return arguments;
+    }
+    // A key has the form of a JSON string, which for a timestamp is not its cast to text.
+    TypeResolver types = binder.getContext().getTypes();
+    return List.of(
+        types.resolveCall(
+            "->>",
+            types.resolveCall("to_jsonb", arguments.getFirst()),
+            TypeResolver.createInteger(0)),
+        arguments.getLast());
   }
 
   /** An aggregate belongs to the innermost query whose columns it reads. */

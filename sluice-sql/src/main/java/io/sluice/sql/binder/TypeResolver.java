@@ -23,10 +23,12 @@ import java.util.function.UnaryOperator;
 final class TypeResolver {
   private final ParameterTable parameters;
 
+  private final UnaryOperator<Expression> copier;
   private final DecimalScales decimalScales;
 
   TypeResolver(ParameterTable parameters, UnaryOperator<Expression> copier) {
     this.parameters = parameters;
+    this.copier = copier;
     this.decimalScales = new DecimalScales(this, copier);
   }
 
@@ -85,6 +87,15 @@ final class TypeResolver {
   Expression resolveNullif(Expression value, Expression excluded) {
     DataType type = value.type();
     DataType other = excluded.type();
+    if (type.kind() == TypeKind.TIMESTAMP && other.kind() == TypeKind.TIMESTAMPTZ) {
+      // A local time that daylight saving skips does not survive the conversion and its inverse.
+      return Expressions.createCall(
+          FunctionNames.CASE,
+          type,
+          resolveCall(FunctionNames.EQUAL, copier.apply(value), excluded),
+          Expressions.createNull(type),
+          value);
+    }
     boolean widens =
         type.isNumeric()
             && other.isNumeric()

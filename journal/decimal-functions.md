@@ -1,0 +1,24 @@
+# Roots, logarithms and powers of decimals
+
+## Problem
+
+`floor(1.15 * power(10.0, 2))` was 114. `exp` and `power` returned doubles, which then turned the
+arithmetic around them into floating point. `sqrt`, `ln` and `log` returned 15 digits padded with zeros.
+
+## Result type
+
+| Option | Outcome |
+|---|---|
+| A correctly rounded double | Rejected: the power above was already exactly 100, and the product was wrong. |
+| `numeric` only for integer exponents | Rejected: `power(10.0, 2.0)` has the same fault. |
+| `numeric(38,16)`, with zero for smaller results | Rejected: `exp(-40.0) > 0` would be false. |
+| `numeric(38,16)`, with an error that names the cast to use | Chosen. A decay score over more than 54 half-lives now needs a double argument. |
+
+## Computation
+
+A double-double estimate has about 31 digits and an error bound. If the bound cannot change the 16th
+fractional digit, that is the correctly rounded result; otherwise big-math computes 90 digits. So the
+result does not depend on the processor's `Math.log`. Powers from 0 to 8 are products.
+
+The estimate suffices for nearly all results below 10^9. From about 10^12 on, every `exp` and `power`
+takes the slow path. Tables, as in `Power`, would shorten the series; no dashboard needed that yet.

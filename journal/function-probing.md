@@ -1,0 +1,53 @@
+# Finding wrong values in functions and casts
+
+## Problem
+
+100,000 random queries agreed with PostgreSQL, yet twenty short statements did not: `P.M.` in a
+template was ignored, CET had no summer time, `power` went through a double. The generator composes
+many operators over ordinary values. These faults need one function and an unusual value.
+
+## Method
+
+Three sets of statements ran on PostgreSQL 18.6 and on Sluice. A difference counts if both return a
+value. Numbers of type `numeric` may differ by 10^-16 or in PostgreSQL's last digit, doubles by 10^-15 relative.
+
+| Set | Statements | Differences before | After |
+|---|---|---|---|
+| Each signature of `pg_proc` and `pg_operator` and each cast, on boundary values; random templates, date, interval and array literals; every zone and abbreviation | 103,398 | 6,259 | 106 |
+| Queries of 46 files of PostgreSQL 15's regression suite, with small tables as `VALUES` | 6,115 | 156 | 31 |
+| Random regular expressions with groups | 20,000 | 1,042 | 0 |
+
+## Decisions
+
+| Fault | Options | Chosen |
+|---|---|---|
+| Templates: over half of the differences | Patch each pattern, or follow PostgreSQL's consumption of input token by token. | The second. `to_number` had stripped all non-digits, and no patch makes that positional. |
+| Zone abbreviations | The JDK's names are today's, from CLDR (`GMT-03:00`, `HAST`): 250 of 600 zones were wrong for 2024. The system's zoneinfo may be absent. Joda-Time ships the database's names. | Joda-Time for names only. If its offset differs from the JDK's, the offset is printed. |
+| CET | One table served the setting and values. PostgreSQL prefers the region in the setting and the abbreviation in a value. | Two look-ups. |
+| `extra_float_digits` | Refuse values below 1, or pass it wherever the zone goes. | `FormatSettings`. |
+| `character(n)` | A new `TypeKind` reaches every switch and hash table. Padded storage breaks equality. | Stored without padding, which is how most functions see it. The type's `padding` applies in output and patterns. |
+| `x::numeric \|\| '$'` gave 16 digits | A scale in each value changes every vector and key. Omitting zeros is exact for doubles but prints 12.50 as 12.5. A set of possible scales in the type prints 3.00 as 3. | The type omits zeros, and within one expression the binder derives the exact scale as a second expression. |
+| `(http\|https).*` captured `http` | Tagged automata implement POSIX's rule, but not PostgreSQL's mix of greedy and lazy parts. | The match is found as before, then divided with position sets. Patterns that repeat only single characters skip that. |
+
+We expected the documented "groups follow the quantifiers from left to right" to matter only for odd
+patterns. It changed 5% of random ones, and the URL pattern above.
+
+## What still differs
+
+- Trailing zeros, where one column or array holds decimals of several scales.
+- The JDK had the rules 2026a and PostgreSQL 2026c, so 7 zone names differ for January 2027.
+- `to_char(..., 'TZ')` in POSIX zones, and before 1970 in zones that the database has merged.
+- `right(text, -2147483648)`, where PostgreSQL's negation overflows.
+- Ties in windows, which PostgreSQL's unstable sort decides.
+- `varchar` and `name` are `text` after the cast, so they do not trim or truncate the other side of a comparison.
+- `-2147483648` is a `bigint`.
+
+## Ties in the random queries
+
+A query with ties has no oracle, so three checks stand in: equal bytes at all partition counts, equal
+bytes without rewrites, and statements whose result is the same for any choice that is made once, such as
+`r WHERE ... EXCEPT ALL r`, which PostgreSQL can check.
+
+Only the third applies to commit 05161f3, and our first such statements found nothing there in 3,000
+queries: equal references to a `WITH` query shared one plan, which hid the fault. It needs copies that
+differ, by a filter on one reference, and a key that is not the first tie-breaker. With those, seed 99 finds it.
