@@ -349,8 +349,8 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
         assignment.workerIndex(),
         taskGroup.getCpuNanos(),
         scanInputs.getScannedRowCount(),
-        0,
-        0,
+        scanInputs.getCounters().getHitCount(),
+        scanInputs.getCounters().getMissCount(),
         memoryBytes);
   }
 

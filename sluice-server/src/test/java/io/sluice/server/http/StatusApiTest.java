@@ -48,6 +48,22 @@ class StatusApiTest {
   }
 
   @Test
+  void countsCacheLoadsAndHitsOfTenant() throws Exception {
+    String scan = "SELECT sum(id * random()) FROM events";
+    try (Connection connection = node.openConnection("options=-csluice.tenant=7")) {
+      runStatement(connection, scan);
+      String loadCount = runStatement(connection, "SELECT cache_load_count FROM system.tenants");
+      assertThat(loadCount).isNotEqualTo("0");
+      runStatement(connection, scan);
+      assertThat(
+              runStatement(
+                  connection,
+                  "SELECT cache_load_count FROM system.tenants WHERE cache_hit_count > 0"))
+          .isEqualTo(loadCount);
+    }
+  }
+
+  @Test
   void reportsTableErrors() throws Exception {
     assertThat(fetchPath("/v1/status").body()).contains("\"table_errors\":{\"damaged\":");
     assertThat(fetchPath("/metrics").body())

@@ -1,9 +1,10 @@
 package io.sluice.server.security;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sluice.server.cli.CommandResult;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Reads the files that an installation of release 0.1.0 has. */
 class UpgradeTest {
@@ -11,7 +12,9 @@ class UpgradeTest {
 
   @Test
   void acceptsEveryConfigurationKey() {
-    CommandResult result = CommandResult.runCommand("node", "--print-jvm-options", "--config=" + DIRECTORY.resolve("sluice.conf"));
+    CommandResult result =
+        CommandResult.runCommand(
+            "node", "--print-jvm-options", "--config=" + DIRECTORY.resolve("sluice.conf"));
     assertThat(result.errorOutput()).isEmpty();
     assertThat(result.exitStatus()).isZero();
   }
