@@ -1,5 +1,6 @@
 package io.sluice.server.cli;
 
+import io.sluice.server.launcher.PortAllocator;
 import io.sluice.server.config.CommonOptions;
 import io.sluice.server.launcher.ClusterOptions;
 import io.sluice.server.launcher.LocalCluster;
@@ -51,8 +52,11 @@ final class ClusterCommand {
     if (common.profile == CommonOptions.Profile.SMALL) {
       AotCacheCommand.createIfMissing(spec.commandLine().getErr());
     }
-    List<NodeDefinition> nodes = options.defineNodes(common, listCommonArguments());
-    cluster.startCluster(nodes);
+    List<NodeDefinition> nodes;
+    try (PortAllocator ports = new PortAllocator(common.listenAddress)) {
+      nodes = options.defineNodes(common, listCommonArguments(), ports);
+      cluster.startCluster(nodes);
+    }
     PrintWriter output = spec.commandLine().getOut();
     output.printf("Started %d node%s.%n", nodes.size(), nodes.size() == 1 ? "" : "s");
     for (NodeDefinition node : nodes) {

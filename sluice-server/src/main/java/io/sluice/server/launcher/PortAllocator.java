@@ -1,5 +1,10 @@
 package io.sluice.server.launcher;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.io.Closeable;
 import io.sluice.server.config.ConfigurationException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -7,19 +12,31 @@ import java.net.ServerSocket;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * Chooses free ports below Linux's ephemeral range, where no outgoing connection can take them
- * before the node starts or while it restarts.
+ * Reserves ports for nodes that have yet to start. Each reservation is a bound socket that does not
+ * listen. With {@code SO_REUSEADDR}, Linux lets the node listen on that port, but gives it neither to
+ * an outgoing connection nor to another allocator. Free ports are chosen below the usual ephemeral
+ * range, so that they also stay free while a node restarts.
  */
-final class PortAllocator {
+public final class PortAllocator implements Closeable {
   private static final int FIRST_PORT = 23_000;
   private static final int PORT_COUNT = 9_000;
 
-  private final InetAddress address;
-  private final int startOffset = ThreadLocalRandom.current().nextInt(PORT_COUNT);
-  private int probedCount;
+  private static final boolean SHARES_BOUND_PORTS = System.getProperty("os.name").equals("Linux");
 
-  PortAllocator(InetAddress address) {
+ private final InetAddress address;
+  private final int startOffset = ThreadLocalRandom.current().nextInt(PORT_COUNT);
+  private final List<Socket> reservations = new ArrayList<>();
+ private int probedCount;
+
+  public PortAllocator(InetAddress address) {
     this.address = address;
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (Socket reservation : reservations) {
+      reservation.close();
+    }
   }
 
   /**
@@ -30,7 +47,7 @@ final class PortAllocator {
       return allocatePort();
     }
     ConfigurationException.checkRange(optionName, firstPort, 0, 65535 - index);
-    if (!isFree(firstPort + index)) {
+    if (!tryReservePort(firstPort + index, true)) {
       throw new ConfigurationException(
           "%s=%d: port %d on %s is in use or cannot be bound"
               .formatted(optionName, firstPort, firstPort + index, address.getHostAddress()));
@@ -41,7 +58,7 @@ final class PortAllocator {
   private int allocatePort() {
     while (probedCount < PORT_COUNT) {
       int port = FIRST_PORT + (startOffset + probedCount++) % PORT_COUNT;
-      if (isFree(port)) {
+      if (tryReservePort(port, false)) {
         return port;
       }
     }
@@ -50,8 +67,17 @@ final class PortAllocator {
             .formatted(FIRST_PORT, FIRST_PORT + PORT_COUNT - 1, address.getHostAddress()));
   }
 
-  private boolean isFree(int port) {
-    try (ServerSocket _ = new ServerSocket(port, 1, address)) {
+  /** {@code allowsTimeWait} accepts a port that closed connections still occupy. */
+  private boolean tryReservePort(int port, boolean allowsTimeWait) {
+    Socket reservation = new Socket();
+    reservations.add(reservation);
+    try {
+      reservation.setReuseAddress(allowsTimeWait);
+      reservation.bind(new InetSocketAddress(address, port));
+      reservation.setReuseAddress(true);
+      if (!SHARES_BOUND_PORTS) {
+        reservation.close();
+      }
       return true;
     } catch (IOException _) {
       return false;
