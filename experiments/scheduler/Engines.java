@@ -2,7 +2,7 @@ import io.sluice.runtime.scheduler.Task;
 import io.sluice.runtime.scheduler.TaskGroup;
 import io.sluice.runtime.scheduler.TaskStatus;
 import io.sluice.runtime.scheduler.ThreadPoolScheduler;
-import io.sluice.runtime.scheduler.TimeSlice;
+import io.sluice.runtime.scheduler.Quantum;
 import io.sluice.runtime.scheduler.Waker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -139,8 +139,8 @@ final class Engines {
 
   private static TaskStatus runQuantum(Task task) {
     long deadlineNanos = System.nanoTime() + QUANTUM_NANOS;
-    TimeSlice slice = () -> System.nanoTime() > deadlineNanos;
-    return task.run(slice);
+    Quantum quantum = () -> System.nanoTime() > deadlineNanos;
+    return task.run(quantum);
   }
 
   private static final class Query {

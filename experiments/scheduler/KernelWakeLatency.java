@@ -29,7 +29,7 @@ public final class KernelWakeLatency {
       Thread.ofPlatform().daemon().start(() -> spinFor(Long.MAX_VALUE));
     }
     if (shortSlice) {
-      KernelScheduling.requestShortSlice();
+      KernelScheduling.requestShortQuantum();
     }
     try (ServerSocket server = new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
         Socket socket = server.accept()) {

@@ -2,6 +2,7 @@ package io.sluice.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.QueryLimits;
 import io.sluice.cluster.config.TenantPolicy;
 import io.sluice.runtime.error.SqlState;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionTest {
   private static final long SMALL_POOL_BYTES = 16 << 20;
@@ -116,6 +119,92 @@ class AdmissionTest {
         .allSatisfy(
             query -> assertThat(query.getError()).hasMessageContaining("tenant_memory_bytes"));
     cluster.assertReleasedWithin(Duration.ofSeconds(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"w0", "w1", "w2"})
+  void keepsATenantsLimitAndEndsEveryQueryWhenAWorkerPauses(String workerId) {
+    cluster.setTenants(new TenantPolicy(Map.of(), Map.of("1", 2L), Map.of())).startNodes(2, 3);
+    List<RecordedQuery> queries =
+        IntStream.range(0, 100).mapToObj(index -> startStalledQuery("c" + index % 2, "1")).toList();
+
+    cluster.getProcess(workerId).host().pause();
+    cluster.getSimulation().runFor(Duration.ofMillis(600));
+    cluster.getProcess(workerId).host().resume();
+    cluster.getSimulation().runFor(Duration.ofSeconds(5));
+
+    assertThat(queries).filteredOn(query -> query.getChunkCount() > 0).hasSize(2);
+    queries.forEach(query -> query.setReading(true));
+    queries.forEach(query -> cluster.runUntil(query::hasEnded));
+    assertThat(queries).allMatch(query -> query.getError() == null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"w0", "w1", "w2"})
+  void keepsATenantsLimitWhenAWorkerRestarts(String workerId) {
+    cluster.setTenants(new TenantPolicy(Map.of(), Map.of("1", 2L), Map.of())).startNodes(2, 3);
+    List<RecordedQuery> queries =
+        IntStream.range(0, 8).mapToObj(index -> startStalledQuery("c" + index % 2, "1")).toList();
+    cluster.getSimulation().runFor(Duration.ofSeconds(2));
+
+    cluster.getProcess(workerId).host().crash();
+    cluster.getSimulation().runFor(Duration.ofSeconds(2));
+    cluster.startNode(workerId, NodeRole.WORKER);
+    cluster.getSimulation().runFor(Duration.ofSeconds(2));
+
+    assertThat(queries)
+        .filteredOn(query -> query.getChunkCount() > 0 && !query.hasEnded())
+        .hasSize(2);
+  }
+
+  @Test
+  void keepsABacklogWithoutMemoryAndAdmitsOtherTenantsAtOnce() {
+    cluster.setResources(1L << 30, 1, 8 << 10).startNodes(1, 1);
+    cluster.runQuery(LIGHT_QUERY + 2, 0);
+    List<RecordedQuery> backlog =
+        IntStream.range(0, 1_000).mapToObj(_ -> cluster.startQuery(LIGHT_QUERY + 1, 0)).toList();
+
+    RecordedQuery otherTenant = cluster.runQuery(LIGHT_QUERY + 2, 0);
+    cluster.runUntil(backlog.get(500)::hasEnded);
+
+    assertThat(otherTenant.getHandle().takeSnapshot().queuedMillis()).isZero();
+    assertThat(backlog.subList(0, 100)).allMatch(RecordedQuery::hasEnded);
+    // A query can pass only those whose refusals are still on their round trip.
+    assertThat(backlog.subList(600, 1_000)).filteredOn(RecordedQuery::hasEnded).hasSizeLessThan(10);
+    assertThat(cluster.getProcess("w0").pool().getPeakBytes()).isLessThan(32 << 20);
+  }
+
+  @Test
+  void stalledQueriesGiveUpTheirExecutionSlots() {
+    cluster.setResources(1L << 30, 1, 8 << 10).startNodes(1, 1);
+    List<RecordedQuery> queries =
+        IntStream.range(0, 30).mapToObj(_ -> startStalledQuery("c0", "1")).toList();
+
+    cluster.runUntil(() -> queries.stream().allMatch(query -> query.getChunkCount() > 0));
+    cluster.getSimulation().runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.runQuery(LIGHT_QUERY + 1, 0).getHandle().takeSnapshot().queuedMillis())
+        .isZero();
+  }
+
+  @Test
+  void refusesAtOnceAQueryThatCannotStartBeforeItsTimeout() {
+    cluster.setTenants(new TenantPolicy(Map.of(), Map.of("1", 1L), Map.of())).startNodes(1, 1);
+    cluster.runQuery(LIGHT_QUERY + 1, 0);
+    List<RecordedQuery> backlog =
+        IntStream.range(0, 1_000).mapToObj(_ -> cluster.startQuery(LIGHT_QUERY + 1, 0)).toList();
+    cluster.runUntil(backlog.get(200)::hasEnded);
+
+    RecordedQuery refused =
+        cluster.startQuery("c0", SimulatedCluster.createSession(null, 0, 100), LIGHT_QUERY + 1);
+    RecordedQuery accepted =
+        cluster.startQuery("c0", SimulatedCluster.createSession(null, 0, 60_000), LIGHT_QUERY + 1);
+
+    assertThat(refused.getError())
+        .hasMessageContaining("cannot be admitted within statement_timeout");
+    assertThat(refused.getError().getSqlState().isRetryable()).isTrue();
+    cluster.runUntil(accepted::hasEnded);
+    assertThat(accepted.getRows()).containsExactly("1000");
   }
 
   private RecordedQuery startStalledQuery(String coordinatorId, String tenant) {

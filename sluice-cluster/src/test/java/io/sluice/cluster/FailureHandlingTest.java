@@ -18,6 +18,8 @@ class FailureHandlingTest {
       "SELECT count(*) FROM (SELECT user_id FROM events GROUP BY user_id) AS users";
   private static final String ORDERED_QUERY =
       "SELECT event_id, label, label, label FROM events ORDER BY event_id";
+  private static final String ENDLESS_QUERY =
+      "SELECT sum(n % 7) FROM generate_series(1, 1000000000000) AS s (n)";
   private static final Duration FAILURE_TIMEOUT = Duration.ofSeconds(30);
 
   private final SimulatedCluster cluster = new SimulatedCluster(2).startNodes(2, 4);
@@ -33,6 +35,39 @@ class FailureHandlingTest {
     assertThat(query.getRows()).containsExactly("1009");
     assertThat(query.getHandle().takeSnapshot().attemptCount()).isGreaterThan(1);
     cluster.assertReleasedWithin(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void doesNotRetryAQueryThatWasRunningWhenTwoWorkersDied() {
+    RecordedQuery query = cluster.startQuery(ENDLESS_QUERY, 0);
+
+    for (int round = 0; round < 4; round++) {
+      simulation.runFor(Duration.ofMillis(200));
+      crashBusyWorkers();
+    }
+
+    assertThat(simulation.runUntil(query::hasEnded, FAILURE_TIMEOUT)).isTrue();
+    assertThat(query.getError()).hasMessageContaining("several workers failed while it ran");
+    assertThat(countActiveWorkers()).isEqualTo(2);
+  }
+
+  @Test
+  void retriesAQueryWhoseWorkersWereOnlyDisconnected() {
+    RecordedQuery query = cluster.startQuery(ENDLESS_QUERY, 0);
+
+    for (int round = 0; round < 3; round++) {
+      simulation.runFor(Duration.ofMillis(100));
+      for (SimulatedCluster.Incarnation process : listBusyWorkers()) {
+        simulation
+            .getNetwork()
+            .resetConnection(
+                SimulatedCluster.getAddress("c0"), SimulatedCluster.getAddress(process.nodeId()));
+      }
+    }
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(query.hasEnded()).isFalse();
+    assertThat(query.getHandle().takeSnapshot().attemptCount()).isEqualTo(4);
   }
 
   @Test
@@ -179,10 +214,14 @@ class FailureHandlingTest {
     return query;
   }
 
-  private void crashBusyWorkers() {
-    cluster.listProcesses().stream()
+  private List<SimulatedCluster.Incarnation> listBusyWorkers() {
+    return cluster.listProcesses().stream()
         .filter(process -> process.node().measureUsage().liveInstanceCount() > 0)
-        .forEach(process -> process.host().crash());
+        .toList();
+  }
+
+  private void crashBusyWorkers() {
+    listBusyWorkers().forEach(process -> process.host().crash());
   }
 
   private void setPartitioned(String first, String second, boolean isPartitioned) {

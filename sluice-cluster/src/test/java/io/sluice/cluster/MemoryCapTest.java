@@ -78,25 +78,30 @@ class MemoryCapTest {
     assertThat(query.getRows()).containsExactly("0");
   }
 
-  @Test
-  void sortSpillsWhileItsClientIsStalled() {
-    String sql =
-        "SELECT n * 7 % 150001, repeat('x', 10) FROM generate_series(1, 150000) AS s (n) ORDER BY 1";
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT n * 7 % 150001, repeat('x', 10) FROM generate_series(1, 150000) AS s (n) ORDER BY 1",
+        "SELECT (n * 7919)::text, count(*), max(n) FROM generate_series(1, 80000) AS s (n) GROUP BY 1"
+      })
+  void stateSpillsWhileItsClientIsStalled(String sql) {
     RecordedQuery expected = cluster.runQuery(sql, 0);
     RecordedQuery stalled = cluster.startQuery(sql, 0);
     stalled.setReading(false);
-    cluster.getSimulation().runFor(Duration.ofSeconds(5));
+    cluster.runUntil(() -> stalled.getChunkCount() > 0);
     MemoryPool pool = cluster.getProcess("c0").pool();
     long stalledBytes = pool.getQueryBytes();
 
-    MemoryAccount competitor = pool.createQueryMemory().createAccount();
-    assertThat(competitor.tryReserve(POOL_BYTES / 2)).isFalse();
     cluster.getSimulation().runFor(Duration.ofSeconds(5));
+    assertThat(stalled.hasEnded()).isFalse();
     assertThat(pool.getQueryBytes()).isLessThan(stalledBytes - (2 << 20));
 
     stalled.setReading(true);
     cluster.runUntil(stalled::hasEnded);
-    assertThat(stalled.getRows()).isEqualTo(expected.getRows());
+    assertThat(stalled.getChecksum()).isEqualTo(expected.getChecksum());
+    if (ScenarioQueries.isOrdered(sql)) {
+      assertThat(stalled.getRows()).isEqualTo(expected.getRows());
+    }
   }
 
   @Test

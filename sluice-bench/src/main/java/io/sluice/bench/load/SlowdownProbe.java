@@ -38,7 +38,7 @@ public final class SlowdownProbe {
   /** Warms up in whole passes until {@code warmupEndNanos}, then takes the median of three. */
   public void measureIdleLatencies(long warmupEndNanos) throws IOException {
     // Otherwise this thread can wait for a timer tick behind another one of the load generator.
-    KernelScheduling.requestShortSlice();
+    KernelScheduling.requestShortQuantum();
     do {
       for (Request request : requests) {
         measureLatency(request);

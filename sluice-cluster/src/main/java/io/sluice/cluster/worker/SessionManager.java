@@ -141,6 +141,7 @@ public final class SessionManager {
     List<AttemptUsage> progress = new ArrayList<>();
     session.getAttempts().forEach(attempt -> attempt.reportProgress(progress));
     sendStatus(session, progress);
+    session.getAttempts().forEach(WorkerAttempt::spillIfIdle);
   }
 
   private void sendStatus(CoordinatorSession session, List<AttemptUsage> progress) {

@@ -56,6 +56,9 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
   /** An attempt that was expected to be short is measured once it has used this much CPU time. */
   private static final long PROFILING_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private static final long IDLE_SPILL_DELAY_NANOS = 500_000_000;
+  private static final long MIN_IDLE_SPILL_BYTES = 2 << 20;
+
   private final Worker worker;
   private final CoordinatorSession session;
   private final Assignment assignment;
@@ -72,10 +75,11 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
   /** Confined to the thread that handles the session's probes. */
   private long reportedCpuNanos;
 
-  /** The CPU time at the last {@link #checkStalled}. Confined to its caller. */
-  private long checkedCpuNanos = -1;
+  /** The CPU time at the last {@link #checkStalled}. */
+  private volatile long checkedCpuNanos = -1;
 
   private volatile boolean isStalled;
+  private volatile long stallStartNanos;
 
   @GuardedBy("this")
   private List<Driver> drivers = List.of();
@@ -178,6 +182,9 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
   public boolean checkStalled() {
     long cpuNanos = taskGroup.getCpuNanos();
     boolean wasStalled = isStalled;
+    if (!wasStalled) {
+      stallStartNanos = worker.getClock().getNanos();
+    }
     isStalled =
         (wasStalled && cpuNanos == checkedCpuNanos)
             || (checkedCpuNanos >= 0
@@ -198,6 +205,17 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
   private synchronized List<Driver> startProfiles() {
     drivers.forEach(driver -> driver.startProfile(worker.getClock()));
     return drivers;
+  }
+
+  /** Spills the state of an attempt that has been stalled for long, if memory is short. */
+  void spillIfIdle() {
+    if (isStalled
+        && taskGroup.getCpuNanos() == checkedCpuNanos
+        && worker.getClock().getNanos() - stallStartNanos > IDLE_SPILL_DELAY_NANOS
+        && memory.getReservedBytes() >= MIN_IDLE_SPILL_BYTES
+        && waitsForConsumer()) {
+      memory.requestIdleSpill();
+    }
   }
 
   @Override
@@ -223,6 +241,13 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
       }
     }
     return waitingCount >= openCount;
+  }
+
+  private synchronized boolean waitsForConsumer() {
+    return drivers.stream()
+        .map(Driver::getWaitReason)
+        .anyMatch(
+            reason -> reason == WaitReason.RESULT_CREDIT || reason == WaitReason.EXCHANGE_CREDIT);
   }
 
   private void runSetup() {

@@ -43,6 +43,7 @@ final class AggregateOperator implements Operator {
   private @Nullable SpillReplay replay;
   private @Nullable Batch input;
   private @Nullable Batch output;
+  private @Nullable OutputCopier outputCopier;
   private boolean spilling;
   private int distinctInputIndex;
   private int emittedGroupCount;
@@ -89,6 +90,17 @@ final class AggregateOperator implements Operator {
   }
 
   @Override
+  public boolean advanceIdleSpill() {
+    if (phase == Phase.MERGING_STATES && !spilling) {
+      return replay != null && replay.advanceIdleSpill();
+    }
+    if (phase == Phase.EMITTING_TABLE && outputCopier != null && shouldSpill()) {
+      startSpill(Phase.MERGING_STATES);
+    }
+    return phase == Phase.MERGING_STATES && continueSpill() != OperatorStatus.BLOCKED;
+  }
+
+  @Override
   public void addInput(Batch batch) {
     input = batch;
   }
@@ -111,6 +123,9 @@ final class AggregateOperator implements Operator {
   public void close() {
     releaseTable();
     closeReplay();
+    if (outputCopier != null) {
+      outputCopier.releaseMemory();
+    }
     if (spill != null) {
       spill.close();
     }
@@ -195,6 +210,14 @@ final class AggregateOperator implements Operator {
       return OperatorStatus.IN_PROGRESS;
     }
     emittedGroupCount += output.getRowCount();
+    if (outputCopier == null
+        && arena.getReservedBytes() >= MIN_SPILL_BYTES
+        && emittedGroupCount < groups.getGroupCount()) {
+      outputCopier = new OutputCopier(output.getColumnCount(), context.createMemoryAccount());
+    }
+    if (outputCopier != null) {
+      output = outputCopier.copyBatch(output);
+    }
     return OperatorStatus.HAS_OUTPUT;
   }
 

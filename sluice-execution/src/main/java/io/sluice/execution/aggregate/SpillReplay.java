@@ -57,6 +57,11 @@ final class SpillReplay implements Operator {
   }
 
   @Override
+  public boolean advanceIdleSpill() {
+    return operator != null && operator.advanceIdleSpill();
+  }
+
+  @Override
   public Batch getOutput() {
     return Objects.requireNonNull(operator).getOutput();
   }

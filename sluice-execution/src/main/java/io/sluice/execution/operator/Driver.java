@@ -3,10 +3,10 @@ package io.sluice.execution.operator;
 import io.sluice.columnar.Batch;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.Clock;
+import io.sluice.runtime.scheduler.Quantum;
 import io.sluice.runtime.scheduler.Task;
 import io.sluice.runtime.scheduler.TaskHandle;
 import io.sluice.runtime.scheduler.TaskStatus;
-import io.sluice.runtime.scheduler.TimeSlice;
 import io.sluice.runtime.scheduler.WaitReason;
 import io.sluice.runtime.scheduler.Waker;
 import java.util.HashMap;
@@ -132,7 +132,7 @@ public final class Driver implements Task, OperatorContext {
   }
 
   @Override
-  public TaskStatus run(TimeSlice slice) {
+  public TaskStatus run(Quantum quantum) {
     if (profile != null) {
       profile.startRun(waitReason);
     }
@@ -140,7 +140,7 @@ public final class Driver implements Task, OperatorContext {
     QueryException failure = null;
     try {
       openOperators();
-      TaskStatus status = advanceOperators(slice);
+      TaskStatus status = advanceOperators(quantum);
       if (status != TaskStatus.FINISHED) {
         return status;
       }
@@ -166,7 +166,7 @@ public final class Driver implements Task, OperatorContext {
     }
   }
 
-  private TaskStatus advanceOperators(TimeSlice slice) {
+  private TaskStatus advanceOperators(Quantum quantum) {
     int position = 0;
     while (!cancelled) {
       Operator operator = getOperator(position);
@@ -196,7 +196,7 @@ public final class Driver implements Task, OperatorContext {
           position = passEndOfInput(position);
         }
       }
-      if (slice.shouldYield()) {
+      if (quantum.shouldYield()) {
         return TaskStatus.YIELDED;
       }
     }

@@ -21,6 +21,9 @@ public final class MemoryPool {
   /** Above this share of the capacity in queries, those with more than a fair share spill. */
   private static final double SPILL_THRESHOLD = 0.55;
 
+  /** Above this share in queries, those whose consumers have stopped spill. */
+  private static final double IDLE_SPILL_THRESHOLD = 0.25;
+
   /** The share up to which queries with less than a fair share grow while larger ones spill. */
   private static final double SPILLABLE_LIMIT = 0.7;
 
@@ -134,6 +137,10 @@ public final class MemoryPool {
 
   public synchronized long getPeakBytes() {
     return peakBytes;
+  }
+
+  synchronized boolean isAboveIdleSpillThreshold() {
+    return queryBytes > computeQueryShare(IDLE_SPILL_THRESHOLD);
   }
 
   boolean tryReserveQuery(QueryMemory query, long bytes, ReservationKind kind) {

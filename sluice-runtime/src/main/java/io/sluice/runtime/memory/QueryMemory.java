@@ -82,6 +82,26 @@ public final class QueryMemory {
     pool.releaseQuery(this, surplusBytes);
   }
 
+  /**
+   * Asks a query whose consumer has stopped to spill its state, if the pool is short of memory.
+   * Otherwise the queries that still run would spill, and the cache would shrink.
+   */
+  public void requestIdleSpill() {
+    if (pool.isAboveIdleSpillThreshold()) {
+      requestSpill(sumSpillableBytes());
+    }
+  }
+
+  /** Leaves out the accounts that spill only as a last resort. */
+  private synchronized long sumSpillableBytes() {
+    return spillableAccounts == null
+        ? 0
+        : spillableAccounts.stream()
+            .filter(account -> !account.isLastResort())
+            .mapToLong(MemoryAccount::getGrantedBytes)
+            .sum();
+  }
+
   long getGrantedBytes() {
     return grantedBytes;
   }

@@ -29,8 +29,8 @@ public final class KernelScheduling {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(KernelScheduling.class);
 
-  /** The least slice that Linux accepts. */
-  private static final long SHORT_SLICE_NANOS = 100_000;
+  /** The least quantum that Linux accepts. */
+  private static final long SHORT_QUANTUM_NANOS = 100_000;
 
   /** Leaves a thread a tenth of a core that another thread also wants. */
   private static final int NICE_INCREMENT = 10;
@@ -58,11 +58,11 @@ public final class KernelScheduling {
 
   /**
    * Lets the calling thread preempt busy threads when it wakes, instead of waiting for the end of
-   * their slice. Its share of the CPU does not change. Kernels before 6.12 ignore this.
+   * their quantum. Its share of the CPU does not change. Kernels before 6.12 ignore this.
    */
-  public static void requestShortSlice() {
+  public static void requestShortQuantum() {
     updateAttributes(
-        attributes -> attributes.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, SHORT_SLICE_NANOS));
+        attributes -> attributes.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, SHORT_QUANTUM_NANOS));
   }
 
   /**

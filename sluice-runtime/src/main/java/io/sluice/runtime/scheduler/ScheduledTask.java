@@ -58,11 +58,11 @@ final class ScheduledTask extends AtomicInteger implements TaskHandle {
   }
 
   /** Runs the dequeued task once and returns whether the caller must enqueue it again. */
-  boolean runOnce(TimeSlice slice) {
+  boolean runOnce(Quantum quantum) {
     getAndSet(RUNNING);
     TaskStatus status;
     try {
-      status = Objects.requireNonNull(task).run(slice);
+      status = Objects.requireNonNull(task).run(quantum);
     } catch (Throwable failure) {
       LOGGER.error("Dropped a task of tenant={} that threw", group.getTenant(), failure);
       status = TaskStatus.FINISHED;

@@ -19,12 +19,12 @@ public final class SteppedScheduler extends AbstractScheduler {
   }
 
   /** Runs the next task and charges it {@code elapsedNanos}; returns false if none is queued. */
-  public boolean runNextTask(TimeSlice slice, long elapsedNanos) {
+  public boolean runNextTask(Quantum quantum, long elapsedNanos) {
     if (!runQueue.hasTasks(PriorityLevels.ALL_LEVELS_MASK)) {
       return false;
     }
     runQueue.startTurn(turn, PriorityLevels.ALL_LEVELS_MASK);
-    boolean requeue = Objects.requireNonNull(turn.task).runOnce(slice);
+    boolean requeue = Objects.requireNonNull(turn.task).runOnce(quantum);
     runQueue.finishTurn(turn, elapsedNanos, requeue);
     return true;
   }

@@ -6,9 +6,9 @@ package io.sluice.runtime.scheduler;
 @FunctionalInterface
 public interface Task {
   /**
-   * Works until the task finishes, must wait, or {@code slice} ends. Never blocks the thread. A
+   * Works until the task finishes, must wait, or {@code quantum} ends. Never blocks the thread. A
    * task reports its own failures: if this method throws, the scheduler logs that and drops the
    * task.
    */
-  TaskStatus run(TimeSlice slice);
+  TaskStatus run(Quantum quantum);
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A thread takes the queue's monitor once per turn, to charge the last task and take the next. A
  * thread without work joins a stack of idle threads and parks; each enqueued task unparks the most
  * recently idle one, whose caches are warmest. If none is idle, every running task of a lower level
- * sees its slice end, and the first to return takes the new task.
+ * sees its quantum end, and the first to return takes the new task.
  */
 public final class ThreadPoolScheduler extends AbstractScheduler implements AutoCloseable {
   public static final long DEFAULT_QUANTUM_NANOS = 1_000_000;
@@ -196,7 +196,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     }
   }
 
-  private abstract class ComputeThread extends Thread implements TimeSlice {
+  private abstract class ComputeThread extends Thread implements Quantum {
     final RunQueue.Turn turn = new RunQueue.Turn();
 
     /** The tasks that the current step has woken in its own group, which are queued together. */

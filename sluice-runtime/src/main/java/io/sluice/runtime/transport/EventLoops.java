@@ -51,12 +51,12 @@ public final class EventLoops implements AutoCloseable {
    */
   public EventLoops(int threadCount, int controlThreadCount) {
     if (controlThreadCount == 0) {
-      group = startGroup(threadCount, "sluice-network", KernelScheduling::requestShortSlice);
+      group = startGroup(threadCount, "sluice-network", KernelScheduling::requestShortQuantum);
       controlGroup = group;
     } else {
       group = startGroup(threadCount, "sluice-network", KernelScheduling::lowerPriority);
       controlGroup =
-          startGroup(controlThreadCount, "sluice-control", KernelScheduling::requestShortSlice);
+          startGroup(controlThreadCount, "sluice-control", KernelScheduling::requestShortQuantum);
     }
   }
 

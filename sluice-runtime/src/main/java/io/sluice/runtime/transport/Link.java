@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * #requestFailure}, it is confined to its event loop.
  *
  * <p>A node with many peers closes links that carry no message for a minute. Both ends exchange
- * goodbyes, and report a failure unless these show that every message has arrived.
+ * close frames, and report a failure unless these show that every message has arrived.
  */
 final class Link extends ByteToMessageDecoder {
   private static final Logger LOGGER = LoggerFactory.getLogger(Link.class);
@@ -43,7 +43,7 @@ final class Link extends ByteToMessageDecoder {
   private @Nullable ScheduledFuture<?> heartbeatTimer;
   private boolean handshakeReceived;
   private boolean isClosed;
-  private boolean hasSentGoodbye;
+  private boolean hasSentCloseFrame;
   private long receivedMessageCount;
   private long lastMessageCount;
   private int idleTickCount;
@@ -71,7 +71,7 @@ final class Link extends ByteToMessageDecoder {
     closeChannel();
     if (peer == null) {
       writer.close();
-    } else if (hasSentGoodbye) {
+    } else if (hasSentCloseFrame) {
       transport.getRouter().reportLinkFailure(peer, reason);
     } else {
       transport.removeLink(peer, this, reason);
@@ -130,8 +130,8 @@ final class Link extends ByteToMessageDecoder {
       int code = body.readByte();
       if (code == WireFormat.HEARTBEAT_CODE) {
         heartbeats.recordPeerPeriod(body.readByte());
-      } else if (code == WireFormat.GOODBYE_CODE) {
-        handleGoodbye(body.readLong());
+      } else if (code == WireFormat.CLOSE_CODE) {
+        handleCloseFrame(body.readLong());
       } else {
         receivedMessageCount++;
         transport.getRouter().deliverEncoded(Objects.requireNonNull(peer), code, body);
@@ -183,26 +183,25 @@ final class Link extends ByteToMessageDecoder {
         && !isClosed
         && peer != null
         && writer.tryCloseAfter(queuedCount)) {
-      sendGoodbye();
+      sendCloseFrame();
     }
   }
 
-  /** A message that the peer has not received crossed its goodbye, and fails the link. */
-  private void handleGoodbye(long peerReceivedCount) {
+  /** A message that the peer has not received crossed its close frame, and fails the link. */
+  private void handleCloseFrame(long peerReceivedCount) {
     if (!writer.tryCloseAfter(peerReceivedCount)) {
       failLink("a message crossed the closing of the idle link");
       return;
     }
-    sendGoodbye();
+    sendCloseFrame();
     closeChannel();
   }
 
-  private void sendGoodbye() {
-    if (!hasSentGoodbye && peer != null) {
-      hasSentGoodbye = true;
+  private void sendCloseFrame() {
+    if (!hasSentCloseFrame && peer != null) {
+      hasSentCloseFrame = true;
       transport.removeIdleLink(peer, this);
-      writer.writeControlFrame(
-          WireFormat.GOODBYE_CODE, body -> body.writeLong(receivedMessageCount));
+      writer.writeControlFrame(WireFormat.CLOSE_CODE, body -> body.writeLong(receivedMessageCount));
     }
   }
 

@@ -18,7 +18,7 @@ final class WireFormat {
   static final int HEARTBEAT_CODE = 1;
 
   /** Ends an idle link. The body is the number of messages that its sender has received. */
-  static final int GOODBYE_CODE = -1;
+  static final int CLOSE_CODE = -1;
 
   private static final int MAGIC = 0x534C4345;
 

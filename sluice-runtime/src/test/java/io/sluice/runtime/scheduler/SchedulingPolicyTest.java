@@ -153,7 +153,7 @@ class SchedulingPolicyTest {
 
   private void runTurns(int turnCount) {
     for (int turn = 0; turn < turnCount; turn++) {
-      scheduler.runNextTask(TimeSlice.UNLIMITED, TURN_NANOS);
+      scheduler.runNextTask(Quantum.UNLIMITED, TURN_NANOS);
     }
   }
 }

@@ -70,7 +70,7 @@ class ThreadPoolSchedulerTest {
       group.expediteTasks();
       for (int index = 0; index < threadCount; index++) {
         Task task =
-            slice -> {
+            quantum -> {
               shortRuns.countDown();
               if (shortRuns.getCount() > 0) {
                 return TaskStatus.YIELDED;
@@ -79,7 +79,7 @@ class ThreadPoolSchedulerTest {
                 allRunning.set(true);
               }
               while (!allRunning.get()) {
-                if (slice.shouldYield()) {
+                if (quantum.shouldYield()) {
                   runningCount.decrementAndGet();
                   return TaskStatus.YIELDED;
                 }
@@ -98,9 +98,9 @@ class ThreadPoolSchedulerTest {
     try (ThreadPoolScheduler scheduler = new ThreadPoolScheduler(1, TimeUnit.HOURS.toNanos(1))) {
       CountDownLatch started = new CountDownLatch(1);
       createGroup(scheduler, Duration.ofMillis(10))
-          .createTask(slice -> {
+          .createTask(quantum -> {
             started.countDown();
-            while (!slice.shouldYield()) {
+            while (!quantum.shouldYield()) {
               Thread.onSpinWait();
             }
             return TaskStatus.FINISHED;

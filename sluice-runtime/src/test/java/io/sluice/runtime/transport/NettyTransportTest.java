@@ -138,7 +138,7 @@ class NettyTransportTest {
   }
 
   @Test
-  void messageThatCrossesAGoodbyeFailsTheLink() throws Exception {
+  void messageThatCrossesACloseFrameFailsTheLink() throws Exception {
     Peer peer = startPeer(TransportConfig.createLoopback());
     NodeAddress address = new NodeAddress("127.0.0.1", 1);
     ByteBuf frames = Unpooled.buffer();
@@ -148,7 +148,7 @@ class NettyTransportTest {
       socket.getOutputStream().write(ByteBufUtil.getBytes(frames));
       peer.messages().take();
       peer.transport().send(address, new Numbered(2, 0));
-      WireFormat.writeFrame(frames.clear(), WireFormat.GOODBYE_CODE, body -> body.writeLong(0));
+      WireFormat.writeFrame(frames.clear(), WireFormat.CLOSE_CODE, body -> body.writeLong(0));
       socket.getOutputStream().write(ByteBufUtil.getBytes(frames));
       assertThat(peer.failures().take()).contains("crossed");
     }

@@ -1,11 +1,11 @@
 package io.sluice.server.cli;
 
-import io.sluice.server.launcher.PortAllocator;
 import io.sluice.server.config.CommonOptions;
 import io.sluice.server.launcher.ClusterOptions;
 import io.sluice.server.launcher.LocalCluster;
 import io.sluice.server.launcher.NodeDefinition;
 import io.sluice.server.launcher.NodeProcess;
+import io.sluice.server.launcher.PortAllocator;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -92,8 +92,9 @@ public final class ClusterOptions {
    *
    * @param commonArguments the flags that reproduce {@code common} on a node's command line
    */
-  public List<NodeDefinition> defineNodes(CommonOptions common, List<String> commonArguments, PortAllocator ports) {
- validateOptions();
+  public List<NodeDefinition> defineNodes(
+      CommonOptions common, List<String> commonArguments, PortAllocator ports) {
+    validateOptions();
     int[] coordinatorPorts = new int[coordinatorCount];
     List<String> coordinatorAddresses = new ArrayList<>(remoteCoordinatorAddresses);
     for (int index = 0; index < coordinatorCount; index++) {

@@ -1,21 +1,20 @@
 package io.sluice.server.launcher;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.io.Closeable;
 import io.sluice.server.config.ConfigurationException;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Reserves ports for nodes that have yet to start. Each reservation is a bound socket that does not
- * listen. With {@code SO_REUSEADDR}, Linux lets the node listen on that port, but gives it neither to
- * an outgoing connection nor to another allocator. Free ports are chosen below the usual ephemeral
- * range, so that they also stay free while a node restarts.
+ * listen. With {@code SO_REUSEADDR}, Linux lets the node listen on that port, but gives it neither
+ * to an outgoing connection nor to another allocator. Free ports are chosen below the usual
+ * ephemeral range, so that they also stay free while a node restarts.
  */
 public final class PortAllocator implements Closeable {
   private static final int FIRST_PORT = 23_000;
@@ -23,10 +22,10 @@ public final class PortAllocator implements Closeable {
 
   private static final boolean SHARES_BOUND_PORTS = System.getProperty("os.name").equals("Linux");
 
- private final InetAddress address;
+  private final InetAddress address;
   private final int startOffset = ThreadLocalRandom.current().nextInt(PORT_COUNT);
   private final List<Socket> reservations = new ArrayList<>();
- private int probedCount;
+  private int probedCount;
 
   public PortAllocator(InetAddress address) {
     this.address = address;

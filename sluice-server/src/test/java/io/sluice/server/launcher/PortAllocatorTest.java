@@ -17,7 +17,8 @@ class PortAllocatorTest {
   @Test
   void onlyAListenerCanBindAnAllocatedPort() throws Exception {
     InetAddress address = InetAddress.getLoopbackAddress();
-    try (PortAllocator ports = new PortAllocator(address); Socket competitor = new Socket()) {
+    try (PortAllocator ports = new PortAllocator(address);
+        Socket competitor = new Socket()) {
       int port = ports.allocatePort("--worker-port", 0, 0);
 
       assertThatThrownBy(() -> competitor.bind(new InetSocketAddress(address, port)))
