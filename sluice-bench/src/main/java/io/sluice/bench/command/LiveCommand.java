@@ -5,6 +5,7 @@ import io.sluice.bench.duckdb.DuckDb;
 import io.sluice.bench.live.Arrivals;
 import io.sluice.bench.live.DirectoryTables;
 import io.sluice.bench.live.DuckDbTables;
+import io.sluice.bench.live.IcebergTables;
 import io.sluice.bench.live.LiveTables;
 import io.sluice.bench.live.PresentRequests;
 import io.sluice.bench.live.StateChecker;
@@ -14,6 +15,7 @@ import io.sluice.bench.load.LoadGenerator;
 import io.sluice.bench.workload.Request;
 import io.sluice.bench.workload.Workload;
 import java.io.IOException;
+import java.net.URI;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -21,6 +23,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -56,6 +60,23 @@ final class LiveCommand implements Callable<Integer> {
       description = "Share of the answers that are recorded for the check.")
   double recordedShare = 1;
 
+  @ArgGroup(exclusive = false)
+  @Nullable IcebergOptions iceberg;
+
+  /** Selects the Iceberg form of the benchmark. */
+  @SuppressWarnings("NullAway.Init") // picocli assigns the required options.
+  static final class IcebergOptions {
+    @Option(
+        names = "--iceberg",
+        required = true,
+        description =
+            "An unused s3://BUCKET/PREFIX that the engine serves. It receives Iceberg tables.")
+    String location;
+
+    @Option(names = "--s3-endpoint", required = true, description = "The URL of the S3 server.")
+    URI endpoint;
+  }
+
   private final TableHistory history = new TableHistory();
 
   @Override
@@ -70,9 +91,18 @@ final class LiveCommand implements Callable<Integer> {
     }
   }
 
-  private LiveTables openTables() throws IOException, SQLException {
+  private LiveTables openTables() throws IOException, SQLException, InterruptedException {
     var directory = new DirectoryTables(options.dataDirectory);
-    if (!options.urls.contains(Target.EMBEDDED_DUCKDB_URL)) {
+    if (iceberg != null) {
+      var tables =
+          new IcebergTables(
+              options.dataDirectory,
+              iceberg.location,
+              iceberg.endpoint,
+              options.duckDb.createLimits());
+      Thread.sleep(Duration.ofSeconds(freshnessSeconds));
+      return tables;
+    } else if (!options.urls.contains(Target.EMBEDDED_DUCKDB_URL)) {
       return directory;
     }
     options.openSortedTables(options.duckDb.createLimits()).close();

@@ -12,6 +12,7 @@ import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -162,6 +163,28 @@ public final class DuckDb implements AutoCloseable {
   private static String formatScan(Path table) {
     return "SELECT * FROM read_parquet(%s)"
         .formatted(quoteLiteral(table.toAbsolutePath() + "/**/*.parquet"));
+  }
+
+  /** Returns the relation of the stored columns of Parquet {@code files}. */
+  public static String formatFiles(List<Path> files) {
+    return "read_parquet(%s, hive_partitioning = false)"
+        .formatted(files.stream().map(file -> quoteLiteral(file.toString())).toList());
+  }
+
+  /** Returns the rows of {@code query}, which has no NULLs, as text. */
+  public List<List<String>> queryRows(String query) throws SQLException {
+    try (Connection connection = openConnection();
+        PreparedStatement statement = connection.prepareStatement(query);
+        ResultSet result = statement.executeQuery()) {
+      List<List<String>> rows = new ArrayList<>();
+      while (result.next()) {
+        rows.add(new ArrayList<>());
+        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+          rows.getLast().add(result.getString(column));
+        }
+      }
+      return rows;
+    }
   }
 
   public static String quoteLiteral(String text) {

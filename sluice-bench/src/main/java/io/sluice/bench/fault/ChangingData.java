@@ -3,6 +3,7 @@ package io.sluice.bench.fault;
 import io.sluice.bench.duckdb.DuckDb;
 import io.sluice.bench.history.LedgerHistory;
 import io.sluice.bench.history.Reference;
+import io.sluice.bench.process.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +19,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /**
  * A data directory whose files change during a run. It links to the workload's files, which are
@@ -47,13 +47,10 @@ public final class ChangingData implements AutoCloseable {
   public ChangingData(Path sourceDirectory, Duration freshnessBound, long seed)
       throws IOException, SQLException {
     for (Path table : DuckDb.listTableDirectories(sourceDirectory)) {
-      try (Stream<Path> paths = Files.walk(table)) {
-        for (Path source :
-            paths.filter(path -> path.toString().endsWith(".parquet")).sorted().toList()) {
-          Path link = directory.resolve(sourceDirectory.relativize(source));
-          Files.createDirectories(link.getParent());
-          workloadFiles.add(Files.createSymbolicLink(link, source.toAbsolutePath()));
-        }
+      for (Path source : FileTrees.listParquetFiles(table)) {
+        Path link = directory.resolve(sourceDirectory.relativize(source));
+        Files.createDirectories(link.getParent());
+        workloadFiles.add(Files.createSymbolicLink(link, source.toAbsolutePath()));
       }
     }
     seedSource = new SplittableRandom(seed);
@@ -87,11 +84,7 @@ public final class ChangingData implements AutoCloseable {
     stopSignal.countDown();
     executor.close();
     database.close();
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path path : paths.toList().reversed()) {
-        Files.delete(path);
-      }
-    }
+    FileTrees.deleteTree(directory);
   }
 
   private void repeatChange(Duration meanPause, FileChange change) {
@@ -111,9 +104,9 @@ public final class ChangingData implements AutoCloseable {
     Path file = workloadFiles.get(random.nextInt(workloadFiles.size()));
     Path written = file.resolveSibling(".partial");
     database.executeScript(
-        "COPY (FROM read_parquet(%s, hive_partitioning = false) ORDER BY 1, hash(file_row_number, %d)) TO %s (FORMAT parquet, COMPRESSION zstd)"
+        "COPY (FROM %s ORDER BY 1, hash(file_row_number, %d)) TO %s (FORMAT parquet, COMPRESSION zstd)"
             .formatted(
-                DuckDb.quoteLiteral(file.toString()),
+                DuckDb.formatFiles(List.of(file)),
                 random.nextInt(),
                 DuckDb.quoteLiteral(written.toString())));
     Files.move(written, file, StandardCopyOption.ATOMIC_MOVE);

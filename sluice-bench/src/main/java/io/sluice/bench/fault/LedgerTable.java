@@ -6,10 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -65,7 +62,7 @@ final class LedgerTable {
   }
 
   private void replaceFile(Path file) throws IOException, SQLException {
-    Path written = writeRevision(formatScan(List.of(file)));
+    Path written = writeRevision(DuckDb.formatFiles(List.of(file)));
     if (random.nextBoolean()) {
       Files.setLastModifiedTime(written, Files.getLastModifiedTime(file));
     }
@@ -80,7 +77,8 @@ final class LedgerTable {
             .mapToLong(LedgerHistory.Total::rowCount)
             .sum()
         <= MAX_COMPACTED_ROW_COUNT) {
-      publishFile(writeFile("FROM " + formatScan(files) + " ORDER BY tenant_id"), createName());
+      publishFile(
+          writeFile("FROM " + DuckDb.formatFiles(files) + " ORDER BY tenant_id"), createName());
       for (Path file : files) {
         deleteFile(file);
       }
@@ -126,28 +124,17 @@ final class LedgerTable {
   }
 
   private List<LedgerHistory.Total> readTotals(Path file) throws SQLException {
-    List<LedgerHistory.Total> totals = new ArrayList<>();
-    try (Connection connection = database.openConnection();
-        Statement statement = connection.createStatement();
-        ResultSet rows =
-            statement.executeQuery(
-                "SELECT tenant_id, batch_id, count(*), sum(debit)::BIGINT FROM %s GROUP BY ALL"
-                    .formatted(formatScan(List.of(file))))) {
-      while (rows.next()) {
-        totals.add(
-            new LedgerHistory.Total(
-                rows.getInt(1), rows.getInt(2), rows.getLong(3), rows.getLong(4)));
-      }
-    }
-    return totals;
+    return database
+        .queryRows(
+            "SELECT tenant_id, batch_id, count(*), sum(debit) FROM %s GROUP BY ALL"
+                .formatted(DuckDb.formatFiles(List.of(file))))
+        .stream()
+        .map(row -> row.stream().mapToLong(Long::parseLong).toArray())
+        .map(row -> new LedgerHistory.Total((int) row[0], (int) row[1], row[2], row[3]))
+        .toList();
   }
 
   private Path createName() {
     return directory.resolve(Long.toHexString(random.nextLong()) + ".parquet");
-  }
-
-  private static String formatScan(List<Path> files) {
-    return "read_parquet(%s, hive_partitioning = false)"
-        .formatted(files.stream().map(file -> DuckDb.quoteLiteral(file.toString())).toList());
   }
 }
