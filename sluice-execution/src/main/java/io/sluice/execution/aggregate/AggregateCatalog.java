@@ -12,9 +12,12 @@ import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.decimal.DecimalTypes;
 import io.sluice.execution.aggregate.AggregateFunction.Family;
 import io.sluice.plan.AggregateCall;
+import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.SortKey;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -29,11 +32,20 @@ public final class AggregateCatalog {
   /** Adds results of {@link #UNROUNDED_SUM}, and rounds the total once. */
   public static final String MERGED_SUM = "merged_sum";
 
+  /** {@code (array_agg(x))[1]}. */
+  public static final String FIRST_ELEMENT = "first_element";
+
+  /** {@code any_value} with ORDER BY. */
+  public static final String FIRST_NON_NULL = "first_non_null";
+
   private AggregateCatalog() {}
 
   public static boolean isAggregate(String name) {
     AggregateFunction function = AggregateFunction.findFunction(name);
-    return function != null && function.getFamily() != Family.SPLIT_SUM;
+    return function != null
+        && function.getFamily() != Family.SPLIT_SUM
+        && !name.equals(FIRST_ELEMENT)
+        && !name.equals(FIRST_NON_NULL);
   }
 
   /** Returns whether the aggregate {@code name} requires WITHIN GROUP. */
@@ -44,6 +56,7 @@ public final class AggregateCatalog {
   /** Returns whether ORDER BY can change the result of the aggregate {@code name}. */
   public static boolean isOrderSensitive(String name) {
     return isOrderedSet(name)
+        || isSelection(name)
         || AggregateFunction.getFunction(name).getFamily() == Family.COLLECTION;
   }
 
@@ -52,7 +65,19 @@ public final class AggregateCatalog {
    * Other calls run as a SINGLE step, on input that is partitioned by the grouping keys.
    */
   public static boolean isDecomposable(AggregateCall call) {
-    return !isOrderSensitive(call.name());
+    return !isOrderSensitive(call.name()) || isSelection(call.name());
+  }
+
+  /** Returns whether the aggregate {@code name} returns the value of the first row in an order. */
+  public static boolean isSelection(String name) {
+    return AggregateFunction.getFunction(name).getFamily() == Family.SELECTION;
+  }
+
+  /** Returns the keys of a selection, of which the last is its value. */
+  static List<Expression> listSelectionKeys(AggregateCall call) {
+    List<Expression> keys = new ArrayList<>(call.arguments().reversed());
+    keys.addAll(keys.size() - 1, call.orderKeys().stream().map(SortKey::column).toList());
+    return keys;
   }
 
   /** Returns whether {@code call} has a DISTINCT that can change its result. */
@@ -84,6 +109,11 @@ public final class AggregateCatalog {
     AggregateFunction function = AggregateFunction.getFunction(call.name());
     return switch (function.getFamily()) {
       case COUNT -> List.of(BIGINT);
+      case SELECTION ->
+          Stream.concat(
+                  Stream.of(DataType.BOOLEAN),
+                  listSelectionKeys(call).stream().map(Expression::type))
+              .toList();
       case EXTREMUM, BOOLEAN, BITWISE -> List.of(call.type());
       case SUM -> getSumStateTypes(call.arguments().getFirst().type());
       case UNIVARIATE -> getVarianceStateTypes(call.arguments().getFirst().type());
@@ -170,6 +200,7 @@ public final class AggregateCatalog {
           replaceUnknown(argument, DataType.BOOLEAN).equals(DataType.BOOLEAN)
               ? createSignature(DataType.BOOLEAN, DataType.BOOLEAN)
               : null;
+      case SELECTION -> function.hasOrderArgument() ? null : createSignature(type, type);
       case BITWISE -> type.isInteger() ? createSignature(type, type) : null;
       case SPLIT_SUM ->
           createSignature(function == AggregateFunction.MERGED_SUM ? DOUBLE : DataType.BYTEA, type);
@@ -224,6 +255,13 @@ public final class AggregateCatalog {
           : null;
     }
     return switch (function) {
+      case MIN_BY, MAX_BY ->
+          isOrderable(second)
+              ? createSignature(
+                  replaceUnknown(first, TEXT),
+                  replaceUnknown(first, TEXT),
+                  replaceUnknown(second, TEXT))
+              : null;
       case STRING_AGG -> {
         DataType type = replaceUnknown(first, TEXT).withPadding(0);
         boolean isString = type.equals(TEXT) || type.equals(DataType.BYTEA);

@@ -16,6 +16,10 @@ enum AggregateFunction {
   MIN(Family.EXTREMUM),
   MAX(Family.EXTREMUM),
   ANY_VALUE(Family.EXTREMUM),
+  MIN_BY(Family.SELECTION),
+  MAX_BY(Family.SELECTION),
+  FIRST_ELEMENT(Family.SELECTION),
+  FIRST_NON_NULL(Family.SELECTION),
   BOOL_AND(Family.BOOLEAN),
   BOOL_OR(Family.BOOLEAN),
   EVERY(Family.BOOLEAN),
@@ -60,6 +64,8 @@ enum AggregateFunction {
      */
     SPLIT_SUM,
     EXTREMUM,
+    /** The value of the first row in an order. */
+    SELECTION,
     BOOLEAN,
     BITWISE,
     UNIVARIATE,
@@ -106,5 +112,9 @@ enum AggregateFunction {
   /** Returns the divisor of a variance's sum of squared deviations over {@code rowCount} rows. */
   long getDegreesOfFreedom(long rowCount) {
     return this == VAR_POP || this == STDDEV_POP ? rowCount : rowCount - 1;
+  }
+
+  boolean hasOrderArgument() {
+    return this == MIN_BY || this == MAX_BY;
   }
 }

@@ -49,6 +49,11 @@ public final class AggregateSpec {
         strictValues.add(condition);
         condition = null;
       }
+    } else if (function.getFamily() == Family.SELECTION) {
+      values = AggregateCatalog.listSelectionKeys(call);
+      if (function == AggregateFunction.FIRST_ELEMENT) {
+        strictValues.clear();
+      }
     } else if (function.getFamily() == Family.ORDERED_SET) {
       values = List.of(call.orderKeys().getFirst().column());
       strictValues = values;
@@ -85,6 +90,7 @@ public final class AggregateSpec {
           createExtremumFactory(
               function == AggregateFunction.MAX || function == AggregateFunction.BOOL_OR,
               call.type());
+      case SELECTION -> SelectionAccumulator.createFactory(call);
       case BITWISE -> (_, arena) -> new BitwiseAccumulator(function, arena);
       case SPLIT_SUM -> (_, arena) -> new FloatSumAccumulator(false, call.type(), arena);
       case UNIVARIATE, BIVARIATE ->

@@ -109,8 +109,10 @@ public sealed interface ExpressionNode {
       List<SortItem> orderBy,
       boolean withinGroup,
       @Nullable ExpressionNode filter,
+      boolean ignoresNulls,
       @Nullable WindowNode window) {
-    public static final CallModifiers NONE = new CallModifiers(false, List.of(), false, null, null);
+    public static final CallModifiers NONE =
+        new CallModifiers(false, List.of(), false, null, false, null);
   }
 
   /** {@code name => value} in a function's arguments. */

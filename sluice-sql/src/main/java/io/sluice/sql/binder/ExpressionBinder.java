@@ -152,7 +152,7 @@ final class ExpressionBinder {
   }
 
   /** Gives a volatile {@code expression} a column of its own, which equals no other expression. */
-  private Expression isolateVolatile(Expression expression) {
+  Expression isolateVolatile(Expression expression) {
     if (!Expressions.isVolatile(expression)) {
       return expression;
     }
@@ -207,6 +207,9 @@ final class ExpressionBinder {
   }
 
   private Expression bindSubscript(Subscript subscript) {
+    if (new FunctionBinder(this).bindFirstElement(subscript) instanceof Expression element) {
+      return element;
+    }
     Expression operand = bindExpression(subscript.operand());
     Expression index = bindExpression(subscript.index());
     return context.getNestedValues().isObject(operand)

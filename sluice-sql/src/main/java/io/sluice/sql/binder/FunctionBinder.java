@@ -1,8 +1,10 @@
 package io.sluice.sql.binder;
 
+import io.sluice.columnar.DataType;
 import static io.sluice.sql.binder.BindErrors.createError;
 
 import io.sluice.columnar.PostgresType;
+import io.sluice.columnar.TypeKind;
 import io.sluice.execution.aggregate.AggregateCatalog;
 import io.sluice.execution.aggregate.AggregateSignature;
 import io.sluice.execution.function.FunctionCatalog;
@@ -21,6 +23,7 @@ import io.sluice.sql.ast.ExpressionNode.Literal;
 import io.sluice.sql.ast.ExpressionNode.NamedArgument;
 import io.sluice.sql.ast.ExpressionNode.Row;
 import io.sluice.sql.ast.ExpressionNode.Star;
+import io.sluice.sql.ast.ExpressionNode.Subscript;
 import io.sluice.sql.ast.TypeName;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +53,10 @@ final class FunctionBinder {
       // It trusts its argument to be a valid representation.
       throw new QueryException(SqlState.UNDEFINED_FUNCTION, "function " + name + " does not exist");
     }
+    if (call.modifiers().ignoresNulls() && !NullSkipping.appliesTo(name)) {
+      throw new QueryException(
+          SqlState.WRONG_OBJECT_TYPE, "function " + name + " does not allow IGNORE NULLS");
+    }
     if (call.modifiers().window() != null) {
       requireClause(
           binder.getClause() == Clause.SELECT, SqlState.WINDOWING_ERROR, "window functions");
@@ -58,7 +65,7 @@ final class FunctionBinder {
           .addCall(block.createBinder(Clause.WINDOW), call, call.modifiers().window());
     }
     if (AggregateCatalog.isAggregate(name)) {
-      return bindAggregate(call);
+      return bindAggregate(call, false);
     }
     if (WindowCatalog.hasFunction(name) && call.modifiers().withinGroup()) {
       throw QueryException.createUnsupported("the hypothetical-set aggregate " + name);
@@ -156,7 +163,26 @@ final class FunctionBinder {
     return block.grouping().bindGroupingMask(keys);
   }
 
-  private Expression bindAggregate(FunctionCall call) {
+  /**
+   * Binds {@code (array_agg(x))[1]} without collecting the other elements, or returns null for any
+   * other subscript.
+   */
+  @Nullable Expression bindFirstElement(Subscript subscript) {
+    if (!(subscript.operand() instanceof FunctionCall call
+        && call.name().equals("array_agg")
+        && call.modifiers().window() == null
+        && subscript.index() instanceof Literal index
+        && context.getParameters().readLiteral(index).equals("1"))) {
+      return null;
+    }
+    Expression result = bindAggregate(call, true);
+    return result.type().kind() == TypeKind.ARRAY
+        ? types.resolveCall("subscript", result, TypeResolver.createInteger(1))
+        : result;
+  }
+
+  /** With {@code selectsFirstElement}, the result of a collection may be its first element. */
+  private Expression bindAggregate(FunctionCall call, boolean selectsFirstElement) {
     ExpressionBinder operandBinder = block.createBinder(Clause.AGGREGATE);
     CallModifiers modifiers = call.modifiers();
     OuterScope outerScope = block.environment().outerScope();
@@ -188,6 +214,10 @@ final class FunctionBinder {
                     : List.of());
 
     arguments = types.convertAll(arguments, signature.argumentTypes());
+    String name =
+        call.name().equals("any_value") && !order.isEmpty()
+            ? AggregateCatalog.FIRST_NON_NULL
+            : call.name();
     if (modifiers.withinGroup()) {
       if (!arguments.stream().allMatch(Expressions::isRowIndependent)) {
         throw QueryException.createUnsupported(
@@ -200,7 +230,7 @@ final class FunctionBinder {
                   types.convertType(key.expression(), signature.withinGroupTypes().getFirst()),
                   key.descending(),
                   key.nullsFirst()));
-    } else if (!AggregateCatalog.isOrderSensitive(call.name())) {
+    } else if (!AggregateCatalog.isOrderSensitive(name)) {
       order = List.of();
     }
     if (modifiers.distinct()
@@ -209,18 +239,14 @@ final class FunctionBinder {
           SqlState.INVALID_COLUMN_REFERENCE,
           "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
     }
-    Expression result =
-        block
-            .grouping()
-            .addCall(
-                new Grouping.BoundCall(
-                    call.name(),
-                    arguments,
-                    modifiers.distinct(),
-                    filter,
-                    order,
-                    signature.resultType()));
-    return context.getNestedValues().deriveType(call.name(), arguments, result);
+DataType type = signature.resultType();
+    if (selectsFirstElement && !modifiers.distinct() && arguments.getFirst().type().kind() != TypeKind.ARRAY) {
+      name = AggregateCatalog.FIRST_ELEMENT;
+      type = arguments.getFirst().type();
+    }
+    boolean isSelection = AggregateCatalog.isSelection(name);
+    Expression result = block.grouping().addCall(new Grouping.BoundCall(name, arguments, modifiers.distinct() && !isSelection, filter, order, type));
+    return context.getNestedValues().deriveType(isSelection ? "any_value" : name, arguments, result);
   }
 
   /** Returns the fields of a row in {@code count}, or nothing if the call has other arguments. */

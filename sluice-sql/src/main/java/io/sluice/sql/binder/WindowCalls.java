@@ -45,10 +45,14 @@ final class WindowCalls {
           new WindowNode.Bound(BoundKind.CURRENT_ROW, null),
           WindowNode.Exclusion.NO_OTHERS);
 
-  private record Partitioning(List<Expression> keys, List<BoundSortItem> order) {}
+  /**
+   * @param level the calls may read the results of windows with a lower level
+   */
+  record Partitioning(
+      List<Expression> keys, List<BoundSortItem> order, List<SortKey> tieBreakers, int level) {}
 
   /** A call whose operands and frame offsets are not yet columns. */
-  private record BoundCall(
+  record BoundCall(
       String name,
       List<Expression> arguments,
       @Nullable Expression filter,
@@ -77,7 +81,7 @@ final class WindowCalls {
     WindowNode window = mergeBaseWindow(over);
     List<Expression> arguments =
         binder.bindAll(FunctionBinder.listArguments(call)).stream()
-            .map(binder::separateRepetition)
+            .map(modifiers.ignoresNulls() ? binder::isolateVolatile : binder::separateRepetition)
             .toList();
     WindowCatalog.Signature signature = resolveSignature(call, arguments);
     List<BoundSortItem> order = new ArrayList<>(binder.bindSortItems(window.orderBy()));
@@ -90,12 +94,17 @@ final class WindowCalls {
             signature.resultType());
 
     Partitioning partitioning =
-        new Partitioning(window.partitionBy().stream().map(binder::bindTyped).toList(), order);
-    Expression result =
-        calls
-            .computeIfAbsent(partitioning, _ -> new LinkedHashMap<>())
-            .computeIfAbsent(bound, _ -> context.allocateColumn(bound.type()));
-    return context.getNestedValues().deriveType(call.name(), arguments, result);
+
+        new Partitioning(
+            window.partitionBy().stream().map(binder::bindTyped).toList(), order, List.of(), 0);
+    Expression result = modifiers.ignoresNulls() ? new NullSkipping(this, partitioning, bound).lowerCall() : addBoundCall(partitioning, bound); return context.getNestedValues().deriveType(call.name(), arguments, result);
+  }
+
+  ColumnReference addBoundCall(Partitioning partitioning, BoundCall bound) {
+    return calls
+        .computeIfAbsent(partitioning, _ -> new LinkedHashMap<>())
+        .computeIfAbsent(bound, _ -> context.allocateColumn(bound.type()));
+
   }
 
   /**
@@ -103,19 +112,31 @@ final class WindowCalls {
    * others.
    */
   void addNodes() {
-    Partitioning wholeInput = new Partitioning(List.of(), List.of());
+    Partitioning wholeInput = new Partitioning(List.of(), List.of(), List.of(), 0);
     if (calls.remove(wholeInput) instanceof Map<BoundCall, ColumnReference> columns) {
       calls.put(wholeInput, columns);
     }
+    calls.keySet().stream()
+        .mapToInt(Partitioning::level)
+        .distinct()
+        .sorted()
+        .forEach(this::addLevel);
+  }
+
+  private void addLevel(int level) {
     List<UnaryOperator<LogicalPlan>> nodes = new ArrayList<>();
     calls.forEach((partitioning, columns) -> {
+      if (partitioning.level() != level) {
+        return;
+      }
       List<ColumnReference> keys =
           builder.projectExpressions(partitioning.keys()).stream().distinct().toList();
       List<SortKey> order = builder.projectSortKeys(partitioning.order());
       List<Assignment<WindowCall>> assignments = new ArrayList<>();
       columns.forEach(
           (call, column) -> assignments.add(new Assignment<>(column, projectCall(call))));
-      nodes.add(input -> new LogicalPlan.Window(input, keys, order, List.of(), assignments));
+      nodes.add(input ->
+          new LogicalPlan.Window(input, keys, order, partitioning.tieBreakers(), assignments));
     });
     nodes.forEach(builder::addNode);
   }

@@ -91,7 +91,11 @@ final class RowOrdering {
         deriveOrder(window.input(), window.orderKeys().isEmpty() ? window.partitionKeys() : null);
     Window ordered =
         new Window(
-            input.plan(), window.partitionKeys(), window.orderKeys(), input.keys(), window.calls());
+            input.plan(),
+            window.partitionKeys(),
+            window.orderKeys(),
+            Plans.concatenateLists(window.tieBreakers(), input.keys()),
+            window.calls());
     if (!input.keys().isEmpty()) {
       List<SortKey> keys =
           Plans.concatenateLists(

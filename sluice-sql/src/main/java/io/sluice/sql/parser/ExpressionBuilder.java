@@ -458,6 +458,7 @@ final class ExpressionBuilder extends SqlBaseVisitor<ExpressionNode> {
             buildSortItems(context.orderBy(0)),
             context.withinGroup != null,
             buildOptional(context.filter),
+            context.nullTreatment().stream().anyMatch(treatment -> treatment.IGNORE() != null),
             window),
         position);
   }

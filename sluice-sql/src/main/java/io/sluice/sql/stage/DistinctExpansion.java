@@ -32,7 +32,7 @@ final class DistinctExpansion {
     this.allocator = allocator;
   }
 
-  /** Returns {@code call}, which has no ORDER BY, in terms of the columns of its copy. */
+  /** Returns {@code call} in terms of the columns of its copy. */
   AggregateCall rewriteCall(AggregateCall call) {
     int copyIndex = call.distinct() ? argumentLists.indexOf(call.arguments()) : 0;
     List<Expression> arguments = new ArrayList<>();
@@ -46,7 +46,14 @@ final class DistinctExpansion {
     ColumnReference filter =
         getColumn(copyIndex, Objects.requireNonNullElse(call.filter(), Expressions.TRUE));
     return new AggregateCall(
-        call.name(), arguments, call.distinct(), filter, List.of(), call.type());
+        call.name(),
+        arguments,
+        call.distinct(),
+        filter,
+        call.orderKeys().stream()
+            .map(key -> key.withColumn(getColumn(copyIndex, key.column())))
+            .toList(),
+        call.type());
   }
 
   /** Returns the partitioned copies, once all calls are rewritten. */
