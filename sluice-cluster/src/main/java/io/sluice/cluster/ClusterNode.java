@@ -1,5 +1,6 @@
 package io.sluice.cluster;
 
+import io.sluice.cluster.coordinator.PlanningScheduler;
 import com.sun.management.OperatingSystemMXBean;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.QueryService;
@@ -43,7 +44,7 @@ import java.util.concurrent.TimeUnit;
 /** A {@link Node} with its threads, sockets and directories. All threads start with it. */
 public final class ClusterNode implements AutoCloseable {
 
-  private static final int MAX_PLANNER_THREAD_COUNT = 4;
+  
   private static final long PLANNER_STACK_BYTES = 8 << 20;
 
   /** The time for the coordinators to learn of a drain, and for the last messages to leave. */
@@ -200,7 +201,7 @@ public final class ClusterNode implements AutoCloseable {
   private Executor startPlanners() {
     return startThreads(
         Thread.ofPlatform().name("sluice-planner-", 0).stackSize(PLANNER_STACK_BYTES),
-        Math.clamp(config.threadCount(), 2, MAX_PLANNER_THREAD_COUNT));
+        PlanningScheduler.THREAD_COUNT);
   }
 
   private Executor startThreads(Thread.Builder.OfPlatform builder, int threadCount) {

@@ -87,7 +87,7 @@ public final class Coordinator implements QueryService {
             settings,
             runtime,
             catalog,
-            new StatementPlanner<>(settings.sharedTables(), planCacheBytes, this::compileQuery),
+            new StatementPlanner<>(settings.sharedTables(), planCacheBytes, this::compileQuery), new PlanningScheduler(runtime.planningExecutor(), runtime.clock()::getNanos, runtime.pool()),
             new Membership(runtime, new MemberEvents()),
             new QueryPlacer(settings.rowsPerPartition(), attempts::size),
             new QueryRegistry(runtime.pool(), poolBytes / QUERY_BUDGET_DIVISOR, runtime.clock()),
@@ -190,23 +190,19 @@ public final class Coordinator implements QueryService {
   public CompletableFuture<StatementDescription> describeStatement(
       SessionState session, String sql, List<DataType> declaredTypes) {
     CatalogSnapshot snapshot = session.statement().selectSnapshot(context.catalog().getSnapshot());
-    CompletableFuture<StatementDescription> description = new CompletableFuture<>();
-    completeDescription(
-        session,
-        description,
-        () -> context.planner().findCachedDescription(sql, declaredTypes, session, snapshot));
-    if (!description.isDone()) {
-      context
-          .runtime()
-          .planningExecutor()
-          .execute(() ->
-              completeDescription(
-                  session,
-                  description,
-                  () ->
-                      context.planner().describeStatement(sql, declaredTypes, session, snapshot)));
+    CompletableFuture<StatementTypes> description;
+    try {
+      description = context.planner().findCachedDescription(sql, declaredTypes, session, snapshot) instanceof StatementTypes cached
+          ? CompletableFuture.completedFuture(cached)
+          : context.submitPlanning(session, () -> context.planner().describeStatement(sql, declaredTypes, session, snapshot));
+    } catch (QueryException error) {
+      return CompletableFuture.failedFuture(session.redactFailure(error));
     }
-    return description;
+    CompletableFuture<StatementDescription> result = new CompletableFuture<>();
+    var _ = description.whenComplete((types, failure) -> {
+      if (failure != null) { result.completeExceptionally(session.redactFailure(QueryException.wrapFailure(failure))); } else { result.complete(new StatementDescription(types.placeholderTypes(), types.columns())); }
+    });
+    return result;
   }
 
   @Override
@@ -273,20 +269,8 @@ public final class Coordinator implements QueryService {
     return inspector.getStatistics();
   }
 
-  /** Completes {@code description} with the types or the failure of {@code describer}, if any. */
-  private static void completeDescription(
-      SessionState session,
-      CompletableFuture<StatementDescription> description,
-      Supplier<@Nullable StatementTypes> describer) {
-    try {
-      StatementTypes types = describer.get();
-      if (types != null) {
-        description.complete(new StatementDescription(types.placeholderTypes(), types.columns()));
-      }
-    } catch (RuntimeException | Error failure) {
-      description.completeExceptionally(session.redactFailure(QueryException.wrapFailure(failure)));
-    }
-  }
+  
+  
 
   /** Encodes the plans here if remote workers will need them, to spare the network threads. */
   private CachedQuery compileQuery(OptimizedQuery optimized) {

@@ -1,5 +1,8 @@
 package io.sluice.cluster.coordinator;
 
+import java.util.concurrent.CompletableFuture;
+import io.sluice.cluster.api.SessionState;
+import java.util.Objects;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.NodeSettings;
 import io.sluice.cluster.membership.Membership;
@@ -25,7 +28,7 @@ record CoordinatorContext(
     NodeSettings settings,
     NodeRuntime runtime,
     Catalog catalog,
-    StatementPlanner<CachedQuery> planner,
+    StatementPlanner<CachedQuery> planner, PlanningScheduler planningScheduler,
     Membership membership,
     QueryPlacer placer,
     QueryRegistry queries,
@@ -44,5 +47,10 @@ record CoordinatorContext(
   /** Returns a new even id for a query, an attempt or a request. */
   long allocateId() {
     return lastId.addAndGet(2);
+  }
+
+/** Runs {@code task} on a planning thread, in the turn of the session's tenant or user. */
+  <T> CompletableFuture<T> submitPlanning(SessionState session, Supplier<T> task) {
+    return planningScheduler.submitTask(Objects.requireNonNullElse(session.tenant(), session.user()), task);
   }
 }

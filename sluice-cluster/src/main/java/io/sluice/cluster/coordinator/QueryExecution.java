@@ -277,36 +277,23 @@ final class QueryExecution implements QueryHandle {
     if (statement != null && statement.plan().getVirtualTableNames().isEmpty()) {
       prepareAndRunQuery(planRequest, statement, Map.of());
     } else {
-      context.runtime().planningExecutor().execute(() -> planUncachedStatement(planRequest));
-    }
-  }
-
-  /** Runs outside the mailbox, so that the query can be cancelled meanwhile. */
-  private void planUncachedStatement(PlanRequest planRequest) {
-    if (state == State.ENDED) {
-      return;
-    }
-    try {
-      collectVirtualRows(planRequest, context.planner().planStatement(planRequest));
-    } catch (RuntimeException | Error failure) {
-      mailbox.submitAction(() -> handleUnexpectedFailure(failure));
-    }
-  }
+      // Planning runs outside the mailbox, so that the query can be cancelled meanwhile.
+planning = context.submitPlanning(request.session(), () -> collectVirtualRows(planRequest, context.planner().planStatement(planRequest)));
+failOnException(planning.thenCompose(step -> step)); } }
 
   /** Continues once the statement's virtual tables, which may span coordinators, are collected. */
-  private void collectVirtualRows(
+  private CompletableFuture<Void> collectVirtualRows(
       PlanRequest planRequest, PlannedStatement<CachedQuery> statement) {
-    failOnException(
-        systemTables
+    return systemTables
             .encodeTables(statement.plan().getVirtualTableNames(), planRequest, request.session())
-            .thenAccept(virtualRows -> prepareAndRunQuery(planRequest, statement, virtualRows)));
+            .thenAccept(virtualRows -> prepareAndRunQuery(planRequest, statement, virtualRows));
   }
 
   private void failOnException(CompletableFuture<?> step) {
     var _ =
         step.whenComplete((_, failure) -> {
           if (failure != null) {
-            mailbox.submitAction(() -> handleUnexpectedFailure(step.exceptionNow()));
+            submitUnlessEnded(() -> handleUnexpectedFailure(step.exceptionNow()));
           }
         });
   }

@@ -1,5 +1,6 @@
 package io.sluice.sql.binder;
 
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
@@ -72,9 +73,7 @@ final class BindContext {
     return column;
   }
 
-  int getExpressionCount() {
-    return expressionCount;
-  }
+  
 
   void countVolatileCall() {
     volatileCallCount++;
@@ -99,7 +98,7 @@ final class BindContext {
     checkCount(++relationCount, MAX_RELATION_COUNT, "table references");
   }
 
-  void countExpression() {
+  void countExpression() { PlanningBudget.chargeMemory(PlanningBudget.NODE_BYTES);
     checkCount(++expressionCount, MAX_EXPRESSION_COUNT, "expressions");
   }
 

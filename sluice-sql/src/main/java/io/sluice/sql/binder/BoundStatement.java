@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
  * @param parameterSources the source of each parameter of the plan, by index
  * @param pinnedLiterals the literals whose values the plan depends on
  * @param placeholderTypes the declared or inferred types of {@code $1..$n}
- * @param expressionCount the number of expressions and columns, as a measure of the plan's size
+ 
  */
 public record BoundStatement(
     BoundQuery query,
     List<ParameterSource> parameterSources,
     List<Literal> pinnedLiterals,
     List<DataType> placeholderTypes,
-    int expressionCount,
+    
     @Nullable SignalStatement signal) {
 
   /**
@@ -55,7 +55,7 @@ public record BoundStatement(
         parameters.getSources(),
         parameters.listPinnedLiterals(),
         parameters.listPlaceholderTypes(),
-        context.getExpressionCount(),
+        
         signal);
   }
 }

@@ -149,7 +149,7 @@ final class CatalogFunctions {
     if (constantName.toText().matches("\\d{1,10}")) {
       return Expressions.createBigint(Long.parseLong(constantName.toText()));
     }
-    if (Values.NULL.equals(context.getParameters().readConstant(oid))) {
+    if (!catalog.mapNamesToOids(typeName).containsKey(constantName.toText().replace("\"", ""))) {
       throw new QueryException(
           typeName.equals("regclass") ? SqlState.UNDEFINED_TABLE : SqlState.UNDEFINED_OBJECT,
           "%s \"%s\" does not exist"

@@ -1,5 +1,6 @@
 package io.sluice.sql.binder;
 
+import io.sluice.sql.budget.ConstantCost;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.PostgresType;
 import io.sluice.columnar.TypeKind;
@@ -151,7 +152,7 @@ final class ParameterTable {
    * anything but literals. An untyped literal is text.
    */
   @Nullable Value readConstant(Expression expression) {
-    if (!dependsOnlyOnLiterals(expression)) {
+    if (!dependsOnlyOnLiterals(expression) || !ConstantCost.isBounded(expression)) {
       return null;
     }
     Expression constant =

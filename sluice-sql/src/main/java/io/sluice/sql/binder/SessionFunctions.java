@@ -1,5 +1,6 @@
 package io.sluice.sql.binder;
 
+import io.sluice.sql.budget.ConstantCost;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
@@ -142,7 +143,7 @@ final class SessionFunctions {
 
   private Expression bindSetting(Expression name, boolean optional) {
     Expression text = types.requireType(name, DataType.TEXT, "current_setting");
-    if (!Expressions.isRowIndependent(name)) {
+    if (!Expressions.isRowIndependent(name) || !ConstantCost.isBounded(name)) {
       DataType type = DataType.createArray(DataType.TEXT);
       return types.findEntry(
           types.resolveCall("lower", text),

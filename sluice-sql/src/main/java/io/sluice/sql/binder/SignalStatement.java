@@ -1,5 +1,6 @@
 package io.sluice.sql.binder;
 
+import io.sluice.sql.budget.ConstantCost;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
@@ -59,7 +60,7 @@ public record SignalStatement(Expression processId, boolean terminate) {
         QueryBlock.createWithoutInput(environment)
             .createBinder(Clause.WHERE)
             .bindAsType(node, DataType.INTEGER, call.name());
-    return Expressions.isRowIndependent(processId)
+    return Expressions.isRowIndependent(processId) && ConstantCost.isBounded(processId)
         ? new SignalStatement(processId, call.name().equals(TERMINATE_FUNCTION))
         : null;
   }

@@ -32,7 +32,7 @@ public final class ShapeCache<V> {
    *
    * @param estimatedBytes the memory that the value and its key retain
    */
-  public record Variant<V>(V value, List<Literal> pinnedLiterals, int estimatedBytes) {
+  public record Variant<V>(V value, List<Literal> pinnedLiterals, long estimatedBytes) {
     private boolean matchesLiterals(List<Literal> literals) {
       for (Literal pinned : pinnedLiterals) {
         if (!pinned.text().equals(literals.get(pinned.index()).text())) {

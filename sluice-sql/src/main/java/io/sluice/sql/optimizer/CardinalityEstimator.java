@@ -1,5 +1,6 @@
 package io.sluice.sql.optimizer;
 
+import io.sluice.sql.budget.PlanningBudget;
 import static io.sluice.plan.Expressions.collectColumns;
 import static io.sluice.plan.Expressions.combineConjuncts;
 import static io.sluice.plan.Expressions.isCall;
@@ -138,7 +139,7 @@ public final class CardinalityEstimator {
     return estimate;
   }
 
-  private Estimate computeEstimate(LogicalPlan plan) {
+  private Estimate computeEstimate(LogicalPlan plan) { PlanningBudget.checkDeadline();
     return switch (plan) {
       case Scan scan -> estimateScan(scan);
       case VirtualScan _, LogicalPlan.RecursionScan _ -> createEstimate(VIRTUAL_TABLE_ROW_COUNT);

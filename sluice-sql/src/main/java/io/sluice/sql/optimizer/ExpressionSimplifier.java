@@ -1,5 +1,7 @@
 package io.sluice.sql.optimizer;
 
+import java.util.HashSet;
+import io.sluice.sql.budget.PlanningBudget;
 import static io.sluice.plan.Expressions.combineConjuncts;
 import static io.sluice.plan.Expressions.combineDisjuncts;
 import static io.sluice.plan.Expressions.createPredicate;
@@ -68,7 +70,7 @@ final class ExpressionSimplifier {
     return CONVERSES.containsKey(name);
   }
 
-  private static Expression simplifyCall(Call call) {
+  private static Expression simplifyCall(Call call) { PlanningBudget.checkDeadline();
     return switch (call.name()) {
       case AND -> combineConjuncts(new LinkedHashSet<>(splitConjuncts(call)));
       case OR -> factorDisjunction(call);
@@ -105,7 +107,7 @@ final class ExpressionSimplifier {
     // A conjunct that can fail may depend on the conjuncts before it.
     Set<Expression> common = new LinkedHashSet<>(splitConjuncts(disjuncts.getFirst()));
     common.removeIf(conjunct -> !Predicates.cannotFail(conjunct));
-    disjuncts.forEach(disjunct -> common.retainAll(splitConjuncts(disjunct)));
+    disjuncts.forEach(disjunct -> common.retainAll(new HashSet<>(splitConjuncts(disjunct))));
     List<Expression> remainders = new ArrayList<>();
     for (Expression disjunct : disjuncts) {
       List<Expression> remainder = splitConjuncts(disjunct);

@@ -1,5 +1,6 @@
 package io.sluice.sql.optimizer;
 
+import io.sluice.sql.budget.PlanningBudget;
 import static io.sluice.plan.Expressions.collectColumns;
 import static io.sluice.plan.Expressions.combineConjuncts;
 import static io.sluice.plan.Expressions.createPredicate;
@@ -108,7 +109,7 @@ final class JoinGraph {
   }
 
   /** Estimates the join of the relations in {@code mask}; the result is the same for any order. */
-  double estimateRowCount(long mask) {
+  double estimateRowCount(long mask) { PlanningBudget.checkDeadline();
     double rowCount = 1;
     for (long rest = mask; rest != 0; rest &= rest - 1) {
       int index = Long.numberOfTrailingZeros(rest);

@@ -1,5 +1,6 @@
 package io.sluice.sql.optimizer;
 
+import io.sluice.sql.budget.PlanningBudget;
 import static io.sluice.plan.Expressions.replaceColumns;
 
 import io.sluice.plan.Expression;
@@ -20,7 +21,8 @@ record PlanCopy(LogicalPlan plan, Map<ColumnReference, ColumnReference> renamedC
     // Allocating in the original order keeps the order in which columns break ties.
     List<ColumnReference> defined = new ArrayList<>(Plans.collectDefinedColumns(original));
     defined.sort(Comparator.comparingInt(ColumnReference::index));
-    Map<ColumnReference, ColumnReference> renamed = new HashMap<>();
+    PlanningBudget.chargeMemory((long) PlanningBudget.NODE_BYTES * defined.size()); Plans.chargeExpressions(Plans.listExpressions(original));
+Map<ColumnReference, ColumnReference> renamed = new HashMap<>();
     defined.forEach(column -> renamed.put(column, allocator.allocateColumn(column.type())));
     return new PlanCopy(
         PlanRewriter.renameColumns(original, column -> renamed.getOrDefault(column, column)),

@@ -1,5 +1,6 @@
 package io.sluice.sql.optimizer;
 
+import io.sluice.sql.budget.PlanningBudget;
 import static io.sluice.plan.Expressions.replaceColumns;
 
 import io.sluice.plan.Expression;
@@ -85,7 +86,7 @@ final class PlanRewriter {
         });
   }
 
-  private LogicalPlan rewriteNode(LogicalPlan plan) {
+  private LogicalPlan rewriteNode(LogicalPlan plan) { PlanningBudget.checkDeadline();
     return switch (plan) {
       case Scan scan -> new Scan(scan.tableName(), scan.columns(), mapColumns(scan.outputs()));
       case VirtualScan scan ->

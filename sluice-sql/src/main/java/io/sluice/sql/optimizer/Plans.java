@@ -1,5 +1,6 @@
 package io.sluice.sql.optimizer;
 
+import io.sluice.sql.budget.PlanningBudget;
 import static io.sluice.plan.Expressions.collectColumns;
 import static io.sluice.plan.Expressions.combineConjuncts;
 import static io.sluice.plan.Expressions.replaceColumns;
@@ -124,7 +125,17 @@ public final class Plans {
     return !collectDefinedColumns(plan).containsAll(collectReadColumns(plan));
   }
 
-  static int countNodes(LogicalPlan plan, Class<? extends LogicalPlan> nodeClass) {
+  /** Charges a copy of {@code expressions} to the planning budget. */
+  public static void chargeExpressions(Collection<? extends Expression> expressions) {
+    for (Expression expression : expressions) {
+      if (expression instanceof Expression.Call call) {
+        PlanningBudget.chargeMemory(PlanningBudget.NODE_BYTES + (long) PlanningBudget.REFERENCE_BYTES * call.arguments().size());
+        chargeExpressions(call.arguments());
+      }
+    }
+  }
+
+static int countNodes(LogicalPlan plan, Class<? extends LogicalPlan> nodeClass) {
     int nodeCount = nodeClass.isInstance(plan) ? 1 : 0;
     for (LogicalPlan input : plan.getInputs()) {
       nodeCount += countNodes(input, nodeClass);
@@ -223,7 +234,7 @@ public final class Plans {
   }
 
   private static void visitNodes(LogicalPlan plan, Consumer<LogicalPlan> visitor) {
-    visitor.accept(plan);
+    PlanningBudget.checkDeadline(); visitor.accept(plan);
     plan.getInputs().forEach(input -> visitNodes(input, visitor));
   }
 }

@@ -1,5 +1,8 @@
 package io.sluice.sql.optimizer;
 
+import io.sluice.sql.budget.PlanningBudget;
+import io.sluice.plan.Expressions;
+import java.util.function.Predicate;
 import static io.sluice.plan.Expressions.isVolatile;
 import static io.sluice.plan.Expressions.replaceColumns;
 import static io.sluice.plan.Expressions.splitConjuncts;
@@ -33,7 +36,10 @@ final class PredicatePushdown {
   /** Bounds the growth of a predicate that passes through nested projections. */
   private static final int MAX_INLINED_CALL_COUNT = 200;
 
-  private PredicatePushdown() {}
+  /** Bounds the copies of one conjunct, such as a long IN list, in all branches of a union. */
+private static final int MAX_UNION_COPY_NODE_COUNT = 50_000;
+
+private PredicatePushdown() {}
 
   static LogicalPlan pushPredicates(LogicalPlan plan) {
     return pushConjuncts(plan, List.of());
@@ -42,7 +48,7 @@ final class PredicatePushdown {
   /**
    * Returns {@code plan} restricted to the rows that satisfy the non-volatile {@code conjuncts}.
    */
-  static LogicalPlan pushConjuncts(LogicalPlan plan, Collection<Expression> conjuncts) {
+  static LogicalPlan pushConjuncts(LogicalPlan plan, Collection<Expression> conjuncts) { PlanningBudget.checkDeadline();
     return switch (plan) {
       case Filter filter -> pushThroughFilter(filter, conjuncts);
       case Project project -> pushThroughProject(project, conjuncts);
@@ -55,10 +61,7 @@ final class PredicatePushdown {
       case Window _, Sort _, Expand _, TableFunction _ ->
           pushOnColumns(
               (LogicalPlan.Unary) plan, conjuncts, Plans.getOutputSet(plan.getInputs().getFirst()));
-      default ->
-          Plans.addFilter(
-              PlanRewriter.mapInputs(plan, PredicatePushdown::pushPredicates),
-              new LinkedHashSet<>(conjuncts));
+      default -> { Plans.chargeExpressions(conjuncts); yield Plans.addFilter(PlanRewriter.mapInputs(plan, PredicatePushdown::pushPredicates), new LinkedHashSet<>(conjuncts)); }
     };
   }
 
@@ -94,17 +97,19 @@ final class PredicatePushdown {
   }
 
   private static LogicalPlan pushIntoUnion(Union union, Collection<Expression> conjuncts) {
-    List<LogicalPlan> inputs = new ArrayList<>();
+    List<Expression> pushed = new ArrayList<>();
+    Set<Expression> kept = new LinkedHashSet<>();
+    divideConjuncts(conjuncts, conjunct -> (long) Expressions.countNodes(conjunct) * union.inputs().size() <= MAX_UNION_COPY_NODE_COUNT, pushed, kept);
+List<LogicalPlan> inputs = new ArrayList<>();
     for (int index = 0; index < union.inputs().size(); index++) {
       List<ColumnReference> sources = union.inputColumns().get(index);
-      List<Expression> translated =
-          conjuncts.stream()
+      List<Expression> translated = pushed.stream()
               .map(each ->
                   replaceColumns(each, column -> sources.get(union.outputs().indexOf(column))))
               .toList();
       inputs.add(pushConjuncts(union.inputs().get(index), translated));
     }
-    return new Union(inputs, union.inputColumns(), union.outputs());
+    return Plans.addFilter(new Union(inputs, union.inputColumns(), union.outputs()), kept);
   }
 
   /** Pushes below {@code plan} the conjuncts that read only {@code columns}. */
@@ -112,11 +117,16 @@ final class PredicatePushdown {
       LogicalPlan.Unary plan, Collection<Expression> conjuncts, Set<ColumnReference> columns) {
     List<Expression> pushed = new ArrayList<>();
     Set<Expression> kept = new LinkedHashSet<>();
+    divideConjuncts(conjuncts, conjunct -> Plans.readsOnly(conjunct, columns), pushed, kept);
+    return Plans.addFilter(Plans.replaceInput(plan, pushConjuncts(plan.input(), pushed)), kept);
+  }
+
+  /** A conjunct that can fail does not pass one that stays, which may be its guard. */
+  private static void divideConjuncts(Collection<Expression> conjuncts, Predicate<Expression> isPushable, List<Expression> pushed, Set<Expression> kept) {
     for (Expression conjunct : conjuncts) {
       boolean isGuarded = !kept.isEmpty() && !Predicates.cannotFail(conjunct);
-      (Plans.readsOnly(conjunct, columns) && !isGuarded ? pushed : kept).add(conjunct);
+      (isPushable.test(conjunct) && !isGuarded ? pushed : kept).add(conjunct);
     }
-    return Plans.addFilter(Plans.replaceInput(plan, pushConjuncts(plan.input(), pushed)), kept);
   }
 
   /** Returns the keys on which no predicate can tell two rows of one group apart. */

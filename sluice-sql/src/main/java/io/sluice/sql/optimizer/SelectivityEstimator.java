@@ -1,5 +1,7 @@
 package io.sluice.sql.optimizer;
 
+import io.sluice.sql.budget.PlanningBudget;
+import io.sluice.sql.budget.ConstantCost;
 import static io.sluice.plan.Expressions.splitConjuncts;
 
 import io.sluice.columnar.Value;
@@ -98,7 +100,7 @@ final class SelectivityEstimator {
   }
 
   private double evaluateSample(ColumnTest test) {
-    Expression operand = test.operands().getFirst();
+    Expression operand = test.operands().getFirst(); if (!ConstantCost.isBounded(operand)) { return Double.NaN; } PlanningBudget.checkDeadline();
     try {
       return ColumnDomain.convertToNumber(
           operand.type(),

@@ -1,5 +1,6 @@
 package io.sluice.sql.parser;
 
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.parser.grammar.SqlParser;
@@ -25,12 +26,15 @@ final class ParserRunner {
   private static final int MAX_PREDICTION_STATE_COUNT = 8_000;
   private static final int MAX_QUOTED_TOKEN_LENGTH = 64;
 
+/** The token itself, and its nodes in the parse tree and in the syntax tree. */
+private static final int NODES_PER_TOKEN = 3;
+
   private static volatile PredictionMemo memo = new PredictionMemo();
 
   private ParserRunner() {}
 
   static <T> T parseRule(String sql, Function<SqlParser, T> rule) {
-    List<ScannedToken> tokens = ScannedToken.scanTokens(sql);
+    List<ScannedToken> tokens = ScannedToken.scanTokens(sql); PlanningBudget.chargeMemory((long) NODES_PER_TOKEN * PlanningBudget.NODE_BYTES * tokens.size());
     try {
       try {
         return rule.apply(createParser(tokens, PredictionMode.SLL));
@@ -56,7 +60,13 @@ final class ParserRunner {
   }
 
   private static SqlParser createParser(List<ScannedToken> tokens, PredictionMode mode) {
-    SqlParser parser = new SqlParser(new CommonTokenStream(new ListTokenSource(tokens)));
+    SqlParser parser = new SqlParser(new CommonTokenStream(new ListTokenSource(tokens)) {
+      @Override
+      public void consume() {
+        PlanningBudget.checkDeadline();
+        super.consume();
+      }
+    });
     PredictionMemo current = memo;
     parser.setInterpreter(
         new ParserATNSimulator(parser, SqlParser._ATN, current.decisions, current.contexts));

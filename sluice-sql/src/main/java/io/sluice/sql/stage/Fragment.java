@@ -1,5 +1,6 @@
 package io.sluice.sql.stage;
 
+import io.sluice.sql.budget.PlanningBudget;
 import static io.sluice.plan.Expressions.replaceColumns;
 
 import io.sluice.plan.Expression;
@@ -15,7 +16,9 @@ import java.util.Set;
 /** The top of a stage under construction, with the logical column at each output position. */
 record Fragment(PlanNode node, List<ColumnReference> columns, Partitioning partitioning) {
 
-  boolean isParallel() {
+  Fragment { PlanningBudget.chargeMemory(PlanningBudget.NODE_BYTES + (long) PlanningBudget.REFERENCE_BYTES * columns.size()); }
+
+boolean isParallel() {
     return partitioning.parallel();
   }
 

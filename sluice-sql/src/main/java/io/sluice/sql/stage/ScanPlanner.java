@@ -1,5 +1,7 @@
 package io.sluice.sql.stage;
 
+import io.sluice.sql.budget.ConstantCost;
+import io.sluice.sql.optimizer.Plans;
 import static io.sluice.plan.Expressions.collectColumns;
 import static io.sluice.plan.Expressions.combineConjuncts;
 import static io.sluice.plan.Expressions.splitConjuncts;
@@ -32,13 +34,14 @@ final class ScanPlanner {
     collectColumns(predicate, read);
     List<ColumnReference> layout = List.copyOf(read);
 
-    List<ScanPredicate> predicates = new ArrayList<>();
+    Plans.chargeExpressions(List.of(predicate));
+List<ScanPredicate> predicates = new ArrayList<>();
     List<Expression> residual = new ArrayList<>();
     for (Expression conjunct : splitConjuncts(predicate)) {
       ColumnTest test = ColumnTest.matchConjunct(conjunct);
       if (test != null && isEnforceable(test)) {
         predicates.add(
-            new ScanPredicate(layout.indexOf(test.column()), test.comparison(), test.operands()));
+            new ScanPredicate(layout.indexOf(test.column()), test.comparison(), test.operands().stream().distinct().toList()));
       } else {
         residual.add(Fragment.resolveExpression(conjunct, layout));
       }
@@ -57,9 +60,9 @@ final class ScanPlanner {
     return new Fragment(node, outputs, partitioning);
   }
 
-  /** Storage orders values by their representation, which excludes intervals, arrays and jsonb. */
+  /** Storage orders values by their representation, which excludes intervals, arrays and jsonb. Costly operands are left to the workers. */
   private static boolean isEnforceable(ColumnTest test) {
     DataType type = test.column().type();
-    return type.kind() != TypeKind.INTERVAL && !type.hasStructuralOrder();
+    return type.kind() != TypeKind.INTERVAL && !type.hasStructuralOrder() && test.operands().stream().allMatch(ConstantCost::isBounded);
   }
 }

@@ -1,0 +1,134 @@
+package io.sluice.cluster.coordinator;
+
+import java.util.function.Supplier;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.sql.budget.PlanningBudget;
+import io.sluice.runtime.memory.MemoryPool;
+import java.util.function.LongSupplier;
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.sluice.runtime.memory.PinnedMemory;
+import java.util.concurrent.Executor;
+import io.sluice.runtime.error.SqlState;
+/**
+ * Shares the planning threads among tenants, and enforces each statement's {@link PlanningBudget}. Thread-safe.
+ *
+ * <p>Planning cannot be suspended. Each statement therefore starts in a queue with a short time limit, and one that exceeds
+ * it starts again in a second queue, which has threads of its own. Ordinary statements never wait for those.
+ */
+public final class PlanningScheduler {
+  private static final int SHORT_TASK_THREAD_COUNT = 4;
+  private static final int LONG_TASK_THREAD_COUNT = 2;
+
+  /** The threads that the executor must have. */
+  public static final int THREAD_COUNT = SHORT_TASK_THREAD_COUNT + LONG_TASK_THREAD_COUNT;
+
+  static final Duration SHORT_TIME_LIMIT = Duration.ofMillis(50);
+  static final Duration TIME_LIMIT = Duration.ofSeconds(20);
+
+  /** One statement may use one part in this many of the pool. */
+  private static final int MEMORY_LIMIT_DIVISOR = 8;
+
+  /** Memory is reserved in steps of this size, of which the first is part of the thread's overhead. */
+  private static final long RESERVATION_BYTES = 1 << 20;
+
+  private static final int CHARGES_PER_CLOCK_READ = 16;
+
+  private final PlanningQueue shortTasks;
+  private final PlanningQueue longTasks;
+  private final LongSupplier nanoClock;
+  private final MemoryPool pool;
+
+  PlanningScheduler(Executor executor, LongSupplier nanoClock, MemoryPool pool) {
+    this.shortTasks = new PlanningQueue(executor, SHORT_TASK_THREAD_COUNT);
+    this.longTasks = new PlanningQueue(executor, LONG_TASK_THREAD_COUNT);
+    this.nanoClock = nanoClock;
+    this.pool = pool;
+  }
+
+  /**
+   * Runs {@code planner}, possibly twice, in the turn of {@code tenant}. Cancelling the result stops it.
+   */
+  <T> CompletableFuture<T> submitTask(String tenant, Supplier<T> planner) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    new Task<>(tenant, planner, result, false).enqueueTask();
+    return result;
+  }
+
+  private final class Task<T> implements Runnable {
+    private final String tenant;
+    private final Supplier<T> planner;
+    private final CompletableFuture<T> result;
+    private final boolean isLong;
+    private final PinnedMemory memory = new PinnedMemory(pool);
+    private long deadlineNanos;
+    private boolean hasExpired;
+    private long chargeCount;
+    private long chargedBytes;
+    private long allowedBytes = RESERVATION_BYTES;
+
+    Task(String tenant, Supplier<T> planner, CompletableFuture<T> result, boolean isLong) {
+      this.tenant = tenant;
+      this.planner = planner;
+      this.result = result;
+      this.isLong = isLong;
+    }
+
+    void enqueueTask() {
+      PlanningQueue queue = isLong ? longTasks : shortTasks;
+      queue.submitTask(tenant, this);
+      var _ = result.whenComplete((_, _) -> {
+        if (result.isCancelled()) {
+          queue.removeTask(tenant, this);
+        }
+      });
+    }
+
+    @Override
+    public void run() {
+      deadlineNanos = nanoClock.getAsLong() + (isLong ? TIME_LIMIT : SHORT_TIME_LIMIT).toNanos();
+      try {
+        result.complete(planWithinBudget());
+      } catch (RuntimeException | Error failure) {
+        if (hasExpired && !isLong) {
+          new Task<>(tenant, planner, result, true).enqueueTask();
+        } else {
+          result.completeExceptionally(QueryException.wrapFailure(failure));
+        }
+      }
+    }
+
+    private T planWithinBudget() {
+      try {
+        return PlanningBudget.runWithin(this::chargeMemory, planner);
+      } finally {
+        memory.tryResize(0);
+      }
+    }
+
+    private void chargeMemory(long byteCount) {
+      if (result.isCancelled()) {
+        throw new QueryException(SqlState.QUERY_CANCELED, "planning was cancelled");
+      }
+      hasExpired |= chargeCount++ % CHARGES_PER_CLOCK_READ == 0 && nanoClock.getAsLong() - deadlineNanos > 0;
+      if (hasExpired) {
+        throw new QueryException(SqlState.STATEMENT_TOO_COMPLEX, "planning takes longer than the limit of %d s".formatted(TIME_LIMIT.toSeconds()));
+      }
+      chargedBytes += byteCount;
+      if (chargedBytes > allowedBytes) {
+        reserveMemory();
+      }
+    }
+
+    private void reserveMemory() {
+      long limitBytes = pool.getCapacityBytes() / MEMORY_LIMIT_DIVISOR;
+      if (chargedBytes > limitBytes) {
+        throw new QueryException(SqlState.STATEMENT_TOO_COMPLEX, "planning needs more memory than limit_bytes=%d, an eighth of the pool".formatted(limitBytes));
+      }
+      if (!memory.tryResize(chargedBytes + RESERVATION_BYTES)) {
+        throw new QueryException(SqlState.OUT_OF_MEMORY, "the memory pool cannot provide planning_bytes=" + chargedBytes);
+      }
+      allowedBytes = chargedBytes + RESERVATION_BYTES;
+    }
+  }
+}
