@@ -1,5 +1,6 @@
 package io.sluice.plan;
 
+import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import java.util.List;
@@ -14,7 +15,16 @@ public sealed interface Expression {
    * @param index the position in the input of a {@link PlanNode}; in a logical plan, an identifier
    *     that is unique in the query
    */
-  record ColumnReference(int index, DataType type) implements Expression {}
+  record ColumnReference(int index, DataType type) implements Expression {
+    /** Compares the index first, and hashes nothing else: the optimizer mostly handles sets of columns. */
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof ColumnReference column && index == column.index && type.equals(column.type);
+    }
+
+    @Override
+    public int hashCode() { return index; }
+  }
 
   record Constant(Value value, DataType type) implements Expression {}
 

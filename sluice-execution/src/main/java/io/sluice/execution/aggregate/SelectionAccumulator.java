@@ -163,7 +163,7 @@ final class SelectionAccumulator extends Accumulator {
     if (values instanceof Int128Vector words && type.kind() == TypeKind.DECIMAL) {
       long high = words.getHighWords()[row];
       long low = words.getLowWords()[row];
-      return high == low >> (Long.SIZE - 1) ? low : high < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+      return high == (low >> (Long.SIZE - 1)) ? low : high < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
     }
     return 0;
   }

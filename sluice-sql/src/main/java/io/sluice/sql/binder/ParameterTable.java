@@ -171,8 +171,8 @@ final class ParameterTable {
   }
 
   Parameter addSettingChange(Expression name, Expression value, Expression local) {
-    if (!Stream.of(name, value, local).allMatch(Expressions::isRowIndependent)) {
-      throw QueryException.createUnsupported("set_config of a value that is not constant");
+    if (!Stream.of(name, value, local).allMatch(operand -> Expressions.isRowIndependent(operand) && ConstantCost.isBounded(operand))) {
+      throw QueryException.createUnsupported("set_config of a value that is not a simple constant expression");
     }
     return addParameter(
         new ParameterSource.SettingChange(settingChangeCount++, name, value, local), DataType.TEXT);

@@ -1,5 +1,6 @@
 package io.sluice.sql.logical;
 
+import java.util.Collection;
 import io.sluice.columnar.Column;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
@@ -20,7 +21,14 @@ import org.jspecify.annotations.Nullable;
 public sealed interface LogicalPlan {
   List<LogicalPlan> getInputs();
 
-  List<ColumnReference> getOutputs();
+  /** Adds the result columns to {@code target}, in order. */
+  void collectOutputs(Collection<ColumnReference> target);
+
+  default List<ColumnReference> getOutputs() {
+    List<ColumnReference> outputs = new ArrayList<>();
+    collectOutputs(outputs);
+    return  outputs;
+  }
 
   /** A node without inputs. */
   sealed interface Leaf extends LogicalPlan {
@@ -32,8 +40,8 @@ public sealed interface LogicalPlan {
     }
 
     @Override
-    default List<ColumnReference> getOutputs() {
-      return outputs();
+    default void collectOutputs(Collection<ColumnReference> target) {
+      target.addAll(outputs());
     }
   }
 
@@ -47,8 +55,8 @@ public sealed interface LogicalPlan {
     }
 
     @Override
-    default List<ColumnReference> getOutputs() {
-      return input().getOutputs();
+    default void collectOutputs(Collection<ColumnReference> target) {
+      input().collectOutputs(target);
     }
   }
 
@@ -103,8 +111,8 @@ public sealed interface LogicalPlan {
     }
 
     @Override
-    public List<ColumnReference> getOutputs() {
-      return outputs;
+    public void collectOutputs(Collection<ColumnReference> target) {
+      target.addAll(outputs);
     }
   }
 
@@ -116,8 +124,8 @@ public sealed interface LogicalPlan {
   /** Adds columns to those of its input. No assignment refers to another of the same node. */
   record Project(LogicalPlan input, List<Assignment<Expression>> assignments) implements Unary {
     @Override
-    public List<ColumnReference> getOutputs() {
-      return appendColumns(input.getOutputs(), assignments);
+    public void collectOutputs(Collection<ColumnReference> target) {
+      input.collectOutputs(target); addColumns(assignments, target);
     }
   }
 
@@ -128,8 +136,8 @@ public sealed interface LogicalPlan {
   record Expand(LogicalPlan input, List<List<Expression>> rows, List<ColumnReference> added)
       implements Unary {
     @Override
-    public List<ColumnReference> getOutputs() {
-      return concatenateColumns(input.getOutputs(), added);
+    public void collectOutputs(Collection<ColumnReference> target) {
+      input.collectOutputs(target); target.addAll(added);
     }
   }
 
@@ -140,9 +148,8 @@ public sealed interface LogicalPlan {
       @Nullable ColumnReference ordinality)
       implements Unary {
     @Override
-    public List<ColumnReference> getOutputs() {
-      List<ColumnReference> outputs = appendColumns(input.getOutputs(), calls);
-      return ordinality == null ? outputs : concatenateColumns(outputs, List.of(ordinality));
+    public void collectOutputs(Collection<ColumnReference> target) {
+      input.collectOutputs(target); addColumns(calls, target); if (ordinality != null) { target.add(ordinality); }
     }
   }
 
@@ -151,8 +158,8 @@ public sealed interface LogicalPlan {
       LogicalPlan input, List<ColumnReference> keys, List<Assignment<AggregateCall>> calls)
       implements Unary {
     @Override
-    public List<ColumnReference> getOutputs() {
-      return appendColumns(keys, calls);
+    public void collectOutputs(Collection<ColumnReference> target) {
+      target.addAll(keys); addColumns(calls, target);
     }
   }
 
@@ -192,8 +199,8 @@ public sealed interface LogicalPlan {
     }
 
     @Override
-    public List<ColumnReference> getOutputs() {
-      return appendColumns(input.getOutputs(), calls);
+    public void collectOutputs(Collection<ColumnReference> target) {
+      input.collectOutputs(target); addColumns(calls, target);
     }
   }
 
@@ -229,8 +236,8 @@ public sealed interface LogicalPlan {
     }
 
     @Override
-    public List<ColumnReference> getOutputs() {
-      return outputs;
+    public void collectOutputs(Collection<ColumnReference> target) {
+      target.addAll(outputs);
     }
   }
 
@@ -256,14 +263,8 @@ public sealed interface LogicalPlan {
     }
 
     @Override
-    public List<ColumnReference> getOutputs() {
-      if (mark != null) {
-        return concatenateColumns(left.getOutputs(), List.of(mark));
-      }
-      return concatenateColumns(
-          type.outputsLeftColumns() ? left.getOutputs() : List.of(),
-          type.outputsRightColumns() ? right.getOutputs() : List.of());
-    }
+    public void collectOutputs(Collection<ColumnReference> target) {
+      if (type.outputsLeftColumns()) { left.collectOutputs(target); } if (mark != null) { target.add(mark); } else if (type.outputsRightColumns()) { right.collectOutputs(target); } }
   }
 
   /**
@@ -291,9 +292,8 @@ public sealed interface LogicalPlan {
     }
 
     @Override
-    public List<ColumnReference> getOutputs() {
-      return concatenateColumns(
-          left.getOutputs(), mark != null ? List.of(mark) : right.getOutputs());
+    public void collectOutputs(Collection<ColumnReference> target) {
+      left.collectOutputs(target); if (mark != null) { target.add(mark); } else { right.collectOutputs(target); }
     }
   }
 
@@ -309,17 +309,5 @@ public sealed interface LogicalPlan {
     LEFT_LATERAL
   }
 
-  private static List<ColumnReference> appendColumns(
-      List<ColumnReference> columns, List<? extends Assignment<?>> assignments) {
-    List<ColumnReference> outputs = new ArrayList<>(columns);
-    assignments.forEach(assignment -> outputs.add(assignment.column()));
-    return outputs;
-  }
-
-  private static List<ColumnReference> concatenateColumns(
-      List<ColumnReference> first, List<ColumnReference> second) {
-    List<ColumnReference> outputs = new ArrayList<>(first);
-    outputs.addAll(second);
-    return outputs;
-  }
+  private static void addColumns(List<? extends Assignment<?>> assignments, Collection<ColumnReference> target) { assignments.forEach(assignment -> target.add(assignment.column())); }
 }

@@ -43,4 +43,7 @@ public record ColumnTest(ColumnReference column, Comparison comparison, List<Exp
         ? new ColumnTest(column, comparison, operands)
         : null;
   }
+
+/** Returns the column of a {@code conjunct} that {@link #matchConjunct} accepts. */
+static Expression getColumn(Expression conjunct) { return conjunct instanceof Call call ? call.getArgument(0) : conjunct; }
 }

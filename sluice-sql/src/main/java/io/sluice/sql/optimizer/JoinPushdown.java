@@ -27,7 +27,10 @@ import java.util.Set;
  * inputs and the condition, and copies column tests across equalities.
  */
 final class JoinPushdown {
-  private final Join join;
+  /** In a chain of joins, every test would otherwise reach every table. */
+private static final int MAX_COPIED_TEST_COUNT = 8;
+
+private final Join join;
   private final JoinType type;
   private final Set<ColumnReference> leftColumns;
   private final Set<ColumnReference> rightColumns;
@@ -109,7 +112,7 @@ final class JoinPushdown {
             type.keepsUnmatchedLeftRows() ? join.left() : narrowInput(join.left()), leftConjuncts);
     Set<Expression> leftTests = Predicates.collectKnownTests(left);
     if (!type.keepsUnmatchedRightRows()) {
-      rightConjuncts.addAll(copyTests(leftTests, leftColumns, rightColumns));
+      rightConjuncts.addAll(copyTests(leftTests, Set.of(), leftColumns, rightColumns));
     }
     LogicalPlan right =
         pushConjuncts(
@@ -117,7 +120,7 @@ final class JoinPushdown {
             rightConjuncts);
     Set<Expression> rightTests = Predicates.collectKnownTests(right);
     if (!type.keepsUnmatchedLeftRows()) {
-      Set<Expression> copied = copyTests(rightTests, rightColumns, leftColumns);
+      Set<Expression> copied = copyTests(rightTests, leftTests, rightColumns, leftColumns);
       copied.removeAll(leftTests);
       left = copied.isEmpty() ? left : pushConjuncts(left, copied);
       leftTests.addAll(copied);
@@ -165,18 +168,16 @@ final class JoinPushdown {
 
   /** Restates {@code tests} on the columns of the other input that the condition equates. */
   private Set<Expression> copyTests(
-      Set<Expression> tests, Set<ColumnReference> sources, Set<ColumnReference> targets) {
+      Set<Expression> tests, Set<Expression> targetTests, Set<ColumnReference> sources, Set<ColumnReference> targets) {
     Set<Expression> copies = new LinkedHashSet<>();
     for (Expression conjunct : condition) {
       if (Equality.matchSides(conjunct, sources, targets)
           instanceof Equality(ColumnReference source, ColumnReference target, _)) {
-        for (Expression test : tests) {
-          boolean acceptsType =
-              source.type().equals(target.type()) || !isCall(test, FunctionNames.IN);
-          if (acceptsType && collectColumns(test).contains(source)) {
-            copies.add(replaceColumns(test, _ -> target));
-          }
-        }
+        tests.stream()
+  .filter(test -> source.equals(ColumnTest.getColumn(test)))
+  .filter(test -> source.type().equals(target.type()) || !isCall(test, FunctionNames.IN))
+  .limit(Math.max(0, MAX_COPIED_TEST_COUNT - targetTests.stream().filter(test -> target.equals(ColumnTest.getColumn(test))).count()))
+  .forEach(test -> copies.add(replaceColumns(test, _ -> target)));
       }
     }
     return copies;
@@ -190,7 +191,7 @@ final class JoinPushdown {
         && leftTests.stream()
             .anyMatch(test ->
                 isCall(test, FunctionNames.EQUAL)
-                    && collectColumns(test).contains(left)
+                    && left.equals(ColumnTest.getColumn(test))
                     && rightTests.contains(replaceColumns(test, _ -> right)));
   }
 }

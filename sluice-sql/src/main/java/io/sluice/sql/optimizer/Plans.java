@@ -55,7 +55,7 @@ public final class Plans {
   }
 
   public static Set<ColumnReference> getOutputSet(LogicalPlan plan) {
-    return new HashSet<>(plan.getOutputs());
+    Set<ColumnReference> outputs = new HashSet<>(); plan.collectOutputs(outputs); return outputs;
   }
 
   /** Returns whether {@code expression} reads no column outside {@code columns}. */

@@ -54,7 +54,10 @@ public final class Predicates {
           FunctionNames.COALESCE,
           FunctionNames.CASE);
 
-  private Predicates() {}
+  /** Bounds the copies of one IN list along a chain of joins. */
+private static final int MAX_COPIED_OPERAND_COUNT = 30_000;
+
+private Predicates() {}
 
   /** Returns true only if {@code predicate} is not TRUE when all of {@code columns} are NULL. */
   public static boolean rejectsNulls(Expression predicate, Set<ColumnReference> columns) {
@@ -111,20 +114,18 @@ public final class Predicates {
 
   /** Returns the {@link ColumnTest} conjuncts that hold for every row of {@code plan}. */
   static Set<Expression> collectKnownTests(LogicalPlan plan) {
-    Set<Expression> tests = new LinkedHashSet<>();
-    List<LogicalPlan> sources =
+    Set<Expression> tests = new LinkedHashSet<>(); collectKnownTests(plan, MAX_COPIED_OPERAND_COUNT / (1 + Plans.countNodes(plan, Join.class)), tests); return tests; }
+
+private static void collectKnownTests(LogicalPlan plan, int maxOperandCount, Set<Expression> tests) { List<LogicalPlan> sources =
         switch (plan) {
           case LogicalPlan.Unary unary -> List.of(unary.input());
           case Join join -> Plans.getSidesWithoutNullExtension(join);
           default -> List.of();
         };
-    sources.forEach(source -> tests.addAll(collectKnownTests(source)));
+    sources.forEach(source -> collectKnownTests(source, maxOperandCount, tests));
     if (plan instanceof Filter filter) {
       splitConjuncts(filter.predicate()).stream()
-          .filter(conjunct -> ColumnTest.matchConjunct(conjunct) != null)
-          .forEach(tests::add);
-    }
-    return tests;
+          .filter(conjunct -> !(conjunct instanceof Call call) || call.arguments().size() <= maxOperandCount).filter(conjunct -> ColumnTest.matchConjunct(conjunct) != null) .forEach(tests::add); }
   }
 
   private static boolean propagatesNulls(Expression expression, Set<ColumnReference> columns) {
