@@ -1,6 +1,5 @@
 package io.sluice.cluster;
 
-import io.sluice.cluster.coordinator.PlanningScheduler;
 import com.sun.management.OperatingSystemMXBean;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.QueryService;
@@ -12,6 +11,7 @@ import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.TenantPolicy;
 import io.sluice.cluster.config.WorkerRuntime;
+import io.sluice.cluster.coordinator.PlanningScheduler;
 import io.sluice.cluster.protocol.ProcessUsage;
 import io.sluice.execution.exchange.ExchangeService;
 import io.sluice.execution.spill.SpillSpace;
@@ -44,7 +44,6 @@ import java.util.concurrent.TimeUnit;
 /** A {@link Node} with its threads, sockets and directories. All threads start with it. */
 public final class ClusterNode implements AutoCloseable {
 
-  
   private static final long PLANNER_STACK_BYTES = 8 << 20;
 
   /** The time for the coordinators to learn of a drain, and for the last messages to leave. */

@@ -1,9 +1,9 @@
 package io.sluice.plan;
 
-import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A typed scalar expression in which every conversion is an explicit cast. */
 public sealed interface Expression {
@@ -16,14 +16,21 @@ public sealed interface Expression {
    *     that is unique in the query
    */
   record ColumnReference(int index, DataType type) implements Expression {
-    /** Compares the index first, and hashes nothing else: the optimizer mostly handles sets of columns. */
+    /**
+     * Compares the index first, and hashes nothing else: the optimizer mostly handles sets of
+     * columns.
+     */
     @Override
     public boolean equals(@Nullable Object other) {
-      return other instanceof ColumnReference column && index == column.index && type.equals(column.type);
+      return other instanceof ColumnReference column
+          && index == column.index
+          && type.equals(column.type);
     }
 
     @Override
-    public int hashCode() { return index; }
+    public int hashCode() {
+      return index;
+    }
   }
 
   record Constant(Value value, DataType type) implements Expression {}

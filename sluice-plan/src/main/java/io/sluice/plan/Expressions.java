@@ -93,10 +93,12 @@ public final class Expressions {
 
   /** Returns the number of calls, columns, parameters and constants in {@code expression}. */
   public static int countNodes(Expression expression) {
-    return expression instanceof Call call ? 1 + call.arguments().stream().mapToInt(Expressions::countNodes).sum() : 1;
+    return expression instanceof Call call
+        ? 1 + call.arguments().stream().mapToInt(Expressions::countNodes).sum()
+        : 1;
   }
 
-/** Applies {@code rewriter} to every subexpression, arguments first. */
+  /** Applies {@code rewriter} to every subexpression, arguments first. */
   public static Expression rewriteBottomUp(
       Expression expression, UnaryOperator<Expression> rewriter) {
     if (expression instanceof Call(String name, List<Expression> arguments, DataType type)) {

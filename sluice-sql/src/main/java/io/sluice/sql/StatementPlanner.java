@@ -1,6 +1,5 @@
 package io.sluice.sql;
 
-import io.sluice.sql.budget.PlanSize;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
@@ -13,6 +12,7 @@ import io.sluice.sql.binder.BoundStatement;
 import io.sluice.sql.binder.ExecutionInputs;
 import io.sluice.sql.binder.ParameterSource;
 import io.sluice.sql.binder.SignalStatement;
+import io.sluice.sql.budget.PlanSize;
 import io.sluice.sql.cache.ShapeCache;
 import io.sluice.sql.cache.StatementShape;
 import io.sluice.sql.catalog.CatalogRows;
@@ -41,13 +41,15 @@ public final class StatementPlanner<P> {
   private static final int BYTES_PER_EXPRESSION = 256;
 
   private static final int MAX_INLINE_TEXT_LENGTH = 32 << 10;
-private static final long MAX_INLINE_PLAN_BYTES = 2 << 20;
+  private static final long MAX_INLINE_PLAN_BYTES = 2 << 20;
 
-/** Descriptions get one part in this many of the cache's capacity. */
+  /** Descriptions get one part in this many of the cache's capacity. */
   private static final int DESCRIPTION_CAPACITY_DIVISOR = 8;
 
   private record CachedPlan<P>(
-      P plan, long planBytes, ExplainMode explainMode,
+      P plan,
+      long planBytes,
+      ExplainMode explainMode,
       @Nullable SignalStatement signal,
       List<ParameterSource> parameterSources) {}
 
@@ -72,16 +74,23 @@ private static final long MAX_INLINE_PLAN_BYTES = 2 << 20;
     this.descriptions = new ShapeCache<>(descriptionBytes);
   }
 
-  /** Returns the statement if its plan is cached and it is small enough for a network thread, otherwise null. */
+  /**
+   * Returns the statement if its plan is cached and it is small enough for a network thread,
+   * otherwise null.
+   */
   public @Nullable PlannedStatement<P> findCachedStatement(PlanRequest request) {
-    if (request.sql().length() > MAX_INLINE_TEXT_LENGTH) { return null; }
+    if (request.sql().length() > MAX_INLINE_TEXT_LENGTH) {
+      return null;
+    }
     try {
       StatementShape shape = StatementShape.scanShape(request.sql());
       CachedPlan<P> plan =
           plans.findValue(
               createKey(shape, request.placeholderTypes(), request.session(), request.snapshot()),
               shape.literals());
-      return plan == null || plan.planBytes() > MAX_INLINE_PLAN_BYTES ? null : instantiatePlan(plan, shape, request);
+      return plan == null || plan.planBytes() > MAX_INLINE_PLAN_BYTES
+          ? null
+          : instantiatePlan(plan, shape, request);
     } catch (QueryException e) {
       throw SqlParsing.convertErrorPosition(e, request.sql());
     }
@@ -159,14 +168,26 @@ private static final long MAX_INLINE_PLAN_BYTES = 2 << 20;
     }
     List<Value> sampleParameters =
         createInputs(shape, request).evaluateParameters(bound.parameterSources());
-    OptimizedQuery optimized = QueryOptimizer.planQuery(bound.query(), request.snapshot(), sampleParameters, PlannerSettings.readSettings(request.session()));
-long planBytes = PlanSize.chargePlans(optimized);
-CachedPlan<P> plan = new CachedPlan<>(planCompiler.apply(optimized), planBytes,
+    OptimizedQuery optimized =
+        QueryOptimizer.planQuery(
+            bound.query(),
+            request.snapshot(),
+            sampleParameters,
+            PlannerSettings.readSettings(request.session()));
+    long planBytes = PlanSize.chargePlans(optimized);
+    CachedPlan<P> plan =
+        new CachedPlan<>(
+            planCompiler.apply(optimized),
+            planBytes,
             parsed.explainMode(),
             parsed.explainMode() == ExplainMode.NONE ? bound.signal() : null,
             bound.parameterSources());
     return new ShapeCache.Variant<>(
-        plan, bound.pinnedLiterals(), planBytes + estimateBytes(request.sql(), bound.parameterSources().size() + bound.pinnedLiterals().size()));
+        plan,
+        bound.pinnedLiterals(),
+        planBytes
+            + estimateBytes(
+                request.sql(), bound.parameterSources().size() + bound.pinnedLiterals().size()));
   }
 
   private static ShapeCache.Variant<StatementTypes> compileDescription(

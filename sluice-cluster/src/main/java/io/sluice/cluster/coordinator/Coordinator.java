@@ -50,7 +50,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The entry points of a coordinator, for clients and for the messages of workers. Thread-safe. */
 public final class Coordinator implements QueryService {
@@ -87,7 +86,9 @@ public final class Coordinator implements QueryService {
             settings,
             runtime,
             catalog,
-            new StatementPlanner<>(settings.sharedTables(), planCacheBytes, this::compileQuery), new PlanningScheduler(runtime.planningExecutor(), runtime.clock()::getNanos, runtime.pool()),
+            new StatementPlanner<>(settings.sharedTables(), planCacheBytes, this::compileQuery),
+            new PlanningScheduler(
+                runtime.planningExecutor(), runtime.clock()::getNanos, runtime.pool()),
             new Membership(runtime, new MemberEvents()),
             new QueryPlacer(settings.rowsPerPartition(), attempts::size),
             new QueryRegistry(runtime.pool(), poolBytes / QUERY_BUDGET_DIVISOR, runtime.clock()),
@@ -192,9 +193,13 @@ public final class Coordinator implements QueryService {
     CatalogSnapshot snapshot = session.statement().selectSnapshot(context.catalog().getSnapshot());
     CompletableFuture<StatementTypes> description;
     try {
-      description = context.planner().findCachedDescription(sql, declaredTypes, session, snapshot) instanceof StatementTypes cached
-          ? CompletableFuture.completedFuture(cached)
-          : context.submitPlanning(session, () -> context.planner().describeStatement(sql, declaredTypes, session, snapshot));
+      description =
+          context.planner().findCachedDescription(sql, declaredTypes, session, snapshot)
+                  instanceof StatementTypes cached
+              ? CompletableFuture.completedFuture(cached)
+              : context.submitPlanning(
+                  session,
+                  () -> context.planner().describeStatement(sql, declaredTypes, session, snapshot));
     } catch (QueryException error) {
       return CompletableFuture.failedFuture(session.redactFailure(error));
     }

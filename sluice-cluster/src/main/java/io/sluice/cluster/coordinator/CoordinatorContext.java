@@ -1,8 +1,6 @@
 package io.sluice.cluster.coordinator;
 
-import java.util.concurrent.CompletableFuture;
 import io.sluice.cluster.api.SessionState;
-import java.util.Objects;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.NodeSettings;
 import io.sluice.cluster.membership.Membership;
@@ -12,6 +10,8 @@ import io.sluice.cluster.protocol.NodeUsage;
 import io.sluice.sql.StatementPlanner;
 import io.sluice.storage.catalog.Catalog;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
@@ -28,7 +28,8 @@ record CoordinatorContext(
     NodeSettings settings,
     NodeRuntime runtime,
     Catalog catalog,
-    StatementPlanner<CachedQuery> planner, PlanningScheduler planningScheduler,
+    StatementPlanner<CachedQuery> planner,
+    PlanningScheduler planningScheduler,
     Membership membership,
     QueryPlacer placer,
     QueryRegistry queries,
@@ -49,8 +50,9 @@ record CoordinatorContext(
     return lastId.addAndGet(2);
   }
 
-/** Runs {@code task} on a planning thread, in the turn of the session's tenant or user. */
+  /** Runs {@code task} on a planning thread, in the turn of the session's tenant or user. */
   <T> CompletableFuture<T> submitPlanning(SessionState session, Supplier<T> task) {
-    return planningScheduler.submitTask(Objects.requireNonNullElse(session.tenant(), session.user()), task);
+    return planningScheduler.submitTask(
+        Objects.requireNonNullElse(session.tenant(), session.user()), task);
   }
 }

@@ -1,14 +1,15 @@
 package io.sluice.cluster.coordinator;
 
-import java.util.ArrayDeque;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import java.util.concurrent.Executor;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+
 /**
- * Runs a bounded number of tasks at once, round-robin among tenants. No tenant gets the last thread, so one tenant never
- * delays another. Thread-safe.
+ * Runs a bounded number of tasks at once, round-robin among tenants. No tenant gets the last
+ * thread, so one tenant never delays another. Thread-safe.
  */
 final class PlanningQueue {
   private final Executor executor;
@@ -55,8 +56,13 @@ final class PlanningQueue {
     if (runningCount == maxRunningCount) {
       return null;
     }
-    Map.Entry<String, TenantTasks> next = tenants.entrySet().stream()
-        .filter(entry -> !entry.getValue().waiting.isEmpty() && entry.getValue().runningCount < maxRunningCount - 1).findFirst().orElse(null);
+    Map.Entry<String, TenantTasks> next =
+        tenants.entrySet().stream()
+            .filter(entry ->
+                !entry.getValue().waiting.isEmpty()
+                    && entry.getValue().runningCount < maxRunningCount - 1)
+            .findFirst()
+            .orElse(null);
     if (next == null) {
       return null;
     }

@@ -1,20 +1,23 @@
 package io.sluice.cluster.coordinator;
 
-import java.util.function.Supplier;
 import io.sluice.runtime.error.QueryException;
-import io.sluice.sql.budget.PlanningBudget;
-import io.sluice.runtime.memory.MemoryPool;
-import java.util.function.LongSupplier;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.sluice.runtime.memory.PinnedMemory;
-import java.util.concurrent.Executor;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.runtime.memory.PinnedMemory;
+import io.sluice.sql.budget.PlanningBudget;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
 /**
- * Shares the planning threads among tenants, and enforces each statement's {@link PlanningBudget}. Thread-safe.
+ * Shares the planning threads among tenants, and enforces each statement's {@link PlanningBudget}.
+ * Thread-safe.
  *
- * <p>Planning cannot be suspended. Each statement therefore starts in a queue with a short time limit, and one that exceeds
- * it starts again in a second queue, which has threads of its own. Ordinary statements never wait for those.
+ * <p>Planning cannot be suspended. Each statement therefore starts in a queue with a short time
+ * limit, and one that exceeds it starts again in a second queue, which has threads of its own.
+ * Ordinary statements never wait for those.
  */
 public final class PlanningScheduler {
   private static final int SHORT_TASK_THREAD_COUNT = 4;
@@ -29,7 +32,9 @@ public final class PlanningScheduler {
   /** One statement may use one part in this many of the pool. */
   private static final int MEMORY_LIMIT_DIVISOR = 8;
 
-  /** Memory is reserved in steps of this size, of which the first is part of the thread's overhead. */
+  /**
+   * Memory is reserved in steps of this size, of which the first is part of the thread's overhead.
+   */
   private static final long RESERVATION_BYTES = 1 << 20;
 
   private static final int CHARGES_PER_CLOCK_READ = 16;
@@ -47,7 +52,8 @@ public final class PlanningScheduler {
   }
 
   /**
-   * Runs {@code planner}, possibly twice, in the turn of {@code tenant}. Cancelling the result stops it.
+   * Runs {@code planner}, possibly twice, in the turn of {@code tenant}. Cancelling the result
+   * stops it.
    */
   <T> CompletableFuture<T> submitTask(String tenant, Supplier<T> planner) {
     CompletableFuture<T> result = new CompletableFuture<>();
@@ -77,11 +83,12 @@ public final class PlanningScheduler {
     void enqueueTask() {
       PlanningQueue queue = isLong ? longTasks : shortTasks;
       queue.submitTask(tenant, this);
-      var _ = result.whenComplete((_, _) -> {
-        if (result.isCancelled()) {
-          queue.removeTask(tenant, this);
-        }
-      });
+      var _ =
+          result.whenComplete((_, _) -> {
+            if (result.isCancelled()) {
+              queue.removeTask(tenant, this);
+            }
+          });
     }
 
     @Override
@@ -110,9 +117,12 @@ public final class PlanningScheduler {
       if (result.isCancelled()) {
         throw new QueryException(SqlState.QUERY_CANCELED, "planning was cancelled");
       }
-      hasExpired |= chargeCount++ % CHARGES_PER_CLOCK_READ == 0 && nanoClock.getAsLong() - deadlineNanos > 0;
+      hasExpired |=
+          chargeCount++ % CHARGES_PER_CLOCK_READ == 0 && nanoClock.getAsLong() - deadlineNanos > 0;
       if (hasExpired) {
-        throw new QueryException(SqlState.STATEMENT_TOO_COMPLEX, "planning takes longer than the limit of %d s".formatted(TIME_LIMIT.toSeconds()));
+        throw new QueryException(
+            SqlState.STATEMENT_TOO_COMPLEX,
+            "planning takes longer than the limit of %d s".formatted(TIME_LIMIT.toSeconds()));
       }
       chargedBytes += byteCount;
       if (chargedBytes > allowedBytes) {
@@ -123,10 +133,15 @@ public final class PlanningScheduler {
     private void reserveMemory() {
       long limitBytes = pool.getCapacityBytes() / MEMORY_LIMIT_DIVISOR;
       if (chargedBytes > limitBytes) {
-        throw new QueryException(SqlState.STATEMENT_TOO_COMPLEX, "planning needs more memory than limit_bytes=%d, an eighth of the pool".formatted(limitBytes));
+        throw new QueryException(
+            SqlState.STATEMENT_TOO_COMPLEX,
+            "planning needs more memory than limit_bytes=%d, an eighth of the pool"
+                .formatted(limitBytes));
       }
       if (!memory.tryResize(chargedBytes + RESERVATION_BYTES)) {
-        throw new QueryException(SqlState.OUT_OF_MEMORY, "the memory pool cannot provide planning_bytes=" + chargedBytes);
+        throw new QueryException(
+            SqlState.OUT_OF_MEMORY,
+            "the memory pool cannot provide planning_bytes=" + chargedBytes);
       }
       allowedBytes = chargedBytes + RESERVATION_BYTES;
     }

@@ -278,15 +278,20 @@ final class QueryExecution implements QueryHandle {
       prepareAndRunQuery(planRequest, statement, Map.of());
     } else {
       // Planning runs outside the mailbox, so that the query can be cancelled meanwhile.
-planning = context.submitPlanning(request.session(), () -> collectVirtualRows(planRequest, context.planner().planStatement(planRequest)));
-failOnException(planning.thenCompose(step -> step)); } }
+      planning =
+          context.submitPlanning(
+              request.session(),
+              () -> collectVirtualRows(planRequest, context.planner().planStatement(planRequest)));
+      failOnException(planning.thenCompose(step -> step));
+    }
+  }
 
   /** Continues once the statement's virtual tables, which may span coordinators, are collected. */
   private CompletableFuture<Void> collectVirtualRows(
       PlanRequest planRequest, PlannedStatement<CachedQuery> statement) {
     return systemTables
-            .encodeTables(statement.plan().getVirtualTableNames(), planRequest, request.session())
-            .thenAccept(virtualRows -> prepareAndRunQuery(planRequest, statement, virtualRows));
+        .encodeTables(statement.plan().getVirtualTableNames(), planRequest, request.session())
+        .thenAccept(virtualRows -> prepareAndRunQuery(planRequest, statement, virtualRows));
   }
 
   private void failOnException(CompletableFuture<?> step) {

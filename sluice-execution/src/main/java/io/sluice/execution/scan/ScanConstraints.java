@@ -1,6 +1,5 @@
 package io.sluice.execution.scan;
 
-import io.sluice.plan.Expressions;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
@@ -9,6 +8,7 @@ import io.sluice.execution.expression.ConstantContext;
 import io.sluice.execution.expression.ExpressionCompiler;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.plan.Expression;
+import io.sluice.plan.Expressions;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.ScanPredicate;
 import io.sluice.storage.source.ColumnConstraint;
@@ -23,7 +23,8 @@ import java.util.function.Function;
 public final class ScanConstraints {
   private static final long MAX_PRUNING_BYTES = 1 << 20;
 
-private final PlanNode.Scan scan; private final int callNodeCount;
+  private final PlanNode.Scan scan;
+  private final int callNodeCount;
 
   /** Literals are read from the plan, so the scans under one long IN list share its operands. */
   private final Map<Expression, CompiledExpression> compiledCalls = new HashMap<>();
@@ -36,7 +37,8 @@ private final PlanNode.Scan scan; private final int callNodeCount;
           compiledCalls.computeIfAbsent(operand, ExpressionCompiler::compile);
         }
       }
-    } callNodeCount = compiledCalls.keySet().stream().mapToInt(Expressions::countNodes).sum();
+    }
+    callNodeCount = compiledCalls.keySet().stream().mapToInt(Expressions::countNodes).sum();
   }
 
   /** Compiles the predicates of {@code scan}, once for each cached plan. */
@@ -45,20 +47,29 @@ private final PlanNode.Scan scan; private final int callNodeCount;
   }
 
   /**
-   * Evaluates the operands for pruning. This runs outside the memory pool, so it omits the predicates that apply functions to long strings.
+   * Evaluates the operands for pruning. This runs outside the memory pool, so it omits the
+   * predicates that apply functions to long strings.
    */
   public List<ColumnConstraint> bindConstraints(List<Value> parameters, FormatSettings settings) {
     List<ScanPredicate> predicates = scan.predicates();
-    if (!compiledCalls.isEmpty() && (long) callNodeCount * findMaxLength(parameters) > MAX_PRUNING_BYTES) {
-      predicates = predicates.stream().filter(predicate -> predicate.operands().stream().noneMatch(Expression.Call.class::isInstance)).toList();
+    if (!compiledCalls.isEmpty()
+        && (long) callNodeCount * findMaxLength(parameters) > MAX_PRUNING_BYTES) {
+      predicates =
+          predicates.stream()
+              .filter(predicate ->
+                  predicate.operands().stream().noneMatch(Expression.Call.class::isInstance))
+              .toList();
     }
-    return bindOperands(predicates, parameters, call -> call.evaluateConstant(parameters, settings));
+    return bindOperands(
+        predicates, parameters, call -> call.evaluateConstant(parameters, settings));
   }
 
   private static int findMaxLength(List<Value> values) {
     int maxLength = 0;
     for (Value value : values) {
-      if (value instanceof Value.Bytes(byte[] bytes)) { maxLength = Math.max(maxLength, bytes.length); }
+      if (value instanceof Value.Bytes(byte[] bytes)) {
+        maxLength = Math.max(maxLength, bytes.length);
+      }
     }
     return maxLength;
   }
@@ -71,7 +82,11 @@ private final PlanNode.Scan scan; private final int callNodeCount;
   }
 
   private List<ColumnConstraint> bindOperands(
-      List<ScanPredicate> predicates, List<Value> parameters, Function<CompiledExpression, Value> evaluator) { List<ColumnConstraint> constraints = new ArrayList<>(predicates.size()); for (ScanPredicate predicate : predicates) {
+      List<ScanPredicate> predicates,
+      List<Value> parameters,
+      Function<CompiledExpression, Value> evaluator) {
+    List<ColumnConstraint> constraints = new ArrayList<>(predicates.size());
+    for (ScanPredicate predicate : predicates) {
       List<Value> values = new ArrayList<>(predicate.operands().size());
       for (Expression operand : predicate.operands()) {
         values.add(

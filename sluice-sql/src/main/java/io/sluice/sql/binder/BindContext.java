@@ -1,6 +1,5 @@
 package io.sluice.sql.binder;
 
-import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
@@ -8,6 +7,7 @@ import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.QueryNode.NamedQuery;
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.catalog.VisibleCatalog;
 import io.sluice.sql.logical.ColumnAllocator;
 import io.sluice.sql.logical.LogicalPlan;
@@ -73,8 +73,6 @@ final class BindContext {
     return column;
   }
 
-  
-
   void countVolatileCall() {
     volatileCallCount++;
   }
@@ -98,7 +96,8 @@ final class BindContext {
     checkCount(++relationCount, MAX_RELATION_COUNT, "table references");
   }
 
-  void countExpression() { PlanningBudget.chargeMemory(PlanningBudget.NODE_BYTES);
+  void countExpression() {
+    PlanningBudget.chargeMemory(PlanningBudget.NODE_BYTES);
     checkCount(++expressionCount, MAX_EXPRESSION_COUNT, "expressions");
   }
 

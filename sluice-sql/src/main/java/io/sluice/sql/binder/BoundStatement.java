@@ -15,14 +15,12 @@ import org.jspecify.annotations.Nullable;
  * @param parameterSources the source of each parameter of the plan, by index
  * @param pinnedLiterals the literals whose values the plan depends on
  * @param placeholderTypes the declared or inferred types of {@code $1..$n}
- 
  */
 public record BoundStatement(
     BoundQuery query,
     List<ParameterSource> parameterSources,
     List<Literal> pinnedLiterals,
     List<DataType> placeholderTypes,
-    
     @Nullable SignalStatement signal) {
 
   /**
@@ -46,6 +44,7 @@ public record BoundStatement(
             : new QueryBinder(environment).bindQuery(query);
     SessionFunctions.checkSettingChanges(
         query, relation.plan(), parameters.getSettingChangeCount());
+    SelectList.checkColumnCount(relation.columns().size());
     return new BoundStatement(
         new BoundQuery(
             AttributeOrder.orderAttributes(relation.plan(), relation.columns()),
@@ -55,7 +54,6 @@ public record BoundStatement(
         parameters.getSources(),
         parameters.listPinnedLiterals(),
         parameters.listPlaceholderTypes(),
-        
         signal);
   }
 }

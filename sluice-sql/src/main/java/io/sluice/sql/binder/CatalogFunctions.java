@@ -3,7 +3,6 @@ package io.sluice.sql.binder;
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
-import io.sluice.columnar.Values;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Constant;
 import io.sluice.plan.Expressions;

@@ -1,6 +1,5 @@
 package io.sluice.sql.binder;
 
-import io.sluice.sql.budget.ConstantCost;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.PostgresType;
 import io.sluice.columnar.TypeKind;
@@ -19,6 +18,7 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.ExpressionNode.Literal;
 import io.sluice.sql.binder.ParameterSource.LiteralToken;
 import io.sluice.sql.binder.ParameterSource.PlaceholderValue;
+import io.sluice.sql.budget.ConstantCost;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -171,8 +171,11 @@ final class ParameterTable {
   }
 
   Parameter addSettingChange(Expression name, Expression value, Expression local) {
-    if (!Stream.of(name, value, local).allMatch(operand -> Expressions.isRowIndependent(operand) && ConstantCost.isBounded(operand))) {
-      throw QueryException.createUnsupported("set_config of a value that is not a simple constant expression");
+    if (!Stream.of(name, value, local)
+        .allMatch(
+            operand -> Expressions.isRowIndependent(operand) && ConstantCost.isBounded(operand))) {
+      throw QueryException.createUnsupported(
+          "set_config of a value that is not a simple constant expression");
     }
     return addParameter(
         new ParameterSource.SettingChange(settingChangeCount++, name, value, local), DataType.TEXT);

@@ -36,6 +36,7 @@ final class SelectList {
 
   SelectList(QueryBlock block, List<SelectItem> items) {
     this.block = block;
+    checkColumnCount(items.size());
     for (SelectItem item : items) {
       if (item.expression() instanceof Star star) {
         expandStar(star);
@@ -43,11 +44,14 @@ final class SelectList {
         names.add(ColumnNames.deriveName(item));
         nodes.add(item.expression());
       }
-      if (names.size() > MAX_COLUMN_COUNT) {
-        throw new QueryException(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "select list has more entries than the limit of " + MAX_COLUMN_COUNT);
-      }
+    }
+  }
+
+  static void checkColumnCount(int columnCount) {
+    if (columnCount > MAX_COLUMN_COUNT) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "select list has more entries than the limit of " + MAX_COLUMN_COUNT);
     }
   }
 
@@ -153,6 +157,7 @@ final class SelectList {
     }
     for (Scope.Field field : block.scope().listFields(tableName)) {
       ColumnName name = new ColumnName(List.of(field.name()), star.position());
+      block.environment().context().countExpression();
       block.grouping().recordUse(field.column(), name);
       expressions.put(names.size(), field.column());
       names.add(field.name());

@@ -1,6 +1,5 @@
 package io.sluice.sql.binder;
 
-import io.sluice.sql.budget.ConstantCost;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
@@ -13,6 +12,7 @@ import io.sluice.sql.ast.ExpressionNode;
 import io.sluice.sql.ast.QueryBody;
 import io.sluice.sql.ast.QueryNode;
 import io.sluice.sql.binder.ParameterSource.SessionValue;
+import io.sluice.sql.budget.ConstantCost;
 import io.sluice.sql.catalog.VisibleCatalog;
 import io.sluice.sql.logical.LogicalPlan;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.sluice.sql.binder;
 
-import io.sluice.sql.budget.ConstantCost;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
@@ -17,6 +16,7 @@ import io.sluice.sql.ast.ExpressionNode.OperatorCall;
 import io.sluice.sql.ast.QueryBody.Select;
 import io.sluice.sql.ast.QueryNode;
 import io.sluice.sql.ast.TableNode.NamedTable;
+import io.sluice.sql.budget.ConstantCost;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,14 +1,15 @@
 package io.sluice.sql.budget;
 
+import io.sluice.columnar.DataType;
+import io.sluice.plan.QueryPlan;
+import java.lang.reflect.RecordComponent;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Set;
-import io.sluice.columnar.DataType;
-import java.lang.reflect.RecordComponent;
-import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
-import io.sluice.plan.QueryPlan;
+
 /** Measures the memory of finished plans, which are trees of records. */
 public final class PlanSize {
   /** A record with its encoded and compiled forms; see journal/planning-budget.md. */
@@ -19,19 +20,22 @@ public final class PlanSize {
   /** A constant is held as bytes, as Base64 and in a vector. */
   private static final int BYTES_PER_CONSTANT_BYTE = 4;
 
-  private static final ClassValue<RecordComponent[]> COMPONENTS = new ClassValue<>() {
-    @Override
-    protected RecordComponent[] computeValue(Class<?> type) {
-      return type.getRecordComponents();
-    }
-  };
+  private static final ClassValue<RecordComponent[]> COMPONENTS =
+      new ClassValue<>() {
+        @Override
+        protected RecordComponent[] computeValue(Class<?> type) {
+          return type.getRecordComponents();
+        }
+      };
 
   private final Set<QueryPlan> visitedPlans = Collections.newSetFromMap(new IdentityHashMap<>());
   private long totalBytes;
 
   private PlanSize() {}
 
-  /** Returns the bytes that the plans in {@code root} retain once they have run, and charges them. */
+  /**
+   * Returns the bytes that the plans in {@code root} retain once they have run, and charges them.
+   */
   public static long chargePlans(Record root) {
     PlanSize size = new PlanSize();
     size.addObject(root);

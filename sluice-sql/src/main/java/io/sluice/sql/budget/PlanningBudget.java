@@ -1,10 +1,12 @@
 package io.sluice.sql.budget;
 
-import java.util.function.Supplier;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+
 /**
- * Limits the planning of one statement. The parser, the binder and the optimizer call {@link #chargeMemory} in every loop
- * whose length the statement controls, and the budget of the current thread ends them by throwing.
+ * Limits the planning of one statement. The parser, the binder and the optimizer call {@link
+ * #chargeMemory} in every loop whose length the statement controls, and the budget of the current
+ * thread ends them by throwing.
  */
 public final class PlanningBudget {
   /** The approximate size of one token, syntax node, column or plan node. */
@@ -18,7 +20,9 @@ public final class PlanningBudget {
   private PlanningBudget() {}
 
   /** Runs {@code action}, which passes each of its charges, in bytes, to {@code enforcer}. */
-  public static <T> T runWithin(LongConsumer enforcer, Supplier<T> action) { return ScopedValue.where(CURRENT, enforcer).call(action::get); }
+  public static <T> T runWithin(LongConsumer enforcer, Supplier<T> action) {
+    return ScopedValue.where(CURRENT, enforcer).call(action::get);
+  }
 
   /** Announces {@code byteCount} bytes that may stay in use until planning ends. */
   public static void chargeMemory(long byteCount) {

@@ -1,6 +1,5 @@
 package io.sluice.sql.logical;
 
-import java.util.Collection;
 import io.sluice.columnar.Column;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
@@ -9,6 +8,7 @@ import io.sluice.plan.JoinType;
 import io.sluice.plan.SortKey;
 import io.sluice.plan.WindowCall;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,7 @@ public sealed interface LogicalPlan {
   default List<ColumnReference> getOutputs() {
     List<ColumnReference> outputs = new ArrayList<>();
     collectOutputs(outputs);
-    return  outputs;
+    return outputs;
   }
 
   /** A node without inputs. */
@@ -125,7 +125,8 @@ public sealed interface LogicalPlan {
   record Project(LogicalPlan input, List<Assignment<Expression>> assignments) implements Unary {
     @Override
     public void collectOutputs(Collection<ColumnReference> target) {
-      input.collectOutputs(target); addColumns(assignments, target);
+      input.collectOutputs(target);
+      addColumns(assignments, target);
     }
   }
 
@@ -137,7 +138,8 @@ public sealed interface LogicalPlan {
       implements Unary {
     @Override
     public void collectOutputs(Collection<ColumnReference> target) {
-      input.collectOutputs(target); target.addAll(added);
+      input.collectOutputs(target);
+      target.addAll(added);
     }
   }
 
@@ -149,7 +151,11 @@ public sealed interface LogicalPlan {
       implements Unary {
     @Override
     public void collectOutputs(Collection<ColumnReference> target) {
-      input.collectOutputs(target); addColumns(calls, target); if (ordinality != null) { target.add(ordinality); }
+      input.collectOutputs(target);
+      addColumns(calls, target);
+      if (ordinality != null) {
+        target.add(ordinality);
+      }
     }
   }
 
@@ -159,7 +165,8 @@ public sealed interface LogicalPlan {
       implements Unary {
     @Override
     public void collectOutputs(Collection<ColumnReference> target) {
-      target.addAll(keys); addColumns(calls, target);
+      target.addAll(keys);
+      addColumns(calls, target);
     }
   }
 
@@ -200,7 +207,8 @@ public sealed interface LogicalPlan {
 
     @Override
     public void collectOutputs(Collection<ColumnReference> target) {
-      input.collectOutputs(target); addColumns(calls, target);
+      input.collectOutputs(target);
+      addColumns(calls, target);
     }
   }
 
@@ -264,7 +272,15 @@ public sealed interface LogicalPlan {
 
     @Override
     public void collectOutputs(Collection<ColumnReference> target) {
-      if (type.outputsLeftColumns()) { left.collectOutputs(target); } if (mark != null) { target.add(mark); } else if (type.outputsRightColumns()) { right.collectOutputs(target); } }
+      if (type.outputsLeftColumns()) {
+        left.collectOutputs(target);
+      }
+      if (mark != null) {
+        target.add(mark);
+      } else if (type.outputsRightColumns()) {
+        right.collectOutputs(target);
+      }
+    }
   }
 
   /**
@@ -293,7 +309,12 @@ public sealed interface LogicalPlan {
 
     @Override
     public void collectOutputs(Collection<ColumnReference> target) {
-      left.collectOutputs(target); if (mark != null) { target.add(mark); } else { right.collectOutputs(target); }
+      left.collectOutputs(target);
+      if (mark != null) {
+        target.add(mark);
+      } else {
+        right.collectOutputs(target);
+      }
     }
   }
 
@@ -309,5 +330,8 @@ public sealed interface LogicalPlan {
     LEFT_LATERAL
   }
 
-  private static void addColumns(List<? extends Assignment<?>> assignments, Collection<ColumnReference> target) { assignments.forEach(assignment -> target.add(assignment.column())); }
+  private static void addColumns(
+      List<? extends Assignment<?>> assignments, Collection<ColumnReference> target) {
+    assignments.forEach(assignment -> target.add(assignment.column()));
+  }
 }

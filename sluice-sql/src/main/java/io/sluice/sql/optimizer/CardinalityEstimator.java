@@ -1,6 +1,5 @@
 package io.sluice.sql.optimizer;
 
-import io.sluice.sql.budget.PlanningBudget;
 import static io.sluice.plan.Expressions.collectColumns;
 import static io.sluice.plan.Expressions.combineConjuncts;
 import static io.sluice.plan.Expressions.isCall;
@@ -13,6 +12,7 @@ import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expression.Constant;
 import io.sluice.plan.FunctionNames;
 import io.sluice.plan.JoinType;
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Aggregate;
 import io.sluice.sql.logical.LogicalPlan.DependentJoin;
@@ -139,7 +139,8 @@ public final class CardinalityEstimator {
     return estimate;
   }
 
-  private Estimate computeEstimate(LogicalPlan plan) { PlanningBudget.checkDeadline();
+  private Estimate computeEstimate(LogicalPlan plan) {
+    PlanningBudget.checkDeadline();
     return switch (plan) {
       case Scan scan -> estimateScan(scan);
       case VirtualScan _, LogicalPlan.RecursionScan _ -> createEstimate(VIRTUAL_TABLE_ROW_COUNT);

@@ -44,6 +44,8 @@ public record ColumnTest(ColumnReference column, Comparison comparison, List<Exp
         : null;
   }
 
-/** Returns the column of a {@code conjunct} that {@link #matchConjunct} accepts. */
-static Expression getColumn(Expression conjunct) { return conjunct instanceof Call call ? call.getArgument(0) : conjunct; }
+  /** Returns the column of a {@code conjunct} that {@link #matchConjunct} accepts. */
+  static Expression getColumn(Expression conjunct) {
+    return conjunct instanceof Call call ? call.getArgument(0) : conjunct;
+  }
 }

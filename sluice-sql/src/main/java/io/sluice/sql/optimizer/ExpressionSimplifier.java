@@ -1,7 +1,5 @@
 package io.sluice.sql.optimizer;
 
-import java.util.HashSet;
-import io.sluice.sql.budget.PlanningBudget;
 import static io.sluice.plan.Expressions.combineConjuncts;
 import static io.sluice.plan.Expressions.combineDisjuncts;
 import static io.sluice.plan.Expressions.createPredicate;
@@ -25,7 +23,9 @@ import static io.sluice.plan.FunctionNames.OR;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
+import io.sluice.sql.budget.PlanningBudget;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +70,8 @@ final class ExpressionSimplifier {
     return CONVERSES.containsKey(name);
   }
 
-  private static Expression simplifyCall(Call call) { PlanningBudget.checkDeadline();
+  private static Expression simplifyCall(Call call) {
+    PlanningBudget.checkDeadline();
     return switch (call.name()) {
       case AND -> combineConjuncts(new LinkedHashSet<>(splitConjuncts(call)));
       case OR -> factorDisjunction(call);

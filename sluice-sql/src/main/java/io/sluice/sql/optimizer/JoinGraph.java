@@ -1,6 +1,5 @@
 package io.sluice.sql.optimizer;
 
-import io.sluice.sql.budget.PlanningBudget;
 import static io.sluice.plan.Expressions.collectColumns;
 import static io.sluice.plan.Expressions.combineConjuncts;
 import static io.sluice.plan.Expressions.createPredicate;
@@ -11,6 +10,7 @@ import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.FunctionNames;
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.logical.LogicalPlan;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -109,7 +109,8 @@ final class JoinGraph {
   }
 
   /** Estimates the join of the relations in {@code mask}; the result is the same for any order. */
-  double estimateRowCount(long mask) { PlanningBudget.checkDeadline();
+  double estimateRowCount(long mask) {
+    PlanningBudget.checkDeadline();
     double rowCount = 1;
     for (long rest = mask; rest != 0; rest &= rest - 1) {
       int index = Long.numberOfTrailingZeros(rest);

@@ -1,6 +1,5 @@
 package io.sluice.sql.optimizer;
 
-import static io.sluice.plan.Expressions.collectColumns;
 import static io.sluice.plan.Expressions.combineConjuncts;
 import static io.sluice.plan.Expressions.createPredicate;
 import static io.sluice.plan.Expressions.isCall;
@@ -28,9 +27,9 @@ import java.util.Set;
  */
 final class JoinPushdown {
   /** In a chain of joins, every test would otherwise reach every table. */
-private static final int MAX_COPIED_TEST_COUNT = 8;
+  private static final int MAX_COPIED_TEST_COUNT = 8;
 
-private final Join join;
+  private final Join join;
   private final JoinType type;
   private final Set<ColumnReference> leftColumns;
   private final Set<ColumnReference> rightColumns;
@@ -168,16 +167,25 @@ private final Join join;
 
   /** Restates {@code tests} on the columns of the other input that the condition equates. */
   private Set<Expression> copyTests(
-      Set<Expression> tests, Set<Expression> targetTests, Set<ColumnReference> sources, Set<ColumnReference> targets) {
+      Set<Expression> tests,
+      Set<Expression> targetTests,
+      Set<ColumnReference> sources,
+      Set<ColumnReference> targets) {
     Set<Expression> copies = new LinkedHashSet<>();
     for (Expression conjunct : condition) {
       if (Equality.matchSides(conjunct, sources, targets)
           instanceof Equality(ColumnReference source, ColumnReference target, _)) {
         tests.stream()
-  .filter(test -> source.equals(ColumnTest.getColumn(test)))
-  .filter(test -> source.type().equals(target.type()) || !isCall(test, FunctionNames.IN))
-  .limit(Math.max(0, MAX_COPIED_TEST_COUNT - targetTests.stream().filter(test -> target.equals(ColumnTest.getColumn(test))).count()))
-  .forEach(test -> copies.add(replaceColumns(test, _ -> target)));
+            .filter(test -> source.equals(ColumnTest.getColumn(test)))
+            .filter(test -> source.type().equals(target.type()) || !isCall(test, FunctionNames.IN))
+            .limit(
+                Math.max(
+                    0,
+                    MAX_COPIED_TEST_COUNT
+                        - targetTests.stream()
+                            .filter(test -> target.equals(ColumnTest.getColumn(test)))
+                            .count()))
+            .forEach(test -> copies.add(replaceColumns(test, _ -> target)));
       }
     }
     return copies;

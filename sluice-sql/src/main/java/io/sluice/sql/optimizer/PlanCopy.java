@@ -1,10 +1,10 @@
 package io.sluice.sql.optimizer;
 
-import io.sluice.sql.budget.PlanningBudget;
 import static io.sluice.plan.Expressions.replaceColumns;
 
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.logical.ColumnAllocator;
 import io.sluice.sql.logical.LogicalPlan;
 import java.util.ArrayList;
@@ -21,8 +21,9 @@ record PlanCopy(LogicalPlan plan, Map<ColumnReference, ColumnReference> renamedC
     // Allocating in the original order keeps the order in which columns break ties.
     List<ColumnReference> defined = new ArrayList<>(Plans.collectDefinedColumns(original));
     defined.sort(Comparator.comparingInt(ColumnReference::index));
-    PlanningBudget.chargeMemory((long) PlanningBudget.NODE_BYTES * defined.size()); Plans.chargeExpressions(Plans.listExpressions(original));
-Map<ColumnReference, ColumnReference> renamed = new HashMap<>();
+    PlanningBudget.chargeMemory((long) PlanningBudget.NODE_BYTES * defined.size());
+    Plans.chargeExpressions(Plans.listExpressions(original));
+    Map<ColumnReference, ColumnReference> renamed = new HashMap<>();
     defined.forEach(column -> renamed.put(column, allocator.allocateColumn(column.type())));
     return new PlanCopy(
         PlanRewriter.renameColumns(original, column -> renamed.getOrDefault(column, column)),

@@ -1,12 +1,12 @@
 package io.sluice.sql.optimizer;
 
-import io.sluice.sql.budget.PlanningBudget;
 import static io.sluice.plan.Expressions.replaceColumns;
 
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.SortKey;
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Aggregate;
@@ -86,7 +86,8 @@ final class PlanRewriter {
         });
   }
 
-  private LogicalPlan rewriteNode(LogicalPlan plan) { PlanningBudget.checkDeadline();
+  private LogicalPlan rewriteNode(LogicalPlan plan) {
+    PlanningBudget.checkDeadline();
     return switch (plan) {
       case Scan scan -> new Scan(scan.tableName(), scan.columns(), mapColumns(scan.outputs()));
       case VirtualScan scan ->

@@ -1,6 +1,5 @@
 package io.sluice.sql.optimizer;
 
-import io.sluice.sql.budget.PlanningBudget;
 import static io.sluice.plan.Expressions.collectColumns;
 import static io.sluice.plan.Expressions.combineConjuncts;
 import static io.sluice.plan.Expressions.replaceColumns;
@@ -10,6 +9,7 @@ import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.SortKey;
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Aggregate;
@@ -55,7 +55,9 @@ public final class Plans {
   }
 
   public static Set<ColumnReference> getOutputSet(LogicalPlan plan) {
-    Set<ColumnReference> outputs = new HashSet<>(); plan.collectOutputs(outputs); return outputs;
+    Set<ColumnReference> outputs = new HashSet<>();
+    plan.collectOutputs(outputs);
+    return outputs;
   }
 
   /** Returns whether {@code expression} reads no column outside {@code columns}. */
@@ -129,13 +131,15 @@ public final class Plans {
   public static void chargeExpressions(Collection<? extends Expression> expressions) {
     for (Expression expression : expressions) {
       if (expression instanceof Expression.Call call) {
-        PlanningBudget.chargeMemory(PlanningBudget.NODE_BYTES + (long) PlanningBudget.REFERENCE_BYTES * call.arguments().size());
+        PlanningBudget.chargeMemory(
+            PlanningBudget.NODE_BYTES
+                + (long) PlanningBudget.REFERENCE_BYTES * call.arguments().size());
         chargeExpressions(call.arguments());
       }
     }
   }
 
-static int countNodes(LogicalPlan plan, Class<? extends LogicalPlan> nodeClass) {
+  static int countNodes(LogicalPlan plan, Class<? extends LogicalPlan> nodeClass) {
     int nodeCount = nodeClass.isInstance(plan) ? 1 : 0;
     for (LogicalPlan input : plan.getInputs()) {
       nodeCount += countNodes(input, nodeClass);
@@ -234,7 +238,8 @@ static int countNodes(LogicalPlan plan, Class<? extends LogicalPlan> nodeClass) 
   }
 
   private static void visitNodes(LogicalPlan plan, Consumer<LogicalPlan> visitor) {
-    PlanningBudget.checkDeadline(); visitor.accept(plan);
+    PlanningBudget.checkDeadline();
+    visitor.accept(plan);
     plan.getInputs().forEach(input -> visitNodes(input, visitor));
   }
 }

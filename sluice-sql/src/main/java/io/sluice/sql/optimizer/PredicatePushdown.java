@@ -1,8 +1,5 @@
 package io.sluice.sql.optimizer;
 
-import io.sluice.sql.budget.PlanningBudget;
-import io.sluice.plan.Expressions;
-import java.util.function.Predicate;
 import static io.sluice.plan.Expressions.isVolatile;
 import static io.sluice.plan.Expressions.replaceColumns;
 import static io.sluice.plan.Expressions.splitConjuncts;
@@ -10,6 +7,8 @@ import static io.sluice.plan.Expressions.splitConjuncts;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Aggregate;
 import io.sluice.sql.logical.LogicalPlan.Expand;
@@ -26,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -37,9 +37,9 @@ final class PredicatePushdown {
   private static final int MAX_INLINED_CALL_COUNT = 200;
 
   /** Bounds the copies of one conjunct, such as a long IN list, in all branches of a union. */
-private static final int MAX_UNION_COPY_NODE_COUNT = 50_000;
+  private static final int MAX_UNION_COPY_NODE_COUNT = 50_000;
 
-private PredicatePushdown() {}
+  private PredicatePushdown() {}
 
   static LogicalPlan pushPredicates(LogicalPlan plan) {
     return pushConjuncts(plan, List.of());
@@ -48,7 +48,8 @@ private PredicatePushdown() {}
   /**
    * Returns {@code plan} restricted to the rows that satisfy the non-volatile {@code conjuncts}.
    */
-  static LogicalPlan pushConjuncts(LogicalPlan plan, Collection<Expression> conjuncts) { PlanningBudget.checkDeadline();
+  static LogicalPlan pushConjuncts(LogicalPlan plan, Collection<Expression> conjuncts) {
+    PlanningBudget.checkDeadline();
     return switch (plan) {
       case Filter filter -> pushThroughFilter(filter, conjuncts);
       case Project project -> pushThroughProject(project, conjuncts);
@@ -61,7 +62,12 @@ private PredicatePushdown() {}
       case Window _, Sort _, Expand _, TableFunction _ ->
           pushOnColumns(
               (LogicalPlan.Unary) plan, conjuncts, Plans.getOutputSet(plan.getInputs().getFirst()));
-      default -> { Plans.chargeExpressions(conjuncts); yield Plans.addFilter(PlanRewriter.mapInputs(plan, PredicatePushdown::pushPredicates), new LinkedHashSet<>(conjuncts)); }
+      default -> {
+        Plans.chargeExpressions(conjuncts);
+        yield Plans.addFilter(
+            PlanRewriter.mapInputs(plan, PredicatePushdown::pushPredicates),
+            new LinkedHashSet<>(conjuncts));
+      }
     };
   }
 
@@ -99,11 +105,18 @@ private PredicatePushdown() {}
   private static LogicalPlan pushIntoUnion(Union union, Collection<Expression> conjuncts) {
     List<Expression> pushed = new ArrayList<>();
     Set<Expression> kept = new LinkedHashSet<>();
-    divideConjuncts(conjuncts, conjunct -> (long) Expressions.countNodes(conjunct) * union.inputs().size() <= MAX_UNION_COPY_NODE_COUNT, pushed, kept);
-List<LogicalPlan> inputs = new ArrayList<>();
+    divideConjuncts(
+        conjuncts,
+        conjunct ->
+            (long) Expressions.countNodes(conjunct) * union.inputs().size()
+                <= MAX_UNION_COPY_NODE_COUNT,
+        pushed,
+        kept);
+    List<LogicalPlan> inputs = new ArrayList<>();
     for (int index = 0; index < union.inputs().size(); index++) {
       List<ColumnReference> sources = union.inputColumns().get(index);
-      List<Expression> translated = pushed.stream()
+      List<Expression> translated =
+          pushed.stream()
               .map(each ->
                   replaceColumns(each, column -> sources.get(union.outputs().indexOf(column))))
               .toList();
@@ -122,7 +135,11 @@ List<LogicalPlan> inputs = new ArrayList<>();
   }
 
   /** A conjunct that can fail does not pass one that stays, which may be its guard. */
-  private static void divideConjuncts(Collection<Expression> conjuncts, Predicate<Expression> isPushable, List<Expression> pushed, Set<Expression> kept) {
+  private static void divideConjuncts(
+      Collection<Expression> conjuncts,
+      Predicate<Expression> isPushable,
+      List<Expression> pushed,
+      Set<Expression> kept) {
     for (Expression conjunct : conjuncts) {
       boolean isGuarded = !kept.isEmpty() && !Predicates.cannotFail(conjunct);
       (isPushable.test(conjunct) && !isGuarded ? pushed : kept).add(conjunct);

@@ -55,9 +55,9 @@ public final class Predicates {
           FunctionNames.CASE);
 
   /** Bounds the copies of one IN list along a chain of joins. */
-private static final int MAX_COPIED_OPERAND_COUNT = 30_000;
+  private static final int MAX_COPIED_OPERAND_COUNT = 30_000;
 
-private Predicates() {}
+  private Predicates() {}
 
   /** Returns true only if {@code predicate} is not TRUE when all of {@code columns} are NULL. */
   public static boolean rejectsNulls(Expression predicate, Set<ColumnReference> columns) {
@@ -114,9 +114,15 @@ private Predicates() {}
 
   /** Returns the {@link ColumnTest} conjuncts that hold for every row of {@code plan}. */
   static Set<Expression> collectKnownTests(LogicalPlan plan) {
-    Set<Expression> tests = new LinkedHashSet<>(); collectKnownTests(plan, MAX_COPIED_OPERAND_COUNT / (1 + Plans.countNodes(plan, Join.class)), tests); return tests; }
+    Set<Expression> tests = new LinkedHashSet<>();
+    collectKnownTests(
+        plan, MAX_COPIED_OPERAND_COUNT / (1 + Plans.countNodes(plan, Join.class)), tests);
+    return tests;
+  }
 
-private static void collectKnownTests(LogicalPlan plan, int maxOperandCount, Set<Expression> tests) { List<LogicalPlan> sources =
+  private static void collectKnownTests(
+      LogicalPlan plan, int maxOperandCount, Set<Expression> tests) {
+    List<LogicalPlan> sources =
         switch (plan) {
           case LogicalPlan.Unary unary -> List.of(unary.input());
           case Join join -> Plans.getSidesWithoutNullExtension(join);
@@ -125,7 +131,11 @@ private static void collectKnownTests(LogicalPlan plan, int maxOperandCount, Set
     sources.forEach(source -> collectKnownTests(source, maxOperandCount, tests));
     if (plan instanceof Filter filter) {
       splitConjuncts(filter.predicate()).stream()
-          .filter(conjunct -> !(conjunct instanceof Call call) || call.arguments().size() <= maxOperandCount).filter(conjunct -> ColumnTest.matchConjunct(conjunct) != null) .forEach(tests::add); }
+          .filter(conjunct ->
+              !(conjunct instanceof Call call) || call.arguments().size() <= maxOperandCount)
+          .filter(conjunct -> ColumnTest.matchConjunct(conjunct) != null)
+          .forEach(tests::add);
+    }
   }
 
   private static boolean propagatesNulls(Expression expression, Set<ColumnReference> columns) {

@@ -1,7 +1,5 @@
 package io.sluice.sql.optimizer;
 
-import io.sluice.sql.budget.PlanningBudget;
-import io.sluice.sql.budget.ConstantCost;
 import static io.sluice.plan.Expressions.splitConjuncts;
 
 import io.sluice.columnar.Value;
@@ -13,6 +11,8 @@ import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.sql.budget.ConstantCost;
+import io.sluice.sql.budget.PlanningBudget;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -100,7 +100,11 @@ final class SelectivityEstimator {
   }
 
   private double evaluateSample(ColumnTest test) {
-    Expression operand = test.operands().getFirst(); if (!ConstantCost.isBounded(operand)) { return Double.NaN; } PlanningBudget.checkDeadline();
+    Expression operand = test.operands().getFirst();
+    if (!ConstantCost.isBounded(operand)) {
+      return Double.NaN;
+    }
+    PlanningBudget.checkDeadline();
     try {
       return ColumnDomain.convertToNumber(
           operand.type(),

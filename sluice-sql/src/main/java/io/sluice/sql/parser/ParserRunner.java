@@ -1,8 +1,8 @@
 package io.sluice.sql.parser;
 
-import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.parser.grammar.SqlParser;
 import java.util.Arrays;
 import java.util.List;
@@ -26,15 +26,16 @@ final class ParserRunner {
   private static final int MAX_PREDICTION_STATE_COUNT = 8_000;
   private static final int MAX_QUOTED_TOKEN_LENGTH = 64;
 
-/** The token itself, and its nodes in the parse tree and in the syntax tree. */
-private static final int NODES_PER_TOKEN = 3;
+  /** The token itself, and its nodes in the parse tree and in the syntax tree. */
+  private static final int NODES_PER_TOKEN = 3;
 
   private static volatile PredictionMemo memo = new PredictionMemo();
 
   private ParserRunner() {}
 
   static <T> T parseRule(String sql, Function<SqlParser, T> rule) {
-    List<ScannedToken> tokens = ScannedToken.scanTokens(sql); PlanningBudget.chargeMemory((long) NODES_PER_TOKEN * PlanningBudget.NODE_BYTES * tokens.size());
+    List<ScannedToken> tokens = ScannedToken.scanTokens(sql);
+    PlanningBudget.chargeMemory((long) NODES_PER_TOKEN * PlanningBudget.NODE_BYTES * tokens.size());
     try {
       try {
         return rule.apply(createParser(tokens, PredictionMode.SLL));
@@ -60,13 +61,15 @@ private static final int NODES_PER_TOKEN = 3;
   }
 
   private static SqlParser createParser(List<ScannedToken> tokens, PredictionMode mode) {
-    SqlParser parser = new SqlParser(new CommonTokenStream(new ListTokenSource(tokens)) {
-      @Override
-      public void consume() {
-        PlanningBudget.checkDeadline();
-        super.consume();
-      }
-    });
+    SqlParser parser =
+        new SqlParser(
+            new CommonTokenStream(new ListTokenSource(tokens)) {
+              @Override
+              public void consume() {
+                PlanningBudget.checkDeadline();
+                super.consume();
+              }
+            });
     PredictionMemo current = memo;
     parser.setInterpreter(
         new ParserATNSimulator(parser, SqlParser._ATN, current.decisions, current.contexts));

@@ -1,12 +1,12 @@
 package io.sluice.sql.stage;
 
-import io.sluice.sql.budget.PlanningBudget;
 import static io.sluice.plan.Expressions.replaceColumns;
 
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.SortKey;
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.logical.Assignment;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,9 +16,12 @@ import java.util.Set;
 /** The top of a stage under construction, with the logical column at each output position. */
 record Fragment(PlanNode node, List<ColumnReference> columns, Partitioning partitioning) {
 
-  Fragment { PlanningBudget.chargeMemory(PlanningBudget.NODE_BYTES + (long) PlanningBudget.REFERENCE_BYTES * columns.size()); }
+  Fragment {
+    PlanningBudget.chargeMemory(
+        PlanningBudget.NODE_BYTES + (long) PlanningBudget.REFERENCE_BYTES * columns.size());
+  }
 
-boolean isParallel() {
+  boolean isParallel() {
     return partitioning.parallel();
   }
 

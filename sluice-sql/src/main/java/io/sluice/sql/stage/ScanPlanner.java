@@ -1,7 +1,5 @@
 package io.sluice.sql.stage;
 
-import io.sluice.sql.budget.ConstantCost;
-import io.sluice.sql.optimizer.Plans;
 import static io.sluice.plan.Expressions.collectColumns;
 import static io.sluice.plan.Expressions.combineConjuncts;
 import static io.sluice.plan.Expressions.splitConjuncts;
@@ -12,8 +10,10 @@ import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.ScanPredicate;
+import io.sluice.sql.budget.ConstantCost;
 import io.sluice.sql.logical.LogicalPlan.Scan;
 import io.sluice.sql.optimizer.ColumnTest;
+import io.sluice.sql.optimizer.Plans;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,13 +35,16 @@ final class ScanPlanner {
     List<ColumnReference> layout = List.copyOf(read);
 
     Plans.chargeExpressions(List.of(predicate));
-List<ScanPredicate> predicates = new ArrayList<>();
+    List<ScanPredicate> predicates = new ArrayList<>();
     List<Expression> residual = new ArrayList<>();
     for (Expression conjunct : splitConjuncts(predicate)) {
       ColumnTest test = ColumnTest.matchConjunct(conjunct);
       if (test != null && isEnforceable(test)) {
         predicates.add(
-            new ScanPredicate(layout.indexOf(test.column()), test.comparison(), test.operands().stream().distinct().toList()));
+            new ScanPredicate(
+                layout.indexOf(test.column()),
+                test.comparison(),
+                test.operands().stream().distinct().toList()));
       } else {
         residual.add(Fragment.resolveExpression(conjunct, layout));
       }
@@ -60,9 +63,14 @@ List<ScanPredicate> predicates = new ArrayList<>();
     return new Fragment(node, outputs, partitioning);
   }
 
-  /** Storage orders values by their representation, which excludes intervals, arrays and jsonb. Costly operands are left to the workers. */
+  /**
+   * Storage orders values by their representation, which excludes intervals, arrays and jsonb.
+   * Costly operands are left to the workers.
+   */
   private static boolean isEnforceable(ColumnTest test) {
     DataType type = test.column().type();
-    return type.kind() != TypeKind.INTERVAL && !type.hasStructuralOrder() && test.operands().stream().allMatch(ConstantCost::isBounded);
+    return type.kind() != TypeKind.INTERVAL
+        && !type.hasStructuralOrder()
+        && test.operands().stream().allMatch(ConstantCost::isBounded);
   }
 }
