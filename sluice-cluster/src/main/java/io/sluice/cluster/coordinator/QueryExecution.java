@@ -79,8 +79,8 @@ final class QueryExecution implements QueryHandle {
   /** The value of {@code now()} in all attempts. */
   private final long startEpochMicros;
 
-  /** The planning thread reads it too. */
-  private volatile State state = State.NEW;
+  private State state = State.NEW;
+  private @Nullable CompletableFuture<CompletableFuture<Void>> planning;
 
   /** The columns that the listener has received. */
   private @Nullable List<Column> resultColumns;
@@ -428,6 +428,9 @@ final class QueryExecution implements QueryHandle {
       return false;
     }
     changeState(State.ENDED);
+    if (planning != null) {
+      planning.cancel(false);
+    }
     statementTimer.cancelTimer();
     slotOwnerTimer.cancelTimer();
     stopSupervisor();
