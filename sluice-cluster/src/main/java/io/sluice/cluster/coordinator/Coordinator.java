@@ -204,9 +204,15 @@ public final class Coordinator implements QueryService {
       return CompletableFuture.failedFuture(session.redactFailure(error));
     }
     CompletableFuture<StatementDescription> result = new CompletableFuture<>();
-    var _ = description.whenComplete((types, failure) -> {
-      if (failure != null) { result.completeExceptionally(session.redactFailure(QueryException.wrapFailure(failure))); } else { result.complete(new StatementDescription(types.placeholderTypes(), types.columns())); }
-    });
+    var _ =
+        description.whenComplete((types, failure) -> {
+          if (failure != null) {
+            result.completeExceptionally(
+                session.redactFailure(QueryException.wrapFailure(failure)));
+          } else {
+            result.complete(new StatementDescription(types.placeholderTypes(), types.columns()));
+          }
+        });
     return result;
   }
 
@@ -273,9 +279,6 @@ public final class Coordinator implements QueryService {
   public QueryStatistics getStatistics() {
     return inspector.getStatistics();
   }
-
-  
-  
 
   /** Encodes the plans here if remote workers will need them, to spare the network threads. */
   private CachedQuery compileQuery(OptimizedQuery optimized) {

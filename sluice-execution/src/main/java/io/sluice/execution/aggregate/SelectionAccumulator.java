@@ -189,7 +189,7 @@ final class SelectionAccumulator extends Accumulator {
       int order = ValueOrder.compareValues(key.value().type(), value, other[index]);
       if (order != 0) {
         boolean isReversed =
-            value.isNull() || other[index].isNull() ? key.nullsFirst() : key.descending();
+            (value.isNull() || other[index].isNull()) ? key.nullsFirst() : key.descending();
         return isReversed ? -order : order;
       }
     }

@@ -1,8 +1,8 @@
 package io.sluice.sql.binder;
 
-import io.sluice.columnar.DataType;
 import static io.sluice.sql.binder.BindErrors.createError;
 
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.PostgresType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.execution.aggregate.AggregateCatalog;
@@ -239,14 +239,23 @@ final class FunctionBinder {
           SqlState.INVALID_COLUMN_REFERENCE,
           "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list");
     }
-DataType type = signature.resultType();
-    if (selectsFirstElement && !modifiers.distinct() && arguments.getFirst().type().kind() != TypeKind.ARRAY) {
+    DataType type = signature.resultType();
+    if (selectsFirstElement
+        && !modifiers.distinct()
+        && arguments.getFirst().type().kind() != TypeKind.ARRAY) {
       name = AggregateCatalog.FIRST_ELEMENT;
       type = arguments.getFirst().type();
     }
     boolean isSelection = AggregateCatalog.isSelection(name);
-    Expression result = block.grouping().addCall(new Grouping.BoundCall(name, arguments, modifiers.distinct() && !isSelection, filter, order, type));
-    return context.getNestedValues().deriveType(isSelection ? "any_value" : name, arguments, result);
+    Expression result =
+        block
+            .grouping()
+            .addCall(
+                new Grouping.BoundCall(
+                    name, arguments, modifiers.distinct() && !isSelection, filter, order, type));
+    return context
+        .getNestedValues()
+        .deriveType(isSelection ? "any_value" : name, arguments, result);
   }
 
   /** Returns the fields of a row in {@code count}, or nothing if the call has other arguments. */

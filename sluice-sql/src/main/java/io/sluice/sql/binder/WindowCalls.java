@@ -94,17 +94,19 @@ final class WindowCalls {
             signature.resultType());
 
     Partitioning partitioning =
-
         new Partitioning(
             window.partitionBy().stream().map(binder::bindTyped).toList(), order, List.of(), 0);
-    Expression result = modifiers.ignoresNulls() ? new NullSkipping(this, partitioning, bound).lowerCall() : addBoundCall(partitioning, bound); return context.getNestedValues().deriveType(call.name(), arguments, result);
+    Expression result =
+        modifiers.ignoresNulls()
+            ? new NullSkipping(this, partitioning, bound).lowerCall()
+            : addBoundCall(partitioning, bound);
+    return context.getNestedValues().deriveType(call.name(), arguments, result);
   }
 
   ColumnReference addBoundCall(Partitioning partitioning, BoundCall bound) {
     return calls
         .computeIfAbsent(partitioning, _ -> new LinkedHashMap<>())
         .computeIfAbsent(bound, _ -> context.allocateColumn(bound.type()));
-
   }
 
   /**

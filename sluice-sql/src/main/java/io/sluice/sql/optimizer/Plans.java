@@ -203,11 +203,28 @@ public final class Plans {
           default -> List.of();
         };
     for (LogicalPlan candidate : candidates) {
-      if (candidate.getOutputs().containsAll(columns)) {
+      if (providesColumns(plan, candidate, columns)) {
         return findSource(candidate, columns, isFinal);
       }
     }
     return plan;
+  }
+
+  /**
+   * Returns whether {@code input} has these outputs of {@code plan}, without walking a long chain
+   * of joins.
+   */
+  private static boolean providesColumns(
+      LogicalPlan plan, LogicalPlan input, Collection<ColumnReference> columns) {
+    return switch (plan) {
+      case Filter _ -> true;
+      case Project project ->
+          project.assignments().stream().map(Assignment::column).noneMatch(columns::contains);
+      case Join join when input == join.left() ->
+          columns.stream().noneMatch(column -> column.equals(join.mark()))
+              && Collections.disjoint(columns, join.right().getOutputs());
+      default -> input.getOutputs().containsAll(columns);
+    };
   }
 
   /**
