@@ -81,9 +81,21 @@ final class MathFunctions {
   }
 
   private static void addBinary(Registry registry, String names, DoubleBinaryOperator function) {
-    registry.addRowFunction(
-        names + "(float8, float8) float8",
-        row -> row.returnDouble(function.applyAsDouble(row.getDouble(0), row.getDouble(1))));
+    Kernel kernel =
+        call -> {
+          Int64Vector result = call.startInt64Result();
+          long[] left = call.getLongs(0);
+          long[] right = call.getLongs(1);
+          long[] target = result.getValues();
+          for (int row = 0, count = call.getRowCount(); row < count; row++) {
+            if (!result.isNull(row)) {
+              double value = function.applyAsDouble(Double.longBitsToDouble(left[row]), Double.longBitsToDouble(right[row]));
+              target[row] = Double.doubleToLongBits(value);
+            }
+          }
+          return result;
+        };
+    registry.addKernel(names + "(float8, float8) float8", () -> kernel);
   }
 
   static double computeSquareRoot(double value) {

@@ -1,5 +1,6 @@
 package io.sluice.execution.regex;
 
+import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.text.Utf8;
 import io.sluice.execution.regex.RegexNode.Alternatives;
 import io.sluice.execution.regex.RegexNode.Assertion;
@@ -45,15 +46,42 @@ final class GroupResolver {
 
   /**
    * Returns whether backtracking can give other groups. It cannot if the pattern has no
-   * alternatives and repeats only single characters, all with the same preference.
+   * alternatives and repeats only single characters, all with the same preference. An optional literal is like a single character if nothing
+   * before it in the pattern has a choice.
    */
   static boolean isNeeded(RegexNode pattern) {
+    RegexNode firstChoice = findFirstChoice(pattern);
     return hasGroup(pattern)
         && (hasMixedPreferences(pattern)
             || pattern.anyMatch(node ->
                 node instanceof Alternatives
                     || (node instanceof Repetition repetition
-                        && !(repetition.operand() instanceof Characters))));
+                        && !(repetition.operand() instanceof Characters)
+                            && !(node.equals(firstChoice) && isOptionalLiteral(repetition)))));
+  }
+
+  /** Returns the first item of {@code pattern} that has a choice, if a group directly follows it. */
+  private static @Nullable RegexNode findFirstChoice(RegexNode pattern) {
+    List<RegexNode> items = pattern instanceof Sequence sequence ? sequence.items() : List.of();
+    for (int index = 0; index + 1 < items.size(); index++) {
+      RegexNode item = items.get(index);
+      RegexNode next = items.get(index + 1);
+      boolean endsAtNext =
+          item instanceof Repetition repetition
+              && repetition.operand() instanceof Characters repeated
+              && next instanceof Characters follower
+              && follower.literal() >= 0
+              && !repeated.members().test(follower.literal());
+      if (!(item instanceof Characters || item instanceof Assertion || endsAtNext)) {
+        return next instanceof Group ? item : null;
+      }
+    }
+    return null;
+  }
+
+  private static boolean isOptionalLiteral(Repetition repetition) {
+    return repetition.maximum() == 1
+        && !repetition.operand().anyMatch(node -> !(node instanceof Sequence || node instanceof Characters));
   }
 
   void resolveMatch(byte[] data, int textStart, int textEnd, int matchStart, int matchEnd) {

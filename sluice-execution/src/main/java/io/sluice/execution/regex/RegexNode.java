@@ -37,8 +37,12 @@ sealed interface RegexNode {
     };
   }
 
-  /** One character of a set. */
-  record Characters(IntPredicate members) implements RegexNode {}
+  /** One character of a set. {@code literal} is its only member, or -1. */
+  record Characters(IntPredicate members, int literal) implements RegexNode {
+    Characters(IntPredicate members) {
+      this(members, -1);
+    }
+  }
 
   record Sequence(List<RegexNode> items) implements RegexNode {}
 

@@ -124,7 +124,7 @@ final class RegexParser {
       case '$' -> anchorsAtLines ? Assertion.LINE_END : Assertion.TEXT_END;
       case '\\' -> parseEscape();
       case '*', '+', '?' -> throw createSyntaxError("quantifier operand invalid");
-      default -> new RegexNode.Characters(foldCase(candidate -> candidate == character));
+      default -> createLiteral(character);
     };
   }
 
@@ -158,7 +158,11 @@ final class RegexParser {
       return new RegexNode.Characters(shorthand);
     }
     int character = parseEscapedCharacter();
-    return new RegexNode.Characters(foldCase(candidate -> candidate == character));
+    return createLiteral(character);
+  }
+
+  private RegexNode createLiteral(int character) {
+    return new RegexNode.Characters(foldCase(candidate -> candidate == character), ignoresCase ? -1 : character);
   }
 
   /** Reads the letter of a class such as {@code \d}, or returns null if none follows. */

@@ -13,6 +13,8 @@ public final class CodedColumn implements StoredColumn {
   /** One step of {@link #copyRows} copies about this many bytes. */
   private static final int COPY_STEP_BYTES = 32 << 10;
 
+  private static final int MAX_SHORT_STRING_BYTES = 1024;
+
   private final Dictionary dictionary;
   private final PagedInts codes;
   private int rowCount;
@@ -23,6 +25,31 @@ public final class CodedColumn implements StoredColumn {
   CodedColumn(Dictionary dictionary, StateArena arena) {
     this.dictionary = dictionary;
     this.codes = new PagedInts(arena, 0);
+  }
+
+  /** Returns whether {@code vector} has distinct codes that are safe to decode a batch at a time. */
+  public static boolean hasShortDistinctValues(ColumnVector vector) {
+    return vector instanceof DictionaryVector encoded
+        && encoded.getDictionary().isDistinct()
+        && encoded.getDictionary().getMaxStringBytes() <= MAX_SHORT_STRING_BYTES;
+  }
+
+  public Dictionary getDictionary() {
+    return dictionary;
+  }
+
+  public int getCode(int row) {
+    return codes.getInt(row);
+  }
+
+  /** Returns whether {@code rows[0, count)} all have the same value. */
+  public boolean areEqual(int[] rows, int count) {
+    int code = codes.getInt(rows[0]);
+    int index = 1;
+    while (index < count && codes.getInt(rows[index]) == code) {
+      index++;
+    }
+    return index == count;
   }
 
   /** Returns whether {@code vector} has codes of this column's dictionary. */

@@ -58,7 +58,7 @@ public final class RowStore {
       ColumnVector vector = batch.getColumn(index);
       if (rowCount == 0
           && vector instanceof DictionaryVector encoded
-          && encoded.getDictionary().isDistinct()
+          && CodedColumn.hasShortDistinctValues(vector)
           && encodings.apply(index).keepsCodes()) {
         columns[index] = new CodedColumn(encoded.getDictionary(), arena);
       } else if (columns[index] instanceof CodedColumn coded && !coded.sharesDictionary(vector)) {

@@ -26,13 +26,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Drops rows whose rank in their partition is certain to exceed a limit. Each partition has a heap
  * of its least key prefixes so far, and a row with a greater prefix than all of them goes. Since
- * dropping is optional, the operator stops when its state grows large or memory is short.
+ * dropping is optional, the operator stops when its state grows large, memory is short, or nearly every row starts a partition.
  */
 public final class RankFilterOperator implements Operator {
   /** The heap of one partition lies within one page. */
   private static final int MAX_LIMIT = 1024;
 
   private static final int MAX_HEAP_ENTRY_COUNT = 1 << 21;
+
+  private static final int MIN_SAMPLE_ROW_COUNT = 1 << 15;
 
   private final Definition definition;
   private final OperatorContext context;
@@ -135,6 +137,7 @@ public final class RankFilterOperator implements Operator {
     int[] partitionIds = {};
     int[] rows = {};
     long[] prefixes = {};
+    long seenRowCount;
 
     Heaps() {
       memory.markSpillable(context.getWaker());
@@ -142,6 +145,7 @@ public final class RankFilterOperator implements Operator {
 
     boolean mustStop() {
       return arena.isExhausted()
+          || (seenRowCount >= MIN_SAMPLE_ROW_COUNT && partitions.getKeyCount() > seenRowCount * 0.95)
           || (long) partitions.getKeyCount() << strideShift > MAX_HEAP_ENTRY_COUNT;
     }
 
@@ -155,6 +159,7 @@ public final class RankFilterOperator implements Operator {
     }
 
     @Nullable Batch filterBatch(Batch batch) {
+      seenRowCount += batch.getRowCount();
       if (mustStop()) {
         return batch;
       }

@@ -1,5 +1,7 @@
 package io.sluice.execution.sort;
 
+import io.sluice.execution.rows.StoredColumn;
+import io.sluice.execution.rows.CodedColumn;
 import io.sluice.execution.rows.PlainColumn;
 import io.sluice.execution.rows.RowStore;
 import io.sluice.execution.state.PagedInts;
@@ -126,7 +128,11 @@ public final class RowSorter {
     maxWord = Long.MIN_VALUE;
     loadWords(start, count);
     if (minWord == maxWord) {
-      pushTies(start, end, minWord);
+      if (store.getColumn(sortWords[wordIndex].columnIndex()) instanceof CodedColumn coded && coded.areEqual(rows, count)) {
+        pushRange(start, end, wordIndex + 1, 0);
+      } else {
+        pushTies(start, end, minWord);
+      }
       return;
     }
     int droppedBits = Math.max(0, getDifferingBitCount() - (Long.SIZE - 1 - POSITION_BITS));
@@ -274,7 +280,7 @@ public final class RowSorter {
   private void loadWords(int firstPosition, int count) {
     SortWord sortWord = sortWords[wordIndex];
     sortedRows.copyRange(firstPosition, count, rows, 0);
-    PlainColumn column = (PlainColumn) store.getColumn(sortWord.columnIndex());
+    StoredColumn column = store.getColumn(sortWord.columnIndex());
     sortWord.loadWords(column, rows, count, depth, sortedRows.getInt((start + end) >>> 1), words);
     long min = minWord;
     long max = maxWord;

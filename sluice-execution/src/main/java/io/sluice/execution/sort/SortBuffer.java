@@ -1,5 +1,6 @@
 package io.sluice.execution.sort;
 
+import io.sluice.execution.rows.ColumnEncoding;
 import io.sluice.columnar.Batch;
 import io.sluice.execution.rows.RowStore;
 import io.sluice.execution.state.StateArena;
@@ -25,7 +26,9 @@ final class SortBuffer {
     this.limit = limit;
     this.memory = queryMemory.createAccount();
     this.arena = new StateArena(memory, queryMemory.getPool().getPagePool());
-    this.store = new RowStore(order.getTypes(), arena);
+    // A top-N keeps few rows, which should not keep a large dictionary alive.
+    ColumnEncoding encoding = new ColumnEncoding(limit == RowLimit.UNLIMITED, false);
+    this.store = new RowStore(order.getTypes(), _ -> encoding, arena);
   }
 
   MemoryAccount getMemory() {
@@ -43,6 +46,11 @@ final class SortBuffer {
 
   boolean mustSpill() {
     return arena.isExhausted() || store.getRowCount() >= RowStore.MAX_ROW_COUNT;
+  }
+
+  /** See {@link RowStore#prepareAppend}. */
+  boolean prepareAppend(Batch batch) {
+    return store.prepareAppend(batch);
   }
 
   void appendBatch(Batch batch) {

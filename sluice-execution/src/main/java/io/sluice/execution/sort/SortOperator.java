@@ -43,6 +43,10 @@ final class SortOperator implements Operator {
   private @Nullable SortBuffer drainedBuffer;
   private @Nullable SpilledRuns runs;
   private @Nullable Batch output;
+
+  /** An input batch for which the buffer is still decoding a column. */
+  private @Nullable Batch pendingInput;
+
   private long remainingRowCount;
 
   SortOperator(
@@ -122,6 +126,11 @@ final class SortOperator implements Operator {
     if (buffer == null) {
       buffer = new SortBuffer(order, limit, context.getQuery().getMemory());
     }
+    if (!buffer.prepareAppend(batch)) {
+      pendingInput = batch;
+      return;
+    }
+    pendingInput = null;
     buffer.appendBatch(batch);
     if (buffer.getMemory().getReservedBytes() >= MIN_RUN_BYTES) {
       buffer.getMemory().markSpillable(context.getWaker());
@@ -131,7 +140,7 @@ final class SortOperator implements Operator {
   private OperatorStatus chooseNextState() {
     if (buffer == null) {
       if (!inputFinished) {
-        return OperatorStatus.NEEDS_INPUT;
+        return continueReading();
       }
       state = State.MERGING;
       return runs == null ? OperatorStatus.FINISHED : OperatorStatus.IN_PROGRESS;
@@ -144,7 +153,7 @@ final class SortOperator implements Operator {
     } else if (buffer.mustSpill() && buffer.getMemory().getReservedBytes() >= MIN_RUN_BYTES) {
       state = State.SPILLING;
     } else {
-      return OperatorStatus.NEEDS_INPUT;
+      return continueReading();
     }
     if (state == State.SPILLING) {
       startRun();
@@ -153,6 +162,14 @@ final class SortOperator implements Operator {
     }
     drainedBuffer = buffer;
     buffer = null;
+    return OperatorStatus.IN_PROGRESS;
+  }
+
+  private OperatorStatus continueReading() {
+    if (pendingInput == null) {
+      return OperatorStatus.NEEDS_INPUT;
+    }
+    appendBatch(pendingInput);
     return OperatorStatus.IN_PROGRESS;
   }
 

@@ -1,5 +1,11 @@
 package io.sluice.execution.sort;
 
+import io.sluice.columnar.Int128Vector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.execution.rows.StoredColumn;
+import io.sluice.execution.rows.CodedColumn;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Intervals;
 import io.sluice.columnar.LittleEndian;
@@ -93,7 +99,53 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
    * @param depth how often this word has been repeated for these rows
    * @param pivotRow any one row of the range that is being sorted
    */
-  void loadWords(PlainColumn column, int[] rows, int count, int depth, int pivotRow, long[] words) {
+  void loadWords(StoredColumn column, int[] rows, int count, int depth, int pivotRow, long[] words) {
+    if (column instanceof CodedColumn coded) {
+      loadCodedWords(coded, rows, count, depth, pivotRow, words);
+    } else {
+      loadPlainWords((PlainColumn) column, rows, count, depth, pivotRow, words);
+    }
+    if (inversionMask != 0) {
+      for (int index = 0; index < count; index++) {
+        words[index] ^= inversionMask;
+      }
+    }
+  }
+
+  private void loadCodedWords(CodedColumn column, int[] rows, int count, int depth, int pivotRow, long[] words) {
+    // In separate loops, the cache misses of different rows overlap.
+    for (int index = 0; index < count; index++) {
+      words[index] = column.getCode(rows[index]);
+    }
+    FlatVector entries = column.getDictionary().getValues();
+    int pivotCode = column.getCode(pivotRow);
+    long nullWord = kind == Kind.NULL_FLAG ? 1 : 0;
+    for (int index = 0; index < count; index++) {
+      int code = (int) words[index];
+      words[index] = entries.isNull(code) ? nullWord : getEntryWord(entries, code, depth, pivotCode);
+    }
+  }
+
+  private long getEntryWord(FlatVector entries, int code, int depth, int pivotCode) {
+    return switch (kind) {
+      case NULL_FLAG -> 0;
+      case INTEGER -> ((Int64Vector) entries).getLong(code);
+      case FLOATING_POINT -> ValueOrder.getDoubleSortKey(((Int64Vector) entries).getLong(code));
+      case HIGH_WORD -> ((Int128Vector) entries).getHighWords()[code];
+      case LOW_WORD -> ((Int128Vector) entries).getLowWords()[code];
+      case SPAN_DAYS ->
+          Intervals.getSpanDays(((Int128Vector) entries).getHighWords()[code], ((Int128Vector) entries).getLowWords()[code]);
+      case SPAN_MICROS -> Intervals.getSpanMicros(((Int128Vector) entries).getLowWords()[code]);
+      case STRING -> {
+        BytesVector strings = (BytesVector) entries;
+        int skippedBytes = depth * STRING_BYTES_PER_WORD;
+        yield getBytesWord(strings.getData(), strings.getOffset(code) + skippedBytes, strings.getLength(code) - skippedBytes);
+      }
+      case PIVOT -> Integer.signum(ValueOrder.compareRows(type, entries, code, entries, pivotCode));
+    };
+  }
+
+  private void loadPlainWords(PlainColumn column, int[] rows, int count, int depth, int pivotRow, long[] words) {
     switch (kind) {
       case NULL_FLAG -> {
         for (int index = 0; index < count; index++) {
@@ -112,11 +164,6 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
       case SPAN_DAYS, SPAN_MICROS -> loadSpans((Int128Column) column, rows, count, words);
       case STRING -> loadStrings((BytesColumn) column, rows, count, depth, words);
       case PIVOT -> compareWithPivot((BytesColumn) column, rows, count, pivotRow, words);
-    }
-    if (inversionMask != 0) {
-      for (int index = 0; index < count; index++) {
-        words[index] ^= inversionMask;
-      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.sluice.execution.window;
 
+import io.sluice.execution.hash.VectorRows;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.execution.expression.ConstantContext;
@@ -28,26 +29,27 @@ final class Argument {
   }
 
   boolean isNull(WindowBlock block, int offset) {
-    return getVector(block).isNull(getRow(offset));
+    return getValues(block).isNull(getIndex(block, offset));
   }
 
   long getLong(WindowBlock block, int offset) {
-    return ((Int64Vector) getVector(block)).getLong(getRow(offset));
+    return ((Int64Vector) getValues(block)).getLong(getIndex(block, offset));
   }
 
   void appendValue(WindowBlock block, int offset, FlatVector target) {
     if (target instanceof Int64Vector longs && !isNull(block, offset)) {
       longs.appendLong(getLong(block, offset));
     } else {
-      target.appendRow(getVector(block), getRow(offset));
+      target.appendRow(getValues(block), getIndex(block, offset));
     }
   }
 
-  private FlatVector getVector(WindowBlock block) {
-    return constant != null ? constant : (FlatVector) block.getBatch().getColumn(columnIndex);
+  FlatVector getValues(WindowBlock block) {
+    return constant != null ? constant : VectorRows.getValues(block.getBatch().getColumn(columnIndex));
   }
 
-  private int getRow(int offset) {
-    return constant != null ? 0 : offset;
+  /** Returns the index in {@link #getValues} of the row at {@code offset}. */
+  int getIndex(WindowBlock block, int offset) {
+    return constant != null ? 0 : VectorRows.getIndex(block.getBatch().getColumn(columnIndex), offset);
   }
 }

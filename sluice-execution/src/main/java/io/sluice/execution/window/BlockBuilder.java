@@ -1,5 +1,11 @@
 package io.sluice.execution.window;
 
+import io.sluice.columnar.TypeKind;
+import io.sluice.execution.rows.CodedColumn;
+import io.sluice.execution.hash.VectorRows;
+import io.sluice.columnar.RowSelector;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.DataType;
@@ -32,9 +38,7 @@ final class BlockBuilder {
     Batch batch = new Batch(types.size() + WindowBlock.POSITION_COUNT);
     batch.setRowCount(count);
     for (int index = 0; index < types.size(); index++) {
-      FlatVector column = types.get(index).createVector();
-      column.appendRange(input.getColumn(index), 0, count);
-      batch.setColumn(index, column);
+      batch.setColumn(index, copyColumn(input.getColumn(index), types.get(index), count));
     }
     boolean[] startsPartition = findChanges(batch, partitionIndexes);
     boolean[] startsPeers = findChanges(batch, orderIndexes);
@@ -64,6 +68,16 @@ final class BlockBuilder {
     return block;
   }
 
+  /** Keeps codes, except those of decimals, which frame bounds read directly. */
+  private static ColumnVector copyColumn(ColumnVector source, DataType type, int count) {
+    if (type.kind() != TypeKind.DECIMAL && CodedColumn.hasShortDistinctValues(source)) {
+      return new RowSelector().selectRows(source, VectorRows.getIdentity(), 0, count);
+    }
+    FlatVector column = type.createVector();
+    column.appendRange(source, 0, count);
+    return column;
+  }
+
   private long[] addPositions(Batch batch, Position position) {
     long[] values = new long[batch.getRowCount()];
     batch.setColumn(types.size() + position.ordinal(), new Int64Vector(values));
@@ -75,10 +89,15 @@ final class BlockBuilder {
     boolean[] changes = new boolean[batch.getRowCount()];
     for (int index : columnIndexes) {
       DataType type = types.get(index);
-      FlatVector column = (FlatVector) batch.getColumn(index);
+      FlatVector column = VectorRows.getValues(batch.getColumn(index));
+      int[] rows = VectorRows.getIndexes(batch.getColumn(index));
       changes[0] |=
-          rowCount > 0 && ValueOrder.compareRows(type, lastRow.getColumn(index), 0, column, 0) != 0;
-      if (column instanceof Int64Vector longs
+          rowCount > 0 && ValueOrder.compareRows(type, lastRow.getColumn(index), 0, column, rows[0]) != 0;
+      if (batch.getColumn(index) instanceof DictionaryVector && type.hasBitwiseEquality()) {
+        for (int offset = 1; offset < changes.length; offset++) {
+          changes[offset] |= rows[offset] != rows[offset - 1];
+        }
+      } else if (column instanceof Int64Vector longs
           && !longs.mayHaveNulls()
           && type.hasBitwiseEquality()) {
         long[] values = longs.getValues();
@@ -87,7 +106,7 @@ final class BlockBuilder {
         }
       } else {
         for (int offset = 1; offset < changes.length; offset++) {
-          changes[offset] |= ValueOrder.compareRows(type, column, offset - 1, column, offset) != 0;
+          changes[offset] |= ValueOrder.compareRows(type, column, rows[offset - 1], column, rows[offset]) != 0;
         }
       }
     }

@@ -42,6 +42,9 @@ final class FrameEdge {
   private final int rangeBoundIndex;
   private long position;
 
+  /** The start of the partition in which a search last ended. */
+  private long endedPartitionStart = -1;
+
   FrameEdge(
       FrameUnit unit,
       FrameBound bound,
@@ -80,6 +83,16 @@ final class FrameEdge {
         FrameUnit.GROUPS, new FrameBound(kind, null), true, List.of(), buffer, query);
   }
 
+  boolean isPartitionStart() {
+    return kind == BoundKind.UNBOUNDED_PRECEDING;
+  }
+
+  long getMaxDistanceTo(FrameEdge end) {
+    return unit == FrameUnit.ROWS && !isPartitionStart() && end.kind != BoundKind.UNBOUNDED_FOLLOWING
+        ? end.distance - distance
+        : Long.MAX_VALUE;
+  }
+
   /** Returns the first row that finding further edges may read. */
   long getFirstNeededRow() {
     return kind == BoundKind.UNBOUNDED_PRECEDING ? Long.MAX_VALUE : position;
@@ -99,7 +112,13 @@ final class FrameEdge {
     }
     if (rangeKey != null) {
       checkRangeBound(rangeKey, block, offset);
+    } else if (kind == BoundKind.UNBOUNDED_FOLLOWING && partitionStart == endedPartitionStart) {
+      return position;
     }
+    return searchEdge(block, offset, partitionStart);
+  }
+
+  private long searchEdge(WindowBlock block, int offset, long partitionStart) {
     for (; !buffer.isBeyondEnd(position); position++) {
       WindowBlock candidates = cursor.moveTo(position);
       if (candidates == null) {
@@ -115,6 +134,7 @@ final class FrameEdge {
         return SUSPENDED;
       }
     }
+    endedPartitionStart = partitionStart;
     return position;
   }
 

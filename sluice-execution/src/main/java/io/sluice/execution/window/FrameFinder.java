@@ -101,6 +101,16 @@ final class FrameFinder {
     return true;
   }
 
+  /** Returns whether every frame begins at its partition's start. */
+  boolean keepsStart() {
+    return startEdge.isPartitionStart();
+  }
+
+  /** Returns a positive upper bound of the rows in a frame. */
+  long getMaxRowCount() {
+    return Math.max(1, startEdge.getMaxDistanceTo(endEdge));
+  }
+
   long getStart() {
     return start;
   }

@@ -13,18 +13,18 @@ final class GrowingAggregate implements WindowFunction {
 
   private final RangeAggregator range;
   private final FrameFinder frames;
-  private final boolean keepsStart;
+  
   private final WindowBuffer buffer;
 
   /** Whether the last result in the current block is that of {@code range}. */
   private boolean hasResult;
 
-  /** {@code keepsStart} tells whether frames begin at the partition's start. */
+  
   GrowingAggregate(
-      RangeAggregator range, FrameFinder frames, boolean keepsStart, WindowBuffer buffer) {
+      RangeAggregator range, FrameFinder frames,  WindowBuffer buffer) {
     this.range = range;
     this.frames = frames;
-    this.keepsStart = keepsStart;
+    
     this.buffer = buffer;
   }
 
@@ -60,7 +60,7 @@ final class GrowingAggregate implements WindowFunction {
 
   @Override
   public long getFirstNeededRow(WindowBlock block) {
-    return Math.min(frames.getFirstNeededRow(), keepsStart ? range.getEnd() : range.getStart());
+    return Math.min(frames.getFirstNeededRow(), frames.keepsStart() ? range.getEnd() : range.getStart());
   }
 
   @Override

@@ -152,7 +152,7 @@ final class SlidingAggregate implements WindowFunction {
     if (end - start <= MAX_DIRECT_ROW_COUNT
         && start >= block.startRow
         && end <= block.endRow
-        && block.byteCount <= (long) MAX_DIRECT_ROW_BYTES * block.getRowCount()) {
+        && block.getByteCount() <= (long) MAX_DIRECT_ROW_BYTES * block.getRowCount()) {
       merger.listRows(block, start, end, pendingCount);
     } else if (!addPendingStates()) {
       return false;

@@ -1,5 +1,6 @@
 package io.sluice.execution.window;
 
+import java.util.Arrays;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.execution.spill.SpillRun;
@@ -24,15 +25,36 @@ final class WindowBlock {
 
   final long startRow;
   final long endRow;
-  final long byteCount;
-  @Nullable Batch batch;
+  private final long[][] positions = new long[POSITION_COUNT][];
+  private @Nullable Batch batch;
+  private long byteCount;
   @Nullable SpillRun spilledCopy;
 
   WindowBlock(long startRow, Batch batch) {
     this.startRow = startRow;
     this.endRow = startRow + batch.getRowCount();
-    this.byteCount = batch.getRetainedBytes();
-    this.batch = batch;
+    loadRows(batch);
+  }
+
+  void loadRows(Batch rows) {
+    batch = rows;
+    byteCount = rows.getRetainedBytes();
+    int firstIndex = rows.getColumnCount() - POSITION_COUNT;
+    Arrays.setAll(positions, index -> ((Int64Vector) rows.getColumn(firstIndex + index)).getValues());
+  }
+
+  void dropRows() {
+    batch = null;
+    Arrays.fill(positions, new long[0]);
+  }
+
+  /** Returns the size of the rows that were last loaded. */
+  long getByteCount() {
+    return byteCount;
+  }
+
+  boolean isResident() {
+    return batch != null;
   }
 
   /** Returns the rows of a block that is in memory. */
@@ -49,8 +71,6 @@ final class WindowBlock {
   }
 
   long getPosition(Position position, int offset) {
-    Batch rows = getBatch();
-    int index = rows.getColumnCount() - POSITION_COUNT + position.ordinal();
-    return ((Int64Vector) rows.getColumn(index)).getLong(offset);
+    return positions[position.ordinal()][offset];
   }
 }

@@ -61,7 +61,7 @@ final class WindowBuffer {
         return null;
       }
       current = Objects.requireNonNull(blocksByStartRow.floorEntry(row)).getValue();
-      if (current.batch == null && !loadBlock(current)) {
+      if (!current.isResident() && !loadBlock(current)) {
         return null;
       }
       block = current;
@@ -120,12 +120,12 @@ final class WindowBuffer {
         first = blocksByStartRow.firstEntry()) {
       WindowBlock block = first.getValue();
       blocksByStartRow.pollFirstEntry();
-      if (block.batch != null) {
+      if (block.isResident()) {
         removeResidentBlock(block);
       }
     }
     for (Cursor cursor : cursors) {
-      cursor.block = cursor.block == null || cursor.block.batch == null ? null : cursor.block;
+      cursor.block = cursor.block == null || !cursor.block.isResident() ? null : cursor.block;
     }
   }
 
@@ -187,7 +187,7 @@ final class WindowBuffer {
       return false;
     }
     closePendingRead();
-    block.batch = batch;
+    block.loadRows(batch);
     addResidentBlock(block);
     // Ends the step, so that eviction keeps up with loading.
     remainingCost = Math.min(remainingCost, 1);
@@ -203,8 +203,9 @@ final class WindowBuffer {
 
   private void addResidentBlock(WindowBlock block) {
     residentBlocks.add(block);
-    if (!memory.tryReserve(block.byteCount)) {
-      memory.reserve(block.byteCount);
+    long byteCount = block.getByteCount();
+    if (!memory.tryReserve(byteCount)) {
+      memory.reserve(byteCount);
       evicting = true;
     }
     if (memory.getReservedBytes() >= MIN_SPILL_BYTES) {
@@ -214,8 +215,8 @@ final class WindowBuffer {
 
   private void removeResidentBlock(WindowBlock block) {
     residentBlocks.remove(block);
-    block.batch = null;
-    memory.release(block.byteCount);
+    memory.release(block.getByteCount());
+    block.dropRows();
     if (memory.getReservedBytes() < MIN_SPILL_BYTES) {
       memory.markUnspillable();
     }

@@ -61,7 +61,7 @@ public final class WindowFactory implements OperatorFactory {
 
   private BiFunction<WindowBuffer, QueryContext, WindowFunction> compileAggregate(WindowCall call) {
     WindowAggregate aggregate = WindowAggregate.compile(call, blockTypes);
-    boolean keepsStart = call.frame().start().kind() == WindowCall.BoundKind.UNBOUNDED_PRECEDING;
+    
     return (buffer, query) -> {
       List<FrameFinder> parts = FrameFinder.createParts(call.frame(), orderKeys, buffer, query);
       if (parts.size() > 1) {
@@ -70,9 +70,13 @@ public final class WindowFactory implements OperatorFactory {
             : new ExcludingAggregate(aggregate, parts, buffer, query);
       }
       FrameFinder frames = parts.getFirst();
-      return keepsStart || aggregate.stateTypes().isEmpty()
+      WindowFunction incremental = IncrementalAggregate.tryCreate(call, frames, buffer, query);
+      if (incremental != null) {
+        return incremental;
+      }
+      return frames.keepsStart() || aggregate.stateTypes().isEmpty()
           ? new GrowingAggregate(
-              new RangeAggregator(aggregate, buffer, query), frames, keepsStart, buffer)
+              new RangeAggregator(aggregate, buffer, query), frames, buffer)
           : new SlidingAggregate(aggregate, frames, buffer, query);
     };
   }

@@ -1,5 +1,6 @@
 package io.sluice.execution.window;
 
+import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
 import io.sluice.plan.Expression;
@@ -87,12 +88,16 @@ final class ReferenceWindow {
     if (call.name().equals("string_agg")) {
       return Value.fromText(values.stream().map(Value::toText).collect(Collectors.joining(",")));
     }
-    if (call.name().equals("max")) {
+    if (call.name().equals("max") && call.type().equals(DataType.TEXT)) {
       return Value.fromText(
           values.stream().map(Value::toText).max(String::compareTo).orElseThrow());
     }
     LongSummaryStatistics statistics = values.stream().mapToLong(Value::toLong).summaryStatistics();
-    return Value.fromLong(call.name().equals("sum") ? statistics.getSum() : statistics.getMin());
+    return Value.fromLong(switch (call.name()) {
+          case "sum" -> statistics.getSum();
+          case "max" -> statistics.getMax();
+          default -> statistics.getMin();
+        });
   }
 
   /** {@code strictness} is 0 for the first row of the frame, and 1 for the row after it. */

@@ -238,6 +238,7 @@ final class WindowOperatorTest {
             createCall("nth_value", frame, DataType.TEXT, TEXT, createBigint(3)),
             createCall("count", frame, DataType.BIGINT, TEXT),
             createCall("min", frame, DataType.INTEGER, NUMBER),
+            createCall("max", frame, DataType.INTEGER, NUMBER),
             createCall("max", frame, DataType.TEXT, TEXT),
             createCall("string_agg", frame, DataType.TEXT, TEXT, separator),
             new WindowCall("sum", List.of(NUMBER), FLAG, frame, DataType.BIGINT));
