@@ -56,7 +56,22 @@ public final class ArrayCodec {
   /** Appends the elements of the array encoded at {@code offset} to {@code target}. */
   public static void appendElements(byte[] data, int offset, FlatVector target) {
     int position = offset + Integer.BYTES;
-    for (int remaining = readInt(data, offset); remaining > 0; remaining--) {
+    int count = readInt(data, offset);
+    if (target instanceof Int64Vector longs) {
+      int firstRow = longs.extendRows(count);
+      long[] values = longs.getValues();
+      for (int row = firstRow; row < firstRow + count; row++, position += Integer.BYTES) {
+        if (readInt(data, position) == NULL_LENGTH) {
+          values[row] = 0;
+          longs.setNull(row);
+        } else {
+          values[row] = readLong(data, position + Integer.BYTES);
+          position += Long.BYTES;
+        }
+      }
+      return;
+    }
+    for (int remaining = count; remaining > 0; remaining--) {
       position = readElement(data, position, target);
     }
   }

@@ -84,6 +84,15 @@ class StatementPlannerTest {
   }
 
   @Test
+  void countsExactlyWithinOneTenant() {
+    String sql = "SELECT approx_count_distinct(name) FROM events WHERE tenant_id %s 5";
+    assertThat(planStatement(sql.formatted("="), UNRESTRICTED).plan().singleStagePlan().toString())
+        .doesNotContain("name=approx_count_distinct, arguments");
+    assertThat(planStatement(sql.formatted(">"), UNRESTRICTED).plan().singleStagePlan().toString())
+        .contains("name=approx_count_distinct, arguments");
+  }
+
+  @Test
   void plansAgainAfterSchemaChange() {
     planStatement("SELECT * FROM countries", UNRESTRICTED);
     putTable("countries", new Column("name", DataType.TEXT), new Column("code", DataType.TEXT));

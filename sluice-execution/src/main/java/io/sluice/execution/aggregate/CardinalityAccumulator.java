@@ -38,6 +38,7 @@ final class CardinalityAccumulator extends Accumulator {
 
   private final PagedObjects<UltraLogLog> sketches;
   private boolean hasSketches;
+  private long[] hashes = {};
 
   CardinalityAccumulator(DataType type, StateArena arena) {
     super(arena);
@@ -65,8 +66,32 @@ final class CardinalityAccumulator extends Accumulator {
     FlatVector values = VectorRows.getValues(inputs[0]);
     int[] indexes = VectorRows.getIndexes(inputs[0]);
     int[] ids = groups.getGroupIds();
-    for (int row = 0, rowCount = groups.getRowCount(); row < rowCount; row++) {
-      addToken(ids[row], UltraLogLog.computeToken(hashValue(values, indexes[row])));
+    int rowCount = groups.getRowCount();
+    hashes = arena.ensureBuffer(hashes, rowCount);
+    long[] rowHashes = hashes;
+    // In a loop of their own, the cache misses in a dictionary overlap.
+    if (values instanceof Int64Vector longs && !type.isFloatingPoint()) {
+      long[] words = longs.getValues();
+      for (int row = 0; row < rowCount; row++) {
+        rowHashes[row] = VectorHasher.hashLong(words[indexes[row]]);
+      }
+    } else {
+      for (int row = 0; row < rowCount; row++) {
+        rowHashes[row] = hashValue(values, indexes[row]);
+      }
+    }
+    UltraLogLog sketch = null;
+    for (int row = 0; row < rowCount; row++) {
+      if (sketch == null || ids[row] != ids[row - 1]) {
+        sketch = sketches.getElement(ids[row]);
+      }
+      // The hash of the common value 0 is 0, which a sketch would take for a very rare event.
+      long hash = rowHashes[row] ^ VectorHasher.NULL_HASH;
+      if (sketch != null) {
+        sketch.add(hash);
+      } else {
+        addToken(ids[row], UltraLogLog.computeToken(hash));
+      }
     }
   }
 
@@ -138,8 +163,7 @@ final class CardinalityAccumulator extends Accumulator {
     } else {
       hash = VectorHasher.hashRow(values, row);
     }
-    // The hash of the common value 0 is 0, which a sketch would take for a very rare event.
-    return hash ^ VectorHasher.NULL_HASH;
+    return hash;
   }
 
   private void addToken(int group, int token) {

@@ -48,6 +48,17 @@ final class SetCall {
     factory.site().evaluateArguments(arguments, input, invocation);
   }
 
+  /** Appends all values of one input row if that is cheap and leaves room in the output. */
+  boolean tryAppendRow(int rowIndex, int maxRowCount) {
+    Row row = invocation.getRow();
+    row.moveTo(rowIndex);
+    return !row.hasNullArgument()
+        && factory
+            .implementation()
+            .function()
+            .tryAppendAll(row, output, maxRowCount - output.getRowCount());
+  }
+
   void startRow(int rowIndex) {
     Row row = invocation.getRow();
     row.moveTo(rowIndex);

@@ -121,7 +121,11 @@ final class TableFunctionOperator implements Operator {
     inputRows = Evaluator.ensureLength(inputRows, maxRowCount);
     int rowCount = 0;
     while (inputRow < batch.getRowCount() && rowCount < maxRowCount) {
-      rowCount = appendRows(rowCount);
+      if (calls.length == 1 && ordinal == 0 && calls[0].tryAppendRow(inputRow, maxRowCount)) {
+        rowCount = numberRows(rowCount, calls[0].getOutput().getRowCount());
+      } else {
+        rowCount = appendRows(rowCount);
+      }
       if (rowCount < maxRowCount) {
         inputRow++;
         ordinal = 0;
@@ -184,6 +188,11 @@ final class TableFunctionOperator implements Operator {
         call.getOutput().appendNull();
       }
     }
+    return numberRows(rowCount, endRow);
+  }
+
+  /** Assigns the output rows from {@code rowCount} to the current input row; returns their end. */
+  private int numberRows(int rowCount, int endRow) {
     for (int row = rowCount; row < endRow; row++) {
       inputRows[row] = inputRow;
       if (ordinals != null) {

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Functions on arrays. Arrays start at index 1, and have one dimension whose elements may be
@@ -91,28 +90,26 @@ final class ArrayFunctions {
         new Implementation.SetReturning(
             row -> SetFunction.copyRows(row.isNull(0) ? row.startElements() : listFields(row)),
             false));
-    registry.addSetFunction("unnest(T[]) T", ArrayFunctions::generateElements);
+    registry.addSetFunction("unnest(T[]) T", new Unnest());
     registry.addSetFunction(
         "generate_subscripts(T[], int4) int4",
         row -> SeriesFunctions.createProgression(1, getDimensionLength(row), 1));
   }
 
-  private static SetFunction.Generator generateElements(Row row) {
-    return new SetFunction.Generator() {
-      private SetFunction.@Nullable Generator partial;
+  private static final class Unnest implements SetFunction {
+    @Override
+    public Generator createGenerator(Row row) {
+      return SetFunction.copyRows(row.getElements(0));
+    }
 
-      @Override
-      public void appendValues(FlatVector target, int maxRowCount) {
-        if (partial == null && countElements(row) < maxRowCount - target.getRowCount()) {
-          ArrayCodec.appendElements(row.getData(0), row.getStart(0), target);
-          return;
-        }
-        if (partial == null) {
-          partial = SetFunction.copyRows(row.getElements(0));
-        }
-        partial.appendValues(target, maxRowCount);
+    @Override
+    public boolean tryAppendAll(Row row, FlatVector target, int limit) {
+      boolean fits = countElements(row) < limit;
+      if (fits) {
+        ArrayCodec.appendElements(row.getData(0), row.getStart(0), target);
       }
-    };
+      return fits;
+    }
   }
 
   /**

@@ -89,7 +89,9 @@ final class MathFunctions {
           long[] target = result.getValues();
           for (int row = 0, count = call.getRowCount(); row < count; row++) {
             if (!result.isNull(row)) {
-              double value = function.applyAsDouble(Double.longBitsToDouble(left[row]), Double.longBitsToDouble(right[row]));
+              double value =
+                  function.applyAsDouble(
+                      Double.longBitsToDouble(left[row]), Double.longBitsToDouble(right[row]));
               target[row] = Double.doubleToLongBits(value);
             }
           }

@@ -10,6 +10,13 @@ public interface SetFunction {
   /** Reads the arguments in {@code row}. The generator is valid until the row moves. */
   Generator createGenerator(Row row);
 
+  /**
+   * Appends all values without a generator if it is known that they are fewer than {@code limit}.
+   */
+  default boolean tryAppendAll(Row row, FlatVector target, int limit) {
+    return false;
+  }
+
   /** The values of one call. */
   @FunctionalInterface
   interface Generator {

@@ -59,10 +59,10 @@ final class RangeIndex implements JoinIndex {
           rowCount, table.getStepRowCount(), (start, end) -> appendValues(join, start, end));
       schedule.addLoopPhase(() -> sortRows(types));
       schedule.addSerialPhase(rowCount, Batch.MAX_ROW_COUNT, this::extendEnvelopes);
+      schedule.addSerialPhase(
+          rowCount, WordIndex.ALLOCATION_STEP_SIZE, (_, end) -> nextRows.ensureLength(end));
+      schedule.addParallelPhase(rowCount, Batch.MAX_ROW_COUNT, this::linkRows);
     }
-    schedule.addSerialPhase(
-        rowCount, WordIndex.ALLOCATION_STEP_SIZE, (_, end) -> nextRows.ensureLength(end));
-    schedule.addParallelPhase(rowCount, Batch.MAX_ROW_COUNT, this::linkRows);
   }
 
   @Override
@@ -77,7 +77,9 @@ final class RangeIndex implements JoinIndex {
 
   @Override
   public PairCursor createCursor(Finder finder, StateArena arena) {
-    return new ChainCursors(nextRows, isUnique(), arena);
+    return bounds.isEmpty()
+        ? new ProductCursor(rowCount, arena)
+        : new ChainCursors(nextRows, isUnique(), arena);
   }
 
   @Override

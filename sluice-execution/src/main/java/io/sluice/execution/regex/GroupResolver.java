@@ -1,6 +1,5 @@
 package io.sluice.execution.regex;
 
-import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.text.Utf8;
 import io.sluice.execution.regex.RegexNode.Alternatives;
 import io.sluice.execution.regex.RegexNode.Assertion;
@@ -13,6 +12,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a match among the groups by PostgreSQL's rule: from left to right, each part is as long
@@ -46,8 +46,8 @@ final class GroupResolver {
 
   /**
    * Returns whether backtracking can give other groups. It cannot if the pattern has no
-   * alternatives and repeats only single characters, all with the same preference. An optional literal is like a single character if nothing
-   * before it in the pattern has a choice.
+   * alternatives and repeats only single characters, all with the same preference. An optional
+   * literal is like a single character if nothing before it in the pattern has a choice.
    */
   static boolean isNeeded(RegexNode pattern) {
     RegexNode firstChoice = findFirstChoice(pattern);
@@ -57,10 +57,12 @@ final class GroupResolver {
                 node instanceof Alternatives
                     || (node instanceof Repetition repetition
                         && !(repetition.operand() instanceof Characters)
-                            && !(node.equals(firstChoice) && isOptionalLiteral(repetition)))));
+                        && !(node.equals(firstChoice) && isOptionalLiteral(repetition)))));
   }
 
-  /** Returns the first item of {@code pattern} that has a choice, if a group directly follows it. */
+  /**
+   * Returns the first item of {@code pattern} that has a choice, if a group directly follows it.
+   */
   private static @Nullable RegexNode findFirstChoice(RegexNode pattern) {
     List<RegexNode> items = pattern instanceof Sequence sequence ? sequence.items() : List.of();
     for (int index = 0; index + 1 < items.size(); index++) {
@@ -81,7 +83,9 @@ final class GroupResolver {
 
   private static boolean isOptionalLiteral(Repetition repetition) {
     return repetition.maximum() == 1
-        && !repetition.operand().anyMatch(node -> !(node instanceof Sequence || node instanceof Characters));
+        && !repetition
+            .operand()
+            .anyMatch(node -> !(node instanceof Sequence || node instanceof Characters));
   }
 
   void resolveMatch(byte[] data, int textStart, int textEnd, int matchStart, int matchEnd) {

@@ -162,7 +162,8 @@ final class RegexParser {
   }
 
   private RegexNode createLiteral(int character) {
-    return new RegexNode.Characters(foldCase(candidate -> candidate == character), ignoresCase ? -1 : character);
+    return new RegexNode.Characters(
+        foldCase(candidate -> candidate == character), ignoresCase ? -1 : character);
   }
 
   /** Reads the letter of a class such as {@code \d}, or returns null if none follows. */

@@ -27,7 +27,9 @@ public final class CodedColumn implements StoredColumn {
     this.codes = new PagedInts(arena, 0);
   }
 
-  /** Returns whether {@code vector} has distinct codes that are safe to decode a batch at a time. */
+  /**
+   * Returns whether {@code vector} has distinct codes that are safe to decode a batch at a time.
+   */
   public static boolean hasShortDistinctValues(ColumnVector vector) {
     return vector instanceof DictionaryVector encoded
         && encoded.getDictionary().isDistinct()

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Drops rows whose rank in their partition is certain to exceed a limit. Each partition has a heap
  * of its least key prefixes so far, and a row with a greater prefix than all of them goes. Since
- * dropping is optional, the operator stops when its state grows large, memory is short, or nearly every row starts a partition.
+ * dropping is optional, the operator stops when its state grows large, memory is short, or nearly
+ * every row starts a partition.
  */
 public final class RankFilterOperator implements Operator {
   /** The heap of one partition lies within one page. */
@@ -145,7 +146,8 @@ public final class RankFilterOperator implements Operator {
 
     boolean mustStop() {
       return arena.isExhausted()
-          || (seenRowCount >= MIN_SAMPLE_ROW_COUNT && partitions.getKeyCount() > seenRowCount * 0.95)
+          || (seenRowCount >= MIN_SAMPLE_ROW_COUNT
+              && partitions.getKeyCount() > seenRowCount * 0.95)
           || (long) partitions.getKeyCount() << strideShift > MAX_HEAP_ENTRY_COUNT;
     }
 

@@ -1,9 +1,8 @@
 package io.sluice.execution.sort;
 
-import io.sluice.execution.rows.StoredColumn;
 import io.sluice.execution.rows.CodedColumn;
-import io.sluice.execution.rows.PlainColumn;
 import io.sluice.execution.rows.RowStore;
+import io.sluice.execution.rows.StoredColumn;
 import io.sluice.execution.state.PagedInts;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
@@ -128,7 +127,8 @@ public final class RowSorter {
     maxWord = Long.MIN_VALUE;
     loadWords(start, count);
     if (minWord == maxWord) {
-      if (store.getColumn(sortWords[wordIndex].columnIndex()) instanceof CodedColumn coded && coded.areEqual(rows, count)) {
+      if (store.getColumn(sortWords[wordIndex].columnIndex()) instanceof CodedColumn coded
+          && coded.areEqual(rows, count)) {
         pushRange(start, end, wordIndex + 1, 0);
       } else {
         pushTies(start, end, minWord);

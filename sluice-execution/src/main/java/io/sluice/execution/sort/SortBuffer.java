@@ -1,7 +1,7 @@
 package io.sluice.execution.sort;
 
-import io.sluice.execution.rows.ColumnEncoding;
 import io.sluice.columnar.Batch;
+import io.sluice.execution.rows.ColumnEncoding;
 import io.sluice.execution.rows.RowStore;
 import io.sluice.execution.state.StateArena;
 import io.sluice.runtime.memory.MemoryAccount;

@@ -1,20 +1,20 @@
 package io.sluice.execution.sort;
 
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
-import io.sluice.columnar.BytesVector;
-import io.sluice.columnar.FlatVector;
-import io.sluice.execution.rows.StoredColumn;
-import io.sluice.execution.rows.CodedColumn;
-import io.sluice.columnar.DataType;
 import io.sluice.columnar.Intervals;
 import io.sluice.columnar.LittleEndian;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.ValueOrder;
 import io.sluice.execution.rows.BytesColumn;
+import io.sluice.execution.rows.CodedColumn;
 import io.sluice.execution.rows.Int128Column;
 import io.sluice.execution.rows.Int64Column;
 import io.sluice.execution.rows.PlainColumn;
+import io.sluice.execution.rows.StoredColumn;
 import io.sluice.execution.state.PagedStrings;
 import io.sluice.plan.SortKey;
 import java.util.ArrayList;
@@ -99,7 +99,8 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
    * @param depth how often this word has been repeated for these rows
    * @param pivotRow any one row of the range that is being sorted
    */
-  void loadWords(StoredColumn column, int[] rows, int count, int depth, int pivotRow, long[] words) {
+  void loadWords(
+      StoredColumn column, int[] rows, int count, int depth, int pivotRow, long[] words) {
     if (column instanceof CodedColumn coded) {
       loadCodedWords(coded, rows, count, depth, pivotRow, words);
     } else {
@@ -112,7 +113,8 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
     }
   }
 
-  private void loadCodedWords(CodedColumn column, int[] rows, int count, int depth, int pivotRow, long[] words) {
+  private void loadCodedWords(
+      CodedColumn column, int[] rows, int count, int depth, int pivotRow, long[] words) {
     // In separate loops, the cache misses of different rows overlap.
     for (int index = 0; index < count; index++) {
       words[index] = column.getCode(rows[index]);
@@ -122,7 +124,8 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
     long nullWord = kind == Kind.NULL_FLAG ? 1 : 0;
     for (int index = 0; index < count; index++) {
       int code = (int) words[index];
-      words[index] = entries.isNull(code) ? nullWord : getEntryWord(entries, code, depth, pivotCode);
+      words[index] =
+          entries.isNull(code) ? nullWord : getEntryWord(entries, code, depth, pivotCode);
     }
   }
 
@@ -134,18 +137,24 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
       case HIGH_WORD -> ((Int128Vector) entries).getHighWords()[code];
       case LOW_WORD -> ((Int128Vector) entries).getLowWords()[code];
       case SPAN_DAYS ->
-          Intervals.getSpanDays(((Int128Vector) entries).getHighWords()[code], ((Int128Vector) entries).getLowWords()[code]);
+          Intervals.getSpanDays(
+              ((Int128Vector) entries).getHighWords()[code],
+              ((Int128Vector) entries).getLowWords()[code]);
       case SPAN_MICROS -> Intervals.getSpanMicros(((Int128Vector) entries).getLowWords()[code]);
       case STRING -> {
         BytesVector strings = (BytesVector) entries;
         int skippedBytes = depth * STRING_BYTES_PER_WORD;
-        yield getBytesWord(strings.getData(), strings.getOffset(code) + skippedBytes, strings.getLength(code) - skippedBytes);
+        yield getBytesWord(
+            strings.getData(),
+            strings.getOffset(code) + skippedBytes,
+            strings.getLength(code) - skippedBytes);
       }
       case PIVOT -> Integer.signum(ValueOrder.compareRows(type, entries, code, entries, pivotCode));
     };
   }
 
-  private void loadPlainWords(PlainColumn column, int[] rows, int count, int depth, int pivotRow, long[] words) {
+  private void loadPlainWords(
+      PlainColumn column, int[] rows, int count, int depth, int pivotRow, long[] words) {
     switch (kind) {
       case NULL_FLAG -> {
         for (int index = 0; index < count; index++) {

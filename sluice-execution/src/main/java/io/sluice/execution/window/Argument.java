@@ -1,9 +1,9 @@
 package io.sluice.execution.window;
 
-import io.sluice.execution.hash.VectorRows;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.execution.expression.ConstantContext;
+import io.sluice.execution.hash.VectorRows;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.plan.Expression;
 import org.jspecify.annotations.Nullable;
@@ -45,11 +45,15 @@ final class Argument {
   }
 
   FlatVector getValues(WindowBlock block) {
-    return constant != null ? constant : VectorRows.getValues(block.getBatch().getColumn(columnIndex));
+    return constant != null
+        ? constant
+        : VectorRows.getValues(block.getBatch().getColumn(columnIndex));
   }
 
   /** Returns the index in {@link #getValues} of the row at {@code offset}. */
   int getIndex(WindowBlock block, int offset) {
-    return constant != null ? 0 : VectorRows.getIndex(block.getBatch().getColumn(columnIndex), offset);
+    return constant != null
+        ? 0
+        : VectorRows.getIndex(block.getBatch().getColumn(columnIndex), offset);
   }
 }

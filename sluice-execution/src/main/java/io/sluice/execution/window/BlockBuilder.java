@@ -1,17 +1,17 @@
 package io.sluice.execution.window;
 
-import io.sluice.columnar.TypeKind;
-import io.sluice.execution.rows.CodedColumn;
-import io.sluice.execution.hash.VectorRows;
-import io.sluice.columnar.RowSelector;
-import io.sluice.columnar.DictionaryVector;
-import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchBuilder;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.RowSelector;
+import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.ValueOrder;
+import io.sluice.execution.hash.VectorRows;
+import io.sluice.execution.rows.CodedColumn;
 import io.sluice.execution.window.WindowBlock.Position;
 import java.util.List;
 
@@ -92,7 +92,8 @@ final class BlockBuilder {
       FlatVector column = VectorRows.getValues(batch.getColumn(index));
       int[] rows = VectorRows.getIndexes(batch.getColumn(index));
       changes[0] |=
-          rowCount > 0 && ValueOrder.compareRows(type, lastRow.getColumn(index), 0, column, rows[0]) != 0;
+          rowCount > 0
+              && ValueOrder.compareRows(type, lastRow.getColumn(index), 0, column, rows[0]) != 0;
       if (batch.getColumn(index) instanceof DictionaryVector && type.hasBitwiseEquality()) {
         for (int offset = 1; offset < changes.length; offset++) {
           changes[offset] |= rows[offset] != rows[offset - 1];
@@ -106,7 +107,8 @@ final class BlockBuilder {
         }
       } else {
         for (int offset = 1; offset < changes.length; offset++) {
-          changes[offset] |= ValueOrder.compareRows(type, column, rows[offset - 1], column, rows[offset]) != 0;
+          changes[offset] |=
+              ValueOrder.compareRows(type, column, rows[offset - 1], column, rows[offset]) != 0;
         }
       }
     }

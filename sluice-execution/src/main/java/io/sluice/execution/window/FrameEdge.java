@@ -88,7 +88,9 @@ final class FrameEdge {
   }
 
   long getMaxDistanceTo(FrameEdge end) {
-    return unit == FrameUnit.ROWS && !isPartitionStart() && end.kind != BoundKind.UNBOUNDED_FOLLOWING
+    return unit == FrameUnit.ROWS
+            && !isPartitionStart()
+            && end.kind != BoundKind.UNBOUNDED_FOLLOWING
         ? end.distance - distance
         : Long.MAX_VALUE;
   }

@@ -13,18 +13,16 @@ final class GrowingAggregate implements WindowFunction {
 
   private final RangeAggregator range;
   private final FrameFinder frames;
-  
+
   private final WindowBuffer buffer;
 
   /** Whether the last result in the current block is that of {@code range}. */
   private boolean hasResult;
 
-  
-  GrowingAggregate(
-      RangeAggregator range, FrameFinder frames,  WindowBuffer buffer) {
+  GrowingAggregate(RangeAggregator range, FrameFinder frames, WindowBuffer buffer) {
     this.range = range;
     this.frames = frames;
-    
+
     this.buffer = buffer;
   }
 
@@ -60,7 +58,8 @@ final class GrowingAggregate implements WindowFunction {
 
   @Override
   public long getFirstNeededRow(WindowBlock block) {
-    return Math.min(frames.getFirstNeededRow(), frames.keepsStart() ? range.getEnd() : range.getStart());
+    return Math.min(
+        frames.getFirstNeededRow(), frames.keepsStart() ? range.getEnd() : range.getStart());
   }
 
   @Override

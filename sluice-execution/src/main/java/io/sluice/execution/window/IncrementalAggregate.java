@@ -22,9 +22,15 @@ final class IncrementalAggregate implements WindowFunction {
   private long end;
 
   private IncrementalAggregate(
-      IncrementalState state, WindowCall call, FrameFinder frames, WindowBuffer buffer, QueryContext query) {
+      IncrementalState state,
+      WindowCall call,
+      FrameFinder frames,
+      WindowBuffer buffer,
+      QueryContext query) {
     this.state = state;
-    this.value = new Argument(call.arguments().isEmpty() ? Expressions.TRUE : call.arguments().getFirst(), query);
+    this.value =
+        new Argument(
+            call.arguments().isEmpty() ? Expressions.TRUE : call.arguments().getFirst(), query);
     this.filter = call.filter() == null ? null : new Argument(call.filter(), query);
     this.frames = frames;
     this.buffer = buffer;
@@ -39,7 +45,8 @@ final class IncrementalAggregate implements WindowFunction {
     IncrementalState state = null;
     if (IncrementalSum.canCompute(call)) {
       state = new IncrementalSum(call);
-    } else if (IncrementalExtremum.canCompute(call) && queuedRowCount <= IncrementalExtremum.MAX_FRAME_ROW_COUNT) {
+    } else if (IncrementalExtremum.canCompute(call)
+        && queuedRowCount <= IncrementalExtremum.MAX_FRAME_ROW_COUNT) {
       state = new IncrementalExtremum(call, (int) queuedRowCount);
     }
     return state == null ? null : new IncrementalAggregate(state, call, frames, buffer, query);
@@ -97,7 +104,8 @@ final class IncrementalAggregate implements WindowFunction {
     for (int offset = startOffset; offset < endOffset; offset++) {
       int index = value.getIndex(block, offset);
       if (values.isNull(index)
-          || (filter != null && (filter.isNull(block, offset) || filter.getLong(block, offset) == 0))) {
+          || (filter != null
+              && (filter.isNull(block, offset) || filter.getLong(block, offset) == 0))) {
         continue;
       }
       if (adds) {

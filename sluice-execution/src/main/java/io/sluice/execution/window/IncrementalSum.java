@@ -37,7 +37,8 @@ final class IncrementalSum implements IncrementalState {
     }
     DataType type = call.arguments().getFirst().type();
     return !call.type().isFloatingPoint()
-        && (type.isInteger() || (type.kind() == TypeKind.DECIMAL && type.precision() <= MAX_PRECISION));
+        && (type.isInteger()
+            || (type.kind() == TypeKind.DECIMAL && type.precision() <= MAX_PRECISION));
   }
 
   @Override
@@ -86,7 +87,8 @@ final class IncrementalSum implements IncrementalState {
     } else if (!number.scaleUp(resultType.scale() - inputScale)) {
       BigDecimal divisor = BigDecimal.valueOf(averages ? count : 1);
       number.setBigDecimal(
-          sum.toBigDecimal(inputScale).divide(divisor, resultType.scale(), RoundingMode.HALF_UP), resultType);
+          sum.toBigDecimal(inputScale).divide(divisor, resultType.scale(), RoundingMode.HALF_UP),
+          resultType);
     } else if (averages) {
       number.divideRounded(count);
     }

@@ -1,9 +1,9 @@
 package io.sluice.execution.window;
 
-import java.util.Arrays;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.execution.spill.SpillRun;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,8 @@ final class WindowBlock {
     batch = rows;
     byteCount = rows.getRetainedBytes();
     int firstIndex = rows.getColumnCount() - POSITION_COUNT;
-    Arrays.setAll(positions, index -> ((Int64Vector) rows.getColumn(firstIndex + index)).getValues());
+    Arrays.setAll(
+        positions, index -> ((Int64Vector) rows.getColumn(firstIndex + index)).getValues());
   }
 
   void dropRows() {

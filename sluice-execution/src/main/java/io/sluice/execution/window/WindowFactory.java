@@ -61,7 +61,7 @@ public final class WindowFactory implements OperatorFactory {
 
   private BiFunction<WindowBuffer, QueryContext, WindowFunction> compileAggregate(WindowCall call) {
     WindowAggregate aggregate = WindowAggregate.compile(call, blockTypes);
-    
+
     return (buffer, query) -> {
       List<FrameFinder> parts = FrameFinder.createParts(call.frame(), orderKeys, buffer, query);
       if (parts.size() > 1) {
@@ -75,8 +75,7 @@ public final class WindowFactory implements OperatorFactory {
         return incremental;
       }
       return frames.keepsStart() || aggregate.stateTypes().isEmpty()
-          ? new GrowingAggregate(
-              new RangeAggregator(aggregate, buffer, query), frames, buffer)
+          ? new GrowingAggregate(new RangeAggregator(aggregate, buffer, query), frames, buffer)
           : new SlidingAggregate(aggregate, frames, buffer, query);
     };
   }

@@ -93,7 +93,8 @@ final class ReferenceWindow {
           values.stream().map(Value::toText).max(String::compareTo).orElseThrow());
     }
     LongSummaryStatistics statistics = values.stream().mapToLong(Value::toLong).summaryStatistics();
-    return Value.fromLong(switch (call.name()) {
+    return Value.fromLong(
+        switch (call.name()) {
           case "sum" -> statistics.getSum();
           case "max" -> statistics.getMax();
           default -> statistics.getMin();

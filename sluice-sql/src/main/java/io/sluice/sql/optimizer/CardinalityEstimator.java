@@ -240,15 +240,20 @@ public final class CardinalityEstimator {
             : input.rowCount() * estimateSelectivity(combineConjuncts(conjuncts)));
   }
 
-  private @Nullable ColumnTest findTenantTest(Scan scan, Filter filter) {
+  boolean isTenantColumn(Scan scan, ColumnReference column) {
     TableSnapshot table = getTable(scan);
+    int index = scan.outputs().indexOf(column);
+    return index >= 0
+        && table.getColumns().indexOf(scan.columns().get(index)) == table.getTenantColumnIndex();
+  }
+
+  private @Nullable ColumnTest findTenantTest(Scan scan, Filter filter) {
     for (Expression conjunct : splitConjuncts(filter.predicate())) {
       ColumnTest test = ColumnTest.matchConjunct(conjunct);
-      if (test != null && isCall(conjunct, FunctionNames.EQUAL)) {
-        Column column = scan.columns().get(scan.outputs().indexOf(test.column()));
-        if (table.getColumns().indexOf(column) == table.getTenantColumnIndex()) {
-          return test;
-        }
+      if (test != null
+          && isCall(conjunct, FunctionNames.EQUAL)
+          && isTenantColumn(scan, test.column())) {
+        return test;
       }
     }
     return null;

@@ -23,6 +23,7 @@ public final class LogicalOptimizer {
   public LogicalPlan optimizeQuery(BoundQuery query) {
     LogicalPlan plan =
         TieBreaking.chooseTieBreakers(RowOrdering.makeOrdersExplicit(query), query.outputs());
+    plan = ExactCountSubstitution.substituteCounts(plan, estimator);
     if (appliesRewrites) {
       plan = GroupingSetReduction.reduceGroupingSets(plan, allocator);
     }
