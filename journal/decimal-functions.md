@@ -20,5 +20,16 @@ A double-double estimate has about 31 digits and an error bound. If the bound ca
 fractional digit, that is the correctly rounded result; otherwise big-math computes 90 digits. So the
 result does not depend on the processor's `Math.log`. Powers from 0 to 8 are products.
 
-The estimate suffices for nearly all results below 10^9. From about 10^12 on, every `exp` and `power`
-takes the slow path. Tables, as in `Power`, would shorten the series; no dashboard needed that yet.
+The first exponential halved its argument six times and summed 11 terms. It now reduces by the table of
+`Power`, and small powers multiply in 128 bits. Nanoseconds a row, best of three runs of 2 million rows on shared cores:
+
+| Expression | First | Now | Of a double |
+|---|---|---|---|
+| `sqrt(x)` | 128 | 125 | |
+| `ln(x)` | 477 | 247 | 28 |
+| `exp(x)` | 392 | 202 | |
+| `power(x, 2)` | 220 | 59 | |
+| `power(x, 1.5)` | 832 | 377 | 53 |
+
+So an exact logarithm costs nine times the double's. The estimate suffices for nearly all results below
+10^9. From about 10^12 on, every `exp` and `power` takes the slow path, 80 µs a row.

@@ -27,10 +27,15 @@ value. Numbers of type `numeric` may differ by 10^-16 or in PostgreSQL's last di
 | `extra_float_digits` | Refuse values below 1, or pass it wherever the zone goes. | `FormatSettings`. |
 | `character(n)` | A new `TypeKind` reaches every switch and hash table. Padded storage breaks equality. | Stored without padding, which is how most functions see it. The type's `padding` applies in output and patterns. |
 | `x::numeric \|\| '$'` gave 16 digits | A scale in each value changes every vector and key. Omitting zeros is exact for doubles but prints 12.50 as 12.5. A set of possible scales in the type prints 3.00 as 3. | The type omits zeros, and within one expression the binder derives the exact scale as a second expression. |
-| `(http\|https).*` captured `http` | Tagged automata implement POSIX's rule, but not PostgreSQL's mix of greedy and lazy parts. | The match is found as before, then divided with position sets. Patterns that repeat only single characters skip that. |
+| `(http\|https).*` captured `http` | Tagged automata implement POSIX's rule, but not PostgreSQL's mix of greedy and lazy parts. | The match is found as before, then divided with position sets. |
 
 We expected the documented "groups follow the quantifiers from left to right" to matter only for odd
 patterns. It changed 5% of random ones, and the URL pattern above.
+
+Dividing a match costs about 9 µs for a URL. At first only patterns that repeat single characters
+skipped it, and `^https?://(?:www\.)?([^/]+)/.*$` took 5.1 s for 500,000 rows. `GroupAmbiguity` now proves
+for most practical patterns that backtracking already has PostgreSQL's order: 0.6 s, and no difference in
+150,000 random patterns. A repeated ambiguous group is quadratic, and reaches the step limit before 100 kB.
 
 ## What still differs
 

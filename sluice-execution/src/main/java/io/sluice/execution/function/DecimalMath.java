@@ -98,7 +98,7 @@ final class DecimalMath {
     }
     DoubleDouble factor = readArgument(row, 1);
     if (whole && factor.high() >= 0 && factor.high() <= MAX_MULTIPLIED_EXPONENT) {
-      row.returnDecimal(base.pow(exponent.intValue()));
+      returnProduct(row, (int) factor.high());
     } else if (base.signum() == 0) {
       row.returnDecimal(base);
     } else {
@@ -137,6 +137,24 @@ final class DecimalMath {
         () -> negative ? exactMagnitude.get().negate() : exactMagnitude.get());
   }
 
+  private static void returnProduct(Row row, int factorCount) {
+    MutableInt128 product = row.getUnscaled(0);
+    long high = product.getHigh();
+    long low = product.getLow();
+    product.set(1);
+    boolean fits = true;
+    for (int count = 0; fits && count < factorCount; count++) {
+      fits = product.multiply(high, low);
+    }
+    if (fits
+        && DecimalArithmetic.rescale(
+            product, DecimalTypes.QUOTIENT_SCALE - factorCount * row.getType(0).scale())) {
+      row.returnUnscaled(product);
+    } else {
+      row.returnDecimal(row.getDecimal(0).pow(factorCount));
+    }
+  }
+
   private static void returnRounded(
       Row row, DoubleDouble estimate, double errorFactor, Supplier<BigDecimal> exact) {
     MutableInt128 digits = row.startNumber(0);
@@ -160,7 +178,8 @@ final class DecimalMath {
   }
 
   private static DoubleDouble readArgument(Row row, int index) {
-    return readMagnitude(row, index).multiply(row.getUnscaled(index).isNegative() ? -1 : 1);
+    DoubleDouble magnitude = readMagnitude(row, index);
+    return row.getUnscaled(index).isNegative() ? magnitude.multiply(-1) : magnitude;
   }
 
   private static DoubleDouble readMagnitude(Row row, int index) {

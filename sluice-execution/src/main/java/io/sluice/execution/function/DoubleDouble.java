@@ -3,23 +3,14 @@ package io.sluice.execution.function;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.decimal.Decimals;
 import io.sluice.columnar.decimal.MutableInt128;
-import java.util.List;
-import java.util.stream.LongStream;
 
 /** The exact sum of two doubles, which has about 31 significant digits. */
 record DoubleDouble(double high, double low) {
   private static final DoubleDouble ONE = new DoubleDouble(1, 0);
-  private static final DoubleDouble LN_2 =
-      new DoubleDouble(0x1.62e42fefa39efp-1, 0x1.abc9e3b39803fp-56);
-
-  /** The exponential's argument is halved this often, after which the series' terms suffice. */
-  private static final int HALVING_COUNT = 6;
-
-  private static final List<DoubleDouble> INVERSE_FACTORIALS =
-      LongStream.rangeClosed(1, 11)
-          .mapToObj(index ->
-              ONE.divide(fromLong(LongStream.rangeClosed(1, index).reduce(1, Math::multiplyExact))))
-          .toList();
+  private static final DoubleDouble STEP =
+      new DoubleDouble(
+          0x1.62e42fefa39efp-1 / Power.STEP_COUNT, 0x1.abc9e3b39803fp-56 / Power.STEP_COUNT);
+  private static final DoubleDouble INVERSE_120 = ONE.divide(fromLong(120));
 
   static DoubleDouble fromLong(long value) {
     return addExactly((double) (value & -(1L << 32)), (double) (value & 0xFFFF_FFFFL));
@@ -29,9 +20,11 @@ record DoubleDouble(double high, double low) {
   static DoubleDouble fromDecimal(MutableInt128 unscaled, int scale) {
     long lowWord = unscaled.getLow();
     DoubleDouble value =
-        fromLong(unscaled.getHigh() + (lowWord >>> 63))
-            .scaleBinary(Long.SIZE)
-            .add(fromLong(lowWord));
+        unscaled.fitsInLong()
+            ? fromLong(lowWord)
+            : fromLong(unscaled.getHigh() + (lowWord >>> 63))
+                .multiply(0x1p64)
+                .add(fromLong(lowWord));
     for (int remaining = scale; remaining > 0; remaining -= DataType.MAX_INT64_DECIMAL_PRECISION) {
       value =
           value.divide(
@@ -73,17 +66,28 @@ record DoubleDouble(double high, double low) {
   }
 
   DoubleDouble computeExponential() {
-    double exponent = Math.rint(high / LN_2.high);
-    DoubleDouble reduced = add(LN_2.multiply(-exponent)).scaleBinary(-HALVING_COUNT);
-    // The exponential less 1, so that squaring keeps its relative error.
-    DoubleDouble excess = new DoubleDouble(0, 0);
-    for (int index = INVERSE_FACTORIALS.size() - 1; index >= 0; index--) {
-      excess = excess.add(INVERSE_FACTORIALS.get(index)).multiply(reduced);
-    }
-    for (int step = 0; step < HALVING_COUNT; step++) {
-      excess = excess.multiply(excess.add(2));
-    }
-    return excess.add(1).scaleBinary((int) exponent);
+    double stepCount = Math.rint(high / STEP.high);
+    DoubleDouble rest = add(STEP.multiply(-stepCount));
+    // 120 times the series, whose leading coefficients are then exact. As |rest| < 0.003, its terms
+    // from the sixth power on need only a double.
+    double tail =
+        rest.high
+            * (1.0 / 6
+                + rest.high
+                    * (1.0 / 42
+                        + rest.high
+                            * (1.0 / 336 + rest.high * (1.0 / 3_024 + rest.high / 30_240))));
+    DoubleDouble square = rest.multiply(rest);
+    DoubleDouble series =
+        rest.multiply(addExactly(1, tail))
+            .add(5)
+            .multiply(square)
+            .add(rest.multiply(20).add(60))
+            .multiply(square)
+            .multiply(INVERSE_120)
+            .add(rest)
+            .add(1);
+    return series.multiply(Power.getStepPower((int) stepCount));
   }
 
   /** Corrects the logarithm of the high part by two terms of the series around it. */
@@ -109,10 +113,6 @@ record DoubleDouble(double high, double low) {
     target.add(digits >> 63, digits);
     return Math.abs(high) < 0x1p53
         && Math.abs(remainder - Math.rint(remainder)) + maxError * unit < 0.499_999;
-  }
-
-  private DoubleDouble scaleBinary(int exponent) {
-    return new DoubleDouble(Math.scalb(high, exponent), Math.scalb(low, exponent));
   }
 
   /** Knuth's two-sum. */

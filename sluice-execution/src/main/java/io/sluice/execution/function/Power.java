@@ -12,7 +12,7 @@ import java.math.MathContext;
  */
 final class Power {
   private static final int STEP_BITS = 7;
-  private static final int STEP_COUNT = 1 << STEP_BITS;
+  static final int STEP_COUNT = 1 << STEP_BITS;
   private static final int FRACTION_BITS = 52;
   private static final int PREFIX_BITS = 8;
 
@@ -51,6 +51,13 @@ final class Power {
   }
 
   private Power() {}
+
+  /** Returns {@code 2^(stepCount / 128)}. */
+  static DoubleDouble getStepPower(int stepCount) {
+    int step = stepCount & (STEP_COUNT - 1);
+    double factor = Math.scalb(1.0, stepCount >> STEP_BITS);
+    return new DoubleDouble(POWERS_HIGH[step] * factor, POWERS_LOW[step] * factor);
+  }
 
   static double computePower(double base, double exponent) {
     if (!(base >= Double.MIN_NORMAL && base <= Double.MAX_VALUE)

@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a match among the groups by PostgreSQL's rule: from left to right, each part is as long
@@ -44,50 +43,6 @@ final class GroupResolver {
     this.root = compileNode(new Group(0, pattern));
   }
 
-  /**
-   * Returns whether backtracking can give other groups. It cannot if the pattern has no
-   * alternatives and repeats only single characters, all with the same preference. An optional
-   * literal is like a single character if nothing before it in the pattern has a choice.
-   */
-  static boolean isNeeded(RegexNode pattern) {
-    RegexNode firstChoice = findFirstChoice(pattern);
-    return hasGroup(pattern)
-        && (hasMixedPreferences(pattern)
-            || pattern.anyMatch(node ->
-                node instanceof Alternatives
-                    || (node instanceof Repetition repetition
-                        && !(repetition.operand() instanceof Characters)
-                        && !(node.equals(firstChoice) && isOptionalLiteral(repetition)))));
-  }
-
-  /**
-   * Returns the first item of {@code pattern} that has a choice, if a group directly follows it.
-   */
-  private static @Nullable RegexNode findFirstChoice(RegexNode pattern) {
-    List<RegexNode> items = pattern instanceof Sequence sequence ? sequence.items() : List.of();
-    for (int index = 0; index + 1 < items.size(); index++) {
-      RegexNode item = items.get(index);
-      RegexNode next = items.get(index + 1);
-      boolean endsAtNext =
-          item instanceof Repetition repetition
-              && repetition.operand() instanceof Characters repeated
-              && next instanceof Characters follower
-              && follower.literal() >= 0
-              && !repeated.members().test(follower.literal());
-      if (!(item instanceof Characters || item instanceof Assertion || endsAtNext)) {
-        return next instanceof Group ? item : null;
-      }
-    }
-    return null;
-  }
-
-  private static boolean isOptionalLiteral(Repetition repetition) {
-    return repetition.maximum() == 1
-        && !repetition
-            .operand()
-            .anyMatch(node -> !(node instanceof Sequence || node instanceof Characters));
-  }
-
   void resolveMatch(byte[] data, int textStart, int textEnd, int matchStart, int matchEnd) {
     this.data = data;
     this.textStart = textStart;
@@ -101,7 +56,7 @@ final class GroupResolver {
     return bounds[slot];
   }
 
-  private static boolean hasGroup(RegexNode pattern) {
+  static boolean hasGroup(RegexNode pattern) {
     return pattern.anyMatch(node -> node instanceof Group);
   }
 
@@ -112,7 +67,7 @@ final class GroupResolver {
             : greedy && node instanceof Alternatives);
   }
 
-  private static boolean hasMixedPreferences(RegexNode pattern) {
+  static boolean hasMixedPreferences(RegexNode pattern) {
     return hasPreference(pattern, true) && hasPreference(pattern, false);
   }
 
@@ -144,7 +99,7 @@ final class GroupResolver {
   }
 
   /** Adjacent items without groups form one part for as long as their preferences agree. */
-  private static List<RegexNode> mergeItems(List<RegexNode> items) {
+  static List<RegexNode> mergeItems(List<RegexNode> items) {
     List<RegexNode> parts = new ArrayList<>();
     int partStart = 0;
     boolean greedy = false;

@@ -42,7 +42,7 @@ public final class Regex {
     dfa = new LazyDfa(program, workMeter, growthMeter);
     backtracker = new Backtracker(program, groupCount, root.isGreedy(), workMeter, growthMeter);
     groupResolver =
-        GroupResolver.isNeeded(root) ? new GroupResolver(root, groupCount, workMeter) : null;
+        GroupAmbiguity.needsResolver(root) ? new GroupResolver(root, groupCount, workMeter) : null;
   }
 
   /** Returns the regular expression that is equivalent to a SIMILAR TO pattern. */

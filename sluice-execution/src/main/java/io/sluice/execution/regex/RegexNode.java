@@ -37,10 +37,18 @@ sealed interface RegexNode {
     };
   }
 
-  /** One character of a set. {@code literal} is its only member, or -1. */
-  record Characters(IntPredicate members, int literal) implements RegexNode {
+  /**
+   * One character of a set. {@code codePoints} lists the members of a literal, and is otherwise
+   * empty.
+   */
+  record Characters(IntPredicate members, List<Integer> codePoints) implements RegexNode {
     Characters(IntPredicate members) {
-      this(members, -1);
+      this(members, List.of());
+    }
+
+    /** Returns whether {@code other} is a literal that this set does not match. */
+    boolean excludes(Characters other) {
+      return !other.codePoints.isEmpty() && other.codePoints.stream().noneMatch(members::test);
     }
   }
 

@@ -161,11 +161,6 @@ final class RegexParser {
     return createLiteral(character);
   }
 
-  private RegexNode createLiteral(int character) {
-    return new RegexNode.Characters(
-        foldCase(candidate -> candidate == character), ignoresCase ? -1 : character);
-  }
-
   /** Reads the letter of a class such as {@code \d}, or returns null if none follows. */
   private @Nullable IntPredicate parseShorthand() {
     int index = position < source.length() ? "dswDSW".indexOf(source.charAt(position)) : -1;
@@ -259,6 +254,14 @@ final class RegexParser {
           getNamedClass("graph").and(character -> !Character.isLetterOrDigit(character));
       default -> throw createSyntaxError("invalid character class " + name);
     };
+  }
+
+  private RegexNode createLiteral(int character) {
+    return new RegexNode.Characters(
+        foldCase(candidate -> candidate == character),
+        ignoresCase
+            ? List.of(character, Character.toLowerCase(character), Character.toUpperCase(character))
+            : List.of(character));
   }
 
   private IntPredicate foldCase(IntPredicate members) {

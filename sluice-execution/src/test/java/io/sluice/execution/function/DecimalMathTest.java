@@ -33,6 +33,7 @@ class DecimalMathTest {
       BigDecimal factor = exponent.divide(logarithm, 3, RoundingMode.DOWN);
       assertRounded(value.sqrt(PRECISION), "sqrt", value);
       assertRounded(logarithm, "ln", value);
+      assertRounded(exponent.pow(index % 9), "power", exponent, BigDecimal.valueOf(index % 9));
       assertRounded(
           BigDecimalMath.log(BigDecimal.TWO, PRECISION).divide(logarithm, PRECISION),
           "log",
