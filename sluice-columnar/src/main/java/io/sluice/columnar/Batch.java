@@ -46,6 +46,35 @@ public final class Batch {
     columns[index] = vector;
   }
 
+  /** Returns whether any column is a {@link DictionaryVector}. */
+  public boolean hasCodes() {
+    for (ColumnVector column : columns) {
+      if (column instanceof DictionaryVector) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns a copy that shares only dictionaries with this batch. */
+  public Batch copyBatch() {
+    ColumnVector[] copies = new ColumnVector[columns.length];
+    for (int index = 0; index < copies.length; index++) {
+      if (columns[index] instanceof DictionaryVector source) {
+        DictionaryVector copy = new DictionaryVector();
+        System.arraycopy(
+            source.getCodes(), 0, copy.resetRows(source.getDictionary(), rowCount), 0, rowCount);
+        copy.setCodeBounds(source.getMinCode(), source.getMaxCode());
+        copies[index] = copy;
+      } else {
+        FlatVector copy = columns[index].getLayout().createVector();
+        copy.appendRange(columns[index], 0, rowCount);
+        copies[index] = copy;
+      }
+    }
+    return new Batch(rowCount, copies);
+  }
+
   /** Returns the bytes that the vectors' own arrays occupy. */
   public long getRetainedBytes() {
     long byteCount = 0;

@@ -2,15 +2,28 @@ package io.sluice.columnar;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * The encoding of a batch in exchange frames and spill files. Their framing adds the checksum.
  *
- * <p>The row count comes first. Each column has a byte that tells whether NULL flags follow, one
- * byte per row if so, and then its arrays, little-endian. Dictionary vectors are decoded.
+ * <p>The row count comes first. Each column has a header byte, one bit per row if it has NULLs, and
+ * then its arrays, little-endian. A column of 64-bit values in a narrow range holds their minimum
+ * and differences of 0, 1, 2 or 4 bytes. Dictionary vectors are decoded.
  */
 public final class BatchCodec {
+  /** The rest of a header byte is the width of a 64-bit column's differences. */
+  private static final int HAS_NULLS = 0x10;
+
+  /** Fewer rows do not pay for their minimum. */
+  private static final int MIN_PACKED_ROW_COUNT = 4;
+
+  /** The differences from {@code base} fit in {@code width} bytes. */
+  private record Packing(long base, int width) {
+    static final Packing NONE = new Packing(0, Long.BYTES);
+  }
+
   private BatchCodec() {}
 
   /** Returns the number of bytes that {@link #encodeBatch} writes for {@code batch}. */
@@ -18,7 +31,12 @@ public final class BatchCodec {
     long byteCount = Integer.BYTES;
     for (int index = 0; index < batch.getColumnCount(); index++) {
       FlatVector column = flattenColumn(batch, index);
-      byteCount += 1 + (column.mayHaveNulls() ? batch.getRowCount() : 0) + column.getUsedBytes();
+      int width = choosePacking(column, batch.getRowCount()).width();
+      byteCount += 1 + (column.mayHaveNulls() ? Math.ceilDiv(batch.getRowCount(), Byte.SIZE) : 0);
+      byteCount +=
+          width == Long.BYTES
+              ? column.getUsedBytes()
+              : Long.BYTES + (long) width * batch.getRowCount();
     }
     return Math.toIntExact(byteCount);
   }
@@ -30,15 +48,13 @@ public final class BatchCodec {
     output.putInt(rowCount);
     for (int index = 0; index < batch.getColumnCount(); index++) {
       FlatVector column = flattenColumn(batch, index);
-      output.put((byte) (column.mayHaveNulls() ? 1 : 0));
+      Packing packing = choosePacking(column, rowCount);
+      output.put((byte) (packing.width() | (column.mayHaveNulls() ? HAS_NULLS : 0)));
       if (column.mayHaveNulls()) {
-        boolean[] nulls = column.getNulls();
-        for (int row = 0; row < rowCount; row++) {
-          output.put((byte) (nulls[row] ? 1 : 0));
-        }
+        writeBits(column.getNulls(), rowCount, output);
       }
       switch (column) {
-        case Int64Vector longs -> writeWords(longs.getValues(), rowCount, output);
+        case Int64Vector longs -> writeIntegers(longs.getValues(), rowCount, packing, output);
         case Int128Vector words -> {
           writeWords(words.getHighWords(), rowCount, output);
           writeWords(words.getLowWords(), rowCount, output);
@@ -59,14 +75,16 @@ public final class BatchCodec {
     int rowCount = input.getInt();
     ColumnVector[] columns = new ColumnVector[types.size()];
     for (int index = 0; index < columns.length; index++) {
-      boolean hasNulls = input.get() != 0;
+      int header = input.get();
+      boolean hasNulls = (header & HAS_NULLS) != 0;
       int nullsPosition = input.position();
-      skipBytes(input, hasNulls ? rowCount : 0);
-      FlatVector column = readValues(input, types.get(index).getLayout(), rowCount);
+      skipBytes(input, hasNulls ? Math.ceilDiv(rowCount, Byte.SIZE) : 0);
+      FlatVector column =
+          readValues(input, types.get(index).getLayout(), rowCount, header & ~HAS_NULLS);
       if (hasNulls) {
         boolean[] nulls = column.getWritableNulls();
         for (int row = 0; row < rowCount; row++) {
-          nulls[row] = input.get(nullsPosition + row) != 0;
+          nulls[row] = ((input.get(nullsPosition + (row >> 3)) >> (row & 7)) & 1) != 0;
         }
       }
       columns[index] = column;
@@ -75,13 +93,9 @@ public final class BatchCodec {
     return new Batch(rowCount, columns);
   }
 
-  private static FlatVector readValues(ByteBuffer input, Layout layout, int rowCount) {
+  private static FlatVector readValues(ByteBuffer input, Layout layout, int rowCount, int width) {
     return switch (layout) {
-      case INT64 -> {
-        Int64Vector longs = new Int64Vector();
-        readWords(input, longs.resetRows(rowCount), rowCount);
-        yield longs;
-      }
+      case INT64 -> readIntegers(input, rowCount, width);
       case INT128 -> {
         Int128Vector words = new Int128Vector();
         words.resetRows(rowCount);
@@ -98,6 +112,92 @@ public final class BatchCodec {
         yield new BytesVector(data, offsets);
       }
     };
+  }
+
+  private static Packing choosePacking(FlatVector column, int rowCount) {
+    if (!(column instanceof Int64Vector longs) || rowCount < MIN_PACKED_ROW_COUNT) {
+      return Packing.NONE;
+    }
+    long[] values = longs.getValues();
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    for (int row = 0; row < rowCount; row++) {
+      min = Math.min(min, values[row]);
+      max = Math.max(max, values[row]);
+    }
+    int byteCount = Long.BYTES - Long.numberOfLeadingZeros(max - min) / Byte.SIZE;
+    return byteCount > Integer.BYTES
+        ? Packing.NONE
+        : new Packing(min, byteCount == 3 ? Integer.BYTES : byteCount);
+  }
+
+  private static void writeIntegers(long[] values, int count, Packing packing, ByteBuffer output) {
+    if (packing.width() == Long.BYTES) {
+      writeWords(values, count, output);
+      return;
+    }
+    long base = packing.base();
+    int start = output.putLong(base).position();
+    switch (packing.width()) {
+      case Byte.BYTES -> {
+        for (int row = 0; row < count; row++) {
+          output.put(start + row, (byte) (values[row] - base));
+        }
+      }
+      case Character.BYTES -> {
+        for (int row = 0; row < count; row++) {
+          output.putChar(start + Character.BYTES * row, (char) (values[row] - base));
+        }
+      }
+      case Integer.BYTES -> {
+        for (int row = 0; row < count; row++) {
+          output.putInt(start + Integer.BYTES * row, (int) (values[row] - base));
+        }
+      }
+      default -> {}
+    }
+    skipBytes(output, packing.width() * count);
+  }
+
+  private static Int64Vector readIntegers(ByteBuffer input, int count, int width) {
+    Int64Vector longs = new Int64Vector();
+    long[] values = longs.resetRows(count);
+    if (width == Long.BYTES) {
+      readWords(input, values, count);
+      return longs;
+    }
+    long base = input.getLong();
+    int start = input.position();
+    switch (width) {
+      case Byte.BYTES -> {
+        for (int row = 0; row < count; row++) {
+          values[row] = base + Byte.toUnsignedLong(input.get(start + row));
+        }
+      }
+      case Character.BYTES -> {
+        for (int row = 0; row < count; row++) {
+          values[row] = base + input.getChar(start + Character.BYTES * row);
+        }
+      }
+      case Integer.BYTES -> {
+        for (int row = 0; row < count; row++) {
+          values[row] = base + Integer.toUnsignedLong(input.getInt(start + Integer.BYTES * row));
+        }
+      }
+      default -> Arrays.fill(values, 0, count, base);
+    }
+    skipBytes(input, width * count);
+    return longs;
+  }
+
+  private static void writeBits(boolean[] flags, int count, ByteBuffer output) {
+    for (int start = 0; start < count; start += Byte.SIZE) {
+      int bits = 0;
+      for (int bit = 0; bit < Math.min(Byte.SIZE, count - start); bit++) {
+        bits |= (flags[start + bit] ? 1 : 0) << bit;
+      }
+      output.put((byte) bits);
+    }
   }
 
   private static FlatVector flattenColumn(Batch batch, int index) {

@@ -1,5 +1,7 @@
 package io.sluice.columnar;
 
+import java.util.Arrays;
+
 /**
  * A vector of codes into a {@link Dictionary}. All codes lie in {@code [getMinCode(),
  * getMaxCode()]}, which lets a consumer size per-code state by the rows that it sees rather than by
@@ -38,6 +40,20 @@ public final class DictionaryVector extends ColumnVector {
       target[index] = sourceCodes[rows[offset + index]];
     }
     setCodeBounds(source.minCode, source.maxCode);
+  }
+
+  /** Appends the listed rows of {@code source}, which has the same dictionary. */
+  public void appendRows(DictionaryVector source, int[] rows, int offset, int count) {
+    if (rowCount + count > codes.length) {
+      codes = Arrays.copyOf(codes, growCapacity(codes.length, rowCount + count));
+    }
+    int[] target = codes;
+    int[] sourceCodes = source.codes;
+    int firstRow = rowCount;
+    for (int index = 0; index < count; index++) {
+      target[firstRow + index] = sourceCodes[rows[offset + index]];
+    }
+    rowCount += count;
   }
 
   /** Declares inclusive bounds of the codes. They need not be tight. */

@@ -73,6 +73,14 @@ public abstract sealed class FlatVector extends ColumnVector
     setNull(row);
   }
 
+  public final void appendNulls(int count) {
+    int firstRow = extendRows(count);
+    for (int row = firstRow; row < rowCount; row++) {
+      writeEmptyValue(row);
+    }
+    Arrays.fill(getWritableNulls(), firstRow, rowCount, true);
+  }
+
   /** Appends {@code value}, which is NULL or has this vector's layout. */
   public final void appendValue(Value value) {
     if (value.isNull()) {

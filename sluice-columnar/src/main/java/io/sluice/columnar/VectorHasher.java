@@ -62,6 +62,17 @@ public final class VectorHasher {
   /** Writes to {@code hashes} the hash of each row's values in the columns {@code keyIndexes}. */
   public static void hashRows(Batch batch, int[] keyIndexes, long[] hashes) {
     int rowCount = batch.getRowCount();
+    if (keyIndexes.length == 1
+        && batch.getColumn(keyIndexes[0]) instanceof DictionaryVector encoded
+        && encoded.getDictionary().getValues() instanceof Int64Vector entries
+        && !entries.mayHaveNulls()) {
+      // A loop that only loads has more cache misses in flight than one that also hashes.
+      Int64Vector.gatherWords(entries.getValues(), encoded.getCodes(), 0, rowCount, hashes, 0);
+      for (int row = 0; row < rowCount; row++) {
+        hashes[row] = hashLong(hashes[row]);
+      }
+      return;
+    }
     Arrays.fill(hashes, 0, rowCount, 0);
     for (int keyIndex : keyIndexes) {
       combineColumn(batch.getColumn(keyIndex), rowCount, hashes);
@@ -72,6 +83,7 @@ public final class VectorHasher {
     if (column instanceof DictionaryVector encoded) {
       FlatVector entries = encoded.getDictionary().getValues();
       int[] codes = encoded.getCodes();
+
       for (int row = 0; row < rowCount; row++) {
         hashes[row] = combineHashes(hashes[row], hashRow(entries, codes[row]));
       }

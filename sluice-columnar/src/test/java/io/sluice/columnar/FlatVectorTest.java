@@ -82,6 +82,26 @@ class FlatVectorTest {
   }
 
   @Test
+  void integersOfEveryRangeSurviveEncoding() {
+    for (int bitCount = 0; bitCount < Long.SIZE; bitCount++) {
+      long base = random.nextLong();
+      Int64Vector source =
+          new Int64Vector(new long[] {base, base + (1L << bitCount) - 1, base, base, base});
+      Batch batch = new Batch(source.getRowCount(), new ColumnVector[] {source});
+      ByteBuffer buffer = ByteBuffer.allocate(BatchCodec.getEncodedBytes(batch));
+
+      BatchCodec.encodeBatch(batch, buffer);
+
+      assertThat(buffer.hasRemaining()).isFalse();
+      assertThat(buffer.position() < source.getUsedBytes()).isEqualTo(bitCount <= Integer.SIZE);
+      assertThat(
+              listValues(
+                  BatchCodec.decodeBatch(buffer.flip(), List.of(DataType.BIGINT)).getColumn(0)))
+          .isEqualTo(listValues(source));
+    }
+  }
+
+  @Test
   void addingRowsDropsBounds() {
     Int64Vector vector = new Int64Vector(new long[] {3, 4});
     vector.setBounds(3, 4);

@@ -10,6 +10,13 @@ public sealed interface Distribution {
    */
   record Hash(List<Integer> keyIndexes) implements Distribution {}
 
+  /**
+   * For the output of a PARTIAL aggregation, whose first {@code keyCount} columns are its keys.
+   * Each value of a DISTINCT list goes, with its keys, to the partition that the value's hash
+   * selects. The other states of a row go to any one partition.
+   */
+  record DistinctValues(int keyCount, List<Integer> listIndexes) implements Distribution {}
+
   /** Each row goes once to every node of the consumer stage, where any instance may take it. */
   record Broadcast() implements Distribution {}
 

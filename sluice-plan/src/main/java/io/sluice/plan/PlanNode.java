@@ -164,7 +164,12 @@ public sealed interface PlanNode {
      * A partial step whose input is partitioned by the one argument of its DISTINCT calls. It
      * counts each value once per group, and emits the states of the same calls without DISTINCT.
      */
-    DISJOINT_PARTIAL
+    DISJOINT_PARTIAL,
+    /**
+     * The same for the output of a PARTIAL step, partitioned by {@link
+     * Distribution.DistinctValues}.
+     */
+    DISJOINT_MERGE
   }
 
   /**

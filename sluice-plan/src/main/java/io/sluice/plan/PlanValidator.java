@@ -95,7 +95,9 @@ public final class PlanValidator {
         "is merged but does not end in a sort");
     checkRule(
         consumer.parallel()
-            == (output instanceof Distribution.Hash || output instanceof Distribution.Broadcast),
+            == (output instanceof Distribution.Hash
+                || output instanceof Distribution.DistinctValues
+                || output instanceof Distribution.Broadcast),
         producer,
         "has a distribution that does not fit the partitions of its consumer");
   }

@@ -2,6 +2,7 @@ package io.sluice.plan;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A tree of operators that runs once for each of its partitions.
@@ -17,6 +18,38 @@ public record Stage(int id, PlanNode root, boolean parallel, Distribution output
     List<T> nodes = new ArrayList<>();
     collectNodes(root, nodeClass, nodes);
     return nodes;
+  }
+
+  /**
+   * Returns scans without whose rows an instance of {@code root} has no effect. The list is empty
+   * if an instance also has an input of its own, such as a partition of an exchange.
+   */
+  public static List<PlanNode.Scan> listDrivingScans(PlanNode root) {
+    List<PlanNode.Scan> scans = new ArrayList<>();
+    return collectDrivingScans(root, scans) ? scans : List.of();
+  }
+
+  /** Returns the scan whose columns this stage broadcasts unchanged, if there is one. */
+  public PlanNode.@Nullable Scan findBroadcastScan() {
+    PlanNode source =
+        root instanceof PlanNode.Project project
+                && project.expressions().stream()
+                    .allMatch(Expression.ColumnReference.class::isInstance)
+            ? project.input()
+            : root;
+    return output instanceof Distribution.Broadcast && source instanceof PlanNode.Scan scan
+        ? scan
+        : null;
+  }
+
+  private static boolean collectDrivingScans(PlanNode node, List<PlanNode.Scan> scans) {
+    return switch (node) {
+      case PlanNode.Scan scan -> scans.add(scan);
+      case PlanNode.Leaf _, PlanNode.SpoolWrite _ -> false;
+      case PlanNode.Join join when join.scope() == TableScope.BROADCAST ->
+          collectDrivingScans(join.left(), scans);
+      default -> node.getInputs().stream().allMatch(input -> collectDrivingScans(input, scans));
+    };
   }
 
   private static <T extends PlanNode> void collectNodes(

@@ -2,22 +2,33 @@ package io.sluice.sql;
 
 import io.sluice.columnar.Column;
 import io.sluice.columnar.Value;
-import io.sluice.plan.Distribution;
+import io.sluice.plan.AggregateCall;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.PlanValidator;
 import io.sluice.plan.QueryPlan;
+import io.sluice.plan.Stage;
 import io.sluice.sql.logical.BoundQuery;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.optimizer.CardinalityEstimator;
 import io.sluice.sql.optimizer.LogicalOptimizer;
-import io.sluice.sql.stage.PlanScale;
 import io.sluice.sql.stage.StagePlanner;
+import io.sluice.sql.stage.Topology;
 import io.sluice.storage.catalog.CatalogSnapshot;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** Turns a bound query into executable plans. */
 public final class QueryOptimizer {
+  private static final List<Topology> PARALLEL_TOPOLOGIES =
+      List.of(
+          Topology.createParallel(1, 1),
+          Topology.createParallel(64, 64), Topology.createParallel(4, 4), Topology.createParallel(4, 1));
+
+  /** Only large tenants get parallel plans, and only this many of their rows get a further worker. */
+  private static final double ROWS_PER_SCAN_WORKER = 2_000_000;
+
   private QueryOptimizer() {}
 
   /**
@@ -31,43 +42,42 @@ public final class QueryOptimizer {
       List<Value> sampleParameters,
       PlannerSettings settings) {
     CardinalityEstimator estimator = new CardinalityEstimator(catalog, sampleParameters);
+
     LogicalPlan root =
         new LogicalOptimizer(query.allocator(), estimator, settings.appliesRewrites())
             .optimizeQuery(query);
-    QueryPlan singleStagePlan = planStages(query, root, estimator, PlanScale.SINGLE_INSTANCE);
-    // Only large tenants get parallel plans, and their tables are too large to broadcast.
-    CardinalityEstimator parallelEstimator = estimator.assumeLargeTenant();
-    QueryPlan distributedPlan = planStages(query, root, parallelEstimator, PlanScale.DISTRIBUTED);
-    QueryPlan singleWorkerPlan =
-        singleStagePlan.getFinalStage().listNodes(PlanNode.Join.class).isEmpty()
-            ? distributedPlan
-            : planStages(query, root, parallelEstimator, PlanScale.SINGLE_WORKER);
-    QueryPlan widePlan =
-        countBroadcasts(distributedPlan) == 0
-            ? distributedPlan
-            : planStages(query, root, parallelEstimator, PlanScale.WIDE);
-    return new OptimizedQuery(
-        singleStagePlan,
-        singleWorkerPlan,
-        distributedPlan,
-        countBroadcasts(widePlan) == countBroadcasts(distributedPlan) ? distributedPlan : widePlan);
+    QueryPlan singleStagePlan = planStages(query, root, estimator, Topology.SINGLE_INSTANCE);
+    
+
+    Map<Topology, QueryPlan> plans = new LinkedHashMap<>();
+    plans.put(Topology.SINGLE_INSTANCE, singleStagePlan);
+    QueryPlan previous = null;
+    for (Topology topology : PARALLEL_TOPOLOGIES) {
+      QueryPlan plan =
+          previous == null || dependsOnWorkerCounts(singleStagePlan.getFinalStage())
+              ? planStages(query, root, estimator.assumeLargeTenant((topology.scanWorkerCount() - 1) * ROWS_PER_SCAN_WORKER), topology)
+              : previous;
+      previous = previous != null && previous.equals(plan) ? previous : plan;
+      plans.put(topology, previous);
+    }
+    return new OptimizedQuery(plans);
   }
 
-  private static long countBroadcasts(QueryPlan plan) {
-    return plan.stages().stream()
-        .filter(stage -> stage.output() instanceof Distribution.Broadcast)
-        .count();
+  private static boolean dependsOnWorkerCounts(Stage stage) {
+    return !stage.listNodes(PlanNode.Join.class).isEmpty()
+        || stage.listNodes(PlanNode.Aggregate.class).stream()
+            .anyMatch(node -> node.calls().stream().anyMatch(AggregateCall::distinct));
   }
 
   private static QueryPlan planStages(
-      BoundQuery query, LogicalPlan root, CardinalityEstimator estimator, PlanScale scale) {
+      BoundQuery query, LogicalPlan root, CardinalityEstimator estimator, Topology topology) {
     List<Column> columns =
         IntStream.range(0, query.outputs().size())
             .mapToObj(index ->
                 new Column(query.outputNames().get(index), query.outputs().get(index).type()))
             .toList();
     QueryPlan plan =
-        new StagePlanner(query.allocator(), estimator, scale)
+        new StagePlanner(query.allocator(), estimator, topology)
             .planStages(root, query.outputs(), columns);
     PlanValidator.validatePlan(plan);
     return plan;

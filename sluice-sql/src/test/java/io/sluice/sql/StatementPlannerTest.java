@@ -7,10 +7,10 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
-import io.sluice.plan.Distribution;
 import io.sluice.plan.ScanPredicate;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.stage.Topology;
 import io.sluice.storage.catalog.MemoryCatalog;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,7 +37,7 @@ class StatementPlannerTest {
     }
   }
 
-  private static final Session UNRESTRICTED = new Session(null, false);
+  static final SessionContext UNRESTRICTED = new Session(null, false);
 
   private final MemoryCatalog catalog = new MemoryCatalog("tenant_id");
   private final StatementPlanner<OptimizedQuery> planner =
@@ -99,7 +98,7 @@ class StatementPlannerTest {
     assertThat(
             planStatement("SELECT * FROM countries", UNRESTRICTED)
                 .plan()
-                .singleStagePlan()
+                .selectPlan(Topology.SINGLE_INSTANCE)
                 .columns())
         .hasSize(2);
   }
@@ -124,7 +123,7 @@ class StatementPlannerTest {
     PlannedStatement<OptimizedQuery> second = planStatement(sql, new Session("8", true));
     assertThat(second.plan()).isSameAs(first.plan()).isNotSameAs(unrestricted);
     assertThat(second.parameters()).containsExactly(Value.fromLong(8));
-    assertThat(second.plan().distributedPlan().listScans())
+    assertThat(second.plan().selectPlan(Topology.createParallel(4, 4)).listScans())
         .hasSize(4)
         .allSatisfy(scan ->
             assertThat(scan.predicates())
@@ -191,36 +190,15 @@ class StatementPlannerTest {
     assertThat(
             planStatement(sql + "a.total < b.total", UNRESTRICTED)
                 .plan()
-                .distributedPlan()
+                .selectPlan(Topology.createParallel(4, 4))
                 .listScans())
         .hasSize(1);
     assertThat(
-            planStatement(sql + "a.name = 'x'", UNRESTRICTED).plan().distributedPlan().listScans())
+            planStatement(sql + "a.name = 'x'", UNRESTRICTED)
+                .plan()
+                .selectPlan(Topology.createParallel(4, 4))
+                .listScans())
         .hasSize(2);
-  }
-
-  @Test
-  void broadcastsLessInTheWidePlan() {
-    putKeyTable("facts", 200_000);
-    putKeyTable("dimensions", 12_000);
-    OptimizedQuery join =
-        planStatement("SELECT count(*) FROM facts JOIN dimensions USING (key)", UNRESTRICTED)
-            .plan();
-    OptimizedQuery scan = planStatement("SELECT count(*) FROM facts", UNRESTRICTED).plan();
-
-    assertThat(join.distributedPlan().stages())
-        .anyMatch(stage -> stage.output() instanceof Distribution.Broadcast);
-    assertThat(join.widePlan().stages())
-        .noneMatch(stage -> stage.output() instanceof Distribution.Broadcast);
-    assertThat(scan.widePlan()).isSameAs(scan.distributedPlan());
-  }
-
-  private void putKeyTable(String name, int rowCount) {
-    catalog.putTable(
-        name,
-        List.of(new Column("key", DataType.BIGINT)),
-        LongStream.range(0, rowCount).mapToObj(key -> List.<Value>of(Value.fromLong(key))).toList(),
-        rowCount);
   }
 
   @Test
@@ -256,7 +234,7 @@ class StatementPlannerTest {
     catalog.putTable(name, List.of(columns), List.of(), 1);
   }
 
-  private PlannedStatement<OptimizedQuery> planStatement(String sql, Session session) {
+  private PlannedStatement<OptimizedQuery> planStatement(String sql, SessionContext session) {
     return planner.planStatement(createRequest(sql, session));
   }
 
@@ -264,7 +242,7 @@ class StatementPlannerTest {
     return catchThrowableOfType(QueryException.class, () -> planStatement(sql, UNRESTRICTED));
   }
 
-  private PlanRequest createRequest(String sql, Session session) {
+  private PlanRequest createRequest(String sql, SessionContext session) {
     return new PlanRequest(sql, List.of(), List.of(), session, catalog.getSnapshot(), 1234);
   }
 }

@@ -37,7 +37,7 @@ public record InstanceWait(
                   .filter(stage -> stage.root() instanceof PlanNode.SpoolWrite)
                   .map(Stage::id)
                   .toList();
-          case JOIN_BUILD -> List.of(stageId);
+          case JOIN_BUILD, IDLE_THREAD -> List.of(stageId);
           case RESULT_CREDIT, MEMORY, STORAGE_READ, SPILL -> List.of();
         };
     return new InstanceWait(

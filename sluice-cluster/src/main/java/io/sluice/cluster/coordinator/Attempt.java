@@ -61,6 +61,7 @@ final class Attempt {
   private int runningWorkerCount;
   private long cpuNanos;
   private long scannedRowCount;
+  private boolean isProfiled;
   private long startNanos;
   private long lastProgressNanos;
 
@@ -158,6 +159,13 @@ final class Attempt {
       return;
     }
     record.addProfiles(attemptId, message.profiles());
+    if (message.outcome() instanceof EndMessage.Completed) {
+      // Only the first worker has reported all of its CPU time by now.
+      supervisor
+          .getRowCost()
+          .recordAttempt(
+              placement.shares().getFirst().estimatedRowCount(), message.usage().cpuNanos());
+    }
     removeWorker(message.usage().workerIndex());
     if (isLive()) {
       supervisor.checkLimits(scannedRowCount);
@@ -273,6 +281,7 @@ final class Attempt {
       addresses.add(share.worker().getAddress());
     }
     AttemptDefinition definition = supervisor.handleStart(this, addresses);
+    isProfiled = definition.isProfiled();
     state = state.transitionTo(State.RUNNING);
     startNanos = context.runtime().clock().getNanos();
     lastProgressNanos = startNanos;
@@ -313,7 +322,15 @@ final class Attempt {
   private void cancelWorkers() {
     for (int index = 0; index < usages.length; index++) {
       if (usages[index] != null) {
-        getWorker(index).sendMessage(AttemptControlMessage.createCancel(attemptId));
+        boolean isDeferrable =
+            state == State.COMPLETE
+                && placement.shares().get(index).estimatedRowCount() == 0
+                && !isProfiled;
+        getWorker(index)
+            .sendMessage(
+                isDeferrable
+                    ? AttemptControlMessage.createDeferrableCancel(attemptId)
+                    : AttemptControlMessage.createCancel(attemptId));
       }
     }
   }

@@ -5,6 +5,7 @@ import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.PlanForm;
 import io.sluice.cluster.placement.QueryPlacer;
+import io.sluice.cluster.placement.RowCost;
 import io.sluice.cluster.protocol.Assignment;
 import io.sluice.cluster.protocol.AttemptDefinition;
 import io.sluice.cluster.protocol.EndMessage;
@@ -102,6 +103,10 @@ final class AttemptSupervisor {
     return execution.getMailbox();
   }
 
+  RowCost getRowCost() {
+    return query.pruned().statement().getRowCost();
+  }
+
   QueryRecord getRecord() {
     return record;
   }
@@ -180,6 +185,7 @@ final class AttemptSupervisor {
         query.tenant(),
         workers,
         placement.partitionCount(),
+        placement.scans(),
         placement.estimateInitialCpuNanos(),
         query.isAnalyzed() || !placement.isInteractive());
   }

@@ -284,10 +284,7 @@ public final class Coordinator implements QueryService {
   private CachedQuery compileQuery(OptimizedQuery optimized) {
     CachedQuery query = new CachedQuery(optimized);
     if (!context.membership().getView().members().stream().allMatch(Member::isLocal)) {
-      query.getSingleStageForm().plan().getEncodedPlan();
-      query.getSingleWorkerForm().plan().getEncodedPlan();
-      query.getDistributedForm().plan().getEncodedPlan();
-      query.getWideForm().plan().getEncodedPlan();
+      query.getForms().forEach(form -> form.plan().getEncodedPlan());
     }
     return query;
   }

@@ -169,7 +169,12 @@ public final class Member {
 
   /** Returns whether this coordinator's interactive attempts leave a thread free. */
   public boolean hasFreeThread() {
-    return interactiveCount.get() < description.threadCount();
+    return countFreeThreads() > 0;
+  }
+
+  /** Returns the threads that exceed this coordinator's interactive attempts. */
+  public int countFreeThreads() {
+    return Math.max(0, description.threadCount() - interactiveCount.get());
   }
 
   public boolean isWarmingUp() {

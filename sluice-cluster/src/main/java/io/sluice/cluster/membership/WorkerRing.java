@@ -68,7 +68,7 @@ public final class WorkerRing {
 
   /**
    * Returns the offset of the worker that ranks highest for {@code key}, among the {@code
-   * workerCount} workers from {@code startIndex} on. Overlapping windows thus mostly agree.
+   * workerCount} workers from {@code startIndex} on. Overlapping ranges thus mostly agree.
    */
   public int findOwnerOffset(long key, int startIndex, int workerCount) {
     if (workerCount == workers.length) {

@@ -8,12 +8,17 @@ import io.sluice.execution.scan.ScanConstraints;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.QueryPlan;
 import io.sluice.sql.OptimizedQuery;
+import io.sluice.sql.stage.Topology;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.source.ColumnConstraint;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -21,26 +26,19 @@ import org.jspecify.annotations.Nullable;
 public final class CachedQuery {
   private record TableScan(String tableName, List<Column> columns, ScanConstraints constraints) {}
 
-  private final PlanForm singleStageForm;
-  private final PlanForm singleWorkerForm;
-  private final PlanForm distributedForm;
-  private final PlanForm wideForm;
+  private final Map<Topology, PlanForm> forms = new LinkedHashMap<>();
+  private final RowCost rowCost = new RowCost();
   private final List<Column> columns;
   private final List<TableScan> scans;
   private final List<String> virtualTableNames;
 
   public CachedQuery(OptimizedQuery query) {
-    QueryPlan plan = query.singleStagePlan();
-    singleStageForm = PlanForm.analyzePlan(plan);
-    distributedForm = PlanForm.analyzePlan(query.distributedPlan());
-    singleWorkerForm =
-        query.singleWorkerPlan() == query.distributedPlan()
-            ? distributedForm
-            : PlanForm.analyzePlan(query.singleWorkerPlan());
-    wideForm =
-        query.widePlan() == query.distributedPlan()
-            ? distributedForm
-            : PlanForm.analyzePlan(query.widePlan());
+    IdentityHashMap<QueryPlan, PlanForm> formsByPlan = new IdentityHashMap<>();
+    query
+        .plans()
+        .forEach((topology, plan) ->
+            forms.put(topology, formsByPlan.computeIfAbsent(plan, PlanForm::analyzePlan)));
+    QueryPlan plan = query.selectPlan(Topology.SINGLE_INSTANCE);
     columns = plan.columns();
     scans =
         plan.listScans().stream()
@@ -55,19 +53,19 @@ public final class CachedQuery {
   }
 
   public PlanForm getSingleStageForm() {
-    return singleStageForm;
+    return selectForm(Topology.SINGLE_INSTANCE);
   }
 
-  public PlanForm getSingleWorkerForm() {
-    return singleWorkerForm;
+  public Collection<PlanForm> getForms() {
+    return forms.values();
   }
 
-  public PlanForm getDistributedForm() {
-    return distributedForm;
+  PlanForm selectForm(Topology topology) {
+    return topology.selectNearest(forms);
   }
 
-  public PlanForm getWideForm() {
-    return wideForm;
+  public RowCost getRowCost() {
+    return rowCost;
   }
 
   public List<Column> getColumns() {

@@ -3,6 +3,7 @@ package io.sluice.cluster.placement;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.protocol.CostClass;
 import io.sluice.cluster.protocol.ResourceDemand;
+import io.sluice.execution.exchange.ScanPlacement;
 import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.storage.catalog.Split;
 import java.util.List;
@@ -12,11 +13,16 @@ import java.util.stream.IntStream;
  * Where one attempt runs.
  *
  * @param shares the first one's worker runs the stages that have one partition
+ * @param scans by scan id; empty for a single instance
  * @param partitionCount the partitions of each parallel stage
  * @param isInteractive whether the attempt counts in its workers' load
  */
 public record Placement(
-    PlanForm form, List<Share> shares, int partitionCount, boolean isInteractive) {
+    PlanForm form,
+    List<Share> shares,
+    List<ScanPlacement> scans,
+    int partitionCount,
+    boolean isInteractive) {
   /** The fixed cost of an attempt on a worker, in scanned rows. */
   static final long ATTEMPT_COST_ROWS = 20_000;
 

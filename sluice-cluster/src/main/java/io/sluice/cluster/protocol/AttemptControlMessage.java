@@ -7,7 +7,7 @@ import io.sluice.runtime.transport.MessageType;
 /**
  * Grants result credit to an attempt, or cancels an attempt or a reservation.
  *
- * @param chunkCredit the chunks that the attempt may send in all, or {@link #CANCEL}
+ * @param chunkCredit the chunks that the attempt may send in all, or a negative value to cancel it
  */
 public record AttemptControlMessage(long attemptId, long chunkCredit) implements Message {
   public static final MessageType<AttemptControlMessage> TYPE =
@@ -19,13 +19,24 @@ public record AttemptControlMessage(long attemptId, long chunkCredit) implements
   public static final long INITIAL_CREDIT = 1;
 
   private static final long CANCEL = -1;
+  private static final long DEFERRABLE_CANCEL = -2;
 
   public static AttemptControlMessage createCancel(long attemptId) {
     return new AttemptControlMessage(attemptId, CANCEL);
   }
 
+  /** Creates the cancellation of an attempt that only waits for acknowledgements. */
+  public static AttemptControlMessage createDeferrableCancel(long attemptId) {
+    return new AttemptControlMessage(attemptId, DEFERRABLE_CANCEL);
+  }
+
   public boolean isCancel() {
-    return chunkCredit == CANCEL;
+    return chunkCredit < 0;
+  }
+
+  @Override
+  public boolean isDeferrable() {
+    return chunkCredit == DEFERRABLE_CANCEL;
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.sluice.cluster.protocol;
 
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
+import io.sluice.execution.exchange.ScanPlacement;
 import io.sluice.runtime.transport.NodeAddress;
 import java.util.List;
 
@@ -11,6 +12,7 @@ import java.util.List;
  * @param tenant the tenant to which the work is charged
  * @param workers the first one runs the stages that have one partition
  * @param partitionCount the partitions of each parallel stage
+ * @param scans by scan id; empty for a single instance
  * @param initialCpuNanos the CPU time that sets the priority at which the attempt starts
  */
 public record AttemptDefinition(
@@ -21,5 +23,6 @@ public record AttemptDefinition(
     String tenant,
     List<NodeAddress> workers,
     int partitionCount,
+    List<ScanPlacement> scans,
     int initialCpuNanos,
     boolean isProfiled) {}

@@ -43,6 +43,12 @@ public record EndMessage(AttemptUsage usage, Outcome outcome, List<StageProfile>
     return TYPE;
   }
 
+  /** No client waits for the end of a worker that has scanned nothing and reports no profile. */
+  @Override
+  public boolean isDeferrable() {
+    return outcome instanceof Stopped && profiles.isEmpty() && usage.scannedRowCount() == 0;
+  }
+
   @Override
   public void encode(ByteBuf output) {
     usage.encode(output);

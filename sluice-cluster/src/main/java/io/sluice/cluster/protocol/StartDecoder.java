@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
+import io.sluice.execution.exchange.ScanPlacement;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.source.Manifest;
@@ -11,6 +12,7 @@ import io.sluice.storage.source.ManifestCodec;
 import io.sluice.storage.source.WireFormat;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 
@@ -47,6 +49,11 @@ public final class StartDecoder {
         WireFormat.readText(input),
         WireFormat.readList(input, () -> readEntry(input, NodeAddress.class, NodeAddress::decode)),
         input.readInt(),
+        WireFormat.readList(
+            input,
+            () ->
+                new ScanPlacement(
+                    BitSet.valueOf(WireFormat.readBytes(input)), input.readBoolean())),
         input.readInt(),
         input.readBoolean());
   }

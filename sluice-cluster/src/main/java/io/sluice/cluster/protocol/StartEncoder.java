@@ -82,10 +82,15 @@ public final class StartEncoder {
         worker.encode(output);
       }
     }
-    output
-        .writeInt(attempt.partitionCount())
-        .writeInt(attempt.initialCpuNanos())
-        .writeBoolean(attempt.isProfiled());
+    output.writeInt(attempt.partitionCount());
+    WireFormat.writeList(
+        output,
+        attempt.scans(),
+        scan -> {
+          WireFormat.writeBytes(output, scan.workerIndexes().toByteArray());
+          output.writeBoolean(scan.isReplicated());
+        });
+    output.writeInt(attempt.initialCpuNanos()).writeBoolean(attempt.isProfiled());
   }
 
   private void writeSplits(ByteBuf output, List<Split> splits) {

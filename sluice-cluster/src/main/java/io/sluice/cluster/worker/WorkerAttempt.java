@@ -22,7 +22,6 @@ import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.operator.VirtualTableRows;
 import io.sluice.execution.scan.ScanInputs;
 import io.sluice.execution.spill.SpillContext;
-import io.sluice.plan.Stage;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.QueryMemory;
@@ -59,7 +58,12 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
   private static final long IDLE_SPILL_DELAY_NANOS = 500_000_000;
   private static final long MIN_IDLE_SPILL_BYTES = 2 << 20;
 
+  /** A network thread sets up at most this many instances, or streams, itself. */
+  private static final int MAX_INLINE_SETUP_SIZE = 128;
+
+
   private final Worker worker;
+
   private final CoordinatorSession session;
   private final Assignment assignment;
   private final AttemptDefinition attempt;
@@ -113,10 +117,14 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
         result == null ? null : new ResultSender(session, attempt, result, taskGroup);
   }
 
-  /** Creates the instances: at once if there is only one, and otherwise on a compute thread. */
+  /** Creates the instances: at once if there are few, and otherwise on a compute thread. */
   void startInstances() {
     CompiledPlan plan = attempt.plan().findCompiledPlan();
-    if (plan != null && plan.isSingleStage()) {
+    if (plan != null
+        && plan.operatorTrees().size()
+                * Math.max(
+                    attempt.workers().size(), attempt.partitionCount() / attempt.workers().size())
+            <= MAX_INLINE_SETUP_SIZE) {
       runSetup();
       return;
     }
@@ -260,7 +268,10 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
         openCount += newDrivers.size();
         isStopped = outcome != null;
       }
-      newDrivers.forEach(isStopped ? Driver::cancel : Driver::start);
+      newDrivers.forEach(
+          isStopped
+              ? Driver::cancel
+              : exchanges == null ? Driver::start : exchanges::startInstance);
     } catch (RuntimeException | Error failure) {
       failAttempt(QueryException.wrapFailure(failure));
     }
@@ -273,7 +284,7 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
       return List.of(createDriver(plan, query, InstanceId.createSingle(0)));
     }
     PartitionPlacement placement =
-        new PartitionPlacement(attempt.workers(), attempt.partitionCount(), 0);
+        new PartitionPlacement(attempt.workers(), attempt.partitionCount(), 0, attempt.scans());
     exchanges =
         worker
             .getServices()
@@ -281,10 +292,8 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
             .openExchanges(
                 attempt.attemptId(), plan.exchanges(), placement, query, this::failAttempt);
     List<Driver> newDrivers = new ArrayList<>();
-    for (Stage stage : plan.plan().stages()) {
-      for (InstanceId instanceId : placement.listInstances(stage, assignment.workerIndex())) {
-        newDrivers.add(createDriver(plan, query, instanceId));
-      }
+    for (InstanceId instanceId : exchanges.getInstances()) {
+      newDrivers.add(createDriver(plan, query, instanceId));
     }
     return newDrivers;
   }

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class QueryPlacerTest {
   private static final long ROWS_PER_PARTITION = 1_000_000;
-  private static final CachedQuery STATEMENT = planStatement();
+  private final CachedQuery statement = planStatement();
   private static final List<Manifest> MANIFESTS =
       LongStream.range(0, 50).mapToObj(id -> TestManifests.createManifest(id, 0)).toList();
 
@@ -39,22 +39,45 @@ class QueryPlacerTest {
   private final SplittableRandom random = new SplittableRandom(1);
 
   @Test
-  void runsALargeTenantInParallelOnlyWhileItsOwnerHasAFreeThread() {
-    ClusterView view = TestMembers.createView(TestMembers.createWorkers(4, 8));
+  void givesALargeTenantOnlyTheThreadsThatAreFree() {
+    List<Member> workers = TestMembers.createWorkers(4, 8);
+    ClusterView view = TestMembers.createView(workers);
     Placement small = placeQuery(createTenantQuery(1, 100_000), 0, view);
-    Placement large = placeQuery(createTenantQuery(1, 64_000_000), 0, view);
-    assertThat(small.partitionCount()).isEqualTo(1);
-    assertThat(large.partitionCount()).isEqualTo(8);
-    assertThat(listWorkers(large)).isEqualTo(listWorkers(small));
+    Member owner = small.shares().getFirst().worker();
+    PrunedQuery large = createTenantQuery(1, 32_000_000);
 
-    small.shares().getFirst().worker().addInteractiveLoad(8, 1);
-    assertThat(placeQuery(createTenantQuery(1, 64_000_000), 0, view).form())
-        .isSameAs(STATEMENT.getSingleStageForm());
+    assertThat(small.partitionCount()).isEqualTo(1);
+    assertThat(placeQuery(large, 0, view).partitionCount()).isEqualTo(32);
+
+    workers.forEach(worker -> worker.addInteractiveLoad(worker == owner ? 3 : 8, 1));
+    assertThat(placeQuery(large, 0, view).partitionCount()).isEqualTo(5);
+    assertThat(listWorkers(placeQuery(large, 0, view))).containsExactly(owner);
+
+    owner.addInteractiveLoad(5, 1);
+    assertThat(placeQuery(large, 0, view).form()).isSameAs(statement.getSingleStageForm());
+  }
+
+  @Test
+  void followsTheMeasuredCostOfAStatementsRows() {
+    ClusterView view = TestMembers.createView(TestMembers.createWorkers(1, 8));
+    PrunedQuery small = createTenantQuery(1, 200_000);
+
+    statement.getRowCost().recordAttempt(200_000, 200_000_000);
+    assertThat(placeQuery(small, 0, view).partitionCount())
+        .as("after one costly attempt")
+        .isEqualTo(1);
+
+    IntStream.range(0, 4).forEach(_ -> statement.getRowCost().recordAttempt(200_000, 200_000_000));
+    assertThat(placeQuery(small, 0, view).partitionCount()).isEqualTo(8);
+
+    IntStream.range(0, 12).forEach(_ -> statement.getRowCost().recordAttempt(9_000_000, 500_000));
+    assertThat(placeQuery(createTenantQuery(1, 9_000_000), 0, view).partitionCount()).isEqualTo(1);
   }
 
   @Test
   void balancesASkewedScanAndAssignsEachManifestOfEachBucketOnce() {
     PrunedQuery query = createCrossTenantQuery(MANIFESTS, 40_000_000);
+
     long rowCount = query.estimatedRowCount();
 
     Placement placement =
@@ -209,8 +232,8 @@ class QueryPlacerTest {
   }
 
   /** The buckets have Zipf-distributed sizes. */
-  private static PrunedQuery createCrossTenantQuery(
-      List<Manifest> manifests, long maxBucketRowCount) {
+  private PrunedQuery createCrossTenantQuery(List<Manifest> manifests, long maxBucketRowCount) {
+
     List<Split> splits =
         IntStream.range(0, TenantBuckets.COUNT)
             .mapToObj(bucket ->
@@ -222,14 +245,14 @@ class QueryPlacerTest {
                     TenantBuckets.getPlacementKey(bucket)))
             .toList();
     long rowCount = splits.stream().mapToLong(Split::estimatedRowCount).sum();
-    return new PrunedQuery(STATEMENT, List.of(splits), null, rowCount, splits.getFirst());
+    return new PrunedQuery(statement, List.of(splits), null, rowCount, splits.getFirst());
   }
 
   private Placement placeQuery(PrunedQuery query, int forcedPartitionCount, ClusterView view) {
     return placer.placeQuery(query, forcedPartitionCount, view, random.nextLong());
   }
 
-  private static PrunedQuery createTenantQuery(int bucket, long rowCount) {
+  private PrunedQuery createTenantQuery(int bucket, long rowCount) {
     Split split =
         new Split(
             MANIFESTS,
@@ -238,7 +261,7 @@ class QueryPlacerTest {
             rowCount,
             TenantBuckets.getPlacementKey(bucket));
     return new PrunedQuery(
-        STATEMENT, List.of(List.of(split)), Integer.toString(bucket), rowCount, split);
+        statement, List.of(List.of(split)), Integer.toString(bucket), rowCount, split);
   }
 
   private static List<Member> listWorkers(Placement placement) {

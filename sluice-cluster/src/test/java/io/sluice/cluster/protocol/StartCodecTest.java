@@ -9,6 +9,7 @@ import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
+import io.sluice.execution.exchange.ScanPlacement;
 import io.sluice.plan.Distribution;
 import io.sluice.plan.Expression;
 import io.sluice.plan.PlanNode;
@@ -18,6 +19,7 @@ import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.source.Manifest;
 import java.time.ZoneId;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +66,7 @@ class StartCodecTest {
             "tenant",
             workers,
             4,
+            List.of(new ScanPlacement(BitSet.valueOf(new long[] {5}), true)),
             1_000,
             false);
     List<Split> splits =

@@ -115,14 +115,15 @@ public final class AggregationPlan {
 
   public static OperatorFactory compileAggregate(PlanNode.Aggregate node) {
     int keyCount = node.keyIndexes().size();
-    boolean readsStates = node.step() == AggregateStep.FINAL;
+    boolean readsStates =
+        node.step() == AggregateStep.FINAL || node.step() == AggregateStep.DISJOINT_MERGE;
     AggregationPlan plan =
         new AggregationPlan(
             readsStates ? listPositions(keyCount) : node.keyIndexes(),
             node.types().subList(0, keyCount),
             node.calls(),
             readsStates,
-            node.step() == AggregateStep.PARTIAL || node.step() == AggregateStep.DISJOINT_PARTIAL);
+            node.step() != AggregateStep.SINGLE && node.step() != AggregateStep.FINAL);
     return node.step() == AggregateStep.PARTIAL
         ? context -> new PartialAggregateOperator(plan, context)
         : context -> new AggregateOperator(plan, context, 0);

@@ -130,9 +130,7 @@ final class CompleteTable extends AggregationTable {
       if (plan.holisticCalls[call] || (omitDistinct && plan.distinctCalls[call])) {
         // Merging skips a row whose first state column is NULL.
         for (FlatVector vector : states) {
-          for (int row = 0; row < count; row++) {
-            vector.appendNull();
-          }
+          vector.appendNulls(count);
         }
       } else {
         aggregators[call].appendStates(startGroup, count, states);
@@ -168,8 +166,16 @@ final class CompleteTable extends AggregationTable {
       return new ListDistinctSet(hashed, sink, arena);
     }
     return layouts.length == 1
-        ? new BitmapDistinctSet(hashed, this::getGroupCount, sink, arena)
+        ? new BitmapDistinctSet(hashed, this::getGroupCount, sink, findCountSink(inputIndex), arena)
         : hashed;
+  }
+
+  private DistinctSet.@Nullable CountSink findCountSink(int inputIndex) {
+    int[] calls = plan.distinctInputs[inputIndex].callIndexes();
+    return calls.length == 1
+            && aggregators[calls[0]].getAccumulator() instanceof CountAccumulator counts
+        ? counts::addCount
+        : null;
   }
 
   private boolean addToDistinctSet(int inputIndex, Batch batch) {

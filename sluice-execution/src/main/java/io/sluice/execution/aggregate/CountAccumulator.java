@@ -39,6 +39,10 @@ final class CountAccumulator extends Accumulator {
     }
   }
 
+  void addCount(int group, long rowCount) {
+    counts.addLong(group, rowCount);
+  }
+
   void countRows(GroupAssignment groups) {
     GroupTotals totals = groups.findTotals();
     if (totals != null) {

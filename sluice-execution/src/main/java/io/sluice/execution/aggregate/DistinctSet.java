@@ -12,6 +12,11 @@ sealed interface DistinctSet permits HashedDistinctSet, BitmapDistinctSet, ListD
     void addValues(ColumnVector[] values, GroupAssignment groups);
   }
 
+  /** Receives the number of a group's new non-NULL values, if the calls need no more. */
+  interface CountSink {
+    void addCount(int group, long valueCount);
+  }
+
   boolean addRows(ColumnVector[] columns, GroupAssignment groups);
 
   boolean finishInput();

@@ -104,11 +104,24 @@ final class IntegerSums {
   /** Merges the {@code columnCount} state columns that start at {@code firstColumn}. */
   void mergeStates(long[][] states, int firstColumn, int columnCount, GroupAssignment groups) {
     int[] ids = groups.getGroupIds();
-    totalMagnitude = Double.POSITIVE_INFINITY;
+
     long[] counts = states[firstColumn];
     long[] sums = states[firstColumn + 1];
     long[] lowCarries = states[firstColumn + 2];
-    for (int row = 0, rowCount = groups.getRowCount(); row < rowCount; row++) {
+    int stateCount = groups.getRowCount();
+    totalMagnitude += findMaxMagnitude(sums, stateCount) * stateCount;
+    long[] flat = words.findFlatArray();
+    if (flat != null
+        && totalMagnitude <= MAX_SAFE_MAGNITUDE
+        && columnCount == NARROW_STATE_COLUMN_COUNT
+        && findMaxMagnitude(lowCarries, stateCount) == 0) {
+      for (int row = 0; row < stateCount; row++) {
+        flat[2 * ids[row]] += sums[row];
+        flat[2 * ids[row] + 1] += counts[row];
+      }
+      return;
+    }
+    for (int row = 0; row < stateCount; row++) {
       addWord(ids[row], sums[row], counts[row]);
       long low = lowCarries[row];
       long high = columnCount == WIDE_STATE_COLUMN_COUNT ? states[firstColumn + 3][row] : low >> 63;
@@ -156,6 +169,12 @@ final class IntegerSums {
     MutableInt128 carry = new MutableInt128();
     carry.set(carries.getLong(2 * group + 1), carries.getLong(2 * group));
     return carry.toBigDecimal(0).unscaledValue().shiftLeft(Long.SIZE).add(word);
+  }
+
+  private static double findMaxMagnitude(long[] values, int count) {
+    return Math.max(
+        -(double) ~RowKernels.findGreatest(values, 0, count, -1),
+        (double) RowKernels.findGreatest(values, 0, count, 0));
   }
 
   /** If a total may wrap, the sum of its values' upper halves tells by how much. */

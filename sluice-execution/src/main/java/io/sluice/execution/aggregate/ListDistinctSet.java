@@ -9,6 +9,7 @@ import io.sluice.columnar.VectorHasher;
 import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
+import java.util.Arrays;
 
 /**
  * The set of a FINAL step, whose rows are lists from a {@link ValueLog}.
@@ -25,10 +26,10 @@ final class ListDistinctSet implements DistinctSet {
 
   private static final int TABLE_BYTES_PER_VALUE = 32;
 
-  /** A table that fits in the L2 cache is kept this sparse, which avoids mispredicted probes. */
-  private static final int SPARSE_SLOTS_PER_VALUE = 32;
+  /** A table that fits in the L1 cache is kept this sparse, which avoids mispredicted probes. */
+  private static final int SPARSE_SLOTS_PER_VALUE = 16;
 
-  private static final int MAX_SPARSE_SLOT_COUNT = 1 << 14;
+  private static final int MAX_SPARSE_SLOT_COUNT = 1 << 12;
 
   private final HashedDistinctSet fallback;
   private final Sink sink;
@@ -65,10 +66,15 @@ final class ListDistinctSet implements DistinctSet {
   private int cursorEnd;
   private boolean iterationStarted;
 
-  /** A slot is occupied if its owner is the current group plus one, so nothing is ever cleared. */
-  private long[] tableValues = {};
+  /** The values of {@link #tableGroup}, apart from 0, which marks a free slot. */
+  private long[] table = {};
 
-  private int[] tableOwners = {};
+  private int tableGroup = -1;
+  private boolean hasZero;
+  private int[] startSlots = {};
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching loads.
+  private long prefetchedBits;
 
   ListDistinctSet(HashedDistinctSet fallback, Sink sink, StateArena arena) {
     this.fallback = fallback;
@@ -248,26 +254,57 @@ final class ListDistinctSet implements DistinctSet {
     int slotCount =
         Math.max(
             4 * groupSize, Math.min(SPARSE_SLOTS_PER_VALUE * groupSize, MAX_SPARSE_SLOT_COUNT));
-    tableValues = arena.ensureBuffer(tableValues, slotCount);
-    tableOwners = arena.ensureBuffer(tableOwners, slotCount);
-    long[] slots = tableValues;
-    int[] owners = tableOwners;
-    int shift = Long.numberOfLeadingZeros(slotCount - 1L);
-    int owner = group + 1;
+    if (group != tableGroup) {
+      startTable(group, slotCount);
+    }
+    long[] slots = table;
+    int[] starts = prefetchSlots(values, start, end, slotCount);
     int newCount = count;
     for (int index = start; index < end; index++) {
       long value = values[index];
-      int slot = (int) (VectorHasher.hashLong(value) >>> shift);
-      // One rarely taken branch covers both usual outcomes: a free slot, and a duplicate.
-      while ((((owners[slot] ^ owner) - 1L) & ((slots[slot] ^ value) | -(slots[slot] ^ value)))
-          < 0) {
-        slot = (slot + 1) & (slotCount - 1);
-      }
       values[newCount] = value;
-      newCount += -(owners[slot] ^ owner) >>> 31;
-      owners[slot] = owner;
+      if (value == 0) {
+        newCount += hasZero ? 0 : 1;
+        hasZero = true;
+        continue;
+      }
+      int slot = starts[index];
+      long stored = slots[slot];
+      // One rarely taken branch covers both usual outcomes: a free slot, and a duplicate.
+      while (((stored | -stored) & ((stored ^ value) | -(stored ^ value))) < 0) {
+        slot = (slot + 1) & (slotCount - 1);
+        stored = slots[slot];
+      }
+      newCount += (int) (~(stored | -stored) >>> 63);
       slots[slot] = value;
     }
     return newCount;
+  }
+
+  private void startTable(int group, int slotCount) {
+    if (table.length < slotCount) {
+      long[] pooled = arena.tryAcquireLongs(slotCount);
+      table = pooled != null ? pooled : arena.ensureBuffer(new long[0], slotCount);
+    }
+    Arrays.fill(table, 0, slotCount, 0);
+    tableGroup = group;
+    hasZero = false;
+  }
+
+  /**
+   * Returns each value's first slot. This loop has more cache misses in flight than a probe loop.
+   */
+  private int[] prefetchSlots(long[] values, int start, int end, int slotCount) {
+    startSlots = arena.ensureBuffer(startSlots, end);
+    int[] starts = startSlots;
+    long[] slots = table;
+    int shift = Long.numberOfLeadingZeros(slotCount - 1L);
+    long bits = 0;
+    for (int index = start; index < end; index++) {
+      starts[index] = (int) (VectorHasher.hashLong(values[index]) >>> shift);
+      bits ^= slots[starts[index]];
+    }
+    prefetchedBits = bits;
+    return starts;
   }
 }

@@ -133,6 +133,10 @@ final class PartialAggregateOperator implements Operator {
       emittedGroupCount += output.getRowCount();
       return OperatorStatus.HAS_OUTPUT;
     }
+    output = getTable().readBitmapStates();
+    if (output != null) {
+      return OperatorStatus.HAS_OUTPUT;
+    }
     long passedRowCount =
         reducesInput() || clustering.isClustered() || plan.keyIndexes.length == 0
             ? 0

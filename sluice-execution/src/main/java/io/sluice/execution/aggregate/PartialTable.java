@@ -10,8 +10,15 @@ import io.sluice.execution.state.StateArena;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A table that sees any part of its groups' rows, and so only lists DISTINCT values. */
+/**
+ * A table that sees any part of its groups' rows, and so only lists DISTINCT values. Those that
+ * went to {@link CodeBitmaps} follow in further rows, whose other states are empty.
+ */
 final class PartialTable extends AggregationTable {
+  /** With more groups, the further rows cost more than the bitmaps save. */
+  private static final int MAX_BITMAP_GROUP_COUNT = 1024;
+
+  private final CodeBitmaps[] bitmaps;
   private final ValueLog[] logs;
   private final BytesVector[] lists;
 
@@ -19,6 +26,8 @@ final class PartialTable extends AggregationTable {
     super(plan, query, arena);
     this.logs = new ValueLog[plan.distinctInputs.length];
     this.lists = new BytesVector[logs.length];
+    this.bitmaps = new CodeBitmaps[logs.length];
+    Arrays.setAll(bitmaps, _ -> new CodeBitmaps(arena));
     Arrays.setAll(logs, _ -> new ValueLog(arena));
     Arrays.setAll(lists, _ -> new BytesVector());
   }
@@ -50,6 +59,23 @@ final class PartialTable extends AggregationTable {
       count = log.limitGroupCount(startGroup, count);
     }
     return writeStates(startGroup, count, readKeys(startGroup, count, plan.partialColumnCount));
+  }
+
+  /** Returns the next lists of the values in bitmaps, or null at their end. */
+  @Nullable Batch readBitmapStates() {
+    for (int index = 0; index < bitmaps.length; index++) {
+      if (bitmaps[index].hasUnreadWords()) {
+        int[] groupIds =
+            new int
+                [Accumulator.limitRowCount(
+                    Math.min(getGroupCount(), MAX_BITMAP_GROUP_COUNT), grouper.getMaxKeyBytes())];
+        int count = bitmaps[index].readNextLists(groupIds, lists[index]);
+        if (count > 0) {
+          return writeListStates(index, groupIds, count);
+        }
+      }
+    }
+    return null;
   }
 
   /** Returns each row of {@code batch} as the state of its own group. The table has no groups. */
@@ -93,12 +119,31 @@ final class PartialTable extends AggregationTable {
         continue;
       }
       GroupAssignment groups = selection.selectGroups(grouper.getGroups());
-      if (groupsPersist) {
-        logs[index].addRows(selection.selectColumns(columns), groups);
-      } else {
-        logs[index].appendValues(selection.selectColumns(columns)[0], groups);
+      ColumnVector[] values = selection.selectColumns(columns);
+      if (!groupsPersist) {
+        logs[index].appendValues(values[0], groups);
+      } else if (getGroupCount() > MAX_BITMAP_GROUP_COUNT
+          || !bitmaps[index].trySetBits(values[0], groups, getGroupCount())) {
+        logs[index].addRows(values, groups);
       }
     }
+  }
+
+  private Batch writeListStates(int inputIndex, int[] groupIds, int count) {
+    ColumnVector[] columns = new ColumnVector[plan.partialColumnCount];
+    grouper.readKeys(groupIds, count, columns);
+    for (int call = 0; call < aggregators.length; call++) {
+      FlatVector[] states =
+          plan.distinctCalls[call] ? new FlatVector[] {new BytesVector()} : resetStateColumns(call);
+      for (FlatVector state : states) {
+        state.appendNulls(count);
+      }
+      System.arraycopy(states, 0, columns, plan.partialStateIndexes[call], states.length);
+    }
+    for (int call : plan.distinctInputs[inputIndex].callIndexes()) {
+      columns[plan.partialStateIndexes[call]] = lists[inputIndex];
+    }
+    return createOutput(count, columns);
   }
 
   private Batch writeStates(int startGroup, int count, ColumnVector[] columns) {

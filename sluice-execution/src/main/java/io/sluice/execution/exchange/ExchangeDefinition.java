@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the plan determines about the exchange that carries one stage's output.
  *
+ * @param broadcastScan the scan whose columns are broadcast unchanged, or null. Its rows for the
+ *     same node keep their dictionaries, which belong to storage
  * @param keyIndexes the columns to hash; empty unless the distribution is by hash
  * @param order the order of the runs of a merge, or null
  * @param eager whether rows leave without buffering, because the consumer may need only a few
@@ -18,10 +20,11 @@ import org.jspecify.annotations.Nullable;
 record ExchangeDefinition(
     int stageId,
     List<DataType> types,
-    boolean producerParallel,
-    boolean consumerParallel,
+    int consumerStageId,
     boolean broadcast,
+    PlanNode.@Nullable Scan broadcastScan,
     int[] keyIndexes,
+    Distribution.@Nullable DistinctValues distinctValues,
     @Nullable SortOrder order,
     boolean eager) {
 
@@ -31,12 +34,13 @@ record ExchangeDefinition(
     return new ExchangeDefinition(
         producer.id(),
         types,
-        producer.parallel(),
-        consumer.parallel(),
+        consumer.id(),
         output instanceof Distribution.Broadcast,
+        producer.findBroadcastScan(),
         output instanceof Distribution.Hash hash
             ? hash.keyIndexes().stream().mapToInt(Integer::intValue).toArray()
             : new int[0],
+        output instanceof Distribution.DistinctValues values ? values : null,
         output instanceof Distribution.Merge merge ? new SortOrder(types, merge.keys()) : null,
         output instanceof Distribution.Gather && producer.root() instanceof PlanNode.Limit);
   }

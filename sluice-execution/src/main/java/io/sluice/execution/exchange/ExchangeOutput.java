@@ -52,6 +52,12 @@ final class ExchangeOutput {
   }
 
   void appendBatch(Batch batch) {
+    if (targets.keepsCodes()) {
+      targets.sendCodedBatch(batch);
+      if (targets.sender() == null) {
+        return;
+      }
+    }
     PartitionBuffers buffers = borrowBuffers();
     try {
       buffers.appendBatch(batch, bufferBytes.getAsInt());

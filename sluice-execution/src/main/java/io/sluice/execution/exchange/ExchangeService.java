@@ -49,8 +49,8 @@ public final class ExchangeService {
 
   /**
    * Opens this node's ends of an attempt's exchanges and registers them with {@code query}. The
-   * caller then creates the instances that {@link PartitionPlacement#listInstances} lists. When
-   * those have all finished, every receiver has verified this node's streams or has closed them.
+   * caller then creates the instances that {@link QueryExchanges#getInstances} returns. When those
+   * have all finished, every receiver has verified this node's streams or has closed them.
    *
    * <p>Exchanges use the channels of {@code attemptId} with non-negative indexes.
    *

@@ -10,7 +10,7 @@ import io.sluice.runtime.scheduler.WaitReason;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one queue of an inbox, and concatenates small batches that are available together. */
+/** Reads one queue of an inbox, and concatenates small flat batches that are available together. */
 final class ExchangeSourceOperator implements Operator {
   /** A batch of this many rows amortizes the per-batch cost of the operators above. */
   private static final int TARGET_ROW_COUNT = Batch.MAX_ROW_COUNT / 8;
@@ -42,7 +42,7 @@ final class ExchangeSourceOperator implements Operator {
           ? OperatorStatus.FINISHED
           : context.blockOn(WaitReason.EXCHANGE_DATA);
     }
-    output = concatenateBatches(batch);
+    output = batch.hasCodes() ? batch : concatenateBatches(batch);
     memory.resizeReservation(
         output.getRetainedBytes() + (nextBatch == null ? 0 : nextBatch.getRetainedBytes()));
     return OperatorStatus.HAS_OUTPUT;
@@ -65,7 +65,7 @@ final class ExchangeSourceOperator implements Operator {
     long byteCount = first.getRetainedBytes();
     while (rowCount < TARGET_ROW_COUNT && byteCount < Batch.TARGET_BYTE_COUNT) {
       Batch batch = inbox.pollBatch(queueIndex, context.getWaker());
-      if (batch == null || batch.getRowCount() >= TARGET_ROW_COUNT) {
+      if (batch == null || batch.getRowCount() >= TARGET_ROW_COUNT || batch.hasCodes()) {
         nextBatch = batch;
         break;
       }

@@ -1,23 +1,23 @@
 package io.sluice.execution.exchange;
 
 import io.sluice.columnar.Batch;
-import io.sluice.columnar.BatchBuilder;
-import io.sluice.columnar.DataType;
 import io.sluice.runtime.scheduler.Waker;
 import io.sluice.runtime.stream.Frame;
 import io.sluice.runtime.stream.FrameSender;
-import java.util.List;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The consumer nodes of one output. A target is a consumer node with its partitions or, for a
  * broadcast, all consumer nodes with one queue each. Thread-safe.
  *
+ * @param keepsCodes whether the inbox gets its rows through {@link #sendCodedBatch}
  * @param inbox the inbox on this node, if it has consumers
  * @param sender the streams to the other consumer nodes, if there are any
  */
 record ExchangeTargets(
     boolean broadcast,
+    boolean keepsCodes,
     StageLocation consumers,
     @Nullable Inbox inbox,
     @Nullable FrameSender sender) {
@@ -74,24 +74,23 @@ record ExchangeTargets(
       }
     }
     if (inbox != null && (broadcast || targetIndex == ownIndex)) {
-      if (flush == Flush.PARTIAL) {
-        copyBatches(batches, inbox.getTypes());
+      if (!keepsCodes) {
+        if (flush == Flush.PARTIAL) {
+          Arrays.setAll(
+              batches, index -> batches[index] instanceof Batch batch ? batch.copyBatch() : null);
+        }
+        inbox.addBatches(batches, flush == Flush.FINAL || flush == Flush.LAST);
       }
-      inbox.addBatches(batches, flush == Flush.FINAL || flush == Flush.LAST);
       if (flush == Flush.LAST) {
         inbox.finishLocalProducer();
       }
     }
   }
 
-  private static void copyBatches(@Nullable Batch[] batches, List<DataType> types) {
-    for (int index = 0; index < batches.length; index++) {
-      Batch batch = batches[index];
-      if (batch != null) {
-        BatchBuilder copy = new BatchBuilder(types);
-        copy.appendBatch(batch);
-        batches[index] = copy.viewBatch();
-      }
+  /** Gives this node's consumers of a broadcast a copy of {@code batch}. */
+  void sendCodedBatch(Batch batch) {
+    if (inbox != null) {
+      inbox.addBatches(new Batch[] {batch.copyBatch()}, false);
     }
   }
 }

@@ -37,8 +37,9 @@ final class FrameLayout {
     for (int queueIndex = 0; queueIndex < batches.length; queueIndex++) {
       Batch batch = batches[queueIndex];
       if (batch != null) {
-        output.putInt(queueIndex).putInt(BatchCodec.getEncodedBytes(batch));
+        int start = output.putInt(queueIndex).putInt(0).position();
         BatchCodec.encodeBatch(batch, output);
+        output.putInt(start - Integer.BYTES, output.position() - start);
       }
     }
     CRC32C checksum = new CRC32C();

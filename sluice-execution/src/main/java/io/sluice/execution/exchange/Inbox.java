@@ -201,6 +201,17 @@ final class Inbox implements FrameListener {
     };
   }
 
+  /** Calls {@code waker}, now or later, when the queue has a batch or {@link #isFinished}. */
+  void awaitBatch(int queueIndex, Waker waker) {
+    synchronized (this) {
+      if (activeProducerCount > 0 && queues[queueIndex].packets.isEmpty()) {
+        addWaiter(queues[queueIndex].waiters, waker);
+        return;
+      }
+    }
+    waker.wake();
+  }
+
   /** Returns whether every producer has ended and the queue is empty. */
   synchronized boolean isFinished(int queueIndex) {
     return activeProducerCount == 0 && !closed && queues[queueIndex].packets.isEmpty();

@@ -1,9 +1,11 @@
 package io.sluice.execution.exchange;
 
 import io.sluice.columnar.Batch;
-import io.sluice.columnar.BatchBuilder;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.execution.spill.RowGrouper;
+import io.sluice.plan.Distribution;
 import io.sluice.runtime.memory.MemoryAccount;
 import org.jspecify.annotations.Nullable;
 
@@ -14,16 +16,24 @@ import org.jspecify.annotations.Nullable;
 final class PartitionBuffers {
   /** Scratch space belongs to the thread, so that a parked stage holds none. */
   private static final ThreadLocal<Scratch> SCRATCH =
-      ThreadLocal.withInitial(() -> new Scratch(new long[Batch.MAX_ROW_COUNT], new RowGrouper(0)));
+      ThreadLocal.withInitial(
+          () -> new Scratch(new long[Batch.MAX_ROW_COUNT], new RowGrouper(0), new ListSplitter()));
 
-  private record Scratch(long[] hashes, RowGrouper grouper) {}
+  /** Each consumer would clear an array of more codes than it gains by not hashing. */
+  private static final int MAX_KEPT_CODE_COUNT = 1 << 19;
+
+  private record Scratch(long[] hashes, RowGrouper grouper, ListSplitter splitter) {}
 
   private final ExchangeDefinition definition;
   private final ExchangeTargets targets;
   private final MemoryAccount memory;
   private final int targetCount;
-  private final @Nullable BatchBuilder[] builders;
+  private final @Nullable PartitionBuilder[] builders;
 
+  /** For each column, the dictionary whose codes the builders hold, or null. */
+  private final @Nullable Dictionary[] dictionaries;
+
+  private boolean hasSeenRows;
   private int nextPartition;
 
   PartitionBuffers(ExchangeDefinition definition, ExchangeTargets targets, MemoryAccount memory) {
@@ -31,8 +41,9 @@ final class PartitionBuffers {
     this.targets = targets;
     this.memory = memory;
     this.targetCount = targets.getTargetCount();
-    this.builders = new BatchBuilder[targets.getPartitionCount()];
+    this.builders = new PartitionBuilder[targets.getPartitionCount()];
 
+    this.dictionaries = new Dictionary[definition.types().size()];
     this.nextPartition = Math.max(0, targets.consumers().ownIndex()) % builders.length;
   }
 
@@ -48,10 +59,21 @@ final class PartitionBuffers {
    * Copies {@code batch}, and sends the targets whose rows fill their share of {@code bufferBytes}.
    */
   void appendBatch(Batch batch, int bufferBytes) {
+    Batch rows = batch;
+    if (definition.distinctValues() instanceof Distribution.DistinctValues layout) {
+      for (int listIndex : layout.listIndexes()) {
+        SCRATCH
+            .get()
+            .splitter()
+            .splitLists(batch, layout.keyCount(), listIndex, builders.length, this::prepareBuilder);
+      }
+      rows = ListSplitter.removeLists(batch, layout);
+    }
     if (builders.length == 1 || definition.keyIndexes().length == 0) {
-      prepareBuilder(nextPartition, batch.getRowCount()).appendBatch(batch);
+      prepareBuilder(nextPartition, rows.getRowCount()).appendBatch(rows);
       nextPartition = (nextPartition + 1) % builders.length;
     } else {
+      updateDictionaries(batch);
       scatterRows(batch);
     }
     int nodeCount = targets.consumers().nodes().size();
@@ -77,6 +99,27 @@ final class PartitionBuffers {
     memory.releaseAll();
   }
 
+  /**
+   * Within one node, a column keeps the codes of its first dictionary until a batch has another
+   * encoding. Queued rows thus retain at most one dictionary for each column and producer.
+   */
+  private void updateDictionaries(Batch batch) {
+    for (int index = 0; index < dictionaries.length; index++) {
+      Dictionary dictionary =
+          batch.getColumn(index) instanceof DictionaryVector codes
+                  && codes.getDictionary().getEntryCount() <= MAX_KEPT_CODE_COUNT
+              ? codes.getDictionary()
+              : null;
+      if (!hasSeenRows && targets.sender() == null) {
+        dictionaries[index] = dictionary;
+      } else if (dictionaries[index] != null && dictionaries[index] != dictionary) {
+        flushTarget(0, ExchangeTargets.Flush.HANDOVER);
+        dictionaries[index] = null;
+      }
+    }
+    hasSeenRows = true;
+  }
+
   private void scatterRows(Batch batch) {
     int rowCount = batch.getRowCount();
     long[] hashes = SCRATCH.get().hashes();
@@ -100,10 +143,10 @@ final class PartitionBuffers {
   /**
    * Returns the builder of {@code partition} with room for {@code rowCount} more rows in a batch.
    */
-  private BatchBuilder prepareBuilder(int partition, int rowCount) {
-    BatchBuilder builder = builders[partition];
+  private PartitionBuilder prepareBuilder(int partition, int rowCount) {
+    PartitionBuilder builder = builders[partition];
     if (builder == null) {
-      builder = new BatchBuilder(definition.types());
+      builder = new PartitionBuilder(definition.types(), dictionaries);
       builders[partition] = builder;
     } else if (builder.getRowCount() + rowCount > Batch.MAX_ROW_COUNT) {
       flushTarget(partition % targetCount, ExchangeTargets.Flush.PARTIAL);
@@ -118,10 +161,10 @@ final class PartitionBuffers {
     long usedBytes = 0;
     long retainedBytes = 0;
     for (int partition = target; partition < builders.length; partition += targetCount) {
-      BatchBuilder builder = builders[partition];
+      PartitionBuilder builder = builders[partition];
       if (builder != null) {
         usedBytes += builder.getUsedBytes();
-        retainedBytes += builder.getRetainedBytes();
+        retainedBytes += builder.viewBatch().getRetainedBytes();
       }
     }
     // Capacity far beyond the share remains after skewed or large batches, and is given up.
@@ -136,14 +179,14 @@ final class PartitionBuffers {
   private void flushTarget(int target, ExchangeTargets.Flush flush) {
     @Nullable Batch[] batches = new Batch[Math.ceilDiv(builders.length - target, targetCount)];
     for (int queueIndex = 0; queueIndex < batches.length; queueIndex++) {
-      BatchBuilder builder = builders[queueIndex * targetCount + target];
+      PartitionBuilder builder = builders[queueIndex * targetCount + target];
       if (builder != null && builder.getRowCount() > 0) {
         batches[queueIndex] = builder.viewBatch();
       }
     }
     targets.sendBatches(target, batches, flush);
     for (int partition = target; partition < builders.length; partition += targetCount) {
-      BatchBuilder builder = builders[partition];
+      PartitionBuilder builder = builders[partition];
       if (flush != ExchangeTargets.Flush.PARTIAL) {
         builders[partition] = null;
       } else if (builder != null) {

@@ -1,21 +1,29 @@
 package io.sluice.execution.exchange;
 
-import io.sluice.execution.operator.InstanceId;
-import io.sluice.plan.Stage;
 import io.sluice.runtime.transport.NodeAddress;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
- * Where the instances of an attempt run. Partition {@code p} of every parallel stage runs on worker
- * {@code p % workers.size()}, and every other stage runs on one worker.
+ * Where the partitions of an attempt run. Partition {@code p} of every parallel stage belongs to
+ * worker {@code p % workers.size()}, and every other stage runs on one worker.
+ *
+ * <p>The partitions of a stage that {@linkplain Stage#listDrivingScans only scans drive} share
+ * their worker's morsels. Those that would get none have no instance, and a worker without splits
+ * has no streams to or from the stage.
  *
  * @param workers distinct nodes, in the same order on all of them
  * @param partitionCount the partitions of a parallel stage; at least the number of workers
  * @param singleWorkerIndex the worker that runs the stages with one partition
+ * @param scans by scan id
  */
 public record PartitionPlacement(
-    List<NodeAddress> workers, int partitionCount, int singleWorkerIndex) {
+    List<NodeAddress> workers,
+    int partitionCount,
+    int singleWorkerIndex,
+    List<ScanPlacement> scans) {
   public PartitionPlacement {
     if (partitionCount < workers.size()) {
       throw new IllegalArgumentException(
@@ -23,28 +31,41 @@ public record PartitionPlacement(
     }
   }
 
-  /** Returns the instances of {@code stage} that run on the worker at {@code workerIndex}. */
-  public List<InstanceId> listInstances(Stage stage, int workerIndex) {
-    if (!stage.parallel()) {
-      return workerIndex == singleWorkerIndex
-          ? List.of(InstanceId.createSingle(stage.id()))
-          : List.of();
-    }
-    int localCount = locateStage(true, workerIndex).localCount();
-    List<InstanceId> instances = new ArrayList<>(localCount);
-    for (int localIndex = 0; localIndex < localCount; localIndex++) {
-      int partitionIndex = localIndex * workers.size() + workerIndex;
-      instances.add(
-          new InstanceId(stage.id(), partitionIndex, partitionCount, localIndex, localCount));
-    }
-    return instances;
+  StageLocation locateSingleStage(int workerIndex) {
+    return StageLocation.createSingle(
+        workers.get(singleWorkerIndex), workerIndex == singleWorkerIndex);
   }
 
-  StageLocation locateStage(boolean parallel, int workerIndex) {
-    if (parallel) {
-      return new StageLocation(workers, partitionCount, workerIndex);
+  /**
+   * Locates a parallel stage.
+   *
+   * @param maxReaderCount returns, for a scan id, how many instances its local splits can occupy
+   */
+  StageLocation locateParallelStage(
+      int[] drivingScanIds, int workerIndex, IntUnaryOperator maxReaderCount) {
+    int localCount = Math.ceilDiv(partitionCount - workerIndex, workers.size());
+    if (drivingScanIds.length == 0) {
+      return new StageLocation(workers, partitionCount, workerIndex, localCount);
     }
-    return new StageLocation(
-        List.of(workers.get(singleWorkerIndex)), 1, workerIndex == singleWorkerIndex ? 0 : -1);
+    BitSet indexes = new BitSet();
+    int readerCount = 1;
+    for (int scanId : drivingScanIds) {
+      indexes.or(scans.get(scanId).workerIndexes());
+      readerCount = Math.max(readerCount, maxReaderCount.applyAsInt(scanId));
+    }
+    if (indexes.isEmpty()) {
+      indexes.set(singleWorkerIndex);
+    }
+    List<NodeAddress> nodes = new ArrayList<>(indexes.cardinality());
+    for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
+      nodes.add(workers.get(index));
+    }
+    return indexes.get(workerIndex)
+        ? new StageLocation(
+            nodes,
+            partitionCount,
+            indexes.get(0, workerIndex).cardinality(),
+            Math.min(localCount, readerCount))
+        : new StageLocation(nodes, partitionCount, -1, 0);
   }
 }

@@ -1,11 +1,15 @@
 package io.sluice.execution.exchange;
 
+import io.sluice.execution.operator.Driver;
 import io.sluice.execution.operator.InstanceId;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.scan.ScanInputs;
 import io.sluice.execution.sort.SortOrder;
+import io.sluice.plan.PlanNode;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.scheduler.WaitReason;
 import io.sluice.runtime.stream.ChannelEnd;
 import io.sluice.runtime.stream.ChannelId;
 import io.sluice.runtime.stream.FrameSender;
@@ -40,12 +44,14 @@ public final class QueryExchanges implements AutoCloseable {
   }
 
   private final ExchangeService service;
+  private final ExchangePlan plan;
   private final int weight;
   private final long attemptId;
   private final List<ExchangeDefinition> definitions;
   private final QueryContext query;
   private final Consumer<QueryException> failureHandler;
   private final List<Ends> endsByStage = new ArrayList<>();
+  private final List<InstanceId> instances = new ArrayList<>();
   private final AtomicBoolean closed = new AtomicBoolean();
 
   QueryExchanges(
@@ -56,11 +62,35 @@ public final class QueryExchanges implements AutoCloseable {
       QueryContext query,
       Consumer<QueryException> failureHandler) {
     this.service = service;
+    this.plan = plan;
     this.weight = weight;
     this.attemptId = attemptId;
     this.definitions = plan.getDefinitions();
     this.query = query;
     this.failureHandler = failureHandler;
+  }
+
+  /** Returns the instances that this node must run, producers first. */
+  public List<InstanceId> getInstances() {
+    return instances;
+  }
+
+  /**
+   * Schedules {@code driver} once its first input is ready, which spares it a run that only parks.
+   */
+  public void startInstance(Driver driver) {
+    InstanceId instance = driver.getInstanceId();
+    int producerId = plan.getFirstInputId(instance.stageId());
+    if (producerId < 0) {
+      driver.start();
+      return;
+    }
+    driver.parkBeforeStart(WaitReason.EXCHANGE_DATA);
+    endsByStage
+        .get(producerId)
+        .inboxes
+        .getFirst()
+        .awaitBatch(getQueueIndex(producerId, instance), driver.getWaker());
   }
 
   /** Releases buffers and streams. Call it after the last instance has ended. Idempotent. */
@@ -85,9 +115,29 @@ public final class QueryExchanges implements AutoCloseable {
               + " is not among workers="
               + placement.workers());
     }
+    List<StageLocation> locations =
+        plan.locateStages(
+            placement,
+            workerIndex,
+            scanId -> query.getService(ScanInputs.class).getMaxReaderCount(scanId));
+    for (int stageId = 0; stageId < locations.size(); stageId++) {
+      StageLocation location = locations.get(stageId);
+      for (int index = 0; index < location.localCount(); index++) {
+        int partitionIndex =
+            (index * placement.workers().size() + workerIndex) % location.partitionCount();
+        instances.add(
+            new InstanceId(
+                stageId, partitionIndex, location.partitionCount(), index, location.localCount()));
+      }
+    }
     for (ExchangeDefinition definition : definitions) {
-      StageLocation producers = placement.locateStage(definition.producerParallel(), workerIndex);
-      StageLocation consumers = placement.locateStage(definition.consumerParallel(), workerIndex);
+      StageLocation producers = locations.get(definition.stageId());
+      StageLocation consumers = locations.get(definition.consumerStageId());
+      PlanNode.Scan scan = definition.broadcastScan();
+      if (scan != null && placement.scans().get(scan.scanId()).isReplicated()) {
+        producers = producers.withoutRemoteNodes();
+        consumers = consumers.withoutRemoteNodes();
+      }
       Ends ends = new Ends();
       endsByStage.add(ends);
       if (definition.order() == null) {
@@ -117,8 +167,12 @@ public final class QueryExchanges implements AutoCloseable {
     if (definition.order() != null && inboxes.size() > 1) {
       return new RunMergeOperator(context, definition.order(), false, inboxes);
     }
-    int queueIndex = definition.broadcast() ? 0 : context.getInstanceId().localIndex();
-    return new ExchangeSourceOperator(context, inboxes.getFirst(), queueIndex);
+    return new ExchangeSourceOperator(
+        context, inboxes.getFirst(), getQueueIndex(producerStageId, context.getInstanceId()));
+  }
+
+  private int getQueueIndex(int producerStageId, InstanceId consumer) {
+    return definitions.get(producerStageId).broadcast() ? 0 : consumer.localIndex();
   }
 
   private void openUnordered(
@@ -150,7 +204,7 @@ public final class QueryExchanges implements AutoCloseable {
         Inbox inbox = createInbox(definition, 1, 1, 1, producers.nodes().size());
         ends.inboxes.add(inbox);
         if (runIndex != producers.ownIndex()) {
-          StageLocation producer = new StageLocation(List.of(node), 1, -1);
+          StageLocation producer = StageLocation.createSingle(node, false);
           openReceiver(inbox, createChannelId(definition, runIndex), producer, 0);
         }
       }
@@ -164,7 +218,7 @@ public final class QueryExchanges implements AutoCloseable {
     ends.outputs =
         new ArrayList<>(List.of(createOutput(definition, 1, consumers, nodeRun, sender)));
     ends.localRuns = new ArrayList<>();
-    StageLocation merger = new StageLocation(List.of(service.getStreams().getLocalAddress()), 1, 0);
+    StageLocation merger = StageLocation.createSingle(service.getStreams().getLocalAddress(), true);
     for (int localIndex = 1; localIndex < producers.localCount(); localIndex++) {
       Inbox run = createInbox(definition, 1, 1, 1, producers.localCount());
       ends.localRuns.add(run);
@@ -194,7 +248,9 @@ public final class QueryExchanges implements AutoCloseable {
       StageLocation consumers,
       @Nullable Inbox inbox,
       @Nullable FrameSender sender) {
-    ExchangeTargets targets = new ExchangeTargets(definition.broadcast(), consumers, inbox, sender);
+    ExchangeTargets targets =
+        new ExchangeTargets(
+            definition.broadcast(), definition.broadcastScan() != null, consumers, inbox, sender);
     return new ExchangeOutput(
         this::getBufferBytes, definition, sinkCount, targets, query.getMemory());
   }

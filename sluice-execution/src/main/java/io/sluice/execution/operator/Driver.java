@@ -65,6 +65,14 @@ public final class Driver implements Task, OperatorContext {
     handle.wake();
   }
 
+  /** Replaces {@link #start} if the caller arranges for an event to wake the instance. */
+  public void parkBeforeStart(WaitReason reason) {
+    waitReason = reason;
+    if (profile != null) {
+      profile.startRun(null);
+    }
+  }
+
   /** Makes the instance close its operators and end. Any thread may call this at any time. */
   public void cancel() {
     cancelled = true;

@@ -4,8 +4,8 @@ import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.scan.ScanCounters;
 import io.sluice.storage.segment.DictionaryVersions;
+import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The splits that one query attempt scans on this worker. Registered as a query service. */
@@ -13,21 +13,25 @@ public final class ScanInputs {
   /**
    * Each reader of one tenant's rows sees most of its groups, so a further one must be worth it.
    */
-  private static final int TENANT_ROWS_PER_READER = 1 << 19;
+  private static final int TENANT_ROWS_PER_READER = 1 << 17;
 
   private final SegmentCache cache;
   private final List<List<Split>> splitsByScanId;
   private final int threadCount;
-  private final AtomicIntegerArray readerCounts;
+  private final ReaderGate[] gates;
   private final DictionaryVersions dictionaryVersions = new DictionaryVersions();
   private final ScanCounters counters = new ScanCounters();
+
   private final AtomicLong scannedRowCount = new AtomicLong();
 
   public ScanInputs(SegmentCache cache, List<List<Split>> splitsByScanId, int threadCount) {
     this.threadCount = threadCount;
-    this.readerCounts = new AtomicIntegerArray(splitsByScanId.size());
+
     this.cache = cache;
     this.splitsByScanId = splitsByScanId;
+    this.gates = new ReaderGate[splitsByScanId.size()];
+    Arrays.setAll(
+        gates, scanId -> new ReaderGate(hasSplits(scanId) ? getMaxReaderCount(scanId) : 0));
   }
 
   /** Returns the rows that scans have visited so far, after pruning and before filters. */
@@ -55,15 +59,12 @@ public final class ScanInputs {
     return splitsByScanId.get(scanId);
   }
 
-  /**
-   * Returns whether the calling instance reads morsels. More readers than threads would finish no
-   * sooner, and each would fill a partial aggregation of its own.
-   */
-  boolean tryAddReader(int scanId) {
-    return hasSplits(scanId) && readerCounts.getAndIncrement(scanId) < getMaxReaderCount(scanId);
+  ReaderGate getGate(int scanId) {
+    return gates[scanId];
   }
 
-  private int getMaxReaderCount(int scanId) {
+  /** Returns how many instances the splits of a scan can occupy, which is at least one. */
+  public int getMaxReaderCount(int scanId) {
     long rowCount = 0;
     for (Split split : getSplits(scanId)) {
       if (split.tenant() == null) {

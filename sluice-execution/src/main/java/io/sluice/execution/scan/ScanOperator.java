@@ -11,6 +11,7 @@ import io.sluice.execution.operator.ScanFilter;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.RuntimeFilter;
 import io.sluice.runtime.memory.MemoryAccount;
+import io.sluice.runtime.scheduler.TaskGroup;
 import io.sluice.runtime.scheduler.WaitReason;
 import io.sluice.storage.scan.MorselCursor;
 import io.sluice.storage.scan.RowRun;
@@ -45,8 +46,12 @@ final class ScanOperator implements Operator {
   public OperatorStatus advance() {
     if (reader == null) {
       ScanInputs inputs = context.getQuery().getService(ScanInputs.class);
-      if (!inputs.tryAddReader(factory.getScan().scanId())) {
-        return OperatorStatus.FINISHED;
+      ReaderGate.Decision decision =
+          inputs.getGate(factory.getScan().scanId()).tryEnter(context.getWaker());
+      if (decision != ReaderGate.Decision.READ) {
+        return decision == ReaderGate.Decision.WAIT
+            ? context.blockOn(WaitReason.IDLE_THREAD)
+            : OperatorStatus.FINISHED;
       }
       reader = new Reader(factory, context, inputs);
     }
@@ -69,6 +74,7 @@ final class ScanOperator implements Operator {
   private static final class Reader {
     private final OperatorContext context;
     private final ScanInputs inputs;
+    private final ReaderGate gate;
     private final ColumnDecoder decoder;
     private final List<PublishedFilter> publishedFilters = new ArrayList<>();
     private final @Nullable ResidualFilter residualFilter;
@@ -90,7 +96,9 @@ final class ScanOperator implements Operator {
       QueryContext query = context.getQuery();
       this.context = context;
       this.inputs = inputs;
+      this.gate = inputs.getGate(node.scanId());
       this.decoder = new ColumnDecoder(node.columns(), inputs.getDictionaryVersions());
+
       for (RuntimeFilter link : node.runtimeFilters()) {
         addPublishedFilter(node, context.getScanFilter(link.filterId()), link.index());
       }
@@ -113,10 +121,15 @@ final class ScanOperator implements Operator {
       for (int blockCount = 0; blockCount < MAX_BLOCKS_PER_CALL; blockCount++) {
         if (blockRows.getRowCount() == 0 && nextRow == endRow) {
           TableScan.Status status = scan.advanceCursor(cursor);
-          if (status != TableScan.Status.HAS_MORSEL) {
-            return status == TableScan.Status.BLOCKED
-                ? context.blockOn(WaitReason.STORAGE_READ)
-                : OperatorStatus.FINISHED;
+          if (status == TableScan.Status.BLOCKED) {
+            gate.admitAllReaders();
+            return context.blockOn(WaitReason.STORAGE_READ);
+          } else if (status != TableScan.Status.HAS_MORSEL) {
+            gate.markExhausted();
+            return OperatorStatus.FINISHED;
+          } else if (context.getInstanceId().localCount() > 1 && gate.limitsReaders()) {
+            TaskGroup group = context.getQuery().getTaskGroup();
+            gate.admitReaders(group.countIdleThreads(), group.getCpuNanos());
           }
           startMorsel();
         }
@@ -136,8 +149,10 @@ final class ScanOperator implements Operator {
     }
 
     void close() {
+      gate.admitAllReaders();
       scan.reportRequests(inputs.getCounters());
       scan.closeCursor(cursor);
+
       memory.releaseAll();
     }
 

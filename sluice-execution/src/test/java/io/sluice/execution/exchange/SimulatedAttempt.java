@@ -60,7 +60,8 @@ final class SimulatedAttempt {
         new PartitionPlacement(
             workers.stream().map(SimulatedWorker::getAddress).toList(),
             partitionCount,
-            random.nextInt(workers.size()));
+            random.nextInt(workers.size()),
+            List.of());
     pendingWorkerCount = workers.size();
     for (SimulatedWorker worker : workers) {
       long delayNanos = random.nextLong(random.nextBoolean() ? 100_000 : 50_000_000);
@@ -128,16 +129,16 @@ final class SimulatedAttempt {
             memory.close();
           }
         };
-    int workerIndex = placement.workers().indexOf(worker.getAddress());
+    List<OperatorTree> trees = new ArrayList<>();
     for (Stage stage : plan.stages()) {
       OperatorFactory sink =
           stage == plan.getFinalStage() ? ResultSink::new : ExchangePlan.SINK_FACTORY;
-      OperatorTree tree = new OperatorTree(sink, stage.root(), this::compileNode);
-      for (InstanceId instance : placement.listInstances(stage, workerIndex)) {
-        Driver driver = new Driver(tree, query, instance, listener, null);
-        liveDrivers.add(driver);
-        driver.start();
-      }
+      trees.add(new OperatorTree(sink, stage.root(), this::compileNode));
+    }
+    for (InstanceId instance : exchanges.getInstances()) {
+      Driver driver = new Driver(trees.get(instance.stageId()), query, instance, listener, null);
+      liveDrivers.add(driver);
+      exchanges.startInstance(driver);
     }
     if (cancelled) {
       cancel();

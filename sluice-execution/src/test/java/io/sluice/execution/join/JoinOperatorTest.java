@@ -209,7 +209,8 @@ final class JoinOperatorTest {
     scenario.left =
         createRows(5000, row -> List.of(Value.fromLong(keys[40 * row] + row % 2)), 8, random);
     scenario.right = createRows(keys.length, row -> List.of(Value.fromLong(keys[row])), 60, random);
-    long rightBytes = 80L * keys.length;
+    // A row has 64 bytes for its string, and at most 8 for its packed integers.
+    long rightBytes = 72L * keys.length;
     assertThat(scenario.checkResult(SCARCE_MEMORY_BYTES).getSpilledBytes())
         .isGreaterThan(2 * rightBytes);
   }

@@ -39,6 +39,8 @@ abstract sealed class AbstractScheduler implements Scheduler
     return threadCount;
   }
 
+  abstract int countIdleThreads();
+
   /** Queues a task that has just left the idle state. */
   abstract void enqueueTask(ScheduledTask task);
 

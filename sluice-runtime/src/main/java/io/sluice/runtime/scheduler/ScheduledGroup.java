@@ -46,6 +46,11 @@ final class ScheduledGroup implements TaskGroup {
   }
 
   @Override
+  public int countIdleThreads() {
+    return scheduler.countIdleThreads();
+  }
+
+  @Override
   public long getCpuNanos() {
     return cpuNanos.get() + scheduler.getCurrentRunNanos(this);
   }

@@ -30,6 +30,11 @@ public final class SteppedScheduler extends AbstractScheduler {
   }
 
   @Override
+  int countIdleThreads() {
+    return runQueue.hasTasks(PriorityLevels.ALL_LEVELS_MASK) ? 0 : getThreadCount() - 1;
+  }
+
+  @Override
   long getCurrentRunNanos(ScheduledGroup group) {
     return 0;
   }

@@ -7,6 +7,9 @@ public interface TaskGroup {
 
   String getTenant();
 
+  /** Returns how many threads would run an urgent task at once. The count may be outdated. */
+  int countIdleThreads();
+
   /**
    * Returns the time of the group's completed runs on this node, and of the caller's current run.
    */

@@ -102,6 +102,13 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
   }
 
   @Override
+  int countIdleThreads() {
+    synchronized (runQueue) {
+      return idleForegroundThreads.size();
+    }
+  }
+
+  @Override
   long getCurrentRunNanos(ScheduledGroup group) {
     return Thread.currentThread() instanceof ComputeThread thread && thread.runsGroup(group)
         ? System.nanoTime() - thread.startNanos

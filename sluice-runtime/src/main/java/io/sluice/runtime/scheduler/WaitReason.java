@@ -9,7 +9,8 @@ public enum WaitReason {
   STORAGE_READ,
   SPILL,
   JOIN_BUILD,
-  SPOOL;
+  SPOOL,
+  IDLE_THREAD;
 
   /** Returns whether further queries on this node would prolong the wait. */
   public boolean isLocalResource() {

@@ -71,6 +71,8 @@ public final class PlanPrinter {
     return switch (output) {
       case Distribution.Hash hash -> "hash " + NodeDescriptions.describeIndexes(hash.keyIndexes());
       case Distribution.Broadcast _ -> "broadcast";
+      case Distribution.DistinctValues values ->
+          "hash of values in " + NodeDescriptions.describeIndexes(values.listIndexes());
       case Distribution.Gather _ -> "gather";
       case Distribution.Merge merge -> "merge " + NodeDescriptions.describeOrder(merge.keys());
       case Distribution.Result _ -> "result";

@@ -58,6 +58,7 @@ public final class CardinalityEstimator {
   private final CatalogSnapshot catalog;
   private final List<Value> sampleParameters;
   private final double minTenantShare;
+private final double minScannedRowCount;
   private final SelectivityEstimator selectivities;
   private final Map<ColumnReference, ColumnDomain> domains = new HashMap<>();
   private final IdentityHashMap<LogicalPlan, Estimate> estimates = new IdentityHashMap<>();
@@ -72,20 +73,20 @@ public final class CardinalityEstimator {
   }
 
   public CardinalityEstimator(CatalogSnapshot catalog, List<Value> sampleParameters) {
-    this(catalog, sampleParameters, 0);
+    this(catalog, sampleParameters, 0, 0);
   }
 
   private CardinalityEstimator(
-      CatalogSnapshot catalog, List<Value> sampleParameters, double minTenantShare) {
+      CatalogSnapshot catalog, List<Value> sampleParameters, double minTenantShare, double minScannedRowCount) {
     this.catalog = catalog;
     this.sampleParameters = sampleParameters;
-    this.minTenantShare = minTenantShare;
+    this.minTenantShare = minTenantShare; this.minScannedRowCount = minScannedRowCount;
     this.selectivities = new SelectivityEstimator(this::getDomain, sampleParameters);
   }
 
-  /** Returns an estimator for which a filter on the tenant selects a large one, not the mean. */
-  public CardinalityEstimator assumeLargeTenant() {
-    return new CardinalityEstimator(catalog, sampleParameters, LARGE_TENANT_SHARE);
+  /** Returns an estimator for which a filter on the tenant selects a large one, not the mean. Its scans return {@code minScannedRowCount} rows if it has as many, whatever range was sampled. */
+ public CardinalityEstimator assumeLargeTenant(double minScannedRowCount) {
+    return new CardinalityEstimator(catalog, sampleParameters, LARGE_TENANT_SHARE, minScannedRowCount);
   }
 
   public double estimateRowCount(LogicalPlan plan) {
@@ -126,7 +127,10 @@ public final class CardinalityEstimator {
     if (expression instanceof ColumnReference column) {
       return domains.getOrDefault(column, ColumnDomain.UNKNOWN);
     }
-    return ColumnDomain.createWithCount(multiplyDistinctCounts(collectColumns(expression)));
+    return ColumnDomain.createWithCount(
+        Math.min(
+            multiplyDistinctCounts(collectColumns(expression)),
+            TimeBuckets.countBuckets(expression, this::getDomain, sampleParameters)));
   }
 
   Estimate estimatePlan(LogicalPlan plan) {
@@ -215,7 +219,7 @@ public final class CardinalityEstimator {
               column -> domains.put(column, getDomain(column).limitDistinctCount(tenantRowCount)));
       if (minTenantShare > 0) {
         // The join order is fixed by now, and exchanges are chosen for the sampled time range.
-        return createEstimate(tenantRowCount).withRowCount(rowCount * share / meanShare);
+        return createEstimate(tenantRowCount).withRowCount(Math.max(rowCount * share / meanShare, Math.min(tenantRowCount, minScannedRowCount)));
       }
       // The plan is cached for other tenants and time ranges. Assuming a share between the sampled
       // one and all rows keeps one narrow request from making a fact table the build input.

@@ -23,9 +23,6 @@ final class AggregatePlanner {
   /** With fewer groups, partitioning raw rows by the keys would leave partitions idle or skewed. */
   private static final double MIN_GROUP_COUNT_TO_PARTITION = 4096;
 
-  /** Up to this many rows, one partition can deduplicate the lists of all partial steps. */
-  private static final double MAX_UNPARTITIONED_ROW_COUNT = 8_000_000;
-
   /** The exchanged columns grow with the square of the DISTINCT argument lists. */
   private static final int MAX_EXPANDED_LIST_COUNT = 4;
 
@@ -78,8 +75,7 @@ final class AggregatePlanner {
             .map(AggregateCall::arguments)
             .collect(Collectors.toCollection(LinkedHashSet::new));
     boolean decomposable = calls.stream().allMatch(AggregateCatalog::isDecomposable);
-    if (calls.stream().allMatch(AggregateCatalog::hasPartialState)
-        && (distinctArguments.isEmpty() || !hasFewGroups() || hasFewRows())) {
+    if (calls.stream().allMatch(AggregateCatalog::hasPartialState)) {
       return addTwoSteps(input, AggregateStep.PARTIAL);
     }
     input = removeDuplicates(input.retainColumns(used));
@@ -130,8 +126,13 @@ final class AggregatePlanner {
         < MIN_GROUP_COUNT_TO_PARTITION;
   }
 
-  private boolean hasFewRows() {
-    return planner.getEstimator().estimateRowCount(aggregate.input()) < MAX_UNPARTITIONED_ROW_COUNT;
+  /** With few groups, only the values of DISTINCT lists can divide the work evenly. */
+  private boolean isWorthPartitioningValues() {
+    Topology topology = planner.getTopology();
+    boolean scansFewRows = topology.scanWorkerCount() < topology.workerCount();
+    return calls.stream().anyMatch(AggregateCatalog::removesDuplicates)
+        && hasFewGroups()
+        && !scansFewRows;
   }
 
   /** If every call is DISTINCT, duplicate rows need not cross the exchange. */
@@ -152,24 +153,40 @@ final class AggregatePlanner {
 
   private Fragment addTwoSteps(Fragment input, AggregateStep firstStep) {
     List<AggregateCall> resolved = resolveCalls(input);
-    List<AggregateCall> merged =
-        firstStep == AggregateStep.PARTIAL
-            ? resolved
-            : resolved.stream().map(AggregateCall::withoutDistinct).toList();
+    Fragment states = addStateStep(input, firstStep, resolved);
+    boolean hasLists = firstStep == AggregateStep.PARTIAL;
+    if (hasLists && isWorthPartitioningValues()) {
+      states = addStateStep(partitionValues(states), AggregateStep.DISJOINT_MERGE, resolved);
+      hasLists = false;
+    }
+    return addResultStep(
+        colocateGroups(states),
+        AggregateStep.FINAL,
+        hasLists ? resolved : resolved.stream().map(AggregateCall::withoutDistinct).toList());
+  }
+
+  private Fragment partitionValues(Fragment states) {
+    List<Integer> listIndexes = new ArrayList<>();
+    int index = keys.size();
+    for (AggregateCall call : calls) {
+      if (AggregateCatalog.removesDuplicates(call)) {
+        listIndexes.add(index);
+      }
+      index += AggregateCatalog.getStateTypes(call).size();
+    }
+    return planner.getStages().partitionDistinctValues(states, keys.size(), listIndexes);
+  }
+
+  private Fragment addStateStep(Fragment input, AggregateStep step, List<AggregateCall> resolved) {
     List<ColumnReference> columns = new ArrayList<>(keys);
-    for (AggregateCall call : merged) {
-      AggregateCatalog.getStateTypes(call)
+    for (AggregateCall call : resolved) {
+      AggregateCatalog.getStateTypes(step == AggregateStep.PARTIAL ? call : call.withoutDistinct())
           .forEach(type -> columns.add(planner.getAllocator().allocateColumn(type)));
     }
     PlanNode node =
         new PlanNode.Aggregate(
-            input.node(),
-            firstStep,
-            input.getIndexes(keys),
-            resolved,
-            Expressions.getTypes(columns));
-    Fragment states = colocateGroups(new Fragment(node, columns, Partitioning.ARBITRARY));
-    return addResultStep(states, AggregateStep.FINAL, merged);
+            input.node(), step, input.getIndexes(keys), resolved, Expressions.getTypes(columns));
+    return new Fragment(node, columns, Partitioning.ARBITRARY);
   }
 
   private Fragment addResultStep(Fragment input, AggregateStep step, List<AggregateCall> resolved) {

@@ -59,7 +59,8 @@ final class Copartitioning {
     return estimator.estimateNullFraction(aggregate, key) <= MAX_NULL_FRACTION;
   }
 
-  private static @Nullable Aggregate findAggregate(LogicalPlan plan) {
+  /** Returns the aggregate below the projections and filters of {@code plan}, if there is one. */
+  static @Nullable Aggregate findAggregate(LogicalPlan plan) {
     return switch (plan) {
       case Aggregate aggregate -> aggregate;
       case LogicalPlan.Project project -> findAggregate(project.input());

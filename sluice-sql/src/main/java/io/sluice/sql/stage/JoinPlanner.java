@@ -2,12 +2,14 @@ package io.sluice.sql.stage;
 
 import static io.sluice.plan.Expressions.combineConjuncts;
 
+import io.sluice.columnar.Layout;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.JoinKey;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.RuntimeFilter;
+import io.sluice.plan.Stage;
 import io.sluice.plan.TableScope;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Join;
@@ -23,11 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans joins: their keys, how their inputs meet, and their runtime filters. */
 final class JoinPlanner {
-  /** A broadcast sends the build input to every node; plans assume this many. */
-  private static final double ASSUMED_NODE_COUNT = 4;
 
-  private static final double ASSUMED_WIDE_NODE_COUNT = 64;
-
+  private static final int STRING_WIDTH = 4;
   private static final double ALWAYS_BROADCAST_ROW_COUNT = 10_000;
   private static final double MAX_BROADCAST_ROW_COUNT = 20_000_000;
 
@@ -61,12 +60,28 @@ final class JoinPlanner {
 
   Fragment planJoin(Join join, Set<ColumnReference> required) {
     List<Equality> equalities = Equality.listEqualities(join);
-    List<Expression> residual = Equality.listResidualConjuncts(join);
-    Set<ColumnReference> kept = StagePlanner.addRequired(required, residual);
+    Set<ColumnReference> kept =
+        StagePlanner.addRequired(required, Equality.listResidualConjuncts(join));
     planner.getCopartitioning().alignInputs(join, equalities);
     Side left = planSide(join.left(), equalities.stream().map(Equality::left).toList(), kept);
     Side right = planSide(join.right(), equalities.stream().map(Equality::right).toList(), kept);
 
+    if (join.type() == JoinType.INNER
+        && planner.getTopology().workerCount() > 1
+        && planner.getTopology().scanWorkerCount() == 1
+        && !isBroadcast(join, left, right)) {
+      Join mirrored = new Join(join.type(), join.right(), join.left(), join.condition());
+      if (isBroadcast(mirrored, right, left)
+          && estimateSize(join.left(), left) < estimateSize(join.right(), right)) {
+        return joinSides(mirrored, right, left, required);
+      }
+    }
+    return joinSides(join, left, right, required);
+  }
+
+  private Fragment joinSides(Join join, Side left, Side right, Set<ColumnReference> required) {
+    List<Equality> equalities = Equality.listEqualities(join);
+    List<Expression> residual = Equality.listResidualConjuncts(join);
     StageList stages = planner.getStages();
     TableScope scope = chooseScope(join, left, right);
     if (scope == TableScope.STAGE) {
@@ -129,7 +144,7 @@ final class JoinPlanner {
   }
 
   private TableScope chooseScope(Join join, Side left, Side right) {
-    if (planner.getScale() != PlanScale.SINGLE_WORKER || !left.fragment().isParallel()) {
+    if (planner.getTopology().workerCount() > 1 || !left.fragment().isParallel()) {
       return isBroadcast(join, left, right) ? TableScope.BROADCAST : TableScope.INSTANCE;
     }
     List<Integer> positions = left.findPartitionKeys();
@@ -147,13 +162,26 @@ final class JoinPlanner {
     if (left.keys().isEmpty() || buildRowCount <= ALWAYS_BROADCAST_ROW_COUNT) {
       return true;
     }
-    double partitionedRowCount =
-        (left.findPartitionKeys() == null ? estimateRowCount(join.left()) : 0)
-            + (right.findPartitionKeys() == null ? buildRowCount : 0);
-    double nodeCount =
-        planner.getScale() == PlanScale.WIDE ? ASSUMED_WIDE_NODE_COUNT : ASSUMED_NODE_COUNT;
+    double buildSize = estimateSize(join.right(), right);
+    double partitionedSize =
+        (left.findPartitionKeys() == null ? estimateSize(join.left(), left) : 0)
+            + (right.findPartitionKeys() == null ? buildSize : 0);
+    // A stage that only scans drive runs on the workers that have splits.
+    Topology topology = planner.getTopology();
+    int nodeCount =
+        Stage.listDrivingScans(left.fragment().node()).isEmpty()
+            ? topology.workerCount()
+            : topology.scanWorkerCount();
     return buildRowCount <= MAX_BROADCAST_ROW_COUNT
-        && buildRowCount * nodeCount < partitionedRowCount;
+        && (nodeCount == 1 || buildSize * nodeCount < partitionedSize);
+  }
+
+  /** Returns the cost of exchanging the rows of {@code plan}, in units of a fixed-width value. */
+  private double estimateSize(LogicalPlan plan, Side side) {
+    return estimateRowCount(plan)
+        * side.fragment().columns().stream()
+            .mapToInt(column -> column.type().getLayout() == Layout.BYTES ? STRING_WIDTH : 1)
+            .sum();
   }
 
   private boolean runsInOnePartition(Join join, Side left, Side right) {

@@ -9,6 +9,7 @@ import io.sluice.plan.ScanPredicate.Comparison;
 import io.sluice.plan.SortKey;
 import io.sluice.plan.WindowCall;
 import io.sluice.sql.logical.Assignment;
+import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Limit;
 import io.sluice.sql.logical.LogicalPlan.Project;
 import io.sluice.sql.logical.LogicalPlan.Sort;
@@ -31,6 +32,8 @@ final class OrderPlanner {
       new WindowCall("row_number", List.of(), null, WindowCall.Frame.DEFAULT, DataType.BIGINT);
   private static final Set<Comparison> UPPER_BOUNDS =
       Set.of(Comparison.LESS, Comparison.LESS_OR_EQUAL, Comparison.EQUAL);
+
+  private static final double MAX_GATHERED_GROUP_COUNT = 8192;
 
   private final StagePlanner planner;
   private final StageList stages;
@@ -66,7 +69,7 @@ final class OrderPlanner {
     Fragment input = planner.planInput(sort.input(), columns).retainColumns(columns);
     List<SortKey> keys =
         completeOrder(Plans.appendAscending(sort.keys(), sort.tieBreakers()), input);
-    Fragment sorted = addSort(input, keys, limit);
+    Fragment sorted = addSort(gatherFewGroups(input, sort.input()), keys, limit);
     if (!sorted.isParallel()) {
       return sorted;
     }
@@ -105,7 +108,7 @@ final class OrderPlanner {
     List<SortKey> keys = completeOrder(order, input);
     Fragment sorted =
         partitionKeys.isEmpty() && !keys.isEmpty()
-            ? stages.mergeRows(addSort(input, keys, null), keys)
+            ? stages.mergeRows(addSort(gatherFewGroups(input, window.input()), keys, null), keys)
             : addSort(stages.colocateRows(input, partitionKeys), keys, null);
     PlanNode node =
         new PlanNode.Window(
@@ -142,6 +145,15 @@ final class OrderPlanner {
       }
     }
     return null;
+  }
+
+  /** One sort of few groups costs less than a sort in each partition and a merge. */
+  private Fragment gatherFewGroups(Fragment input, LogicalPlan source) {
+    LogicalPlan aggregate = Copartitioning.findAggregate(source);
+    return aggregate != null
+            && planner.getEstimator().estimateRowCount(aggregate) <= MAX_GATHERED_GROUP_COUNT
+        ? stages.gatherRows(input)
+        : input;
   }
 
   private static Fragment addSort(Fragment input, List<SortKey> keys, @Nullable Limit limit) {

@@ -24,7 +24,7 @@ final class RecursionPlanner {
     List<ColumnReference> outputs = recursion.outputs();
     Fragment step =
         new StagePlanner(
-                planner.getAllocator(), planner.getEstimator(), PlanScale.SINGLE_INSTANCE, this)
+                planner.getAllocator(), planner.getEstimator(), Topology.SINGLE_INSTANCE, this)
             .planInput(recursion.step(), Set.copyOf(recursion.stepColumns()))
             .projectColumns(outputs, recursion.stepColumns());
     addInput(

@@ -30,6 +30,11 @@ final class StageList {
         input, new Distribution.Hash(input.getIndexes(keys)), Partitioning.createHashed(keys));
   }
 
+  Fragment partitionDistinctValues(Fragment input, int keyCount, List<Integer> listIndexes) {
+    return addExchange(
+        input, new Distribution.DistinctValues(keyCount, listIndexes), Partitioning.ARBITRARY);
+  }
+
   Fragment broadcastRows(Fragment input) {
     return addExchange(input, new Distribution.Broadcast(), Partitioning.ARBITRARY);
   }

@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class StagePlanner {
   private final ColumnAllocator allocator;
   private final CardinalityEstimator estimator;
-  private final PlanScale scale;
+  private final Topology topology;
   private final StageList stages = new StageList();
   private final ScanPlanner scans;
   private final SpoolPlanner spools;
@@ -50,23 +50,24 @@ public final class StagePlanner {
   private final @Nullable RecursionPlanner recursion;
   private int runtimeFilterCount;
 
-  public StagePlanner(ColumnAllocator allocator, CardinalityEstimator estimator, PlanScale scale) {
-    this(allocator, estimator, scale, null);
+  public StagePlanner(
+      ColumnAllocator allocator, CardinalityEstimator estimator, Topology topology) {
+    this(allocator, estimator, topology, null);
   }
 
   /** With {@code recursion}, creates the planner of that recursion's step. */
   StagePlanner(
       ColumnAllocator allocator,
       CardinalityEstimator estimator,
-      PlanScale scale,
+      Topology topology,
       @Nullable RecursionPlanner recursion) {
     this.recursion = recursion;
     this.allocator = allocator;
     this.estimator = estimator;
-    this.scale = scale;
+    this.topology = topology;
     this.copartitioning = new Copartitioning(estimator);
     Partitioning leafPartitioning =
-        scale == PlanScale.SINGLE_INSTANCE ? Partitioning.SINGLE : Partitioning.ARBITRARY;
+        topology.isParallel() ? Partitioning.ARBITRARY : Partitioning.SINGLE;
     this.scans = new ScanPlanner(leafPartitioning);
     this.spools = new SpoolPlanner(this, leafPartitioning);
   }
@@ -78,8 +79,8 @@ public final class StagePlanner {
     return stages.finishPlan(spools.addWriters(result.projectColumns(outputs, outputs)), columns);
   }
 
-  PlanScale getScale() {
-    return scale;
+  Topology getTopology() {
+    return topology;
   }
 
   StageList getStages() {

@@ -6,29 +6,29 @@ import io.sluice.cluster.membership.WorkerRing;
 import java.util.function.IntSupplier;
 
 /**
- * Chooses a query's window: the consecutive workers of a ring on which it runs. Thread-safe.
+ * Chooses a query's worker range: the consecutive workers of a ring on which it runs. Thread-safe.
  *
- * <p>A window starts at the first owner of the query's key, where the data is cached. Only a hot
- * key whose window is busy also uses the second owner, and as many of the first owner's successors
- * as its current load would fill. Interactive and other attempts have separate choosers, because
- * the scheduler keeps the two from delaying each other.
+ * <p>A range starts at the first owner of the query's key, where the data is cached. Only a hot key
+ * whose range is busy also uses the second owner, and as many of the first owner's successors as
+ * its current load would fill. Interactive and other attempts have separate choosers, because the
+ * scheduler keeps the two from delaying each other.
  *
  * <p>A first owner that has just started gets an interactive attempt only while it has a free
  * thread. The second owner, which served the key meanwhile, takes the rest, so the new worker's
  * share grows with its speed (journal/failover.md).
  */
-final class WindowChooser {
+final class WorkerRangeChooser {
   /** A key gets this many times the workers that its load would fill. */
   private static final double OWNER_SLACK = 2;
 
   /**
-   * A key that makes up less than this part of one window's work stays on its first owner. Moving
-   * it would hardly balance the load, and other workers would have to decode its data first.
+   * A key that makes up less than this part of one range's work stays on its first owner. Moving it
+   * would hardly balance the load, and other workers would have to decode its data first.
    */
   private static final double MIN_REPLICATED_LOAD = 0.05;
 
-  /** The windows beyond those of both owners whose load is compared, for each query. */
-  private static final int SAMPLED_WINDOW_COUNT = 3;
+  /** The ranges beyond those of both owners whose load is compared, for each query. */
+  private static final int SAMPLED_RANGE_COUNT = 3;
 
   /** Each takes all of a worker's threads, but not all the time. */
   private static final int LONG_ATTEMPTS_PER_WORKER = 2;
@@ -38,12 +38,12 @@ final class WindowChooser {
   private final KeyLoad keyLoad = new KeyLoad();
 
   /** Creates a chooser. {@code attemptCount} returns this coordinator's unfinished attempts. */
-  WindowChooser(boolean isInteractive, IntSupplier attemptCount) {
+  WorkerRangeChooser(boolean isInteractive, IntSupplier attemptCount) {
     this.isInteractive = isInteractive;
     this.attemptCount = attemptCount;
   }
 
-  /** Returns the index in {@code ring} at which a window of {@code workerCount} workers starts. */
+  /** Returns the index in {@code ring} at which a range of {@code workerCount} workers starts. */
   int chooseStartIndex(
       PrunedQuery query, ClusterView view, WorkerRing ring, int workerCount, long randomBits) {
     int ringSize = ring.getWorkerCount();
@@ -69,7 +69,7 @@ final class WindowChooser {
     double busyWorkerCount = Math.min(ringSize, estimateBusyWorkers(view, ring) * workerCount);
     int successorCount = Math.min(ringSize - 1, (int) (OWNER_SLACK * share * busyWorkerCount));
     long chosenLoad = sumLoad(ring, chosenIndex, workerCount);
-    int sampleCount = Math.min(successorCount, SAMPLED_WINDOW_COUNT);
+    int sampleCount = Math.min(successorCount, SAMPLED_RANGE_COUNT);
     for (int sample = 0; sample <= sampleCount; sample++) {
       int index = owners.secondIndex();
       if (sample > 0) {

@@ -1,0 +1,140 @@
+package io.sluice.cluster.placement;
+
+import io.sluice.cluster.membership.WorkerRing;
+import io.sluice.sql.stage.Topology;
+
+/**
+ * How many workers and partitions one attempt gets: those that its rows require and, for lower
+ * latency, some that are idle.
+ *
+ * @param forcedPartitionCount the value of {@code sluice.partition_count}
+ */
+record Parallelism(
+    PrunedQuery query, int forcedPartitionCount, long rowsPerPartition, WorkerRing ring) {
+  /** A query that would fill at most this many partitions requires only one instance. */
+  private static final int SINGLE_INSTANCE_PARTITIONS = 4;
+
+  /** While threads are free, an interactive query gets up to this many times the partitions. */
+  private static final int IDLE_PARTITION_FACTOR = 4;
+
+  /**
+   * A required partition of one tenant's query has this many times the rows. Each reader of a
+   * tenant sees most of its groups, so further ones add CPU time (journal/elastic-parallelism.md).
+   */
+  private static final int TENANT_PARTITION_FACTOR = 8;
+
+  /** A query for one tenant that would fill at most this many partitions is interactive. */
+  private static final int INTERACTIVE_TENANT_PARTITIONS = 16;
+
+  /** An idle worker must get at least this many partitions, and one for each of its threads. */
+  private static final int MIN_IDLE_WORKER_PARTITIONS = 4;
+
+  /** Bounds the peers of a worker. */
+  private static final int MAX_WORKER_COUNT = 256;
+
+  private static final int MAX_PARTITION_COUNT = 1024;
+
+  /**
+   * A forced partition count takes at least this many workers, and more only for its rows: an
+   * exchange among W workers has W * W streams, whatever its partitions (journal/placement.md).
+   */
+  private static final int MIN_FORCED_WORKER_COUNT = 8;
+
+  /** Returns whether the attempt is one instance, whatever the load. */
+  boolean isSerial() {
+    boolean isSmall =
+        countFullPartitions() <= SINGLE_INSTANCE_PARTITIONS
+            && estimateWeightedRowCount() <= rowsPerPartition;
+    return (forcedPartitionCount == 0 && (isSmall || ring.getThreadCount() == 1))
+        || query.statement().selectForm(Topology.createParallel(1, 1)).parallelStageCount() == 0;
+  }
+
+  boolean isInteractive() {
+    return countFullPartitions()
+        <= (hasTenant() ? INTERACTIVE_TENANT_PARTITIONS : SINGLE_INSTANCE_PARTITIONS);
+  }
+
+  /** A tenant's rows are cached on its owner, and those of all tenants on all workers. */
+  int countRequiredScanWorkers() {
+    return hasTenant()
+        ? Math.clamp(
+            Math.ceilDiv(countFullPartitions(), getThreadsPerWorker()), 1, getMaxWorkerCount())
+        : Math.clamp(countFullPartitions(), getMinWorkerCount(), getMaxWorkerCount());
+  }
+
+  /** Chooses how many workers, from {@code startIndex} on, run the attempt and its scans. */
+  Topology chooseTopology(int startIndex) {
+    int scanWorkerCount = countRequiredScanWorkers();
+    if (hasTenant()) {
+      // Each count divides the splits in another way, so few counts keep the caches effective.
+      scanWorkerCount *=
+          Math.max(1, Integer.highestOneBit(countUsefulIdleWorkers(startIndex) / scanWorkerCount));
+    }
+    return Topology.createParallel(Math.max(scanWorkerCount, getMinWorkerCount()), scanWorkerCount);
+  }
+
+  int choosePartitionCount(int startIndex, int workerCount) {
+    if (forcedPartitionCount > 0) {
+      return forcedPartitionCount;
+    }
+    long fullCount = countFullPartitions();
+    long localCount =
+        fullCount <= SINGLE_INSTANCE_PARTITIONS ? 1 : Math.ceilDiv(fullCount, workerCount);
+    if (isInteractive() || hasTenant()) {
+      long usefulCount =
+          IDLE_PARTITION_FACTOR
+              * Math.ceilDiv(estimateWeightedRowCount() / workerCount, rowsPerPartition);
+      localCount =
+          Math.max(
+              localCount, Math.min(usefulCount, ring.getWorker(startIndex).countFreeThreads()));
+    }
+    return workerCount
+        * Math.clamp(
+            localCount, 1, Math.min(getThreadsPerWorker(), MAX_PARTITION_COUNT / workerCount));
+  }
+
+  /**
+   * Counts the consecutive workers that have half of their threads free, and would get enough rows.
+   */
+  private int countUsefulIdleWorkers(int startIndex) {
+    long partitionCount =
+        Math.min(query.estimatedRowCount(), estimateWeightedRowCount()) / rowsPerPartition;
+    long limit =
+        Math.min(
+            getMaxWorkerCount(),
+            partitionCount / Math.max(MIN_IDLE_WORKER_PARTITIONS, getThreadsPerWorker()));
+    int count = 0;
+    while (count < limit
+        && 2 * ring.getWorker(startIndex + count).countFreeThreads() >= getThreadsPerWorker()) {
+      count++;
+    }
+    return count;
+  }
+
+  private long countFullPartitions() {
+    return Math.ceilDiv(
+        Math.ceilDiv(query.estimatedRowCount(), rowsPerPartition),
+        hasTenant() ? TENANT_PARTITION_FACTOR : 1);
+  }
+
+  private long estimateWeightedRowCount() {
+    return query.statement().getRowCost().weighRows(query.estimatedRowCount());
+  }
+
+  private int getMinWorkerCount() {
+    return forcedPartitionCount > 0 ? Math.min(MIN_FORCED_WORKER_COUNT, getMaxWorkerCount()) : 1;
+  }
+
+  private int getMaxWorkerCount() {
+    int count = Math.min(ring.getWorkerCount(), MAX_WORKER_COUNT);
+    return forcedPartitionCount > 0 ? Math.min(forcedPartitionCount, count) : count;
+  }
+
+  private int getThreadsPerWorker() {
+    return ring.getThreadCount() / ring.getWorkerCount();
+  }
+
+  private boolean hasTenant() {
+    return query.tenant() != null;
+  }
+}

@@ -1,0 +1,86 @@
+package io.sluice.cluster.placement;
+
+import io.sluice.cluster.membership.WorkerRing;
+import io.sluice.execution.exchange.ScanPlacement;
+import io.sluice.sql.stage.Topology;
+import io.sluice.storage.catalog.Split;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * The splits of each worker of a parallel attempt.
+ *
+ * @param scans by scan id
+ */
+record ScanAssignment(List<Placement.Share> shares, List<ScanPlacement> scans) {
+  /**
+   * Divides the splits among the first {@code topology.scanWorkerCount()} workers from {@code
+   * startIndex} on.
+   *
+   * <p>A small scan that feeds a broadcast is repeated on each consumer instead. It then stays off
+   * the network, and shares its dictionaries with the rows that probe it.
+   */
+  static ScanAssignment assignScans(
+      PrunedQuery query, PlanForm form, Topology topology, WorkerRing ring, int startIndex) {
+    int scanCount = query.splits().size();
+    SplitAssigner assigner = new SplitAssigner(ring, startIndex, topology.scanWorkerCount());
+    for (int scanId = 0; scanId < scanCount; scanId++) {
+      assigner.assignScan(query.splits().get(scanId), form.parallelScanIds().get(scanId));
+    }
+    List<Placement.Share> shares = new ArrayList<>(assigner.listShares());
+    List<ScanPlacement> scans = new ArrayList<>(scanCount);
+    for (int scanId = 0; scanId < scanCount; scanId++) {
+      BitSet workerIndexes = new BitSet();
+      for (int index = 0; index < shares.size(); index++) {
+        workerIndexes.set(index, !shares.get(index).splits().get(scanId).isEmpty());
+      }
+      scans.add(new ScanPlacement(workerIndexes, false));
+    }
+    ScanAssignment assignment = new ScanAssignment(shares, scans);
+    form.replicableScans()
+        .forEach(
+            (scanId, drivingScanIds) -> assignment.replicateIfSmall(query, scanId, drivingScanIds));
+    while (shares.size() < topology.workerCount()) {
+      shares.add(
+          new Placement.Share(
+              ring.getWorker(startIndex + shares.size()),
+              Collections.nCopies(scanCount, List.of()),
+              0));
+    }
+    return assignment;
+  }
+
+  /** Replicates a scan unless its further copies would have more rows than those that probe it. */
+  private void replicateIfSmall(PrunedQuery query, int scanId, List<Integer> drivingScanIds) {
+    BitSet consumerIndexes = new BitSet();
+    long probeRowCount = 0;
+    for (int drivingScanId : drivingScanIds) {
+      consumerIndexes.or(scans.get(drivingScanId).workerIndexes());
+      probeRowCount += countRows(query.splits().get(drivingScanId));
+    }
+    List<Split> splits = query.splits().get(scanId);
+    if (consumerIndexes.isEmpty()
+        || countRows(splits) * (consumerIndexes.cardinality() - 1) > probeRowCount) {
+      return;
+    }
+    scans.set(scanId, new ScanPlacement(consumerIndexes, true));
+    for (int index = 0; index < shares.size(); index++) {
+      Placement.Share share = shares.get(index);
+      List<List<Split>> newSplits = new ArrayList<>(share.splits());
+      List<Split> replaced = newSplits.set(scanId, consumerIndexes.get(index) ? splits : List.of());
+      long rowCount =
+          share.estimatedRowCount() - countRows(replaced) + countRows(newSplits.get(scanId));
+      shares.set(index, new Placement.Share(share.worker(), newSplits, rowCount));
+    }
+  }
+
+  private static long countRows(List<Split> splits) {
+    long rowCount = 0;
+    for (Split split : splits) {
+      rowCount += split.estimatedRowCount();
+    }
+    return rowCount;
+  }
+}
