@@ -24,28 +24,7 @@ public final class RowKernels {
       VectorSpecies.of(byte.class, VectorShape.forBitSize(Math.max(64, Byte.SIZE * LANES)));
   private static final int[] IDENTITY = VectorRows.getIdentity();
 
-  /**
-   * Four slots usually hold the end of a probe, and lie in one cache line more often than eight.
-   */
-  private static final VectorSpecies<Long> PROBED_SLOTS = LongVector.SPECIES_256;
-
-  public static final int PROBED_SLOT_COUNT = PROBED_SLOTS.length();
-
   private RowKernels() {}
-
-  /**
-   * Returns how many of the {@link #PROBED_SLOT_COUNT} slots from {@code index} on a linear probe
-   * can skip, because they are not 0 and differ from {@code tag} under {@code tagMask}.
-   */
-  public static int countOtherSlots(long[] slots, int index, long tag, long tagMask) {
-    if (!IS_ENABLED || index > slots.length - PROBED_SLOT_COUNT) {
-      long slot = slots[index];
-      long difference = (slot & tagMask) ^ tag;
-      return (int) (((slot | -slot) & (difference | -difference)) >>> 63);
-    }
-    LongVector lanes = LongVector.fromArray(PROBED_SLOTS, slots, index);
-    return lanes.and(tagMask).eq(tag).or(lanes.eq(0)).firstTrue();
-  }
 
   /** Lists the rows whose value is negative, possibly in place, and returns their number. */
   public static int listNegativeRows(int[] values, int rowCount, int[] rows) {

@@ -9,6 +9,9 @@ import io.sluice.execution.state.StateArena;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.util.Arrays;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
 
 /**
  * Nonzero 64-bit slots, placed by extendible hashing. The upper half of a slot is its hash.
@@ -20,6 +23,14 @@ import java.util.Arrays;
 abstract sealed class SlotTable permits HashIndex, LongSet {
   private static final int MAX_PAGE_ENTRY_COUNT = PAGE_LENGTH * 5 / 8;
   private static final int MAX_DEPTH = Integer.SIZE - PAGE_SHIFT;
+
+  /**
+   * Four slots usually hold the end of a probe, and lie in one cache line more often than eight.
+   */
+  private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_256;
+
+  private static final boolean PROBES_VECTORS =
+      LongVector.SPECIES_PREFERRED.length() >= LONGS.length();
 
   /** The directory depth from which the pages exceed the L2 cache. */
   private static final int MIN_PREFETCH_DEPTH = 4;
@@ -79,8 +90,7 @@ abstract sealed class SlotTable permits HashIndex, LongSet {
       for (int row = 0; row < rowCount; row++) {
         long[] page = pages[hashes[row] >>> shift];
         bits ^=
-            page[hashes[row] & PAGE_MASK]
-                ^ page[(hashes[row] + RowKernels.PROBED_SLOT_COUNT - 1) & PAGE_MASK];
+            page[hashes[row] & PAGE_MASK] ^ page[(hashes[row] + LONGS.length() - 1) & PAGE_MASK];
       }
       prefetchedBits = bits;
     }
@@ -104,7 +114,14 @@ abstract sealed class SlotTable permits HashIndex, LongSet {
   /** Returns an index in the probe sequence of {@code hash} that is not beyond its slot. */
   private static int skipOtherSlots(long[] page, int hash) {
     int index = hash & PAGE_MASK;
-    return index + RowKernels.countOtherSlots(page, index, (long) hash << 32, -1L << 32);
+    if (!PROBES_VECTORS || index > PAGE_LENGTH - LONGS.length()) {
+      long slot = page[index];
+      return index
+          + (int)
+              Math.min(1, Math.min(slot >>> 32, ((slot >>> 32) ^ Integer.toUnsignedLong(hash))));
+    }
+    LongVector slots = LongVector.fromArray(LONGS, page, index);
+    return index + slots.lanewise(VectorOperators.ASHR, 32).eq(hash).or(slots.eq(0)).firstTrue();
   }
 
   /** Returns the page of {@code hash}, whose length is a power of two. */
@@ -152,8 +169,7 @@ abstract sealed class SlotTable permits HashIndex, LongSet {
     }
     arena.reserveBytes((long) -oldPage.length * Long.BYTES);
     directory[0] = page;
-    freeSlotCounts[0] =
-        (length == PAGE_LENGTH ? MAX_PAGE_ENTRY_COUNT : length * 3 / 8) - entryCount;
+    freeSlotCounts[0] = (length == PAGE_LENGTH ? MAX_PAGE_ENTRY_COUNT : length * 3 / 8) - entryCount;
   }
 
   private void splitPage(int hash) {

@@ -3,7 +3,6 @@ package io.sluice.execution.join;
 import static io.sluice.execution.state.PagedLongs.PAGE_MASK;
 import static io.sluice.execution.state.PagedLongs.PAGE_SHIFT;
 
-import io.sluice.execution.hash.RowKernels;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
 import java.lang.invoke.MethodHandles;
@@ -26,7 +25,6 @@ final class HashedWordIndex implements WordIndex {
   private final int rowBits;
   private final long rowMask;
   private final boolean concurrent;
-  private final boolean isHalfFull;
 
   HashedWordIndex(int rowCount, boolean concurrent, StateArena arena) {
     this.entries = new PagedLongs(arena, 0);
@@ -34,7 +32,6 @@ final class HashedWordIndex implements WordIndex {
     this.rowBits = getRowBits(rowCount);
     this.rowMask = (1L << rowBits) - 1;
     this.concurrent = concurrent;
-    this.isHalfFull = slotCount < 3L * rowCount;
   }
 
   /** Returns the number of words that a table of {@code rowCount} rows tells apart. */
@@ -67,9 +64,6 @@ final class HashedWordIndex implements WordIndex {
       int slot = getHomeSlot(words[index]);
       homeEntries[index] = pages[slot >>> PAGE_SHIFT][slot & PAGE_MASK] & ~(words[index] >> 63);
     }
-    if (isHalfFull) {
-      skipOtherEntries(pages, words, count, homeEntries);
-    }
     for (int index = 0; index < count; index++) {
       long entry = homeEntries[index];
       long tag = words[index] << rowBits;
@@ -82,18 +76,6 @@ final class HashedWordIndex implements WordIndex {
         } while (entry != 0 && (entry & ~rowMask) != tag);
       }
       rows[index] = (int) (entry & rowMask) - 1;
-    }
-  }
-
-  /** Replaces each home entry with a later one of its probe, which is then usually the last. */
-  private void skipOtherEntries(long[][] pages, long[] words, int count, long[] homeEntries) {
-    for (int index = 0; index < count; index++) {
-      int slot = getHomeSlot(words[index]);
-      slot +=
-          RowKernels.countOtherSlots(
-              pages[slot >>> PAGE_SHIFT], slot & PAGE_MASK, words[index] << rowBits, ~rowMask);
-      slot = Math.min(slot, slotCount - 1);
-      homeEntries[index] = pages[slot >>> PAGE_SHIFT][slot & PAGE_MASK] & ~(words[index] >> 63);
     }
   }
 
