@@ -19,7 +19,7 @@ final class ScenarioQueries {
           "SELECT event_id, label, user_id FROM e ORDER BY label DESC, user_id",
           "SELECT user_id, label FROM e ORDER BY user_id LIMIT 17",
           "SELECT label, count(DISTINCT user_id), max(event_id) FROM e GROUP BY label ORDER BY 1",
-          "SELECT count(DISTINCT user_id), sum(DISTINCT amount) FILTER (WHERE user_id > 9), avg(amount) FROM e",
+          "SELECT count(DISTINCT label), count(DISTINCT user_id * 1.5), sum(DISTINCT amount) FILTER (WHERE user_id > 9), avg(amount) FROM e",
           "SELECT event_id, min(label), count(*) FROM e GROUP BY event_id",
           "SELECT a.label, count(*) FROM e a JOIN e b ON a.user_id = b.user_id GROUP BY a.label",
           "SELECT a.event_id, b.label FROM e a FULL JOIN e b ON a.event_id = b.event_id + 20",

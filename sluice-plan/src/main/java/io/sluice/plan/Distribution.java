@@ -1,6 +1,8 @@
 package io.sluice.plan;
 
+import io.sluice.columnar.Layout;
 import java.util.List;
+import java.util.Map;
 
 /** Where the rows of a stage go. */
 public sealed interface Distribution {
@@ -14,8 +16,10 @@ public sealed interface Distribution {
    * For the output of a PARTIAL aggregation, whose first {@code keyCount} columns are its keys.
    * Each value of a DISTINCT list goes, with its keys, to the partition that the value's hash
    * selects. The other states of a row go to any one partition.
+   *
+   * @param lists the layout of the values in each column that holds lists
    */
-  record DistinctValues(int keyCount, List<Integer> listIndexes) implements Distribution {}
+  record DistinctValues(int keyCount, Map<Integer, Layout> lists) implements Distribution {}
 
   /** Each row goes once to every node of the consumer stage, where any instance may take it. */
   record Broadcast() implements Distribution {}

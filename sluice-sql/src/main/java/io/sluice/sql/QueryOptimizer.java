@@ -24,9 +24,13 @@ public final class QueryOptimizer {
   private static final List<Topology> PARALLEL_TOPOLOGIES =
       List.of(
           Topology.createParallel(1, 1),
-          Topology.createParallel(64, 64), Topology.createParallel(4, 4), Topology.createParallel(4, 1));
+          Topology.createParallel(64, 64),
+          Topology.createParallel(4, 4),
+          Topology.createParallel(4, 1));
 
-  /** Only large tenants get parallel plans, and only this many of their rows get a further worker. */
+  /**
+   * Only large tenants get parallel plans, and only this many of their rows get a further worker.
+   */
   private static final double ROWS_PER_SCAN_WORKER = 2_000_000;
 
   private QueryOptimizer() {}
@@ -47,7 +51,6 @@ public final class QueryOptimizer {
         new LogicalOptimizer(query.allocator(), estimator, settings.appliesRewrites())
             .optimizeQuery(query);
     QueryPlan singleStagePlan = planStages(query, root, estimator, Topology.SINGLE_INSTANCE);
-    
 
     Map<Topology, QueryPlan> plans = new LinkedHashMap<>();
     plans.put(Topology.SINGLE_INSTANCE, singleStagePlan);
@@ -55,7 +58,12 @@ public final class QueryOptimizer {
     for (Topology topology : PARALLEL_TOPOLOGIES) {
       QueryPlan plan =
           previous == null || dependsOnWorkerCounts(singleStagePlan.getFinalStage())
-              ? planStages(query, root, estimator.assumeLargeTenant((topology.scanWorkerCount() - 1) * ROWS_PER_SCAN_WORKER), topology)
+              ? planStages(
+                  query,
+                  root,
+                  estimator.assumeLargeTenant(
+                      (topology.scanWorkerCount() - 1) * ROWS_PER_SCAN_WORKER),
+                  topology)
               : previous;
       previous = previous != null && previous.equals(plan) ? previous : plan;
       plans.put(topology, previous);

@@ -85,9 +85,17 @@ class StatementPlannerTest {
   @Test
   void countsExactlyWithinOneTenant() {
     String sql = "SELECT approx_count_distinct(name) FROM events WHERE tenant_id %s 5";
-    assertThat(planStatement(sql.formatted("="), UNRESTRICTED).plan().singleStagePlan().toString())
+    assertThat(
+            planStatement(sql.formatted("="), UNRESTRICTED)
+                .plan()
+                .selectPlan(Topology.SINGLE_INSTANCE)
+                .toString())
         .doesNotContain("name=approx_count_distinct, arguments");
-    assertThat(planStatement(sql.formatted(">"), UNRESTRICTED).plan().singleStagePlan().toString())
+    assertThat(
+            planStatement(sql.formatted(">"), UNRESTRICTED)
+                .plan()
+                .selectPlan(Topology.SINGLE_INSTANCE)
+                .toString())
         .contains("name=approx_count_distinct, arguments");
   }
 

@@ -61,7 +61,6 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
   /** A network thread sets up at most this many instances, or streams, itself. */
   private static final int MAX_INLINE_SETUP_SIZE = 128;
 
-
   private final Worker worker;
 
   private final CoordinatorSession session;

@@ -91,14 +91,13 @@ public final class AggregateCatalog {
 
   /**
    * Returns whether a PARTIAL step can run {@code call} on any part of the input. The state of a
-   * DISTINCT call is then a list of values, which requires one 64-bit column as the argument.
+   * DISTINCT call is then a list of values, which requires one column as the argument.
    */
   public static boolean hasPartialState(AggregateCall call) {
     return isDecomposable(call)
         && (!removesDuplicates(call)
             || (call.arguments().size() == 1
-                && call.arguments().getFirst() instanceof ColumnReference argument
-                && argument.type().getLayout() == Layout.INT64));
+                && call.arguments().getFirst() instanceof ColumnReference));
   }
 
   /** Returns the columns that a PARTIAL step emits for {@code call}. */

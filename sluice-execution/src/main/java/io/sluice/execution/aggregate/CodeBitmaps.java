@@ -5,8 +5,6 @@ import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
-import io.sluice.columnar.Int64Vector;
-import io.sluice.columnar.LittleEndian;
 import io.sluice.execution.hash.RowKernels;
 import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.StateArena;
@@ -65,6 +63,7 @@ final class CodeBitmaps {
     int rowCount = groups.getRowCount();
     if (dictionary == null) {
       dictionary = encoded.getDictionary();
+      codes.resetRows(dictionary, 0);
       wordsPerGroup = Math.ceilDiv(dictionary.getEntryCount(), Long.SIZE);
       maxWordCount = INITIAL_WORD_COUNT + (long) WORDS_PER_INITIAL_ROW * rowCount;
     }
@@ -137,13 +136,15 @@ final class CodeBitmaps {
   }
 
   /**
-   * Replaces {@code lists} with the next 64-bit values, in the format of {@link ValueLog}. Writes
-   * the group of each list to {@code groupIds}, and returns their number, which is 0 at the end.
+   * Replaces {@code lists} with the next values, in the format of {@link DistinctLists}. Writes the
+   * group of each list to {@code groupIds}, and returns their number, which is 0 at the end.
    */
   int readNextLists(int[] groupIds, BytesVector lists) {
-    long[] values = ((Int64Vector) Objects.requireNonNull(dictionary).getValues()).getValues();
-    int maxCount = Math.min(Batch.MAX_ROW_COUNT, (wordsPerGroup + 1) * Long.SIZE);
-    int[] buffer = codes.resetRows(dictionary, maxCount);
+    int maxCount =
+        Accumulator.limitRowCount(
+            Math.min(Batch.MAX_ROW_COUNT, (wordsPerGroup + 1) * Long.SIZE),
+            DistinctLists.getMaxValueLength(codes));
+    int[] buffer = codes.resetRows(codes.getDictionary(), maxCount);
     lists.clear();
     while (hasUnreadWords()
         && lists.getRowCount() < groupIds.length
@@ -154,12 +155,7 @@ final class CodeBitmaps {
       while (cursor < firstWord + wordsPerGroup
           && lists.getDataLength() + length < Batch.TARGET_BYTE_COUNT) {
         int count = readCodes(firstWord, buffer, 0, maxCount);
-        byte[] data = lists.reserveData(length + (long) Long.BYTES * count);
-        int offset = lists.getDataLength() + length;
-        for (int index = 0; index < count; index++) {
-          LittleEndian.writeLong(data, offset + Long.BYTES * index, values[buffer[index]]);
-        }
-        length += Long.BYTES * count;
+        length = DistinctLists.writeValues(codes, 0, count, lists, length);
       }
       if (length > 0) {
         groupIds[lists.getRowCount()] = group;

@@ -163,7 +163,7 @@ final class CompleteTable extends AggregationTable {
     DistinctSet.Sink sink = (values, groups) -> addDistinctValues(inputIndex, values, groups);
     HashedDistinctSet hashed = new HashedDistinctSet(layouts, keyCount > 0, sink, arena);
     if (plan.readsStates) {
-      return new ListDistinctSet(hashed, sink, arena);
+      return new ListDistinctSet(layouts[0], hashed, sink, arena);
     }
     return layouts.length == 1
         ? new BitmapDistinctSet(hashed, this::getGroupCount, sink, findCountSink(inputIndex), arena)

@@ -3,7 +3,9 @@ package io.sluice.execution.aggregate;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Layout;
 import io.sluice.columnar.LittleEndian;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.execution.state.GroupWords;
@@ -16,7 +18,7 @@ import java.util.Arrays;
  *
  * <p>Lists are only stored, chained by group. After the input, each group is deduplicated in a
  * table that fits in the cache, so no value causes a cache miss. A group that grows too large for
- * that goes to a {@link HashedDistinctSet}.
+ * that goes to a {@link HashedDistinctSet}, and so do all values of more than 64 bits.
  */
 final class ListDistinctSet implements DistinctSet {
   private static final int MAX_GROUP_VALUE_COUNT = 1 << 17;
@@ -43,7 +45,8 @@ final class ListDistinctSet implements DistinctSet {
   private final GroupWords heads;
 
   private final Int64Vector pairValues = new Int64Vector();
-  private final ColumnVector[] pairColumns = {pairValues};
+  private final FlatVector fallbackValues;
+  private final ColumnVector[] pairColumns;
   private final GroupAssignment pairGroups = new GroupAssignment();
   private final GroupAssignment uniqueGroups = new GroupAssignment();
   private final BytesVector decodedLists = new BytesVector();
@@ -76,7 +79,9 @@ final class ListDistinctSet implements DistinctSet {
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching loads.
   private long prefetchedBits;
 
-  ListDistinctSet(HashedDistinctSet fallback, Sink sink, StateArena arena) {
+  ListDistinctSet(Layout layout, HashedDistinctSet fallback, Sink sink, StateArena arena) {
+    this.fallbackValues = layout == Layout.INT64 ? pairValues : layout.createVector();
+    this.pairColumns = new ColumnVector[] {fallbackValues};
     this.fallback = fallback;
     this.sink = sink;
     this.arena = arena;
@@ -91,7 +96,8 @@ final class ListDistinctSet implements DistinctSet {
     if (!transferPending) {
       consumeLists((BytesVector) columns[0].flattenInto(decodedLists), groups);
     }
-    transferPending = pairValues.getRowCount() > 0 && !fallback.addRows(pairColumns, pairGroups);
+    transferPending =
+        fallbackValues.getRowCount() > 0 && !fallback.addRows(pairColumns, pairGroups);
     if (transferPending || inputRow < groups.getRowCount()) {
       return false;
     }
@@ -149,19 +155,20 @@ final class ListDistinctSet implements DistinctSet {
       groupCount = Math.max(groupCount, ids[row] + 1);
     }
     heads.ensureLength(groupCount);
-    pairValues.clear();
+    fallbackValues.clear();
     pairGroups.clearRuns();
     for (; inputRow < rowCount; inputRow++) {
       int start = input.getOffset(inputRow);
       int length = input.getLength(inputRow);
-      if (length == 0 || tryStoreList(ids[inputRow], data, start, length / Long.BYTES)) {
+      if (length == 0
+          || (fallbackValues == pairValues
+              && tryStoreList(ids[inputRow], data, start, length / Long.BYTES))) {
         continue;
       }
-      while (inputOffset < length && pairValues.getRowCount() < Batch.MAX_ROW_COUNT) {
-        pairValues.appendLong(LittleEndian.readLong(data, start + inputOffset));
-        inputOffset += Long.BYTES;
+      while (inputOffset < length && fallbackValues.getRowCount() < Batch.MAX_ROW_COUNT) {
+        inputOffset = DistinctLists.readValue(data, start + inputOffset, fallbackValues) - start;
       }
-      pairGroups.appendRun(ids[inputRow], pairValues.getRowCount());
+      pairGroups.appendRun(ids[inputRow], fallbackValues.getRowCount());
       if (inputOffset < length) {
         return;
       }

@@ -28,7 +28,7 @@ final class PartialTable extends AggregationTable {
     this.lists = new BytesVector[logs.length];
     this.bitmaps = new CodeBitmaps[logs.length];
     Arrays.setAll(bitmaps, _ -> new CodeBitmaps(arena));
-    Arrays.setAll(logs, _ -> new ValueLog(arena));
+    Arrays.setAll(logs, index -> new ValueLog(plan.distinctInputs[index].layouts()[0], arena));
     Arrays.setAll(lists, _ -> new BytesVector());
   }
 
@@ -121,7 +121,7 @@ final class PartialTable extends AggregationTable {
       GroupAssignment groups = selection.selectGroups(grouper.getGroups());
       ColumnVector[] values = selection.selectColumns(columns);
       if (!groupsPersist) {
-        logs[index].appendValues(values[0], groups);
+        logs[index].passValues(values[0], groups);
       } else if (getGroupCount() > MAX_BITMAP_GROUP_COUNT
           || !bitmaps[index].trySetBits(values[0], groups, getGroupCount())) {
         logs[index].addRows(values, groups);

@@ -4,23 +4,29 @@ import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Int64Vector;
-import io.sluice.columnar.LittleEndian;
+import io.sluice.columnar.Layout;
+import io.sluice.columnar.RowSelector;
+import io.sluice.execution.hash.KeyTable;
 import io.sluice.execution.hash.VectorRows;
 import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Collects the 64-bit values of a DISTINCT call in a PARTIAL step. A group's state is the list of
- * its values, little-endian and possibly with duplicates, so its key crosses the exchange once per
- * list and not once per value. {@link ListDistinctSet} receives the lists.
+ * Collects the values of a DISTINCT call in a PARTIAL step. A group's state is a {@linkplain
+ * DistinctLists list}, so its key crosses the exchange once per list and not once per value. Values
+ * of more than 64 bits are logged as their ids in a {@link KeyTable}.
  */
 final class ValueLog {
   private static final int MAX_VALUE_COUNT = 1 << 19;
+  private static final int MAX_WIDE_VALUE_COUNT = 1 << 16;
   private static final int SORTED_BATCHES_PER_STEP = 8;
 
   private final StateArena arena;
   private final CodeStamps stamps;
+  private final @Nullable KeyTable wideValues;
+  private final Int64Vector wordBuffer = new Int64Vector();
 
   /** For each value, {@code group << 32 | index in the group's list}. */
   private final PagedLongs listIndexes;
@@ -33,11 +39,19 @@ final class ValueLog {
 
   private long[] indexBuffer = {};
   private long[] valueBuffer = {};
+  private int[] idBuffer = {};
+
+  /** While rows pass through, the column whose rows the logged ids stand for. */
+  private @Nullable ColumnVector passedColumn;
+
+  private final RowSelector passedRows = new RowSelector();
+  private int maxValueLength = Long.BYTES;
   private int groupCount;
   private int valueCount;
   private int sortedCount = -1;
 
-  ValueLog(StateArena arena) {
+  ValueLog(Layout layout, StateArena arena) {
+    this.wideValues = layout == Layout.INT64 ? null : new KeyTable(new Layout[] {layout}, arena);
     this.arena = arena;
     this.stamps = new CodeStamps(1, arena);
     this.listIndexes = new PagedLongs(arena, 0);
@@ -52,15 +66,22 @@ final class ValueLog {
   }
 
   boolean isFull() {
-    long capacity = Math.min(MAX_VALUE_COUNT, arena.getMaxArrayBytes() / Long.BYTES);
-    return valueCount > capacity - Batch.MAX_ROW_COUNT;
+    // A change of dictionary hashes all wide values in one step.
+    long maxCount = wideValues == null ? MAX_VALUE_COUNT : MAX_WIDE_VALUE_COUNT;
+    return valueCount > 0
+        && valueCount
+            > Math.min(maxCount, arena.getMaxArrayBytes() / maxValueLength) - Batch.MAX_ROW_COUNT;
   }
 
   /** Adds a column of non-NULL values, apart from those that evidently repeat. */
-  void addRows(ColumnVector[] columns, GroupAssignment groups) {
+  void addRows(ColumnVector[] input, GroupAssignment groups) {
+    ColumnVector[] columns =
+        wideValues == null
+            ? input
+            : new ColumnVector[] {internValues(wideValues, input, groups.getRowCount())};
     RowFilter selection = stamps.removeRepeatedRows(columns, groups);
     if (selection.getRowCount() > 0) {
-      appendValues(selection.selectColumns(columns)[0], selection.selectGroups(groups));
+      appendWords(selection.selectColumns(columns)[0], selection.selectGroups(groups));
     }
   }
 
@@ -90,7 +111,7 @@ final class ValueLog {
 
   /** Returns how many of {@code count} sorted groups, at least one, fit in a batch. */
   int limitGroupCount(int startGroup, int count) {
-    long maxPosition = getListStart(startGroup) + (long) Batch.TARGET_BYTE_COUNT / Long.BYTES;
+    long maxPosition = getListStart(startGroup) + (long) Batch.TARGET_BYTE_COUNT / maxValueLength;
     int limitedCount = count;
     while (limitedCount > 1 && getListStart(startGroup + limitedCount) > maxPosition) {
       limitedCount /= 2;
@@ -100,16 +121,26 @@ final class ValueLog {
 
   /** Appends the lists of sorted groups. */
   void appendLists(int startGroup, int count, BytesVector target) {
-    int startIndex = getListStart(startGroup);
-    int length = getListStart(startGroup + count) - startIndex;
-    byte[] data = target.reserveData((long) Long.BYTES * length);
-    int offset = target.getDataLength();
-    for (int index = 0; index < length; index++) {
-      LittleEndian.writeLong(
-          data, offset + Long.BYTES * index, sortedValues.getLong(startIndex + index));
-    }
+    int index = getListStart(startGroup);
+    int endIndex = getListStart(startGroup + count);
+    ColumnVector chunk = wordBuffer;
+    int chunkStart = index;
+    int chunkEnd = index;
+    target.reserveData((long) Long.BYTES * (endIndex - index));
     for (int group = startGroup; group < startGroup + count; group++) {
-      target.appendReserved(Long.BYTES * (getListStart(group + 1) - getListStart(group)));
+      int length = 0;
+      for (int listEnd = getListStart(group + 1); index < listEnd; ) {
+        if (index == chunkEnd) {
+          chunkStart = index;
+          chunkEnd = Math.min(endIndex, index + Batch.MAX_ROW_COUNT);
+          chunk = readSortedValues(chunkStart, chunkEnd - chunkStart);
+        }
+        int end = Math.min(listEnd, chunkEnd);
+        length =
+            DistinctLists.writeValues(chunk, index - chunkStart, end - chunkStart, target, length);
+        index = end;
+      }
+      target.appendReserved(length);
     }
   }
 
@@ -134,8 +165,52 @@ final class ValueLog {
     sortedCount += count;
   }
 
-  /** Adds a column of non-NULL values. */
-  void appendValues(ColumnVector column, GroupAssignment groups) {
+  /**
+   * Adds the only column of non-NULL values since {@link #clearValues}, which is kept by reference.
+   */
+  void passValues(ColumnVector column, GroupAssignment groups) {
+    passedColumn = column;
+    appendWords(
+        wideValues == null ? column : widenIds(VectorRows.getIdentity(), groups.getRowCount()),
+        groups);
+  }
+
+  private Int64Vector internValues(KeyTable table, ColumnVector[] columns, int rowCount) {
+    maxValueLength = Math.max(maxValueLength, DistinctLists.getMaxValueLength(columns[0]));
+    idBuffer = arena.ensureBuffer(idBuffer, rowCount);
+    boolean isInserted;
+    do {
+      isInserted = table.insertKeys(columns, rowCount, idBuffer);
+    } while (!isInserted);
+    return widenIds(idBuffer, rowCount);
+  }
+
+  private Int64Vector widenIds(int[] ids, int count) {
+    long[] words = wordBuffer.resetRows(count);
+    for (int index = 0; index < count; index++) {
+      words[index] = ids[index];
+    }
+    return wordBuffer;
+  }
+
+  private ColumnVector readSortedValues(int startIndex, int count) {
+    sortedValues.copyRange(startIndex, count, wordBuffer.resetRows(count), 0);
+    if (wideValues == null) {
+      return wordBuffer;
+    }
+    idBuffer = arena.ensureBuffer(idBuffer, count);
+    for (int index = 0; index < count; index++) {
+      idBuffer[index] = (int) wordBuffer.getLong(index);
+    }
+    if (passedColumn != null) {
+      return passedRows.selectRows(passedColumn, idBuffer, 0, count);
+    }
+    ColumnVector[] columns = new ColumnVector[1];
+    wideValues.readKeys(idBuffer, count, columns);
+    return columns[0];
+  }
+
+  private void appendWords(ColumnVector column, GroupAssignment groups) {
     int rowCount = groups.getRowCount();
     long[] words = ((Int64Vector) VectorRows.getValues(column)).getValues();
     int[] indexes = VectorRows.getIndexes(column);

@@ -3,11 +3,14 @@ package io.sluice.execution.exchange;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.Layout;
 import io.sluice.columnar.LittleEndian;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.execution.aggregate.DistinctLists;
 import io.sluice.execution.spill.RowGrouper;
 import io.sluice.plan.Distribution;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * Divides the DISTINCT lists of partial states among partitions, as {@link
@@ -20,7 +23,7 @@ final class ListSplitter {
   }
 
   private final RowGrouper grouper = new RowGrouper(0);
-  private final long[] values = new long[Batch.MAX_ROW_COUNT];
+  private final int[] valueOffsets = new int[Batch.MAX_ROW_COUNT + 1];
 
   /** The input row of each value. */
   private final int[] valueRows = new int[Batch.MAX_ROW_COUNT];
@@ -34,7 +37,7 @@ final class ListSplitter {
     nulls.appendNulls(batch.getRowCount());
     ColumnVector[] columns = new ColumnVector[batch.getColumnCount()];
     Arrays.setAll(
-        columns, index -> layout.listIndexes().contains(index) ? nulls : batch.getColumn(index));
+        columns, index -> layout.lists().containsKey(index) ? nulls : batch.getColumn(index));
     return new Batch(batch.getRowCount(), columns);
   }
 
@@ -42,30 +45,42 @@ final class ListSplitter {
    * Appends rows that have only their keys and a part of their list in column {@code listIndex}.
    */
   void splitLists(
-      Batch batch, int keyCount, int listIndex, int partitionCount, BuilderSupplier builders) {
+      Batch batch,
+      Distribution.DistinctValues layout,
+      int listIndex,
+      int partitionCount,
+      BuilderSupplier builders) {
     BytesVector lists = (BytesVector) batch.getColumn(listIndex);
     grouper.setPartitionCount(partitionCount);
+    Layout valueLayout = Objects.requireNonNull(layout.lists().get(listIndex));
+    byte[] data = lists.getData();
     int row = 0;
     for (int offset = 0; offset < lists.getDataLength(); ) {
-      int count = Math.min(Batch.MAX_ROW_COUNT, (lists.getDataLength() - offset) / Long.BYTES);
-      int[] partitions = grouper.getPartitionBuffer(count);
-      for (int index = 0; index < count; index++, offset += Long.BYTES) {
+      int[] partitions = grouper.getPartitionBuffer(Batch.MAX_ROW_COUNT);
+      int count = 0;
+      for (; count < Batch.MAX_ROW_COUNT && offset < lists.getDataLength(); count++) {
         while (offset == lists.getOffset(row + 1)) {
           row++;
         }
-        valueRows[index] = row;
-        values[index] = LittleEndian.readLong(lists.getData(), offset);
-        partitions[index] =
-            PartitionBuffers.computePartition(VectorHasher.hashLong(values[index]), partitionCount);
+        int length = DistinctLists.getValueLength(valueLayout, data, offset);
+        long hash =
+            length == Long.BYTES
+                ? VectorHasher.hashLong(LittleEndian.readLong(data, offset))
+                : VectorHasher.hashBytes(data, offset, length);
+        partitions[count] = PartitionBuffers.computePartition(hash, partitionCount);
+        valueRows[count] = row;
+        valueOffsets[count] = offset;
+        offset += length;
       }
+      valueOffsets[count] = offset;
       int[] order = grouper.groupRows(count);
       for (int partition = 0; partition < partitionCount; partition++) {
         int maxRowCount = Math.min(grouper.getCount(partition), batch.getRowCount());
         if (maxRowCount > 0) {
           PartitionBuilder builder = builders.prepareBuilder(partition, maxRowCount);
           int rowCount =
-              appendLists(order, partition, (BytesVector) builder.getFlatColumn(listIndex));
-          for (int key = 0; key < keyCount; key++) {
+              appendLists(data, order, partition, (BytesVector) builder.getFlatColumn(listIndex));
+          for (int key = 0; key < layout.keyCount(); key++) {
             builder.getFlatColumn(key).appendRows(batch.getColumn(key), listRows, 0, rowCount);
           }
           builder.completeRows(rowCount);
@@ -75,18 +90,27 @@ final class ListSplitter {
   }
 
   /** Appends a list for each input row with values in {@code partition}; returns their number. */
-  private int appendLists(int[] order, int partition, BytesVector target) {
+  private int appendLists(byte[] source, int[] order, int partition, BytesVector target) {
     int index = grouper.getOffset(partition);
     int endIndex = index + grouper.getCount(partition);
-    byte[] data = target.reserveData((long) Long.BYTES * (endIndex - index));
-    int offset = target.getDataLength();
+
     int listCount = 0;
     while (index < endIndex) {
       int row = valueRows[order[index]];
-      for (; index < endIndex && valueRows[order[index]] == row; index++, offset += Long.BYTES) {
-        LittleEndian.writeLong(data, offset, values[order[index]]);
+      int listLength = 0;
+      for (; index < endIndex && valueRows[order[index]] == row; index++) {
+        int offset = valueOffsets[order[index]];
+        int length = valueOffsets[order[index] + 1] - offset;
+        byte[] data = target.reserveData((long) listLength + length);
+        if (length == Long.BYTES) {
+          LittleEndian.writeLong(
+              data, target.getDataLength() + listLength, LittleEndian.readLong(source, offset));
+        } else {
+          System.arraycopy(source, offset, data, target.getDataLength() + listLength, length);
+        }
+        listLength += length;
       }
-      target.appendReserved(offset - target.getDataLength());
+      target.appendReserved(listLength);
       listRows[listCount++] = row;
     }
     return listCount;

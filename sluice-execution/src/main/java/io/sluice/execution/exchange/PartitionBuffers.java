@@ -61,11 +61,11 @@ final class PartitionBuffers {
   void appendBatch(Batch batch, int bufferBytes) {
     Batch rows = batch;
     if (definition.distinctValues() instanceof Distribution.DistinctValues layout) {
-      for (int listIndex : layout.listIndexes()) {
+      for (int listIndex : layout.lists().keySet()) {
         SCRATCH
             .get()
             .splitter()
-            .splitLists(batch, layout.keyCount(), listIndex, builders.length, this::prepareBuilder);
+            .splitLists(batch, layout, listIndex, builders.length, this::prepareBuilder);
       }
       rows = ListSplitter.removeLists(batch, layout);
     }

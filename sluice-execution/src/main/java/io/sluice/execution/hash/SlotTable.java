@@ -169,7 +169,8 @@ abstract sealed class SlotTable permits HashIndex, LongSet {
     }
     arena.reserveBytes((long) -oldPage.length * Long.BYTES);
     directory[0] = page;
-    freeSlotCounts[0] = (length == PAGE_LENGTH ? MAX_PAGE_ENTRY_COUNT : length * 3 / 8) - entryCount;
+    freeSlotCounts[0] =
+        (length == PAGE_LENGTH ? MAX_PAGE_ENTRY_COUNT : length * 3 / 8) - entryCount;
   }
 
   private void splitPage(int hash) {

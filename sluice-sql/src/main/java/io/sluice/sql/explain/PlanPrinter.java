@@ -72,7 +72,8 @@ public final class PlanPrinter {
       case Distribution.Hash hash -> "hash " + NodeDescriptions.describeIndexes(hash.keyIndexes());
       case Distribution.Broadcast _ -> "broadcast";
       case Distribution.DistinctValues values ->
-          "hash of values in " + NodeDescriptions.describeIndexes(values.listIndexes());
+          "hash of values in "
+              + NodeDescriptions.describeIndexes(List.copyOf(values.lists().keySet()));
       case Distribution.Gather _ -> "gather";
       case Distribution.Merge merge -> "merge " + NodeDescriptions.describeOrder(merge.keys());
       case Distribution.Result _ -> "result";

@@ -58,7 +58,7 @@ public final class CardinalityEstimator {
   private final CatalogSnapshot catalog;
   private final List<Value> sampleParameters;
   private final double minTenantShare;
-private final double minScannedRowCount;
+  private final double minScannedRowCount;
   private final SelectivityEstimator selectivities;
   private final Map<ColumnReference, ColumnDomain> domains = new HashMap<>();
   private final IdentityHashMap<LogicalPlan, Estimate> estimates = new IdentityHashMap<>();
@@ -77,16 +77,24 @@ private final double minScannedRowCount;
   }
 
   private CardinalityEstimator(
-      CatalogSnapshot catalog, List<Value> sampleParameters, double minTenantShare, double minScannedRowCount) {
+      CatalogSnapshot catalog,
+      List<Value> sampleParameters,
+      double minTenantShare,
+      double minScannedRowCount) {
     this.catalog = catalog;
     this.sampleParameters = sampleParameters;
-    this.minTenantShare = minTenantShare; this.minScannedRowCount = minScannedRowCount;
+    this.minTenantShare = minTenantShare;
+    this.minScannedRowCount = minScannedRowCount;
     this.selectivities = new SelectivityEstimator(this::getDomain, sampleParameters);
   }
 
-  /** Returns an estimator for which a filter on the tenant selects a large one, not the mean. Its scans return {@code minScannedRowCount} rows if it has as many, whatever range was sampled. */
- public CardinalityEstimator assumeLargeTenant(double minScannedRowCount) {
-    return new CardinalityEstimator(catalog, sampleParameters, LARGE_TENANT_SHARE, minScannedRowCount);
+  /**
+   * Returns an estimator for which a filter on the tenant selects a large one, not the mean. Its
+   * scans return {@code minScannedRowCount} rows if it has as many, whatever range was sampled.
+   */
+  public CardinalityEstimator assumeLargeTenant(double minScannedRowCount) {
+    return new CardinalityEstimator(
+        catalog, sampleParameters, LARGE_TENANT_SHARE, minScannedRowCount);
   }
 
   public double estimateRowCount(LogicalPlan plan) {
@@ -219,7 +227,10 @@ private final double minScannedRowCount;
               column -> domains.put(column, getDomain(column).limitDistinctCount(tenantRowCount)));
       if (minTenantShare > 0) {
         // The join order is fixed by now, and exchanges are chosen for the sampled time range.
-        return createEstimate(tenantRowCount).withRowCount(Math.max(rowCount * share / meanShare, Math.min(tenantRowCount, minScannedRowCount)));
+        return createEstimate(tenantRowCount)
+            .withRowCount(
+                Math.max(
+                    rowCount * share / meanShare, Math.min(tenantRowCount, minScannedRowCount)));
       }
       // The plan is cached for other tenants and time ranges. Assuming a share between the sampled
       // one and all rows keeps one narrow request from making a fact table the build input.

@@ -2,6 +2,7 @@ package io.sluice.sql.stage;
 
 import static io.sluice.plan.Expressions.collectColumns;
 
+import io.sluice.columnar.Layout;
 import io.sluice.execution.aggregate.AggregateCatalog;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
@@ -13,8 +14,10 @@ import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.LogicalPlan.Aggregate;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -75,7 +78,7 @@ final class AggregatePlanner {
             .map(AggregateCall::arguments)
             .collect(Collectors.toCollection(LinkedHashSet::new));
     boolean decomposable = calls.stream().allMatch(AggregateCatalog::isDecomposable);
-    if (calls.stream().allMatch(AggregateCatalog::hasPartialState)) {
+    if (calls.stream().allMatch(this::hasCheapPartialState)) {
       return addTwoSteps(input, AggregateStep.PARTIAL);
     }
     input = removeDuplicates(input.retainColumns(used));
@@ -166,15 +169,27 @@ final class AggregatePlanner {
   }
 
   private Fragment partitionValues(Fragment states) {
-    List<Integer> listIndexes = new ArrayList<>();
+    Map<Integer, Layout> lists = new LinkedHashMap<>();
     int index = keys.size();
     for (AggregateCall call : calls) {
       if (AggregateCatalog.removesDuplicates(call)) {
-        listIndexes.add(index);
+        lists.put(index, getArgumentLayout(call));
       }
       index += AggregateCatalog.getStateTypes(call).size();
     }
-    return planner.getStages().partitionDistinctValues(states, keys.size(), listIndexes);
+    return planner.getStages().partitionDistinctValues(states, keys.size(), lists);
+  }
+
+  private static Layout getArgumentLayout(AggregateCall call) {
+    return call.arguments().getFirst().type().getLayout();
+  }
+
+  /** With many groups, lists would hash each wide value twice and save little. */
+  private boolean hasCheapPartialState(AggregateCall call) {
+    return AggregateCatalog.hasPartialState(call)
+        && (!AggregateCatalog.removesDuplicates(call)
+            || getArgumentLayout(call) == Layout.INT64
+            || hasFewGroups());
   }
 
   private Fragment addStateStep(Fragment input, AggregateStep step, List<AggregateCall> resolved) {

@@ -1,6 +1,7 @@
 package io.sluice.sql.stage;
 
 import io.sluice.columnar.Column;
+import io.sluice.columnar.Layout;
 import io.sluice.plan.Distribution;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
@@ -10,6 +11,7 @@ import io.sluice.plan.SortKey;
 import io.sluice.plan.Stage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The finished stages of a plan. Each method ends a stage and returns the start of its consumer.
@@ -30,9 +32,9 @@ final class StageList {
         input, new Distribution.Hash(input.getIndexes(keys)), Partitioning.createHashed(keys));
   }
 
-  Fragment partitionDistinctValues(Fragment input, int keyCount, List<Integer> listIndexes) {
+  Fragment partitionDistinctValues(Fragment input, int keyCount, Map<Integer, Layout> lists) {
     return addExchange(
-        input, new Distribution.DistinctValues(keyCount, listIndexes), Partitioning.ARBITRARY);
+        input, new Distribution.DistinctValues(keyCount, lists), Partitioning.ARBITRARY);
   }
 
   Fragment broadcastRows(Fragment input) {
