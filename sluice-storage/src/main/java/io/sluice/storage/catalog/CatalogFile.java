@@ -1,6 +1,5 @@
 package io.sluice.storage.catalog;
 
-import io.sluice.columnar.Column;
 import io.sluice.storage.parquet.ColumnChunk;
 import io.sluice.storage.parquet.ParquetFooter;
 import io.sluice.storage.parquet.RowGroup;
@@ -8,18 +7,16 @@ import io.sluice.storage.source.FileOverlay;
 import io.sluice.storage.source.FileSlice;
 import io.sluice.storage.store.StoredObject;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * What the catalog keeps of one readable file.
  *
- * @param columns the file's own schema, if the table's is derived from it
+ 
  * @param rowGroupWeights each row group's share of a manifest; see {@link ManifestPacker}
  */
 record CatalogFile(
     StoredObject object,
     long footerHash,
-    List<Column> columns,
     FileOverlay overlay,
     long rowCount,
     int[] rowGroupRowCounts,
@@ -29,11 +26,10 @@ record CatalogFile(
   private static final int BYTES_PER_WEIGHT = 32;
 
   static CatalogFile summarizeFooter(
-      StoredObject object, ParquetFooter footer, List<Column> columns) {
+      StoredObject object, ParquetFooter footer) {
     return new CatalogFile(
         object,
         footer.hash(),
-        columns,
         FileOverlay.NONE,
         footer.rowGroups().stream().mapToLong(RowGroup::rowCount).sum(),
         footer.rowGroups().stream().mapToInt(RowGroup::rowCount).toArray(),
@@ -42,7 +38,7 @@ record CatalogFile(
 
   CatalogFile withOverlay(FileOverlay newOverlay) {
     return new CatalogFile(
-        object, footerHash, columns, newOverlay, rowCount, rowGroupRowCounts, rowGroupWeights);
+        object, footerHash, newOverlay, rowCount, rowGroupRowCounts, rowGroupWeights);
   }
 
   int countRows(int firstRowGroup, int endRowGroup) {

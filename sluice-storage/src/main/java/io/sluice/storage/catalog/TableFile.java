@@ -10,7 +10,6 @@ import io.sluice.storage.source.FileSchema;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.store.StoredObject;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +25,7 @@ sealed interface TableFile {
   static Parsed readFooter(StoredObject object, FooterCache footers) {
     ParquetFooter footer = footers.getFooter(object);
     return new Parsed(
-        CatalogFile.summarizeFooter(object, footer, List.of()), FileSchema.summarizeFooter(footer));
+        CatalogFile.summarizeFooter(object, footer), FileSchema.summarizeFooter(footer));
   }
 
   /** Returns whether repeating the read that ended with {@code failure} may succeed. */

@@ -23,7 +23,11 @@ record ChunkStatistics(Value min, Value max, long nullCount, long distinctCount,
     return new ChunkStatistics(value, value, value.isNull() ? rowCount : 0, 1, 0);
   }
 
-  static ChunkStatistics measureVector(DataType type, ColumnVector vector) {
+  boolean mayContainValue(DataType type, Value value) {
+// An unknown maximum is NULL, which is ordered above every value.
+return value.isNull() ? nullCount != 0 : (min.isNull() || ValueOrder.compareValues(type, min, value) <= 0) && ValueOrder.compareValues(type, value, max) <= 0; }
+
+static ChunkStatistics measureVector(DataType type, ColumnVector vector) {
     List<Value> values =
         IntStream.range(0, vector.getRowCount())
             .mapToObj(vector::getValue)

@@ -1,33 +1,25 @@
 package io.sluice.storage.source;
 
+import java.util.concurrent.ConcurrentHashMap;
 import io.sluice.columnar.Column;
-import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryAccount;
-import io.sluice.storage.parquet.ColumnCursor;
-import io.sluice.storage.parquet.ColumnReader;
-import io.sluice.storage.parquet.ParquetFile;
 import io.sluice.storage.parquet.ParquetFooter;
 import io.sluice.storage.parquet.RowGroup;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ReadableObject;
-import io.sluice.storage.store.ScopedBudget;
 import io.sluice.storage.store.StoredObject;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Consumer;
 import java.util.zip.CRC32;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
@@ -35,17 +27,13 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
 /**
  * Finds the rows that Iceberg delete files remove from the data files of one manifest. A delete
  * file that applies to several of them is read once. Calls block. What it reads is reserved from
- * the node's pool until it is closed, and SQLSTATE 53200 reports delete files that do not fit.
- */
+ * the node's pool until it is closed, and SQLSTATE 53200 reports delete files that do not fit. Thread-safe. */
 final class DeleteResolver implements MemoryBudget, AutoCloseable {
   /** A position in a compressed bitmap, with its share of the containers. */
   private static final int POSITION_BYTES = 4;
 
-  /** A hash table entry with its list, or with an empty bitmap. */
-  private static final int ENTRY_BYTES = 160;
-
-  /** A boxed value, apart from the bytes of a string. */
-  private static final int VALUE_BYTES = 40;
+  /** A hash table entry with its key and an empty bitmap, apart from the bytes of the key. */
+private static final int ENTRY_BYTES = 200;
 
   /** A deletion vector has a length and a magic number before its bitmap, and a CRC after it. */
   private static final int VECTOR_HEADER_BYTES = 2 * Integer.BYTES;
@@ -53,9 +41,8 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
   private final FileBinder binder;
   private final FooterCache footers;
   private final MemoryAccount memory;
-  private final Map<StoredObject, Map<Value, Roaring64NavigableMap>> positionsByFile =
-      new HashMap<>();
-  private final Map<StoredObject, Set<List<Value>>> keysByFile = new HashMap<>();
+  private final Map<StoredObject, Map<Value, Roaring64NavigableMap>> positionsByFile = new ConcurrentHashMap<>();
+private final Map<StoredObject, EqualityKeys> keysByFile = new ConcurrentHashMap<>();
 
   DeleteResolver(FileBinder binder, FooterCache footers) {
     this.binder = binder;
@@ -64,17 +51,17 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
   }
 
   @Override
-  public void reserve(long bytes) {
+  public synchronized void reserve(long bytes) {
     memory.reserve(bytes);
   }
 
   @Override
-  public void release(long bytes) {
+  public synchronized void release(long bytes) {
     memory.release(bytes);
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     memory.releaseAll();
   }
 
@@ -89,7 +76,7 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
             .limit(slice.firstRowGroup())
             .mapToLong(RowGroup::rowCount)
             .sum();
-    Map<List<Integer>, List<Set<List<Value>>>> keysByColumns = new HashMap<>();
+    Map<List<Integer>, List<EqualityKeys>> keysByColumns = new HashMap<>();
     for (FileOverlay.DeleteFile file : slice.overlay().deletes()) {
       switch (file) {
         case FileOverlay.DeletionVector vector -> positions.or(readVector(vector));
@@ -105,20 +92,7 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
                 .add(keysByFile.computeIfAbsent(object, _ -> readKeys(object, columns)));
       }
     }
-    keysByColumns.forEach((columns, keySets) -> {
-      long[] position = {firstPosition};
-      readRows(
-          slice.object(),
-          rowGroups,
-          columns.stream().map(column -> bindings[column]).toList(),
-          key -> {
-            if (keySets.stream().anyMatch(keys -> keys.contains(key))) {
-              reserve(POSITION_BYTES);
-              positions.addLong(position[0]);
-            }
-            position[0]++;
-          });
-    });
+    
     long rowCount = rowGroups.stream().mapToLong(RowGroup::rowCount).sum();
     RoaringBitmap deletedRows = new RoaringBitmap();
     positions.forEach(position -> {
@@ -126,8 +100,26 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
         deletedRows.add((int) (position - firstPosition));
       }
     });
-    return deletedRows;
+    keysByColumns.forEach((columns, keySets) -> deletedRows.or(findEqualRows(slice.object(), rowGroups, columns.stream().map(column -> bindings[column]).toList(), keySets)));
+reserve(deletedRows.getLongSizeInBytes());
+return deletedRows;
   }
+
+/** Reads only the row groups whose statistics admit a key. */
+private RoaringBitmap findEqualRows(StoredObject object, List<RowGroup> rowGroups, List<ColumnBinding> bindings, List<EqualityKeys> keySets) {
+List<RowGroup> candidates = new ArrayList<>();
+List<Integer> firstRows = new ArrayList<>();
+int rowCount = 0;
+for (RowGroup rowGroup : rowGroups) {
+List<ChunkStatistics> statistics = bindings.stream().map(binding -> binding.getStatistics(rowGroup)).toList();
+if (keySets.stream().anyMatch(keys -> keys.mayMatchChunks(statistics))) { candidates.add(rowGroup); firstRows.add(rowCount); }
+rowCount += rowGroup.rowCount(); }
+RoaringBitmap rows = new RoaringBitmap();
+createReader().readBatches(object, candidates, bindings, (batch, candidate, firstRow) -> {
+long[] hashes = EqualityKeys.hashRows(batch);
+for (EqualityKeys keys : keySets) { for (int row = 0; row < hashes.length; row++) {
+if (keys.containsRow(batch, row, hashes[row])) { rows.add(firstRows.get(candidate) + firstRow + row); } } } });
+return rows; }
 
   private Roaring64NavigableMap readVector(FileOverlay.DeletionVector vector) {
     // The blob, its bitmap, and the union with the other deletes.
@@ -160,42 +152,20 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
     FileBinder byName =
         new FileBinder(TableLayout.createLayout(columns, -1), object.location(), List.of());
     Map<Value, Roaring64NavigableMap> positions = new HashMap<>();
-    readRows(
-        object,
-        footer.rowGroups(),
-        requireStored(object, List.of(byName.bindColumns(object, footer, FileOverlay.NONE))),
-        row -> {
-          boolean isNewFile = !positions.containsKey(row.getFirst());
-          reserve(2 * POSITION_BYTES + (isNewFile ? estimateEntryBytes(row) : 0));
-          positions
-              .computeIfAbsent(row.getFirst(), _ -> new Roaring64NavigableMap())
-              .addLong(row.getLast().toLong());
-        });
+    createReader().readBatches(object, footer.rowGroups(), requireStored(object, List.of(byName.bindColumns(object, footer, FileOverlay.NONE))),
+        (batch, _, _) -> { for (int row = 0; row < batch.getRowCount(); row++) {
+Value location = batch.getColumn(0).getValue(row);
+reserve(2 * POSITION_BYTES + (positions.containsKey(location) ? 0 : ENTRY_BYTES + location.toBytes().length));
+positions.computeIfAbsent(location, _ -> new Roaring64NavigableMap()).addLong(batch.getColumn(1).getValue(row).toLong()); } });
     return positions;
   }
 
-  private Set<List<Value>> readKeys(StoredObject object, List<Integer> columns) {
+  private EqualityKeys readKeys(StoredObject object, List<Integer> columns) {
     ParquetFooter footer = footers.getFooter(object);
     ColumnBinding[] bindings = binder.bindColumns(object, footer, FileOverlay.NONE);
-    Set<List<Value>> keys = new HashSet<>();
-    readRows(
-        object,
-        footer.rowGroups(),
-        requireStored(object, columns.stream().map(column -> bindings[column]).toList()),
-        key -> {
-          reserve(estimateEntryBytes(key));
-          keys.add(key);
-        });
-    return keys;
-  }
+    return new EqualityKeys(createReader(), object, footer.rowGroups(), requireStored(object, columns.stream().map(column -> bindings[column]).toList())); }
 
-  private static long estimateEntryBytes(List<Value> row) {
-    long byteCount = ENTRY_BYTES;
-    for (Value value : row) {
-      byteCount += VALUE_BYTES + (value instanceof Value.Bytes ? value.toBytes().length : 0);
-    }
-    return byteCount;
-  }
+private BatchReader createReader() { return new BatchReader(footers.getStore(), this); }
 
   private static List<ColumnBinding> requireStored(
       StoredObject object, List<ColumnBinding> bindings) {
@@ -207,33 +177,5 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
     return bindings;
   }
 
-  private void readRows(
-      StoredObject object,
-      List<RowGroup> rowGroups,
-      List<ColumnBinding> bindings,
-      Consumer<List<Value>> consumer) {
-    try (ParquetFile file = new ParquetFile(object, footers.getStore().openObject(object));
-        ScopedBudget readerBudget = new ScopedBudget(this)) {
-      List<ColumnReader> readers =
-          bindings.stream().map(binding -> binding.createReader(file, readerBudget)).toList();
-      for (RowGroup rowGroup : rowGroups) {
-        readers.forEach(reader -> reader.openRowGroup(rowGroup));
-        for (int remaining = rowGroup.rowCount();
-            remaining > 0;
-            remaining -= ColumnCursor.MAX_ROW_COUNT) {
-          Value[][] rows =
-              new Value[Math.min(remaining, ColumnCursor.MAX_ROW_COUNT)][readers.size()];
-          for (int column = 0; column < readers.size(); column++) {
-            for (int row = 0; row < rows.length; ) {
-              ColumnVector values = readers.get(column).readRows(rows.length - row);
-              for (int index = 0; index < values.getRowCount(); index++) {
-                rows[row++][column] = values.getValue(index);
-              }
-            }
-          }
-          Arrays.stream(rows).map(Arrays::asList).forEach(consumer);
-        }
-      }
-    }
-  }
+  
 }

@@ -2,10 +2,8 @@ package io.sluice.storage.source;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import io.sluice.storage.parquet.ColumnChunk;
 import io.sluice.storage.parquet.ColumnCursor;
 import io.sluice.storage.parquet.ColumnReader;
-import io.sluice.storage.parquet.ParquetField;
 import io.sluice.storage.parquet.ParquetFile;
 import io.sluice.storage.parquet.ParquetFooter;
 import io.sluice.storage.parquet.RowGroup;
@@ -154,13 +152,7 @@ final class ParquetSource implements SourceData {
     private void announceChunks(int rowGroup, int[] columnIndexes) {
       BoundRowGroup bound = rowGroups.get(rowGroup);
       for (int columnIndex : columnIndexes) {
-        if (bound.file().bindings()[columnIndex] instanceof ColumnBinding.Stored stored) {
-          for (ParquetField.Primitive leaf : stored.field().listLeaves()) {
-            ColumnChunk chunk = bound.rowGroup().chunks()[leaf.leafIndex()];
-            readAhead.announceRange(
-                rowGroup, bound.file().slice().object(), chunk.offset(), chunk.length());
-          }
-        }
+        bound.file().bindings()[columnIndex].announceChunks(readAhead, rowGroup, bound.file().slice().object(), bound.rowGroup());
       }
     }
 

@@ -1,5 +1,6 @@
 package io.sluice.storage.source;
 
+import java.util.stream.Gatherers;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -22,6 +23,13 @@ import org.roaringbitmap.RoaringBitmap;
  */
 public final class TableDefinition {
   private static final int BYTES_PER_DESCRIPTOR_BYTE = 8;
+private static final int MAX_CONCURRENT_DELETE_READS = 48;
+
+/** The concurrent readers of equality delete columns may take this fraction of the pool. */
+private static final int DELETE_MEMORY_DIVISOR = 8;
+
+private static final long READER_BYTES_PER_ROW = 32;
+private static final long MAX_READER_BYTES = 16 << 20;
 
   private final TableLayout layout;
 
@@ -105,9 +113,11 @@ public final class TableDefinition {
    */
   public List<DeletedRows> findDeletedRows(
       List<FilePart> parts, Map<Long, DeletedRows> knownById, FooterCache footers) {
-    try (DeleteResolver resolver = new DeleteResolver(requireNonNull(binder), footers)) {
+    long readerBytes = Math.min(MAX_READER_BYTES, READER_BYTES_PER_ROW * parts.stream().mapToLong(FilePart::rowCount).max().orElse(1));
+int concurrency = Math.clamp(footers.getPool().getCapacityBytes() / DELETE_MEMORY_DIVISOR / readerBytes, 1, MAX_CONCURRENT_DELETE_READS);
+try (DeleteResolver resolver = new DeleteResolver(requireNonNull(binder), footers)) {
       return parts.stream()
-          .map(part -> resolveDeletes(part, knownById.get(part.id()), resolver, footers))
+          .gather(Gatherers.mapConcurrent(concurrency, part -> resolveDeletes(part, knownById.get(part.id()), resolver, footers)))
           .toList();
     }
   }

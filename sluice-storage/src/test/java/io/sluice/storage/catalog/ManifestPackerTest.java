@@ -119,7 +119,7 @@ class ManifestPackerTest {
     return new CatalogFile(
         object,
         0,
-        List.of(),
+        
         FileOverlay.NONE,
         Arrays.stream(rowCounts).sum(),
         rowCounts,
