@@ -11,7 +11,6 @@ import java.util.Arrays;
 /**
  * What the catalog keeps of one readable file.
  *
- 
  * @param rowGroupWeights each row group's share of a manifest; see {@link ManifestPacker}
  */
 record CatalogFile(
@@ -25,8 +24,7 @@ record CatalogFile(
   /** A row counts as several if its largest column takes a multiple of this many bytes. */
   private static final int BYTES_PER_WEIGHT = 32;
 
-  static CatalogFile summarizeFooter(
-      StoredObject object, ParquetFooter footer) {
+  static CatalogFile summarizeFooter(StoredObject object, ParquetFooter footer) {
     return new CatalogFile(
         object,
         footer.hash(),

@@ -1,8 +1,8 @@
 package io.sluice.storage.scan;
 
-import io.sluice.runtime.error.SqlState;
 import io.sluice.columnar.Value;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.cache.CachePolicy;
 import io.sluice.storage.cache.CachedColumn;
 import io.sluice.storage.cache.FileGroup;
@@ -49,8 +49,12 @@ final class MissResolver {
   /** A stream takes this many remote row groups at once, so that it can read ahead in them. */
   private static final int REMOTE_ROW_GROUPS_PER_BATCH = 16;
 
-/** Failures that concern only some values. A stream reads no row group that it does not need. */
-private static final Set<SqlState> BAD_DATA_STATES = Set.of(SqlState.DATA_CORRUPTED, SqlState.NUMERIC_VALUE_OUT_OF_RANGE, SqlState.FEATURE_NOT_SUPPORTED);
+  /** Failures that concern only some values. A stream reads no row group that it does not need. */
+  private static final Set<SqlState> BAD_DATA_STATES =
+      Set.of(
+          SqlState.DATA_CORRUPTED,
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          SqlState.FEATURE_NOT_SUPPORTED);
 
   private final Context context;
   private final SegmentCache cache;
@@ -258,7 +262,11 @@ private static final Set<SqlState> BAD_DATA_STATES = Set.of(SqlState.DATA_CORRUP
     try {
       return reader.get();
     } catch (QueryException failure) {
-      if (view.hasAbsentParts()) { cache.deleteAbsentParts(view); } else if (!BAD_DATA_STATES.contains(failure.getSqlState())) { throw failure; }
+      if (view.hasAbsentParts()) {
+        cache.deleteAbsentParts(view);
+      } else if (!BAD_DATA_STATES.contains(failure.getSqlState())) {
+        throw failure;
+      }
       return null;
     }
   }

@@ -12,6 +12,7 @@ import io.sluice.storage.store.ReadAhead;
 import io.sluice.storage.store.ScopedBudget;
 import io.sluice.storage.store.StoredObject;
 import java.util.List;
+
 /** Reads a few columns of one file together, as batches of flat vectors. Calls block. */
 record BatchReader(ObjectStore store, MemoryBudget budget) {
   /** Receives a batch, which is valid during the call. */
@@ -19,19 +20,30 @@ record BatchReader(ObjectStore store, MemoryBudget budget) {
     void acceptBatch(Batch batch, int rowGroupIndex, int firstRow);
   }
 
-  void readBatches(StoredObject object, List<RowGroup> rowGroups, List<ColumnBinding> bindings, BatchConsumer consumer) {
+  void readBatches(
+      StoredObject object,
+      List<RowGroup> rowGroups,
+      List<ColumnBinding> bindings,
+      BatchConsumer consumer) {
     if (rowGroups.isEmpty()) {
       return;
     }
     ReadAhead readAhead = new ReadAhead(store, budget);
-    try (ParquetFile file = new ParquetFile(object, readAhead.openObject(object)); ScopedBudget readerBudget = new ScopedBudget(budget)) {
+    try (ParquetFile file = new ParquetFile(object, readAhead.openObject(object));
+        ScopedBudget readerBudget = new ScopedBudget(budget)) {
       for (int index = 0; index < rowGroups.size() && store.isRemote(object.location()); index++) {
         for (ColumnBinding binding : bindings) {
           binding.announceChunks(readAhead, index, object, rowGroups.get(index));
         }
       }
-      List<ColumnReader> readers = bindings.stream().map(binding -> binding.createReader(file, readerBudget)).toList();
-      Batch batch = new Batch(0, bindings.stream().map(binding -> binding.type().createVector()).toArray(ColumnVector[]::new));
+      List<ColumnReader> readers =
+          bindings.stream().map(binding -> binding.createReader(file, readerBudget)).toList();
+      Batch batch =
+          new Batch(
+              0,
+              bindings.stream()
+                  .map(binding -> binding.type().createVector())
+                  .toArray(ColumnVector[]::new));
       for (int index = 0; index < rowGroups.size(); index++) {
         RowGroup rowGroup = rowGroups.get(index);
         readAhead.advanceTo(index);

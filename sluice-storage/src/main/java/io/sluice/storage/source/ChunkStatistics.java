@@ -24,10 +24,14 @@ record ChunkStatistics(Value min, Value max, long nullCount, long distinctCount,
   }
 
   boolean mayContainValue(DataType type, Value value) {
-// An unknown maximum is NULL, which is ordered above every value.
-return value.isNull() ? nullCount != 0 : (min.isNull() || ValueOrder.compareValues(type, min, value) <= 0) && ValueOrder.compareValues(type, value, max) <= 0; }
+    // An unknown maximum is NULL, which is ordered above every value.
+    return value.isNull()
+        ? nullCount != 0
+        : (min.isNull() || ValueOrder.compareValues(type, min, value) <= 0)
+            && ValueOrder.compareValues(type, value, max) <= 0;
+  }
 
-static ChunkStatistics measureVector(DataType type, ColumnVector vector) {
+  static ChunkStatistics measureVector(DataType type, ColumnVector vector) {
     List<Value> values =
         IntStream.range(0, vector.getRowCount())
             .mapToObj(vector::getValue)

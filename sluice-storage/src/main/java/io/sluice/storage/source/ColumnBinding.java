@@ -1,7 +1,5 @@
 package io.sluice.storage.source;
 
-import io.sluice.storage.store.ReadAhead;
-import io.sluice.storage.store.StoredObject;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
@@ -16,30 +14,37 @@ import io.sluice.storage.parquet.ParquetField;
 import io.sluice.storage.parquet.ParquetFile;
 import io.sluice.storage.parquet.RowGroup;
 import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.ReadAhead;
+import io.sluice.storage.store.StoredObject;
 import org.jspecify.annotations.Nullable;
 
 /** Where the values of one table column come from in one file. */
 sealed interface ColumnBinding {
   DataType type();
 
-ChunkStatistics getStatistics(RowGroup rowGroup);
+  ChunkStatistics getStatistics(RowGroup rowGroup);
 
-/** Announces the reads of {@code rowGroup} that will happen during {@code step}. */
-default void announceChunks(ReadAhead readAhead, int step, StoredObject object, RowGroup rowGroup) {}
+  /** Announces the reads of {@code rowGroup} that will happen during {@code step}. */
+  default void announceChunks(
+      ReadAhead readAhead, int step, StoredObject object, RowGroup rowGroup) {}
 
   ColumnReader createReader(ParquetFile file, MemoryBudget budget);
 
   /** A field of the file, in the table's type. */
   record Stored(FieldProjection field) implements ColumnBinding {
-@Override
-public DataType type() { return field.type(); }
+    @Override
+    public DataType type() {
+      return field.type();
+    }
 
-@Override
-public void announceChunks(ReadAhead readAhead, int step, StoredObject object, RowGroup rowGroup) {
-for (ParquetField.Primitive leaf : field.listLeaves()) {
-ColumnChunk chunk = rowGroup.chunks()[leaf.leafIndex()];
-readAhead.announceRange(step, object, chunk.offset(), chunk.length()); } }
-
+    @Override
+    public void announceChunks(
+        ReadAhead readAhead, int step, StoredObject object, RowGroup rowGroup) {
+      for (ParquetField.Primitive leaf : field.listLeaves()) {
+        ColumnChunk chunk = rowGroup.chunks()[leaf.leafIndex()];
+        readAhead.announceRange(step, object, chunk.offset(), chunk.length());
+      }
+    }
 
     @Override
     public ChunkStatistics getStatistics(RowGroup rowGroup) {

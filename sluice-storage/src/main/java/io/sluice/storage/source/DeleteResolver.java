@@ -1,6 +1,5 @@
 package io.sluice.storage.source;
 
-import java.util.concurrent.ConcurrentHashMap;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
@@ -27,13 +27,15 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
 /**
  * Finds the rows that Iceberg delete files remove from the data files of one manifest. A delete
  * file that applies to several of them is read once. Calls block. What it reads is reserved from
- * the node's pool until it is closed, and SQLSTATE 53200 reports delete files that do not fit. Thread-safe. */
+ * the node's pool until it is closed, and SQLSTATE 53200 reports delete files that do not fit.
+ * Thread-safe.
+ */
 final class DeleteResolver implements MemoryBudget, AutoCloseable {
   /** A position in a compressed bitmap, with its share of the containers. */
   private static final int POSITION_BYTES = 4;
 
   /** A hash table entry with its key and an empty bitmap, apart from the bytes of the key. */
-private static final int ENTRY_BYTES = 200;
+  private static final int ENTRY_BYTES = 200;
 
   /** A deletion vector has a length and a magic number before its bitmap, and a CRC after it. */
   private static final int VECTOR_HEADER_BYTES = 2 * Integer.BYTES;
@@ -41,8 +43,9 @@ private static final int ENTRY_BYTES = 200;
   private final FileBinder binder;
   private final FooterCache footers;
   private final MemoryAccount memory;
-  private final Map<StoredObject, Map<Value, Roaring64NavigableMap>> positionsByFile = new ConcurrentHashMap<>();
-private final Map<StoredObject, EqualityKeys> keysByFile = new ConcurrentHashMap<>();
+  private final Map<StoredObject, Map<Value, Roaring64NavigableMap>> positionsByFile =
+      new ConcurrentHashMap<>();
+  private final Map<StoredObject, EqualityKeys> keysByFile = new ConcurrentHashMap<>();
 
   DeleteResolver(FileBinder binder, FooterCache footers) {
     this.binder = binder;
@@ -92,7 +95,7 @@ private final Map<StoredObject, EqualityKeys> keysByFile = new ConcurrentHashMap
                 .add(keysByFile.computeIfAbsent(object, _ -> readKeys(object, columns)));
       }
     }
-    
+
     long rowCount = rowGroups.stream().mapToLong(RowGroup::rowCount).sum();
     RoaringBitmap deletedRows = new RoaringBitmap();
     positions.forEach(position -> {
@@ -100,26 +103,53 @@ private final Map<StoredObject, EqualityKeys> keysByFile = new ConcurrentHashMap
         deletedRows.add((int) (position - firstPosition));
       }
     });
-    keysByColumns.forEach((columns, keySets) -> deletedRows.or(findEqualRows(slice.object(), rowGroups, columns.stream().map(column -> bindings[column]).toList(), keySets)));
-reserve(deletedRows.getLongSizeInBytes());
-return deletedRows;
+    keysByColumns.forEach((columns, keySets) ->
+        deletedRows.or(
+            findEqualRows(
+                slice.object(),
+                rowGroups,
+                columns.stream().map(column -> bindings[column]).toList(),
+                keySets)));
+    reserve(deletedRows.getLongSizeInBytes());
+    return deletedRows;
   }
 
-/** Reads only the row groups whose statistics admit a key. */
-private RoaringBitmap findEqualRows(StoredObject object, List<RowGroup> rowGroups, List<ColumnBinding> bindings, List<EqualityKeys> keySets) {
-List<RowGroup> candidates = new ArrayList<>();
-List<Integer> firstRows = new ArrayList<>();
-int rowCount = 0;
-for (RowGroup rowGroup : rowGroups) {
-List<ChunkStatistics> statistics = bindings.stream().map(binding -> binding.getStatistics(rowGroup)).toList();
-if (keySets.stream().anyMatch(keys -> keys.mayMatchChunks(statistics))) { candidates.add(rowGroup); firstRows.add(rowCount); }
-rowCount += rowGroup.rowCount(); }
-RoaringBitmap rows = new RoaringBitmap();
-createReader().readBatches(object, candidates, bindings, (batch, candidate, firstRow) -> {
-long[] hashes = EqualityKeys.hashRows(batch);
-for (EqualityKeys keys : keySets) { for (int row = 0; row < hashes.length; row++) {
-if (keys.containsRow(batch, row, hashes[row])) { rows.add(firstRows.get(candidate) + firstRow + row); } } } });
-return rows; }
+  /** Reads only the row groups whose statistics admit a key. */
+  private RoaringBitmap findEqualRows(
+      StoredObject object,
+      List<RowGroup> rowGroups,
+      List<ColumnBinding> bindings,
+      List<EqualityKeys> keySets) {
+    List<RowGroup> candidates = new ArrayList<>();
+    List<Integer> firstRows = new ArrayList<>();
+    int rowCount = 0;
+    for (RowGroup rowGroup : rowGroups) {
+      List<ChunkStatistics> statistics =
+          bindings.stream().map(binding -> binding.getStatistics(rowGroup)).toList();
+      if (keySets.stream().anyMatch(keys -> keys.mayMatchChunks(statistics))) {
+        candidates.add(rowGroup);
+        firstRows.add(rowCount);
+      }
+      rowCount += rowGroup.rowCount();
+    }
+    RoaringBitmap rows = new RoaringBitmap();
+    createReader()
+        .readBatches(
+            object,
+            candidates,
+            bindings,
+            (batch, candidate, firstRow) -> {
+              long[] hashes = EqualityKeys.hashRows(batch);
+              for (EqualityKeys keys : keySets) {
+                for (int row = 0; row < hashes.length; row++) {
+                  if (keys.containsRow(batch, row, hashes[row])) {
+                    rows.add(firstRows.get(candidate) + firstRow + row);
+                  }
+                }
+              }
+            });
+    return rows;
+  }
 
   private Roaring64NavigableMap readVector(FileOverlay.DeletionVector vector) {
     // The blob, its bitmap, and the union with the other deletes.
@@ -152,20 +182,40 @@ return rows; }
     FileBinder byName =
         new FileBinder(TableLayout.createLayout(columns, -1), object.location(), List.of());
     Map<Value, Roaring64NavigableMap> positions = new HashMap<>();
-    createReader().readBatches(object, footer.rowGroups(), requireStored(object, List.of(byName.bindColumns(object, footer, FileOverlay.NONE))),
-        (batch, _, _) -> { for (int row = 0; row < batch.getRowCount(); row++) {
-Value location = batch.getColumn(0).getValue(row);
-reserve(2 * POSITION_BYTES + (positions.containsKey(location) ? 0 : ENTRY_BYTES + location.toBytes().length));
-positions.computeIfAbsent(location, _ -> new Roaring64NavigableMap()).addLong(batch.getColumn(1).getValue(row).toLong()); } });
+    createReader()
+        .readBatches(
+            object,
+            footer.rowGroups(),
+            requireStored(object, List.of(byName.bindColumns(object, footer, FileOverlay.NONE))),
+            (batch, _, _) -> {
+              for (int row = 0; row < batch.getRowCount(); row++) {
+                Value location = batch.getColumn(0).getValue(row);
+                reserve(
+                    2 * POSITION_BYTES
+                        + (positions.containsKey(location)
+                            ? 0
+                            : ENTRY_BYTES + location.toBytes().length));
+                positions
+                    .computeIfAbsent(location, _ -> new Roaring64NavigableMap())
+                    .addLong(batch.getColumn(1).getValue(row).toLong());
+              }
+            });
     return positions;
   }
 
   private EqualityKeys readKeys(StoredObject object, List<Integer> columns) {
     ParquetFooter footer = footers.getFooter(object);
     ColumnBinding[] bindings = binder.bindColumns(object, footer, FileOverlay.NONE);
-    return new EqualityKeys(createReader(), object, footer.rowGroups(), requireStored(object, columns.stream().map(column -> bindings[column]).toList())); }
+    return new EqualityKeys(
+        createReader(),
+        object,
+        footer.rowGroups(),
+        requireStored(object, columns.stream().map(column -> bindings[column]).toList()));
+  }
 
-private BatchReader createReader() { return new BatchReader(footers.getStore(), this); }
+  private BatchReader createReader() {
+    return new BatchReader(footers.getStore(), this);
+  }
 
   private static List<ColumnBinding> requireStored(
       StoredObject object, List<ColumnBinding> bindings) {
@@ -176,6 +226,4 @@ private BatchReader createReader() { return new BatchReader(footers.getStore(), 
     }
     return bindings;
   }
-
-  
 }

@@ -9,6 +9,7 @@ import io.sluice.storage.parquet.RowGroup;
 import io.sluice.storage.store.StoredObject;
 import java.util.List;
 import java.util.stream.IntStream;
+
 /** The rows of one equality delete file, as a hash set in columnar form. Immutable once built. */
 final class EqualityKeys {
   /** More keys are not compared with the bounds of each row group. */
@@ -21,17 +22,26 @@ final class EqualityKeys {
   private final int[] slots;
 
   /** Reads the keys from {@code bindings} of {@code object}, and reserves their memory. */
-  EqualityKeys(BatchReader reader, StoredObject object, List<RowGroup> rowGroups, List<ColumnBinding> bindings) {
+  EqualityKeys(
+      BatchReader reader,
+      StoredObject object,
+      List<RowGroup> rowGroups,
+      List<ColumnBinding> bindings) {
     this.types = bindings.stream().map(ColumnBinding::type).toList();
     this.columns = types.stream().map(DataType::createVector).toList();
-    long slotCount = 4 * Long.highestOneBit(1 + rowGroups.stream().mapToLong(RowGroup::rowCount).sum());
+    long slotCount =
+        4 * Long.highestOneBit(1 + rowGroups.stream().mapToLong(RowGroup::rowCount).sum());
     reader.budget().reserve(Integer.BYTES * slotCount);
     this.slots = new int[Math.toIntExact(slotCount)];
-    reader.readBatches(object, rowGroups, bindings, (batch, _, _) -> {
-      // A vector that grows holds its old array and one of twice that size.
-      reader.budget().reserve(3 * batch.getRetainedBytes());
-      addKeys(batch);
-    });
+    reader.readBatches(
+        object,
+        rowGroups,
+        bindings,
+        (batch, _, _) -> {
+          // A vector that grows holds its old array and one of twice that size.
+          reader.budget().reserve(3 * batch.getRetainedBytes());
+          addKeys(batch);
+        });
   }
 
   /** Returns the hashes that {@link #containsRow} needs. */
@@ -45,7 +55,14 @@ final class EqualityKeys {
   boolean mayMatchChunks(List<ChunkStatistics> statistics) {
     int keyCount = columns.getFirst().getRowCount();
     return keyCount > MAX_PRUNING_KEY_COUNT
-        || IntStream.range(0, keyCount).anyMatch(key -> IntStream.range(0, columns.size()).allMatch(column -> statistics.get(column).mayContainValue(types.get(column), columns.get(column).getValue(key))));
+        || IntStream.range(0, keyCount)
+            .anyMatch(key ->
+                IntStream.range(0, columns.size())
+                    .allMatch(column ->
+                        statistics
+                            .get(column)
+                            .mayContainValue(
+                                types.get(column), columns.get(column).getValue(key))));
   }
 
   boolean containsRow(Batch batch, int row, long hash) {
@@ -79,7 +96,13 @@ final class EqualityKeys {
 
   private boolean equalsKey(Batch batch, int row, int key) {
     for (int column = 0; column < columns.size(); column++) {
-      if (ValueOrder.compareRows(types.get(column), columns.get(column), key, (FlatVector) batch.getColumn(column), row) != 0) {
+      if (ValueOrder.compareRows(
+              types.get(column),
+              columns.get(column),
+              key,
+              (FlatVector) batch.getColumn(column),
+              row)
+          != 0) {
         return false;
       }
     }

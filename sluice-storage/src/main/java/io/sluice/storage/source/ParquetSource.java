@@ -152,7 +152,10 @@ final class ParquetSource implements SourceData {
     private void announceChunks(int rowGroup, int[] columnIndexes) {
       BoundRowGroup bound = rowGroups.get(rowGroup);
       for (int columnIndex : columnIndexes) {
-        bound.file().bindings()[columnIndex].announceChunks(readAhead, rowGroup, bound.file().slice().object(), bound.rowGroup());
+        bound
+            .file()
+            .bindings()[columnIndex]
+            .announceChunks(readAhead, rowGroup, bound.file().slice().object(), bound.rowGroup());
       }
     }
 

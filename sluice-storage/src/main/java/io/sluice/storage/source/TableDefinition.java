@@ -1,6 +1,5 @@
 package io.sluice.storage.source;
 
-import java.util.stream.Gatherers;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -14,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -23,13 +23,13 @@ import org.roaringbitmap.RoaringBitmap;
  */
 public final class TableDefinition {
   private static final int BYTES_PER_DESCRIPTOR_BYTE = 8;
-private static final int MAX_CONCURRENT_DELETE_READS = 48;
+  private static final int MAX_CONCURRENT_DELETE_READS = 48;
 
-/** The concurrent readers of equality delete columns may take this fraction of the pool. */
-private static final int DELETE_MEMORY_DIVISOR = 8;
+  /** The concurrent readers of equality delete columns may take this fraction of the pool. */
+  private static final int DELETE_MEMORY_DIVISOR = 8;
 
-private static final long READER_BYTES_PER_ROW = 32;
-private static final long MAX_READER_BYTES = 16 << 20;
+  private static final long READER_BYTES_PER_ROW = 32;
+  private static final long MAX_READER_BYTES = 16 << 20;
 
   private final TableLayout layout;
 
@@ -113,11 +113,21 @@ private static final long MAX_READER_BYTES = 16 << 20;
    */
   public List<DeletedRows> findDeletedRows(
       List<FilePart> parts, Map<Long, DeletedRows> knownById, FooterCache footers) {
-    long readerBytes = Math.min(MAX_READER_BYTES, READER_BYTES_PER_ROW * parts.stream().mapToLong(FilePart::rowCount).max().orElse(1));
-int concurrency = Math.clamp(footers.getPool().getCapacityBytes() / DELETE_MEMORY_DIVISOR / readerBytes, 1, MAX_CONCURRENT_DELETE_READS);
-try (DeleteResolver resolver = new DeleteResolver(requireNonNull(binder), footers)) {
+    long readerBytes =
+        Math.min(
+            MAX_READER_BYTES,
+            READER_BYTES_PER_ROW * parts.stream().mapToLong(FilePart::rowCount).max().orElse(1));
+    int concurrency =
+        Math.clamp(
+            footers.getPool().getCapacityBytes() / DELETE_MEMORY_DIVISOR / readerBytes,
+            1,
+            MAX_CONCURRENT_DELETE_READS);
+    try (DeleteResolver resolver = new DeleteResolver(requireNonNull(binder), footers)) {
       return parts.stream()
-          .gather(Gatherers.mapConcurrent(concurrency, part -> resolveDeletes(part, knownById.get(part.id()), resolver, footers)))
+          .gather(
+              Gatherers.mapConcurrent(
+                  concurrency,
+                  part -> resolveDeletes(part, knownById.get(part.id()), resolver, footers)))
           .toList();
     }
   }

@@ -19,10 +19,10 @@ public final class ReadAhead {
   private static final int MAX_REQUEST_COUNT = 32;
   private static final int MAX_WINDOW_BYTES = 8 << 20;
 
-/** Nearby ranges share a request up to this length, so that a small file needs only one. */
-private static final int MAX_JOINED_BYTES = 1 << 20;
+  /** Nearby ranges share a request up to this length, so that a small file needs only one. */
+  private static final int MAX_JOINED_BYTES = 1 << 20;
 
-private static final int MAX_GAP_BYTES = 8 << 10;
+  private static final int MAX_GAP_BYTES = 8 << 10;
 
   private final ObjectStore store;
   private final MemoryBudget budget;
@@ -31,15 +31,21 @@ private static final int MAX_GAP_BYTES = 8 << 10;
   private long windowBytes;
 
   /** Bytes that {@code readCount} calls will read during {@code step}. Steps do not decrease. */
-private record Range(int step, StoredObject object, long position, int length, int readCount) {
-long getEnd() { return position + length; }
+  private record Range(int step, StoredObject object, long position, int length, int readCount) {
+    long getEnd() {
+      return position + length;
+    }
 
-@Nullable Range tryJoinRange(Range next) {
-long start = Math.min(position, next.position);
-long joinedLength = Math.max(getEnd(), next.getEnd()) - start;
-return step == next.step && object.equals(next.object) && joinedLength <= Math.min(MAX_JOINED_BYTES, length + next.length + MAX_GAP_BYTES)
-? new Range(step, object, start, (int) joinedLength, readCount + next.readCount) : null; }
-}
+    @Nullable Range tryJoinRange(Range next) {
+      long start = Math.min(position, next.position);
+      long joinedLength = Math.max(getEnd(), next.getEnd()) - start;
+      return step == next.step
+              && object.equals(next.object)
+              && joinedLength <= Math.min(MAX_JOINED_BYTES, length + next.length + MAX_GAP_BYTES)
+          ? new Range(step, object, start, (int) joinedLength, readCount + next.readCount)
+          : null;
+    }
+  }
 
   private record Request(Range range, FutureTask<byte[]> content, int servedCount) {}
 
@@ -51,9 +57,15 @@ return step == next.step && object.equals(next.object) && joinedLength <= Math.m
   /** Announces a read of up to {@code length} bytes, of which the first request's are fetched. */
   public void announceRange(int step, StoredObject object, long position, long length) {
     try (ReadableObject input = store.openObject(object)) {
-      Range range = new Range(step, object, position, (int) Math.min(length, input.getPreferredReadBytes()), 1);
-while (!announcedRanges.isEmpty() && announcedRanges.getLast().tryJoinRange(range) instanceof Range joined) { announcedRanges.removeLast(); range = joined; }
-announcedRanges.add(range);
+      Range range =
+          new Range(
+              step, object, position, (int) Math.min(length, input.getPreferredReadBytes()), 1);
+      while (!announcedRanges.isEmpty()
+          && announcedRanges.getLast().tryJoinRange(range) instanceof Range joined) {
+        announcedRanges.removeLast();
+        range = joined;
+      }
+      announcedRanges.add(range);
     }
   }
 
@@ -83,9 +95,13 @@ announcedRanges.add(range);
       @Override
       public void readFully(long position, byte[] target, int offset, int length) {
         int index = findRequest(object, position, length);
-if (index < 0) { input.readFully(position, target, offset, length); } else {
-int start = (int) (position - window.get(index).range().position());
-System.arraycopy(takeContent(index), start, target, offset, length); } }
+        if (index < 0) {
+          input.readFully(position, target, offset, length);
+        } else {
+          int start = (int) (position - window.get(index).range().position());
+          System.arraycopy(takeContent(index), start, target, offset, length);
+        }
+      }
 
       @Override
       public int getPreferredReadBytes() {
@@ -100,19 +116,34 @@ System.arraycopy(takeContent(index), start, target, offset, length); } }
   }
 
   private int findRequest(StoredObject object, long position, int length) {
-for (int index = 0; index < window.size(); index++) {
-Range range = window.get(index).range();
-if (range.position() <= position && position + length <= range.getEnd() && range.object().equals(object)) { return index; } }
-return -1; }
+    for (int index = 0; index < window.size(); index++) {
+      Range range = window.get(index).range();
+      if (range.position() <= position
+          && position + length <= range.getEnd()
+          && range.object().equals(object)) {
+        return index;
+      }
+    }
+    return -1;
+  }
 
-/** Waits for a request, which leaves the window with its last read. */
-private byte[] takeContent(int index) {
-Request request = window.get(index);
-if (request.servedCount() + 1 == request.range().readCount()) { removeRequest(index); } else { window.set(index, new Request(request.range(), request.content(), request.servedCount() + 1)); }
-try { return request.content().get(); } catch (ExecutionException failure) {
-throw QueryException.wrapFailure(requireNonNull(failure.getCause()));
-} catch (InterruptedException failure) { Thread.currentThread().interrupt();
-throw ObjectStore.createIoError(request.range().object().location(), failure); } }
+  /** Waits for a request, which leaves the window with its last read. */
+  private byte[] takeContent(int index) {
+    Request request = window.get(index);
+    if (request.servedCount() + 1 == request.range().readCount()) {
+      removeRequest(index);
+    } else {
+      window.set(index, new Request(request.range(), request.content(), request.servedCount() + 1));
+    }
+    try {
+      return request.content().get();
+    } catch (ExecutionException failure) {
+      throw QueryException.wrapFailure(requireNonNull(failure.getCause()));
+    } catch (InterruptedException failure) {
+      Thread.currentThread().interrupt();
+      throw ObjectStore.createIoError(request.range().object().location(), failure);
+    }
+  }
 
   private Request removeRequest(int index) {
     Request request = window.remove(index);

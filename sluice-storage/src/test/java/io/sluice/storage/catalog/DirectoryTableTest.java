@@ -1,6 +1,5 @@
 package io.sluice.storage.catalog;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,6 +19,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectoryTableTest extends CatalogFixture {
   @Test
@@ -109,18 +109,21 @@ class DirectoryTableTest extends CatalogFixture {
   }
 
   @ParameterizedTest
-@ValueSource(ints = {100, 20_000, 200_000})
-void failsOnlyTenantsWithDamagedPages(int rowCount) throws Exception {
-String rows = "SELECT %d AS tenant_id, i AS id FROM range(%d) t(i)";
-files.writeFile("t/a.parquet", rows.formatted(1, rowCount));
-Path damaged = files.writeFile("t/b.parquet", rows.formatted(2, rowCount));
-Files.write(damaged, new byte[100], StandardOpenOption.WRITE);
-RefreshingCatalog catalog = openCatalog();
-for (int round = 0; round < 5; round++) {
-assertThat(refreshAndScan(catalog, "id", "tenant_id=1", "id=7")).containsExactly("7");
-assertFailure(() -> refreshAndScan(catalog, "id", "tenant_id=2"), SqlState.DATA_CORRUPTED, "b.parquet"); } }
+  @ValueSource(ints = {100, 20_000, 200_000})
+  void failsOnlyTenantsWithDamagedPages(int rowCount) throws Exception {
+    String rows = "SELECT %d AS tenant_id, i AS id FROM range(%d) t(i)";
+    files.writeFile("t/a.parquet", rows.formatted(1, rowCount));
+    Path damaged = files.writeFile("t/b.parquet", rows.formatted(2, rowCount));
+    Files.write(damaged, new byte[100], StandardOpenOption.WRITE);
+    RefreshingCatalog catalog = openCatalog();
+    for (int round = 0; round < 5; round++) {
+      assertThat(refreshAndScan(catalog, "id", "tenant_id=1", "id=7")).containsExactly("7");
+      assertFailure(
+          () -> refreshAndScan(catalog, "id", "tenant_id=2"), SqlState.DATA_CORRUPTED, "b.parquet");
+    }
+  }
 
-@Test
+  @Test
   void toleratesHalfWrittenFileOnlyUntilWriteTimeout() throws Exception {
     byte[] content = Files.readAllBytes(files.writeFile("t/a.parquet", "SELECT 1 AS id"));
     RefreshingCatalog catalog = openCatalog();

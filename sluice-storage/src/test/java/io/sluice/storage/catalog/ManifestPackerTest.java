@@ -117,12 +117,6 @@ class ManifestPackerTest {
     StoredObject object =
         StoredObject.createImmutable("/data/t/" + (1_000_000 + number) + ".parquet", 1);
     return new CatalogFile(
-        object,
-        0,
-        
-        FileOverlay.NONE,
-        Arrays.stream(rowCounts).sum(),
-        rowCounts,
-        rowCounts);
+        object, 0, FileOverlay.NONE, Arrays.stream(rowCounts).sum(), rowCounts, rowCounts);
   }
 }
