@@ -11,7 +11,7 @@ import io.sluice.runtime.memory.PinnedMemory;
  */
 final class FileReservation {
   /** A file's listing, footer summary and descriptor, with a path of 100 characters. */
-  private static final int BYTES_PER_FILE = 512;
+  private static final int BYTES_PER_FILE = 704;
 
   private static final int BYTES_PER_DELETE = 160;
   private static final int BYTES_PER_BOUND = 96;

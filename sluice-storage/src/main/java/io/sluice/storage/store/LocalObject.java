@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An open local file that returns only bytes of one version: each read is followed by a check of
- * the file's status. A small file whose status differs, as after a new hard link, is verified by
- * its hash instead.
+ * the file's status. A small file whose status differs is verified by its hash instead.
  */
 final class LocalObject implements ReadableObject {
   private static final int PREFERRED_READ_BYTES = 256 * 1024;
@@ -103,7 +102,10 @@ final class LocalObject implements ReadableObject {
   /** An open file keeps its content after it is unlinked or another one takes its name. */
   private boolean isModified() {
     FileStatus status = object.isImmutable() ? null : FileStatus.readStatus(openedStatus.path());
-    return status != null && status.inode() == openedStatus.inode() && !status.equals(openedStatus);
+    return status != null
+        && status.inode() == openedStatus.inode()
+        && (status.modificationNanos() != openedStatus.modificationNanos()
+            || (status.changeNanos() != openedStatus.changeNanos() && !status.hasOtherLinks()));
   }
 
   private byte[] readTail() {

@@ -25,9 +25,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The local file system. Symbolic links are followed.
  *
- * <p>A file is opened only in the {@link LocalVersion} that was listed. If another node listed its
- * own copy of the data, the file must end with the same bytes, and must not have changed since it
- * was first opened as that version.
+ * <p>A file is opened only in the {@link LocalVersion} that was listed. Each new hard link sets the
+ * change time, so for a file with several links the hash of its tail stands in for that time. If
+ * another node listed its own copy of the data, the file must end with the same bytes, and must not
+ * have changed since it was first opened as that version.
  */
 final class LocalObjectStore implements ObjectStore {
   private static final int STATUS_BATCH_SIZE = 256;
@@ -79,16 +80,19 @@ final class LocalObjectStore implements ObjectStore {
 
   @Override
   public StoredObject identifyContent(StoredObject listed, @Nullable StoredObject previous) {
-    LocalVersion version = LocalVersion.parseVersion(listed);
     try (LocalObject input = openObject(listed)) {
-      String tailHash = input.hashTail();
-      return previous != null
-              && previous.size() == listed.size()
-              && listed.size() <= LocalVersion.TAIL_BYTES
-              && LocalVersion.parseVersion(previous).tailHash().equals(tailHash)
-          ? previous
-          : new LocalVersion(version.origin(), version.statusHash(), tailHash)
-              .describeObject(listed.location(), listed.size());
+      LocalVersion version = LocalVersion.parseVersion(listed).withTailHash(input.hashTail());
+      if (previous != null && previous.size() == listed.size()) {
+        LocalVersion known = LocalVersion.parseVersion(previous);
+        boolean hasNewLink =
+            input.getOpenedStatus().hasOtherLinks()
+                && known.statusHash().equals(version.statusHash());
+        if (known.tailHash().equals(version.tailHash())
+            && (hasNewLink || listed.size() <= LocalVersion.TAIL_BYTES)) {
+          return previous;
+        }
+      }
+      return version.describeObject(listed.location(), listed.size());
     }
   }
 
@@ -128,7 +132,12 @@ final class LocalObjectStore implements ObjectStore {
   private boolean hasVersion(LocalObject input, StoredObject object) {
     LocalVersion version = LocalVersion.parseVersion(object);
     if (version.origin().equals(volume.origin())) {
-      return version.statusHash().equals(volume.hashStatus(input.getOpenedStatus()));
+      LocalVersion opened = volume.describeStatus(input.getOpenedStatus());
+      return version.statusHash().equals(opened.statusHash())
+          && (version.changeTime().equals(opened.changeTime())
+              || (input.getOpenedStatus().hasOtherLinks()
+                  && (version.tailHash().isEmpty()
+                      || version.tailHash().equals(input.hashTail()))));
     }
     Long changeNanos = input.getOpenedStatus().changeNanos();
     Long firstChangeNanos = copyChangeTimes.getIfPresent(object);
@@ -161,7 +170,7 @@ final class LocalObjectStore implements ObjectStore {
           if (status.isDirectory()) {
             subdirectories.add(status.path());
           } else if (status.isRegularFile() || status.isDanglingLink()) {
-            LocalVersion version = new LocalVersion(volume.origin(), volume.hashStatus(status), "");
+            LocalVersion version = volume.describeStatus(status);
             visitor.visitObject(
                 version.describeObject(status.path().toString(), status.size()),
                 status.changeNanos() > startNanos);

@@ -6,15 +6,16 @@ import io.sluice.columnar.VectorHasher;
  * The parts of {@link StoredObject#version} for a local file.
  *
  * @param origin identifies the copy of the data directory that was listed
- * @param statusHash of the {@link FileStatus} in that copy
+ * @param statusHash of the inode and the modification time in that copy
+ * @param changeTime the status change time in that copy
  * @param tailHash of the file's last {@link #TAIL_BYTES}; empty in a listing
  */
-record LocalVersion(String origin, String statusHash, String tailHash) {
+record LocalVersion(String origin, String statusHash, String changeTime, String tailHash) {
   static final int TAIL_BYTES = 32 * 1024;
 
   static LocalVersion parseVersion(StoredObject object) {
     String[] parts = object.version().split("-", -1);
-    return new LocalVersion(parts[0], parts[1], parts[2]);
+    return new LocalVersion(parts[0], parts[1], parts[2], parts[3]);
   }
 
   static String formatHash(long hash) {
@@ -25,7 +26,12 @@ record LocalVersion(String origin, String statusHash, String tailHash) {
     return formatHash(VectorHasher.hashBytes(bytes, 0, bytes.length));
   }
 
+  LocalVersion withTailHash(String hash) {
+    return new LocalVersion(origin, statusHash, changeTime, hash);
+  }
+
   StoredObject describeObject(String location, long size) {
-    return new StoredObject(location, size, origin + "-" + statusHash + "-" + tailHash);
+    return new StoredObject(
+        location, size, String.join("-", origin, statusHash, changeTime, tailHash));
   }
 }

@@ -46,9 +46,11 @@ record LocalVolume(String origin) {
   }
 
   /** Clients of a network file system may each assign their own inode numbers. */
-  String hashStatus(FileStatus status) {
-    long timeHash = VectorHasher.hashWords(status.modificationNanos(), status.changeNanos());
-    return LocalVersion.formatHash(
-        VectorHasher.hashWords(timeHash, origin.equals(NETWORK_ORIGIN) ? 0 : status.inode()));
+  LocalVersion describeStatus(FileStatus status) {
+    long hash =
+        VectorHasher.hashWords(
+            status.modificationNanos(), origin.equals(NETWORK_ORIGIN) ? 0 : status.inode());
+    return new LocalVersion(
+        origin, LocalVersion.formatHash(hash), LocalVersion.formatHash(status.changeNanos()), "");
   }
 }

@@ -113,7 +113,7 @@ class RefreshingCatalogTest extends CatalogFixture {
     for (int index = 0; index < 1100; index++) {
       Files.createLink(directory.resolve("t/" + index + ".parquet"), original);
     }
-    assertThatThrownBy(() -> refreshAndReadIds(catalog)).hasMessageContaining("at most 1024 files");
+    assertThatThrownBy(() -> refreshAndReadIds(catalog)).hasMessageContaining("at most 744 files");
     assertThat(worker.readTable(catalog.getSnapshot().findTable("u"))).hasSize(1);
     for (int index = 0; index < 1099; index++) {
       Files.delete(directory.resolve("t/" + index + ".parquet"));

@@ -55,6 +55,20 @@ class LocalObjectStoreTest {
   }
 
   @Test
+  void keepsVersionOfFileThatGainsHardLink() throws Exception {
+    Path path = writeFile("a", LARGE_SIZE, 1);
+    StoredObject object = identifyFile(null);
+    waitForClockTick();
+    Files.createLink(directory.resolve(".backup"), path);
+    assertThat(identifyFile(object)).isEqualTo(object);
+    store.openObject(object).close();
+    Files.setLastModifiedTime(
+        Files.writeString(path, "x".repeat(LARGE_SIZE)), FileTime.fromMillis(1000));
+    assertThat(identifyFile(object)).isNotEqualTo(object);
+    assertThatThrownBy(() -> store.openObject(object)).hasMessageContaining("replaced");
+  }
+
+  @Test
   void acceptsCopyOnAnotherVolumeUntilItChanges() throws Exception {
     Path path = writeFile("a", LARGE_SIZE, 1);
     StoredObject object = identifyFile(null);
