@@ -160,11 +160,7 @@ final class Attempt {
     }
     record.addProfiles(attemptId, message.profiles());
     if (message.outcome() instanceof EndMessage.Completed) {
-      // Only the first worker has reported all of its CPU time by now.
-      supervisor
-          .getRowCost()
-          .recordAttempt(
-              placement.shares().getFirst().estimatedRowCount(), message.usage().cpuNanos());
+      supervisor.getCostModel().recordCompletion(placement, message.usage().cpuNanos(), cpuNanos);
     }
     removeWorker(message.usage().workerIndex());
     if (isLive()) {
@@ -260,6 +256,7 @@ final class Attempt {
           return;
         }
         state = state.transitionTo(State.COMPLETE);
+ 
         cancelWorkers();
         supervisor.handleResultProgress(this);
       }

@@ -1,5 +1,7 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.cluster.protocol.ResourceDemand;
+import io.sluice.cluster.placement.CostModel;
 import io.sluice.cluster.config.QueryLimits;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.placement.Placement;
@@ -61,7 +63,8 @@ final class AttemptSupervisor {
   private final QueryExecution execution;
   private final QueryRecord record;
   private final PreparedQuery query;
-  private final RetryPolicy retryPolicy;
+  private final CostModel costModel;
+ private final RetryPolicy retryPolicy;
   private final HedgePolicy hedgePolicy;
   private final AdmissionWait admissionWait;
   private final MailboxTimer workerTimer;
@@ -84,6 +87,7 @@ final class AttemptSupervisor {
     this.execution = execution;
     this.record = execution.getRecord();
     this.query = query;
+ this.costModel = query.pruned().statement().getCostModel();
     this.retryPolicy = execution.getRetryPolicy();
     this.hedgePolicy = new HedgePolicy(context);
     this.admissionWait = execution.getAdmissionWait();
@@ -99,13 +103,15 @@ final class AttemptSupervisor {
         "no worker was available within timeout_millis=" + NO_WORKER_TIMEOUT.toMillis());
   }
 
-  Mailbox getMailbox() {
+  CostModel getCostModel() {
+ return costModel;
+ }
+
+ Mailbox getMailbox() {
     return execution.getMailbox();
   }
 
-  RowCost getRowCost() {
-    return query.pruned().statement().getRowCost();
-  }
+  
 
   QueryRecord getRecord() {
     return record;
@@ -186,7 +192,7 @@ final class AttemptSupervisor {
         workers,
         placement.partitionCount(),
         placement.scans(),
-        placement.estimateInitialCpuNanos(),
+        costModel.computeInitialCpuNanos(placement),
         query.isAnalyzed() || !placement.isInteractive());
   }
 
@@ -194,7 +200,7 @@ final class AttemptSupervisor {
     return new Assignment(
         definition,
         workerIndex,
-        placement.computeDemand(workerIndex, retryPolicy.getMemoryFailureCount()),
+        computeDemand(placement, workerIndex),
         placement.shares().get(workerIndex).splits(),
         workerIndex == 0
             ? new ResultDefinition(query.request().format(), deliveredTotals, query.virtualRows())
@@ -352,8 +358,7 @@ final class AttemptSupervisor {
           new ReservationSequence(
               attempt.getAttemptId(),
               query.tenant(),
-              placement,
-              retryPolicy.getMemoryFailureCount()));
+              placement, index -> computeDemand(placement, index)));
       beginWaitIfAllQueued();
     } else {
       attempt.beginAttempt(null);
@@ -366,8 +371,12 @@ final class AttemptSupervisor {
     }
   }
 
+  private ResourceDemand computeDemand(Placement placement, int workerIndex) {
+    return placement.computeDemand(workerIndex, costModel.predictCostClass(placement), retryPolicy.getMemoryFailureCount());
+  }
+
   private Backlogs.Key getQueueKey(Placement placement) {
-    return new Backlogs.Key(query.tenant(), placement.estimateCostClass());
+    return new Backlogs.Key(query.tenant(), costModel.predictCostClass(placement));
   }
 
   private void removeAttempt(Attempt attempt) {

@@ -1,5 +1,6 @@
 package io.sluice.cluster.coordinator;
 
+import java.util.function.IntFunction;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.protocol.AttemptControlMessage;
@@ -25,12 +26,12 @@ final class ReservationSequence {
   private final List<Step> steps = new ArrayList<>();
   private int sentCount;
 
-  ReservationSequence(long attemptId, String tenant, Placement placement, int memoryFailureCount) {
+  ReservationSequence(long attemptId, String tenant, Placement placement, IntFunction<ResourceDemand> demands) {
     this.attemptId = attemptId;
     this.tenant = tenant;
     for (int index = 0; index < placement.shares().size(); index++) {
       Member worker = placement.shares().get(index).worker();
-      steps.add(new Step(worker, placement.computeDemand(index, memoryFailureCount)));
+      steps.add(new Step(worker, demands.apply(index)));
     }
     steps.sort(Comparator.comparing(step -> step.worker.getNodeId()));
   }

@@ -22,13 +22,14 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** What the coordinator keeps in the plan cache for one statement shape. Immutable. */
+/** What the coordinator keeps in the plan cache for one statement shape. Thread-safe. */
 public final class CachedQuery {
   private record TableScan(String tableName, List<Column> columns, ScanConstraints constraints) {}
 
   private final Map<Topology, PlanForm> forms = new LinkedHashMap<>();
-  private final RowCost rowCost = new RowCost();
-  private final List<Column> columns;
+  
+  private final CostModel costModel = new CostModel();
+ private final List<Column> columns;
   private final List<TableScan> scans;
   private final List<String> virtualTableNames;
 
@@ -65,10 +66,14 @@ public final class CachedQuery {
   }
 
   public RowCost getRowCost() {
-    return rowCost;
+    return costModel.getRowCost();
   }
 
-  public List<Column> getColumns() {
+  public CostModel getCostModel() {
+ return costModel;
+ }
+
+ public List<Column> getColumns() {
     return columns;
   }
 

@@ -26,8 +26,7 @@ public record Placement(
   /** The fixed cost of an attempt on a worker, in scanned rows. */
   static final long ATTEMPT_COST_ROWS = 20_000;
 
-  /** A scan takes at least about this long for each row. */
-  private static final long MIN_NANOS_PER_ROW = 2;
+  
 
   private static final long BASE_BYTES = 256 << 10;
   private static final long STAGE_BYTES = 32 << 10;
@@ -55,16 +54,13 @@ public record Placement(
   }
 
   /** Returns what a worker must grant, after {@code memoryFailureCount} attempts lacked memory. */
-  public ResourceDemand computeDemand(int workerIndex, int memoryFailureCount) {
+  public ResourceDemand computeDemand(int workerIndex, CostClass costClass, int memoryFailureCount) {
     return new ResourceDemand(
         computeMinimumBytes(workerIndex, memoryFailureCount),
-        estimateCostClass(),
-        Math.ceilDiv(partitionCount, shares.size()));
+        costClass, Math.ceilDiv(partitionCount, shares.size()));
   }
 
-  public CostClass estimateCostClass() {
-    return (isInteractive ? CostClass.SHORT : CostClass.MEDIUM).raiseToCover(estimateCpuNanos());
-  }
+  
 
   /**
    * Returns the memory with which a worker admits its share: fixed buffers, and some operator state
@@ -106,22 +102,5 @@ public record Placement(
                 < Math.min(limitBytes, computeMinimumBytes(index, failureCount + 1)));
   }
 
-  /**
-   * Returns the CPU time at whose priority the attempt starts. A large scan would reach it within
-   * milliseconds anyway, but would occupy every foreground thread of its workers until then. The
-   * bound keeps a scan that ends early ahead of the queries that have really run long.
-   */
-  public int estimateInitialCpuNanos() {
-    return isInteractive
-        ? 0
-        : (int) Math.min(estimateCpuNanos(), PriorityLevels.BACKGROUND_CPU_NANOS);
-  }
-
-  private long estimateCpuNanos() {
-    long rowCount = 0;
-    for (Share share : shares) {
-      rowCount += share.estimatedRowCount;
-    }
-    return rowCount * MIN_NANOS_PER_ROW;
-  }
+  
 }

@@ -24,5 +24,5 @@ public record AttemptDefinition(
     List<NodeAddress> workers,
     int partitionCount,
     List<ScanPlacement> scans,
-    int initialCpuNanos,
+    long initialCpuNanos,
     boolean isProfiled) {}

@@ -54,8 +54,7 @@ public final class StartDecoder {
             () ->
                 new ScanPlacement(
                     BitSet.valueOf(WireFormat.readBytes(input)), input.readBoolean())),
-        input.readInt(),
-        input.readBoolean());
+        input.readLong(), input.readBoolean());
   }
 
   private List<Split> readSplits(ByteBuf input) {

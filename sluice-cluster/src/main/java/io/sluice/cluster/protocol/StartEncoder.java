@@ -90,7 +90,7 @@ public final class StartEncoder {
           WireFormat.writeBytes(output, scan.workerIndexes().toByteArray());
           output.writeBoolean(scan.isReplicated());
         });
-    output.writeInt(attempt.initialCpuNanos()).writeBoolean(attempt.isProfiled());
+    output.writeLong(attempt.initialCpuNanos()).writeBoolean(attempt.isProfiled());
   }
 
   private void writeSplits(ByteBuf output, List<Split> splits) {

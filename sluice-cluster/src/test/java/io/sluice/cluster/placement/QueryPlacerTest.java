@@ -1,5 +1,6 @@
 package io.sluice.cluster.placement;
 
+import io.sluice.cluster.protocol.CostClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.SimulatedCluster;
@@ -37,6 +38,23 @@ class QueryPlacerTest {
   private int attemptCount;
   private final QueryPlacer placer = new QueryPlacer(ROWS_PER_PARTITION, () -> attemptCount);
   private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void heavyStatementStartsInTheClassOfItsEarlierExecutions() {
+    ClusterView view = TestMembers.createView(TestMembers.createWorkers(4, 8));
+    Placement heavy = placeQuery(createTenantQuery(1, 100_000_000), 0, view);
+    Placement light = placeQuery(createTenantQuery(2, 1_000), 0, view);
+    CostModel model = new CostModel();
+    assertThat(model.predictCostClass(heavy)).isEqualTo(CostClass.MEDIUM);
+
+    model.recordCompletion(heavy, 0, 10_000_000_000L);
+    assertThat(model.predictCostClass(heavy)).isEqualTo(CostClass.LONG);
+    assertThat(model.computeInitialCpuNanos(heavy)).isEqualTo(5_000_000_000L);
+    assertThat(model.predictCostClass(light)).isEqualTo(CostClass.SHORT);
+
+    model.recordCompletion(heavy, 0, 100_000_000);
+    assertThat(model.predictCostClass(heavy)).isEqualTo(CostClass.MEDIUM);
+  }
 
   @Test
   void givesALargeTenantOnlyTheThreadsThatAreFree() {

@@ -25,13 +25,13 @@ public interface TaskGroup {
   void setRemoteCpuNanos(long remoteCpuNanos);
 
   /**
-   * Returns the priority level, from 0 (most urgent) to {@link PriorityLevels#LOWEST}. It never
-   * becomes more urgent. Socket writes and storage reads use it too.
+   * Returns the priority level, from 0 (the highest) to {@link PriorityLevels#LOWEST}. It never
+   * rises. Socket writes and storage reads use it too.
    */
   int getPriority();
 
   /**
-   * Schedules the group at the most urgent level, so that a cancelled query releases its memory.
+   * Schedules the group at the highest level, so that a cancelled query releases its memory.
    */
   void expediteTasks();
 }

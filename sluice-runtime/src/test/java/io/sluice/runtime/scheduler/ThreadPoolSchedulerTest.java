@@ -94,7 +94,7 @@ class ThreadPoolSchedulerTest {
   }
 
   @Test
-  void urgentTaskEndsTheSliceOfALessUrgentOne() throws Exception {
+  void taskOfAHigherLevelEndsTheQuantumOfALowerOne() throws Exception {
     try (ThreadPoolScheduler scheduler = new ThreadPoolScheduler(1, TimeUnit.HOURS.toNanos(1))) {
       CountDownLatch started = new CountDownLatch(1);
       createGroup(scheduler, Duration.ofMillis(10))
@@ -112,7 +112,7 @@ class ThreadPoolSchedulerTest {
   }
 
   @Test
-  void urgentTaskRunsDuringAStepOfALongQuery() throws Exception {
+  void shortQueryRunsDuringAStepOfALongQuery() throws Exception {
     try (ThreadPoolScheduler scheduler = new ThreadPoolScheduler(1)) {
       var stepEnd = new CompletableFuture<Void>();
       var stepThread = new CompletableFuture<String>();
