@@ -169,8 +169,11 @@ class AdmissionTest {
 
     assertThat(otherTenant.getHandle().takeSnapshot().queuedMillis()).isZero();
     assertThat(backlog.subList(0, 100)).allMatch(RecordedQuery::hasEnded);
-    // A query can pass only those whose refusals are still on their round trip.
-    assertThat(backlog.subList(600, 1_000)).filteredOn(RecordedQuery::hasEnded).hasSizeLessThan(10);
+    // Only a query that found a free slot before the first refusal returned can pass others.
+    assertThat(backlog.subList(600, 1_000))
+        .filteredOn(RecordedQuery::hasEnded)
+        .hasSizeLessThan(40)
+        .allMatch(query -> query.getHandle().takeSnapshot().queuedMillis() == 0);
     assertThat(cluster.getProcess("w0").pool().getPeakBytes()).isLessThan(32 << 20);
   }
 

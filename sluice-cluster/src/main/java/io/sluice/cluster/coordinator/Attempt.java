@@ -256,7 +256,7 @@ final class Attempt {
           return;
         }
         state = state.transitionTo(State.COMPLETE);
- 
+
         cancelWorkers();
         supervisor.handleResultProgress(this);
       }

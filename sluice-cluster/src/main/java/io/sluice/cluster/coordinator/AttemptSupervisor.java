@@ -1,16 +1,15 @@
 package io.sluice.cluster.coordinator;
 
-import io.sluice.cluster.protocol.ResourceDemand;
-import io.sluice.cluster.placement.CostModel;
 import io.sluice.cluster.config.QueryLimits;
 import io.sluice.cluster.membership.ClusterView;
+import io.sluice.cluster.placement.CostModel;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.PlanForm;
 import io.sluice.cluster.placement.QueryPlacer;
-import io.sluice.cluster.placement.RowCost;
 import io.sluice.cluster.protocol.Assignment;
 import io.sluice.cluster.protocol.AttemptDefinition;
 import io.sluice.cluster.protocol.EndMessage;
+import io.sluice.cluster.protocol.ResourceDemand;
 import io.sluice.cluster.protocol.ResultDefinition;
 import io.sluice.cluster.protocol.ResultTotals;
 import io.sluice.columnar.VectorHasher;
@@ -64,7 +63,7 @@ final class AttemptSupervisor {
   private final QueryRecord record;
   private final PreparedQuery query;
   private final CostModel costModel;
- private final RetryPolicy retryPolicy;
+  private final RetryPolicy retryPolicy;
   private final HedgePolicy hedgePolicy;
   private final AdmissionWait admissionWait;
   private final MailboxTimer workerTimer;
@@ -87,7 +86,7 @@ final class AttemptSupervisor {
     this.execution = execution;
     this.record = execution.getRecord();
     this.query = query;
- this.costModel = query.pruned().statement().getCostModel();
+    this.costModel = query.pruned().statement().getCostModel();
     this.retryPolicy = execution.getRetryPolicy();
     this.hedgePolicy = new HedgePolicy(context);
     this.admissionWait = execution.getAdmissionWait();
@@ -104,14 +103,12 @@ final class AttemptSupervisor {
   }
 
   CostModel getCostModel() {
- return costModel;
- }
-
- Mailbox getMailbox() {
-    return execution.getMailbox();
+    return costModel;
   }
 
-  
+  Mailbox getMailbox() {
+    return execution.getMailbox();
+  }
 
   QueryRecord getRecord() {
     return record;
@@ -358,7 +355,8 @@ final class AttemptSupervisor {
           new ReservationSequence(
               attempt.getAttemptId(),
               query.tenant(),
-              placement, index -> computeDemand(placement, index)));
+              placement,
+              index -> computeDemand(placement, index)));
       beginWaitIfAllQueued();
     } else {
       attempt.beginAttempt(null);
@@ -372,7 +370,8 @@ final class AttemptSupervisor {
   }
 
   private ResourceDemand computeDemand(Placement placement, int workerIndex) {
-    return placement.computeDemand(workerIndex, costModel.predictCostClass(placement), retryPolicy.getMemoryFailureCount());
+    return placement.computeDemand(
+        workerIndex, costModel.predictCostClass(placement), retryPolicy.getMemoryFailureCount());
   }
 
   private Backlogs.Key getQueueKey(Placement placement) {

@@ -1,6 +1,5 @@
 package io.sluice.cluster.coordinator;
 
-import java.util.function.IntFunction;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.protocol.AttemptControlMessage;
@@ -9,6 +8,7 @@ import io.sluice.cluster.protocol.ResourceDemand;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +26,8 @@ final class ReservationSequence {
   private final List<Step> steps = new ArrayList<>();
   private int sentCount;
 
-  ReservationSequence(long attemptId, String tenant, Placement placement, IntFunction<ResourceDemand> demands) {
+  ReservationSequence(
+      long attemptId, String tenant, Placement placement, IntFunction<ResourceDemand> demands) {
     this.attemptId = attemptId;
     this.tenant = tenant;
     for (int index = 0; index < placement.shares().size(); index++) {

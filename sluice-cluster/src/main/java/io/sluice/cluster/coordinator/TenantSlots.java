@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 final class TenantSlots {
   private static final long TRANSFER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** Coordinators probe an idle worker up to a second apart, and evict it as far apart. */
+  private static final long EVICTION_TRANSFER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+
   private final Timer timer;
   private volatile TenantPolicy policy;
 
@@ -49,6 +52,10 @@ final class TenantSlots {
 
   @GuardedBy("this")
   private long lastReservationId;
+
+  /** The delay for the next change of {@link #workers}. */
+  @GuardedBy("this")
+  private long transferDelayNanos = TRANSFER_DELAY_NANOS;
 
   /** One query's slot, which spans all of its attempts. The enclosing monitor guards the fields. */
   static final class Slot {
@@ -118,19 +125,22 @@ final class TenantSlots {
         view.members().stream()
             .filter(member -> member.getDescription().role().isWorker() && !member.isDraining())
             .toList();
-    if (newWorkers.equals(workers)) {
-      return;
+    if (!newWorkers.equals(workers)) {
+      List<Member> previousWorkers = workers;
+      if (!previousWorkers.isEmpty()) {
+        recentWorkerLists.add(previousWorkers);
+        timer.scheduleAction(transferDelayNanos, () -> endTransferDelay(previousWorkers));
+      }
+      workers = newWorkers;
+      updateOwners();
     }
-    if (!workers.isEmpty()) {
-      recentWorkerLists.add(workers);
-      timer.scheduleAction(TRANSFER_DELAY_NANOS, this::endTransferDelay);
-    }
-    workers = newWorkers;
-    updateOwners();
+    boolean hasSuspect =
+        newWorkers.stream().anyMatch(worker -> worker.getState() == Member.State.SUSPECTED);
+    transferDelayNanos = hasSuspect ? EVICTION_TRANSFER_DELAY_NANOS : TRANSFER_DELAY_NANOS;
   }
 
-  private synchronized void endTransferDelay() {
-    recentWorkerLists.remove();
+  private synchronized void endTransferDelay(List<Member> previousWorkers) {
+    recentWorkerLists.remove(previousWorkers);
     updateOwners();
   }
 
@@ -161,7 +171,7 @@ final class TenantSlots {
       AttemptControlMessage cancel = AttemptControlMessage.createCancel(slot.reservationId);
       if (slot.isHeld) {
         // Until then, another coordinator may still ask the previous owner.
-        timer.scheduleAction(TRANSFER_DELAY_NANOS, () -> previousOwner.sendMessage(cancel));
+        timer.scheduleAction(transferDelayNanos, () -> previousOwner.sendMessage(cancel));
       } else {
         previousOwner.sendMessage(cancel);
       }

@@ -27,9 +27,9 @@ public final class CachedQuery {
   private record TableScan(String tableName, List<Column> columns, ScanConstraints constraints) {}
 
   private final Map<Topology, PlanForm> forms = new LinkedHashMap<>();
-  
+
   private final CostModel costModel = new CostModel();
- private final List<Column> columns;
+  private final List<Column> columns;
   private final List<TableScan> scans;
   private final List<String> virtualTableNames;
 
@@ -70,10 +70,10 @@ public final class CachedQuery {
   }
 
   public CostModel getCostModel() {
- return costModel;
- }
+    return costModel;
+  }
 
- public List<Column> getColumns() {
+  public List<Column> getColumns() {
     return columns;
   }
 

@@ -7,8 +7,8 @@ import io.sluice.runtime.scheduler.PriorityLevels;
  * Predicts the CPU time of one statement shape from its earlier executions. Thread-safe; of two
  * concurrent samples, one may be lost.
  *
- * <p>An interactive attempt is always assumed to be cheap, because a wrong prediction would queue it
- * behind heavy queries.
+ * <p>An interactive attempt is always assumed to be cheap, because a wrong prediction would queue
+ * it behind heavy queries.
  */
 public final class CostModel {
   /** A scan takes at least about this long for each row. */
@@ -21,13 +21,14 @@ public final class CostModel {
 
   private final RowCost rowCost = new RowCost();
 
- /** Of the attempts that were not interactive. */
- private volatile double nanosPerRow = UNKNOWN;
+  /** Of the attempts that were not interactive. */
+  private volatile double nanosPerRow = UNKNOWN;
 
   /**
    * Records that an attempt with {@code placement} has completed.
    *
-   * @param firstWorkerCpuNanos exact, whereas the other workers have yet to report their final usage
+   * @param firstWorkerCpuNanos exact, whereas the other workers have yet to report their final
+   *     usage
    * @param cpuNanos reported by all workers so far
    */
   public void recordCompletion(Placement placement, long firstWorkerCpuNanos, long cpuNanos) {
@@ -59,10 +60,10 @@ public final class CostModel {
   }
 
   RowCost getRowCost() {
- return rowCost;
- }
+    return rowCost;
+  }
 
- private long predictCpuNanos(Placement placement) {
+  private long predictCpuNanos(Placement placement) {
     double learned = nanosPerRow;
     double rate = placement.isInteractive() || learned == UNKNOWN ? MIN_NANOS_PER_ROW : learned;
     return (long) (rate * (double) countRows(placement));

@@ -4,7 +4,6 @@ import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.protocol.CostClass;
 import io.sluice.cluster.protocol.ResourceDemand;
 import io.sluice.execution.exchange.ScanPlacement;
-import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.storage.catalog.Split;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -25,8 +24,6 @@ public record Placement(
     boolean isInteractive) {
   /** The fixed cost of an attempt on a worker, in scanned rows. */
   static final long ATTEMPT_COST_ROWS = 20_000;
-
-  
 
   private static final long BASE_BYTES = 256 << 10;
   private static final long STAGE_BYTES = 32 << 10;
@@ -54,13 +51,13 @@ public record Placement(
   }
 
   /** Returns what a worker must grant, after {@code memoryFailureCount} attempts lacked memory. */
-  public ResourceDemand computeDemand(int workerIndex, CostClass costClass, int memoryFailureCount) {
+  public ResourceDemand computeDemand(
+      int workerIndex, CostClass costClass, int memoryFailureCount) {
     return new ResourceDemand(
         computeMinimumBytes(workerIndex, memoryFailureCount),
-        costClass, Math.ceilDiv(partitionCount, shares.size()));
+        costClass,
+        Math.ceilDiv(partitionCount, shares.size()));
   }
-
-  
 
   /**
    * Returns the memory with which a worker admits its share: fixed buffers, and some operator state
@@ -101,6 +98,4 @@ public record Placement(
             computeMinimumBytes(index, failureCount)
                 < Math.min(limitBytes, computeMinimumBytes(index, failureCount + 1)));
   }
-
-  
 }

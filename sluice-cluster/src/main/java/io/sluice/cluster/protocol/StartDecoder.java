@@ -54,7 +54,8 @@ public final class StartDecoder {
             () ->
                 new ScanPlacement(
                     BitSet.valueOf(WireFormat.readBytes(input)), input.readBoolean())),
-        input.readLong(), input.readBoolean());
+        input.readLong(),
+        input.readBoolean());
   }
 
   private List<Split> readSplits(ByteBuf input) {

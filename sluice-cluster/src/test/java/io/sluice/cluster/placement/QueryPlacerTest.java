@@ -1,6 +1,5 @@
 package io.sluice.cluster.placement;
 
-import io.sluice.cluster.protocol.CostClass;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.SimulatedCluster;
@@ -8,6 +7,7 @@ import io.sluice.cluster.TestManifests;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.membership.TestMembers;
+import io.sluice.cluster.protocol.CostClass;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
@@ -42,7 +42,7 @@ class QueryPlacerTest {
   @Test
   void heavyStatementStartsInTheClassOfItsEarlierExecutions() {
     ClusterView view = TestMembers.createView(TestMembers.createWorkers(4, 8));
-    Placement heavy = placeQuery(createTenantQuery(1, 100_000_000), 0, view);
+    Placement heavy = placeQuery(createTenantQuery(1, 1_000_000_000), 0, view);
     Placement light = placeQuery(createTenantQuery(2, 1_000), 0, view);
     CostModel model = new CostModel();
     assertThat(model.predictCostClass(heavy)).isEqualTo(CostClass.MEDIUM);

@@ -30,8 +30,6 @@ public interface TaskGroup {
    */
   int getPriority();
 
-  /**
-   * Schedules the group at the highest level, so that a cancelled query releases its memory.
-   */
+  /** Schedules the group at the highest level, so that a cancelled query releases its memory. */
   void expediteTasks();
 }

@@ -11,9 +11,9 @@ import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A connection between two simulated nodes. Each direction delivers its highest-priority message after a
- * random delay. It stalls while a node is paused or that direction is cut, and breaks when the
- * heartbeat timeout passes. The two nodes learn of a break at different times.
+ * A connection between two simulated nodes. Each direction delivers its highest-priority message
+ * after a random delay. It stalls while a node is paused or that direction is cut, and breaks when
+ * the heartbeat timeout passes. The two nodes learn of a break at different times.
  */
 final class SimulatedConnection {
   private static final long MESSAGE_NANOS = 40_000;
