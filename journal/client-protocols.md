@@ -77,3 +77,6 @@ after 20 runs; asyncpg runs it once for each array type and connection.
 but would put the options into the start message. Its output was compared byte for byte with PostgreSQL 18's for the cases of `CopyTest`.
 
 `REPEATABLE READ` keeps a reference to one catalog snapshot, and nothing on the workers. It cannot keep a replaced file, so that case is 40001, after a refresh for the client's next try.
+
+With three one-thread workers on shared cores, psql copies 2 million events (285 MB of text) in 1.8 to 2.0 s as text, 1.8 to 2.1 s as CSV and 2.5 to 3.0 s in binary, in three warm runs.
+Binary is slowest although the coordinator only copies it, so the conversion is not the limit: the worker encodes each row as text too, for the checksum.

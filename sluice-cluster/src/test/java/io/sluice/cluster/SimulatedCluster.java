@@ -25,6 +25,7 @@ import io.sluice.runtime.simulation.SimulatedNode;
 import io.sluice.runtime.simulation.Simulation;
 import io.sluice.runtime.stream.StreamService;
 import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.sql.catalog.CatalogSettings;
 import io.sluice.storage.Storage;
 import io.sluice.storage.StorageConfig;
 import io.sluice.storage.catalog.Catalog;
@@ -35,7 +36,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -124,7 +124,8 @@ public final class SimulatedCluster {
             () -> coordinatorAddresses,
             () -> new ProcessUsage((simulation.getNanos() - startNanos) / 1_000_000, 0, 0, 0, 0),
             simulation.getRandom().nextLong());
-    NodeSettings settings = new NodeSettings(nodeId, Set.of(), limits, tenants, ROW_GROUP_SIZE);
+    NodeSettings settings =
+        new NodeSettings(nodeId, CatalogSettings.DEFAULT, limits, tenants, ROW_GROUP_SIZE);
     Node node =
         new Node(
             settings,

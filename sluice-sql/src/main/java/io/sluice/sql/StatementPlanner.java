@@ -12,10 +12,12 @@ import io.sluice.sql.binder.BoundStatement;
 import io.sluice.sql.binder.ExecutionInputs;
 import io.sluice.sql.binder.ParameterSource;
 import io.sluice.sql.binder.SignalStatement;
+import io.sluice.sql.binder.ViewBinder;
 import io.sluice.sql.budget.PlanSize;
 import io.sluice.sql.cache.ShapeCache;
 import io.sluice.sql.cache.StatementShape;
 import io.sluice.sql.catalog.CatalogRows;
+import io.sluice.sql.catalog.CatalogSettings;
 import io.sluice.sql.catalog.CatalogTypes;
 import io.sluice.sql.catalog.TenantRestriction;
 import io.sluice.sql.catalog.VirtualTables;
@@ -26,7 +28,6 @@ import io.sluice.storage.catalog.CatalogSnapshot;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -54,22 +55,23 @@ public final class StatementPlanner<P> {
       List<ParameterSource> parameterSources) {}
 
   private final Function<OptimizedQuery, P> planCompiler;
-  private final Set<String> sharedTables;
+  private final CatalogSettings catalogSettings;
   private final ShapeCache<CachedPlan<P>> plans;
   private final ShapeCache<StatementTypes> descriptions;
 
   /**
    * Creates a planner.
    *
-   * @param sharedTables the tables without a tenant column that tenant-bound users may read
    * @param cacheCapacityBytes the limit on the estimated memory of cached plans and descriptions
    * @param planCompiler derives what the caller keeps for each cached plan
    */
   public StatementPlanner(
-      Set<String> sharedTables, long cacheCapacityBytes, Function<OptimizedQuery, P> planCompiler) {
+      CatalogSettings catalogSettings,
+      long cacheCapacityBytes,
+      Function<OptimizedQuery, P> planCompiler) {
     long descriptionBytes = cacheCapacityBytes / DESCRIPTION_CAPACITY_DIVISOR;
     this.planCompiler = planCompiler;
-    this.sharedTables = Set.copyOf(sharedTables);
+    this.catalogSettings = catalogSettings;
     this.plans = new ShapeCache<>(cacheCapacityBytes - descriptionBytes);
     this.descriptions = new ShapeCache<>(descriptionBytes);
   }
@@ -208,7 +210,11 @@ public final class StatementPlanner<P> {
   }
 
   private VisibleCatalog createCatalog(SessionContext session, CatalogSnapshot snapshot) {
-    return new VisibleCatalog(snapshot, TenantRestriction.findRestriction(session), sharedTables);
+    return new VisibleCatalog(
+        snapshot,
+        TenantRestriction.findRestriction(session),
+        catalogSettings,
+        ViewBinder::describeView);
   }
 
   private PlannedStatement<P> instantiatePlan(

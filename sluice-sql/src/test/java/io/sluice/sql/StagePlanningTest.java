@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
+import io.sluice.sql.catalog.CatalogSettings;
 import io.sluice.sql.stage.Topology;
 import io.sluice.storage.catalog.MemoryCatalog;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -47,7 +47,7 @@ class StagePlanningTest {
             sql, List.of(), List.of(), StatementPlannerTest.UNRESTRICTED, CATALOG.getSnapshot(), 0);
 
     OptimizedQuery query =
-        new StatementPlanner<OptimizedQuery>(Set.of(), 1 << 20, Function.identity())
+        new StatementPlanner<OptimizedQuery>(CatalogSettings.DEFAULT, 1 << 20, Function.identity())
             .planStatement(request)
             .plan();
 

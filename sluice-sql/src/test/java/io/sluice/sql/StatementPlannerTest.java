@@ -10,6 +10,7 @@ import io.sluice.columnar.Value;
 import io.sluice.plan.ScanPredicate;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.sql.catalog.CatalogSettings;
 import io.sluice.sql.stage.Topology;
 import io.sluice.storage.catalog.MemoryCatalog;
 import java.time.ZoneId;
@@ -41,7 +42,8 @@ class StatementPlannerTest {
 
   private final MemoryCatalog catalog = new MemoryCatalog("tenant_id");
   private final StatementPlanner<OptimizedQuery> planner =
-      new StatementPlanner<>(Set.of("countries"), 1 << 20, Function.identity());
+      new StatementPlanner<>(
+          new CatalogSettings(Set.of("countries"), Map.of()), 1 << 20, Function.identity());
 
   StatementPlannerTest() {
     putTable(

@@ -86,7 +86,7 @@ public final class Coordinator implements QueryService {
             settings,
             runtime,
             catalog,
-            new StatementPlanner<>(settings.sharedTables(), planCacheBytes, this::compileQuery),
+            new StatementPlanner<>(settings.catalog(), planCacheBytes, this::compileQuery),
             new PlanningScheduler(
                 runtime.planningExecutor(), runtime.clock()::getNanos, runtime.pool()),
             new Membership(runtime, new MemberEvents()),

@@ -40,36 +40,37 @@ record SystemTables(CoordinatorContext context, ClusterInspector inspector) {
   /** Returns the encoded batches of each of {@code tableNames}, as {@code session} may see them. */
   CompletableFuture<Map<String, List<byte[]>>> encodeTables(
       List<String> tableNames, PlanRequest request, SessionState session) {
-    return collectReport(tableNames, session)
-        .thenApply(report -> {
-          if (!report.unreachableIds().isEmpty()) {
-            session.statement().reportWarning(describeMissingRows(report.unreachableIds()));
-          }
-          Map<String, List<byte[]>> tables = new HashMap<>();
-          for (String name : tableNames) {
-            Stream<Map<String, Object>> rows = listRows(name, request, session, report);
-            List<Batch> batches =
-                rows == null
-                    ? context.planner().listCatalogRows(name, request)
-                    : VirtualTables.createBatches(name, rows.toList());
-            tables.put(name, batches.stream().map(ResultDefinition::encodeBatch).toList());
-          }
-          return tables;
-        });
-  }
-
-  private CompletableFuture<ClusterReport> collectReport(
-      List<String> tableNames, SessionState session) {
     if (Collections.disjoint(tableNames, List.of(QUERIES, TENANTS, ACTIVITY))) {
-      return CompletableFuture.completedFuture(new ClusterReport(List.of(), List.of()));
+      // A failure is thrown, so that the planning scheduler can repeat a step that ran out of time.
+      return CompletableFuture.completedFuture(
+          encodeRows(tableNames, request, session, new ClusterReport(List.of(), List.of())));
     }
-    return inspector.inspectCluster(
+    Inspection inspection =
         new Inspection(
             session.getScope(),
             tableNames.contains(QUERIES) ? QueryFilter.ALL : null,
             tableNames.contains(TENANTS),
-            tableNames.contains(ACTIVITY)),
-        false);
+            tableNames.contains(ACTIVITY));
+    return inspector
+        .inspectCluster(inspection, false)
+        .thenApply(report -> encodeRows(tableNames, request, session, report));
+  }
+
+  private Map<String, List<byte[]>> encodeRows(
+      List<String> tableNames, PlanRequest request, SessionState session, ClusterReport report) {
+    if (!report.unreachableIds().isEmpty()) {
+      session.statement().reportWarning(describeMissingRows(report.unreachableIds()));
+    }
+    Map<String, List<byte[]>> tables = new HashMap<>();
+    for (String name : tableNames) {
+      Stream<Map<String, Object>> rows = listRows(name, request, session, report);
+      List<Batch> batches =
+          rows == null
+              ? context.planner().listCatalogRows(name, request)
+              : VirtualTables.createBatches(name, rows.toList());
+      tables.put(name, batches.stream().map(ResultDefinition::encodeBatch).toList());
+    }
+    return tables;
   }
 
   /** Returns null for a table that describes the schema. */

@@ -13,6 +13,7 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.sql.PlanRequest;
 import io.sluice.sql.StatementPlanner;
+import io.sluice.sql.catalog.CatalogSettings;
 import io.sluice.storage.catalog.MemoryCatalog;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.source.Manifest;
@@ -301,7 +302,7 @@ class QueryPlacerTest {
             SimulatedCluster.createSession(null, 0, 0),
             catalog.getSnapshot(),
             0);
-    return new StatementPlanner<>(Set.of(), 1 << 20, CachedQuery::new)
+    return new StatementPlanner<>(CatalogSettings.DEFAULT, 1 << 20, CachedQuery::new)
         .planStatement(request)
         .plan();
   }

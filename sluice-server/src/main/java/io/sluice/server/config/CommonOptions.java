@@ -37,6 +37,12 @@ public final class CommonOptions {
   public List<String> sharedTables = List.of();
 
   @Option(
+      names = "--views",
+      paramLabel = "DIR",
+      description = "A directory in which each file NAME.sql holds the query of a view.")
+  public @Nullable Path viewDirectory;
+
+  @Option(
       names = "--refresh-interval",
       paramLabel = "DURATION",
       description = "Interval between listings of the data files. Default: 5s.")

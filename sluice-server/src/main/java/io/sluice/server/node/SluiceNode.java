@@ -12,8 +12,10 @@ import io.sluice.server.config.FileReloader;
 import io.sluice.server.config.LimitOptions;
 import io.sluice.server.config.MemoryLayout;
 import io.sluice.server.config.NodeOptions;
+import io.sluice.server.config.ViewFiles;
 import io.sluice.server.monitoring.LogConfigurator;
 import io.sluice.server.security.SecurityDirectory;
+import io.sluice.sql.catalog.CatalogSettings;
 import io.sluice.storage.catalog.RefreshSchedule;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -22,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -151,7 +154,11 @@ public final class SluiceNode implements AutoCloseable {
     return new ClusterNodeConfig(
         new NodeSettings(
             options.getNodeId(),
-            Set.copyOf(common.sharedTables),
+            new CatalogSettings(
+                Set.copyOf(common.sharedTables),
+                common.viewDirectory != null && options.role.isCoordinator()
+                    ? ViewFiles.readViews(common.viewDirectory)
+                    : Map.of()),
             common.limits.createQueryLimits(),
             common.limits.createTenantPolicy(),
             common.rowsPerPartition),

@@ -27,6 +27,7 @@ final class BindContext {
   private final TypeResolver types;
   private final NestedValues nestedValues;
 
+  private final ViewBinder views = new ViewBinder(this);
   private final ColumnAllocator allocator = new ColumnAllocator();
   private final IdentityHashMap<NamedQuery, Integer> withQueryIds = new IdentityHashMap<>();
   private int volatileCallCount;
@@ -42,6 +43,10 @@ final class BindContext {
 
   VisibleCatalog getCatalog() {
     return catalog;
+  }
+
+  ViewBinder getViews() {
+    return views;
   }
 
   ParameterTable getParameters() {

@@ -62,6 +62,7 @@ final class CatalogFunctions {
           TypeResolver.createText(first.type().toString().replaceAll("\\(.*\\)|(?<=])\\[]", ""));
       case "to_regclass", "to_regtype", "to_regnamespace" ->
           findOid(types.requireType(first, DataType.TEXT, name), name.substring("to_".length()));
+      case "pg_get_viewdef" -> findViewDefinition(first);
       case "pg_get_userbyid" ->
           context.getParameters().addParameter(SessionValue.USER, DataType.TEXT);
 
@@ -92,7 +93,6 @@ final class CatalogFunctions {
           "pg_get_expr",
           "pg_get_indexdef",
           "pg_get_constraintdef",
-          "pg_get_viewdef",
           "pg_get_ruledef",
           "pg_get_triggerdef",
           "pg_get_partkeydef",
@@ -157,6 +157,16 @@ final class CatalogFunctions {
                   constantName.toText()));
     }
     return oid;
+  }
+
+  private Expression findViewDefinition(Expression view) {
+    Map<Long, String> definitions = catalog.mapOidsToDefinitions();
+    return types.findEntry(
+        view.type().isInteger()
+            ? types.convertType(view, DataType.BIGINT)
+            : castObjectIdentifier(view, "regclass"),
+        createArray(DataType.BIGINT, definitions.keySet(), Value::fromLong),
+        createArray(DataType.TEXT, definitions.values(), Value::fromText));
   }
 
   private Expression findOid(Expression name, String typeName) {

@@ -50,6 +50,8 @@ public record ExecutionInputs(
     return switch (source) {
       case ParameterSource.LiteralToken(int index, DataType type) ->
           parseLiteral(literals.get(index), type);
+      case ParameterSource.ViewLiteral(Literal literal, DataType type) ->
+          parseLiteral(literal, type);
       case ParameterSource.PlaceholderValue(int index, _) -> placeholders.get(index);
       case ParameterSource.Tenant(DataType type) ->
           TenantValues.parseTenant(type, Objects.requireNonNull(session.tenant()));

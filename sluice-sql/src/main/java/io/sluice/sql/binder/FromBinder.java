@@ -21,6 +21,7 @@ import io.sluice.sql.ast.TableNode.Join;
 import io.sluice.sql.ast.TableNode.JoinKind;
 import io.sluice.sql.ast.TableNode.NamedTable;
 import io.sluice.sql.catalog.CatalogTable;
+import io.sluice.sql.catalog.View;
 import io.sluice.sql.catalog.VisibleCatalog;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.LogicalPlan;
@@ -104,6 +105,10 @@ final class FromBinder {
     Environment.WithItem item = named.parts().size() == 1 ? environment.findWithItem(name) : null;
     if (item != null) {
       return applyAlias(bindWithItem(item, named.position()), name, named.alias());
+    }
+    View view = context.getCatalog().findView(named.parts());
+    if (view != null) {
+      return applyAlias(context.getViews().bindView(view), name, named.alias());
     }
     CatalogTable table = context.getCatalog().findTable(named.parts());
     if (table == null) {

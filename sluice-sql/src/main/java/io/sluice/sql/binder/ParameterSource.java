@@ -2,11 +2,15 @@ package io.sluice.sql.binder;
 
 import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
+import io.sluice.sql.ast.ExpressionNode;
 
 /** Where each execution gets the value of one of a plan's parameters. */
 public sealed interface ParameterSource {
   /** The statement's literal at {@code index}, parsed as {@code type}. */
   record LiteralToken(int index, DataType type) implements ParameterSource {}
+
+  /** A literal in the definition of a view, parsed as {@code type}. */
+  record ViewLiteral(ExpressionNode.Literal literal, DataType type) implements ParameterSource {}
 
   /** The client's value for the placeholder at the zero-based {@code index}. */
   record PlaceholderValue(int index, DataType type) implements ParameterSource {}

@@ -45,7 +45,11 @@ final class ParameterTable {
 
   private record LiteralKey(String text, boolean numeric) {}
 
+  /** The literals of the statement, and then those of its views. */
   private final List<Literal> literals;
+
+  private final int statementLiteralCount;
+  private final Map<LiteralKey, Integer> viewLiteralIndexes = new HashMap<>();
   private final List<DataType> placeholderTypes;
   private final Map<LiteralKey, Integer> representativeIndexes = new HashMap<>();
   private final BitSet boundLiterals = new BitSet();
@@ -55,10 +59,20 @@ final class ParameterTable {
   private final Map<ParameterSource, Parameter> parameters = new HashMap<>();
 
   private int settingChangeCount;
+  private boolean isInView;
 
   ParameterTable(List<Literal> literals, List<DataType> declaredTypes) {
-    this.literals = literals;
+    this.literals = new ArrayList<>(literals);
+    this.statementLiteralCount = literals.size();
     this.placeholderTypes = new ArrayList<>(declaredTypes);
+  }
+
+  /**
+   * Declares whether the following literals belong to a view, and so are the same for all
+   * executions.
+   */
+  void setInView(boolean isInView) {
+    this.isInView = isInView;
   }
 
   Expression bindLiteral(Literal literal) {
@@ -69,6 +83,9 @@ final class ParameterTable {
           ? parseConstant(literal.text(), type)
           : new Constant(Value.fromText(literal.text()), type);
     }
+    if (isInView) {
+      return addParameter(new LiteralToken(addViewLiteral(literal), type), type);
+    }
     boundLiterals.set(literal.index());
     int index =
         representativeIndexes.computeIfAbsent(
@@ -76,9 +93,18 @@ final class ParameterTable {
     return addParameter(new LiteralToken(index, type), type);
   }
 
+  private int addViewLiteral(Literal literal) {
+    return viewLiteralIndexes.computeIfAbsent(
+        new LiteralKey(literal.text(), literal.numeric()),
+        _ -> {
+          literals.add(new Literal(literal.text(), literal.numeric(), Literal.SYNTHETIC, 0));
+          return literals.size() - 1;
+        });
+  }
+
   /** Pins {@code literal}, which may also be bound as an expression, and returns its text. */
   String readLiteral(Literal literal) {
-    if (literal.index() != Literal.SYNTHETIC) {
+    if (literal.index() != Literal.SYNTHETIC && !isInView) {
       readLiterals.set(literal.index());
     }
     return literal.text();
@@ -186,11 +212,17 @@ final class ParameterTable {
   }
 
   List<ParameterSource> getSources() {
-    return List.copyOf(sources);
+    return sources.stream()
+        .map(source ->
+            source instanceof LiteralToken(int index, DataType type)
+                    && index >= statementLiteralCount
+                ? new ParameterSource.ViewLiteral(literals.get(index), type)
+                : source)
+        .toList();
   }
 
   List<Literal> listPinnedLiterals() {
-    return IntStream.range(0, literals.size())
+    return IntStream.range(0, statementLiteralCount)
         .filter(index -> !boundLiterals.get(index) || readLiterals.get(index))
         .mapToObj(literals::get)
         .toList();

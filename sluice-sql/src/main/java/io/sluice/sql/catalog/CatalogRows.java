@@ -3,6 +3,7 @@ package io.sluice.sql.catalog;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.PostgresType;
 import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.Values;
 import io.sluice.columnar.time.ZoneAbbreviations;
 import io.sluice.sql.SessionContext;
 import io.sluice.sql.parser.SqlParsing;
@@ -54,8 +55,24 @@ public final class CatalogRows {
           catalog
               .assignOids()
               .forEach((oid, table) -> {
-                if (!table.isVirtual()) {
+                if (!table.isVirtual()
+                    && (!catalog.isView(table) || qualifiedName.endsWith("table_privileges"))) {
                   rows.add(describeTable(oid, table));
+                }
+              });
+      case "pg_views", "views" ->
+          catalog
+              .assignOids()
+              .forEach((oid, table) -> {
+                if (catalog.isView(table)) {
+                  Map<String, Object> row = describeTable(oid, table);
+                  putAll(
+                      row,
+                      Objects.<Object>requireNonNullElse(
+                          catalog.findDefinition(table), Values.NULL),
+                      "definition",
+                      "view_definition");
+                  rows.add(row);
                 }
               });
       case "pg_attribute", "columns" ->
@@ -91,14 +108,15 @@ public final class CatalogRows {
   private Map<String, Object> describeTable(long oid, CatalogTable table) {
     Map<String, Object> row = new HashMap<>();
     putAll(row, oid, "oid", "relid", "attrelid");
-    putAll(row, table.name(), "relname", "tablename", "table_name");
+    putAll(row, table.name(), "relname", "tablename", "viewname", "table_name");
     putAll(row, table.schemaName(), "schemaname", "table_schema");
-    putAll(row, session.user(), "tableowner", "grantor", "grantee");
+    putAll(row, session.user(), "tableowner", "viewowner", "grantor", "grantee");
     row.put(
         "relnamespace", Objects.requireNonNull(VisibleCatalog.SCHEMA_OIDS.get(table.schemaName())));
     row.put("relnatts", table.columns().size());
-    row.put("relkind", table.isOnSearchPath() ? "r" : "v");
-    row.put("table_type", table.isOnSearchPath() ? "BASE TABLE" : "VIEW");
+    boolean isTable = table.isOnSearchPath() && !catalog.isView(table);
+    row.put("relkind", isTable ? "r" : "v");
+    row.put("table_type", isTable ? "BASE TABLE" : "VIEW");
     return row;
   }
 

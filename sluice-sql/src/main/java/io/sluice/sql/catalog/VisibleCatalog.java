@@ -1,20 +1,23 @@
 package io.sluice.sql.catalog;
 
+import io.sluice.columnar.Column;
 import io.sluice.columnar.PostgresType;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.parser.Identifiers;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.TableSnapshot;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The tables of one snapshot that a session may see, and the virtual tables. */
+/** The tables of one snapshot that a session may see, the views and the virtual tables. */
 public final class VisibleCatalog {
   public static final String DATABASE_NAME = "sluice";
   public static final String DATA_SCHEMA = "public";
@@ -37,17 +40,32 @@ public final class VisibleCatalog {
 
   private final CatalogSnapshot snapshot;
   private final TenantRestriction restriction;
+  private final Map<String, View> views;
+  private final ViewDescriber viewDescriber;
   private final Map<String, CatalogTable> dataTables = new TreeMap<>();
 
+  private @Nullable List<CatalogTable> readableViews;
+
+  /** Derives a view's columns, or returns null if a session with {@code catalog} cannot read it. */
+  @FunctionalInterface
+  public interface ViewDescriber {
+    @Nullable List<Column> describeView(VisibleCatalog catalog, View view);
+  }
+
   public VisibleCatalog(
-      CatalogSnapshot snapshot, TenantRestriction restriction, Set<String> sharedTables) {
+      CatalogSnapshot snapshot,
+      TenantRestriction restriction,
+      CatalogSettings settings,
+      ViewDescriber viewDescriber) {
+    this.views = settings.views();
+    this.viewDescriber = viewDescriber;
     this.snapshot = snapshot;
     this.restriction = restriction;
     for (TableSnapshot table : snapshot.listTables()) {
       int tenantColumnIndex = table.getTenantColumnIndex();
       if (restriction == TenantRestriction.NONE
           || tenantColumnIndex >= 0
-          || sharedTables.contains(table.getName())) {
+          || settings.sharedTables().contains(table.getName())) {
         dataTables.put(
             table.getName(),
             new CatalogTable(
@@ -77,6 +95,49 @@ public final class VisibleCatalog {
     return schemaName.equals(DATA_SCHEMA)
         ? findDataTable(name)
         : VirtualTables.findTable(schemaName + "." + name);
+  }
+
+  /** Resolves {@code [[database.]schema.]view}, or returns null. */
+  public @Nullable View findView(List<String> parts) {
+    View view = views.get(parts.getLast());
+    List<String> fullName = List.of(DATABASE_NAME, DATA_SCHEMA, parts.getLast());
+    if (view == null
+        || !parts.equals(
+            fullName.subList(Math.max(0, fullName.size() - parts.size()), fullName.size()))) {
+      return null;
+    }
+    if (findTable(parts) != null) {
+      throw new QueryException(
+          SqlState.CONFIG_FILE_ERROR,
+          "\"" + view.name() + "\" names both a table and a view of --views");
+    }
+    return view;
+  }
+
+  boolean isView(CatalogTable table) {
+    return !table.isVirtual() && !dataTables.containsKey(table.name());
+  }
+
+  /**
+   * Returns the SQL of {@code view}, or null if it is withheld because it may name other tenants.
+   */
+  @Nullable String findDefinition(CatalogTable view) {
+    return restriction == TenantRestriction.NONE
+        ? Objects.requireNonNull(views.get(view.name())).sql()
+        : null;
+  }
+
+  /** Returns the SQL of each view whose definition the session may read. */
+  public Map<Long, String> mapOidsToDefinitions() {
+    Map<Long, String> definitions = new LinkedHashMap<>();
+    assignOids()
+        .forEach((oid, table) -> {
+          String sql = isView(table) ? findDefinition(table) : null;
+          if (sql != null) {
+            definitions.put(oid, sql);
+          }
+        });
+    return definitions;
   }
 
   /** Returns the OIDs of the tables whose names need no schema. */
@@ -132,13 +193,28 @@ public final class VisibleCatalog {
     Map<Long, CatalogTable> tables = new LinkedHashMap<>();
     VirtualTables.listTables()
         .forEach(table -> tables.put(FIRST_USER_OID - 1 - tables.size(), table));
-    for (CatalogTable table : dataTables.values()) {
+    for (CatalogTable table :
+        Stream.concat(dataTables.values().stream(), listViews().stream()).toList()) {
       long oid = FIRST_USER_OID + (table.name().hashCode() >>> 2);
       while (tables.putIfAbsent(oid, table) != null) {
         oid++;
       }
     }
     return tables;
+  }
+
+  private List<CatalogTable> listViews() {
+    if (readableViews == null) {
+      // A view may use the catalog functions, which call this method again.
+      readableViews = new ArrayList<>();
+      for (View view : new TreeMap<>(views).values()) {
+        List<Column> columns = viewDescriber.describeView(this, view);
+        if (columns != null && !dataTables.containsKey(view.name())) {
+          readableViews.add(new CatalogTable(DATA_SCHEMA, view.name(), columns, -1));
+        }
+      }
+    }
+    return readableViews;
   }
 
   /** A name that matches no table exactly may match the only one whose name folds to it. */
