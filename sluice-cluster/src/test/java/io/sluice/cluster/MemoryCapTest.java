@@ -69,6 +69,31 @@ class MemoryCapTest {
   }
 
   @Test
+  void resultRowAboveATenthOfThePoolIsRefused() {
+    RecordedQuery query =
+        cluster.runQuery("SELECT w, w, w, w FROM (SELECT repeat('x', 500000) AS w) AS t", 0);
+    assertThat(query.getError().getMessage()).contains("a result row needs");
+  }
+
+  /** Each call of {@code translate} exceeds the work of a step, so every row is suspended. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT (sum(%1$s + %2$s) / 40000)::bigint FROM events WHERE event_id < 5",
+        "SELECT count(*) FROM events WHERE event_id < 9 AND %1$s + %2$s + event_id < 40005",
+        "SELECT count(*) FROM events JOIN (VALUES (40005), (0)) AS b (n) ON %1$s + %2$s * sign(n) + event_id < n WHERE event_id < 9"
+      })
+  void suspendedRowsKeepTheirOwnResults(String template) {
+    String call =
+        "length(translate(repeat(event_id::text, 20000), repeat('%s', 1000) || left(label, 0), ''))";
+    assertThat(
+            cluster
+                .runQuery(template.formatted(call.formatted("a"), call.formatted("b")), 0)
+                .getRows())
+        .containsExactly("5");
+  }
+
+  @Test
   void costlyRowsAreEvaluatedInSlices() {
     RecordedQuery query =
         cluster.runQuery(

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * concurrent first uses derive equal forms.
  */
 public final class SharedPlan {
+  /** A decoded and compiled plan takes about this many times its encoded size. */
+  private static final int EXPANSION_FACTOR = 4;
+
   private final Object key = new Object();
   private volatile @Nullable QueryPlan plan;
   private volatile byte @Nullable [] encodedPlan;
@@ -40,6 +43,12 @@ public final class SharedPlan {
       encodedPlan = result;
     }
     return result;
+  }
+
+  /** Returns the memory of a plan that has been sent, or 0 if only its plan cache holds it. */
+  public long estimateSentBytes() {
+    byte[] encoded = encodedPlan;
+    return encoded == null ? 0 : (long) EXPANSION_FACTOR * encoded.length;
   }
 
   /** Returns the compiled plan, or null if no attempt has compiled it yet. */

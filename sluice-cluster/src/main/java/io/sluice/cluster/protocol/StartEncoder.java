@@ -23,9 +23,6 @@ import java.util.Objects;
 public final class StartEncoder {
   static final int NEW_ENTRY = -1;
 
-  /** A decoded and compiled plan takes about this many times its encoded size. */
-  private static final int PLAN_EXPANSION = 4;
-
   private static final int ENTRY_OVERHEAD_BYTES = 64;
 
   private final long sessionId;
@@ -65,8 +62,7 @@ public final class StartEncoder {
 
   private void writeAttempt(ByteBuf output, AttemptDefinition attempt, byte[] encodedPlan) {
     output.writeLong(attempt.attemptId());
-    if (writeReference(
-        output, attempt.plan().getKey(), (long) PLAN_EXPANSION * encodedPlan.length)) {
+    if (writeReference(output, attempt.plan().getKey(), attempt.plan().estimateSentBytes())) {
       WireFormat.writeBytes(output, encodedPlan);
     }
     WireFormat.writeList(

@@ -6,12 +6,17 @@ import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.execution.result.ResultChunk;
 import io.sluice.execution.result.ResultEncoder;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.scheduler.WaitReason;
 import org.jspecify.annotations.Nullable;
 
 /** The sink of the final stage. It encodes at most one chunk per call. */
 final class ResultSinkOperator implements Operator {
+  /** A chunk is one array, which is copied when it grows, is sent and is received. */
+  private static final int POOL_BYTES_PER_CHUNK_BYTE = 10;
+
   private final OperatorContext context;
   private final ResultSender sender;
   private final MemoryAccount memory;
@@ -61,12 +66,28 @@ final class ResultSinkOperator implements Operator {
     memory.releaseAll();
   }
 
+  private void reserveChunkBytes(int requiredBytes, int addedBytes) {
+    checkChunkBytes(requiredBytes);
+    memory.reserve(addedBytes);
+  }
+
+  private void checkChunkBytes(int requiredBytes) {
+    long maxBytes = memory.getPoolCapacityBytes() / POOL_BYTES_PER_CHUNK_BYTE;
+    if (requiredBytes > maxBytes) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a result row needs byte_count=%d or more, above the limit of %d, a tenth of the memory pool"
+              .formatted(requiredBytes, maxBytes));
+    }
+  }
+
   private void encodeRows(Batch batch) {
     if (encoder == null) {
       encoder = sender.createEncoder();
-      encoder.setGrowthListener((_, addedBytes) -> memory.reserve(addedBytes));
+      encoder.setGrowthListener(this::reserveChunkBytes);
     }
     nextRow = encoder.appendRows(batch, nextRow);
+    checkChunkBytes(encoder.getChunkBytes());
     if (nextRow == batch.getRowCount()) {
       input = null;
     }

@@ -24,6 +24,7 @@ import io.sluice.execution.scan.ScanInputs;
 import io.sluice.execution.spill.SpillContext;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.runtime.scheduler.TaskGroup;
 import io.sluice.runtime.scheduler.TaskStatus;
@@ -68,6 +69,7 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
   private final AttemptDefinition attempt;
   private final AdmissionControl.AttemptReservation reservation;
   private final QueryMemory memory;
+  private final MemoryAccount planMemory;
   private final TaskGroup taskGroup;
   private final ScanInputs scanInputs;
   private final @Nullable ResultSender resultSender;
@@ -104,6 +106,7 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
     this.attempt = assignment.attempt();
     this.reservation = reservation;
     this.memory = reservation.getMemory();
+    this.planMemory = memory.createAccount();
     this.taskGroup = worker.getServices().scheduler().createGroup(attempt.tenant());
     taskGroup.setRemoteCpuNanos(attempt.initialCpuNanos());
     this.scanInputs =
@@ -259,6 +262,8 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
 
   private void runSetup() {
     try {
+      // The attempt keeps its plan alive after the session's dictionary has dropped it.
+      planMemory.reserve(attempt.plan().estimateSentBytes());
       List<Driver> newDrivers = createDrivers(attempt.plan().compilePlan(ResultSinkOperator::new));
       worker.recordInstanceStarts(newDrivers.size());
       boolean isStopped;
@@ -365,6 +370,7 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
     if (exchanges != null) {
       exchanges.close();
     }
+    planMemory.releaseAll();
     reservation.releaseResources();
     session.removeAttempt(attempt.attemptId());
     // The end of a result must not overtake its chunks.

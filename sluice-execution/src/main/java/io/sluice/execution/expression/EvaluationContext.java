@@ -233,7 +233,8 @@ public final class EvaluationContext implements CallBudget {
           "a slice needs byte_count=%d, above the limit of %d"
               .formatted(requiredBytes, MAX_SLICE_BYTES));
     }
-    reserveRetainedBytes(addedBytes);
+    // The old array is alive until it is copied.
+    reserveRetainedBytes((long) addedBytes + (requiredBytes > MAX_SLICE_BYTES ? requiredBytes : 0));
   }
 
   /** The reservation never shrinks, because the next batch reuses the buffers. */

@@ -75,6 +75,10 @@ public final class ResultEncoder {
     return appendRows(batch, startRow, TARGET_CHUNK_BYTES);
   }
 
+  public int getChunkBytes() {
+    return output.getLength();
+  }
+
   public boolean isChunkFull() {
     return output.getLength() >= TARGET_CHUNK_BYTES;
   }
