@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 abstract sealed class CacheItem permits Segment, FileGroup, SharedDictionary, CachedChunk {
   private static final int EVICTED = -1;
+  private static final int SHRINKING = -2;
 
   /** The creator holds the first pin. */
   private final AtomicInteger pinCount = new AtomicInteger(1);
@@ -22,7 +23,11 @@ abstract sealed class CacheItem permits Segment, FileGroup, SharedDictionary, Ca
 
   /** Prevents eviction until {@link #releasePin}. Returns false if the item has been evicted. */
   public final boolean tryPin() {
-    return pinCount.getAndUpdate(count -> count == EVICTED ? count : count + 1) != EVICTED;
+    int count;
+    while ((count = pinCount.getAndUpdate(known -> known < 0 ? known : known + 1)) == SHRINKING) {
+      Thread.onSpinWait();
+    }
+    return count != EVICTED;
   }
 
   /** Adds a pin to an item that the caller has pinned already. */
@@ -48,9 +53,42 @@ abstract sealed class CacheItem permits Segment, FileGroup, SharedDictionary, Ca
     return pinCount.compareAndSet(0, EVICTED) ? detachItem() + reservedBytes.get() : -1;
   }
 
-  /** Returns how often queries have used the item recently. The least frequent is evicted first. */
-  int estimateFrequency(FrequencySketch sketch) {
-    return Integer.MAX_VALUE;
+  /** Returns whether the item is a segment of a large group. Those have most of the bytes. */
+  boolean isBulkData() {
+    return false;
+  }
+
+  final boolean isEvicted() {
+    return pinCount.get() == EVICTED;
+  }
+
+  /** Like {@link #tryEvict}, but of an item with several columns it drops only the rarest. */
+  final long tryShrink() {
+    if (!pinCount.compareAndSet(0, SHRINKING)) {
+      return -1;
+    }
+    long droppedBytes;
+    try {
+      droppedBytes = dropRarestColumn();
+    } finally {
+      pinCount.set(0);
+    }
+    return droppedBytes > 0 ? droppedBytes : tryEvict();
+  }
+
+  /** Returns how often queries have recently used the item's least used column. */
+  double estimateFrequency(FrequencySketch sketch) {
+    return Double.MAX_VALUE;
+  }
+
+  /** Returns how often queries have recently used the item's most used column. */
+  double estimatePeakFrequency(FrequencySketch sketch) {
+    return Double.MAX_VALUE;
+  }
+
+  /** Returns the bytes to release, or 0 unless the item has several columns. Nobody has a pin. */
+  long dropRarestColumn() {
+    return 0;
   }
 
   /** Removes the evicted item from its owner, and returns the bytes of items evicted with it. */

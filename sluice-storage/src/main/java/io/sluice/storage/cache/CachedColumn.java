@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CachedColumn {
   private static final int DEFAULT_STRING_BYTES = 16;
+  private static final float SAMPLE_WEIGHT = 1f / 128;
 
   private final TableLayout layout;
   private final int index;
@@ -20,6 +21,9 @@ public final class CachedColumn {
   private @Nullable Boolean isReferencedKey;
 
   private volatile long bytesPerRow;
+
+  /** A hint for eviction. A race only loses a sample. */
+  private float scanShare = 1;
 
   CachedColumn(TableLayout layout, int index, ColumnFamily family) {
     this.layout = layout;
@@ -59,6 +63,15 @@ public final class CachedColumn {
 
   boolean isTenantColumn() {
     return index == layout.tenantColumnIndex();
+  }
+
+  /** Returns the share of the table's recent scans that read the column. */
+  double getScanShare() {
+    return scanShare;
+  }
+
+  void sampleScan(boolean readsColumn) {
+    scanShare += SAMPLE_WEIGHT * ((readsColumn ? 1 : 0) - scanShare);
   }
 
   long getBytesPerRow() {

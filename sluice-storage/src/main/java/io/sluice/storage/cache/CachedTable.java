@@ -1,5 +1,6 @@
 package io.sluice.storage.cache;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.Column;
 import io.sluice.storage.source.DeletedRows;
@@ -36,6 +37,8 @@ public final class CachedTable {
   /** Coordinators may be at different snapshots, and one more is being loaded. */
   private static final int COVERS_PER_MANIFEST = 4;
 
+  private static final int SCANS_PER_SAMPLE = 11;
+
   private final TableDefinition definition;
   private final CacheResources resources;
   private final List<CachedColumn> columns = new ArrayList<>();
@@ -54,6 +57,7 @@ public final class CachedTable {
   /** Held while delete files are read. */
   private final Object deleteLock = new Object();
 
+  private final AtomicInteger scanCount = new AtomicInteger();
   private final RecentUses usedBuckets;
   private final RecentUses usedColumns;
 
@@ -80,6 +84,9 @@ public final class CachedTable {
       int index = definition.getLayout().getColumnIndex(column);
       usedColumns.recordUse(index, nanos);
       resolved.add(columns.get(index));
+    }
+    if (scanCount.incrementAndGet() % SCANS_PER_SAMPLE == 0) {
+      columns.forEach(column -> column.sampleScan(resolved.contains(column)));
     }
     return resolved;
   }
@@ -146,6 +153,10 @@ public final class CachedTable {
 
   List<CachedColumn> listColumns(BitSet columnIndexes) {
     return columnIndexes.stream().mapToObj(columns::get).toList();
+  }
+
+  CachedColumn getColumn(int index) {
+    return columns.get(index);
   }
 
   BitSet listUsedBuckets() {

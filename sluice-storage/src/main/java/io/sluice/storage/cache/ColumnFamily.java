@@ -82,6 +82,12 @@ final class ColumnFamily {
     return !dictionaries.isEmpty();
   }
 
+  /** Returns the rows in memory that use the current dictionary of {@code key}. */
+  long countAttachedRows(SegmentKey key) {
+    SharedDictionary dictionary = dictionaries.get(getCurrentKey(key));
+    return dictionary == null ? 0 : dictionary.getAttachedRowCount();
+  }
+
   /** Returns the dictionary in memory to which new segments of {@code key} add their values. */
   @Nullable DictionaryDomain findCurrentDomain(SegmentKey key) {
     SharedDictionary dictionary = dictionaries.get(getCurrentKey(key));

@@ -12,11 +12,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
@@ -51,15 +48,21 @@ public final class DiskTier implements AutoCloseable {
   private static final int POOL_BYTES_PER_RECORD = 1024;
 
   private static final int MAX_RECORD_COUNT = 1 << 24;
-  private static final int MAX_BUFFER_COUNT = 16;
+  private static final int SMALL_BUFFER_COUNT = 16;
+
+  /** The large buffers are in the heap, outside the pool, and each has at most this fraction of it. */
+  private static final int LARGE_BUFFER_DIVISOR = 256;
+
+  private static final int LARGE_BUFFER_COUNT = 2;
+  private static final int MAX_LARGE_BUFFER_BYTES = 64 << 20;
 
   private final Path directory;
   private final long capacityBytes;
   private final long fileBytes;
   private final RecordIndex index;
   private final NavigableMap<Long, LogFile> files = new ConcurrentSkipListMap<>();
-  private final Queue<ByteBuffer> idleBuffers = new ConcurrentLinkedQueue<>();
-  private final AtomicInteger bufferCount = new AtomicInteger();
+  private final BufferPool smallBuffers = new BufferPool(LogFile.MAX_TRANSFER_BYTES, SMALL_BUFFER_COUNT, ByteBuffer::allocateDirect);
+  private final BufferPool largeBuffers;
   private final AtomicLong usedBytes = new AtomicLong();
   private final LongAdder readBytes = new LongAdder();
 
@@ -76,6 +79,7 @@ public final class DiskTier implements AutoCloseable {
     this.fileBytes =
         Math.clamp(
             TARGET_FILE_BYTES, capacityBytes / MAX_FILE_COUNT, capacityBytes / MIN_FILE_COUNT);
+    this.largeBuffers = new BufferPool(Math.clamp(poolBytes / LARGE_BUFFER_DIVISOR, 0, MAX_LARGE_BUFFER_BYTES), LARGE_BUFFER_COUNT, ByteBuffer::allocate);
     this.index =
         new RecordIndex(Math.clamp(poolBytes / POOL_BYTES_PER_RECORD, 1, MAX_RECORD_COUNT));
     try (Stream<Path> paths = Files.list(Files.createDirectories(directory))) {
@@ -127,7 +131,8 @@ public final class DiskTier implements AutoCloseable {
     if (extent == null || file == null) {
       return null;
     }
-    ByteBuffer pooled = extent.length() <= LogFile.MAX_TRANSFER_BYTES ? borrowBuffer() : null;
+    BufferPool buffers = extent.length() <= LogFile.MAX_TRANSFER_BYTES ? smallBuffers : largeBuffers;
+    ByteBuffer pooled = buffers.tryAcquireBuffer(extent.length());
     try (ScopedBudget scratch = new ScopedBudget(budget)) {
       scratch.reserve((pooled == null ? 2L : 1L) * extent.length());
       ByteBuffer content =
@@ -140,7 +145,7 @@ public final class DiskTier implements AutoCloseable {
       return null;
     } finally {
       if (pooled != null) {
-        idleBuffers.add(pooled);
+        buffers.releaseBuffer(pooled);
       }
     }
   }
@@ -257,14 +262,7 @@ public final class DiskTier implements AutoCloseable {
         : null;
   }
 
-  private @Nullable ByteBuffer borrowBuffer() {
-    ByteBuffer buffer = idleBuffers.poll();
-    return buffer == null
-            && bufferCount.getAndUpdate(count -> Math.min(count + 1, MAX_BUFFER_COUNT))
-                < MAX_BUFFER_COUNT
-        ? ByteBuffer.allocateDirect(LogFile.MAX_TRANSFER_BYTES)
-        : buffer;
-  }
+  
 
   private void discardFile(LogFile file, IOException failure) {
     LOGGER.debug("discarding a cache file: " + failure);

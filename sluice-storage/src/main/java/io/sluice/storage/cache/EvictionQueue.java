@@ -1,5 +1,6 @@
 package io.sluice.storage.cache;
 
+import java.util.List;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.memory.CacheMemory;
@@ -15,14 +16,16 @@ import org.jspecify.annotations.Nullable;
  * The cache's memory and the order in which items give it back. Thread-safe.
  *
  * <p>Items start in the probationary queue, which is evicted first. Those that a selective scan has
- * used move to the protected queue when they reach its head. There, the least frequently used of
- * the next few items is evicted. A hit takes no lock.
+ * used move to the protected queue when they reach its head. There, the least frequently used column
+ * of the next few segments is evicted. While that is necessary, a segment is admitted to the protected
+ * queue only if it is more frequent than what it would displace, as in TinyLFU. The others are freed
+ * right after their scan, when the garbage collector has not yet copied them. A hit takes no lock.
  */
 final class EvictionQueue {
   /** The share of the pool up to which loads that may not evict fill it. */
   private static final double FREE_MEMORY_LIMIT = 0.85;
 
-  private static final int SAMPLE_SIZE = 32;
+  private static final int SAMPLE_SIZE = 16;
 
   /** Items unused for this long make room even for loads that may not evict. */
   private static final long PROBATIONARY_IDLE_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -39,7 +42,11 @@ final class EvictionQueue {
   private final SequencedSet<CacheItem> probationaryItems = new LinkedHashSet<>();
 
   @GuardedBy("this")
-  private final SequencedSet<CacheItem> protectedItems = new LinkedHashSet<>();
+  private final SequencedSet<CacheItem> bulkItems = new LinkedHashSet<>();
+
+  /** The other protected items. They are sampled apart, because they are many and small. */
+  @GuardedBy("this")
+  private final SequencedSet<CacheItem> smallItems = new LinkedHashSet<>();
 
   @GuardedBy("this")
   private long lastSweepNanos;
@@ -55,7 +62,7 @@ final class EvictionQueue {
   /** Queues an item that the caller has pinned. */
   synchronized void addItem(CacheItem item) {
     item.lastUseNanos = clock.getNanos();
-    (item.isProtected ? protectedItems : probationaryItems).add(item);
+    (item.isProtected ? getProtectedItems(item) : probationaryItems).add(item);
   }
 
   FrequencySketch getSketch() {
@@ -71,7 +78,7 @@ final class EvictionQueue {
         return !item.isPinned();
       }
       probationaryItems.remove(item);
-      protectedItems.remove(item);
+      getProtectedItems(item).remove(item);
     }
     release(evictedBytes);
     return true;
@@ -107,6 +114,10 @@ final class EvictionQueue {
     return getUsedShare(bytes) <= FREE_MEMORY_LIMIT;
   }
 
+  boolean isFull() {
+    return getUsedShare(0) > FREE_MEMORY_LIMIT;
+  }
+
   /** Returns the share of the pool that would be in use with another {@code bytes}. */
   double getUsedShare(long bytes) {
     return (double) (pool.getUsedBytes() + bytes) / pool.getCapacityBytes();
@@ -115,7 +126,8 @@ final class EvictionQueue {
   private long evictBytes(long bytes, boolean includeProtected) {
     long evictedBytes;
     synchronized (this) {
-      evictedBytes = evictProbationary(bytes);
+      CacheItem victim = includeProtected ? sampleVictim() : null;
+      evictedBytes = evictProbationary(bytes, victim instanceof Segment ? victim.estimateFrequency(sketch) : 0);
       if (includeProtected) {
         evictedBytes += evictProtected(bytes - evictedBytes);
       }
@@ -125,13 +137,14 @@ final class EvictionQueue {
   }
 
   @GuardedBy("this")
-  private long evictProbationary(long bytes) {
+  private long evictProbationary(long bytes, double admissionFrequency) {
     long evictedBytes = 0;
     for (int turns = probationaryItems.size(); turns > 0 && evictedBytes < bytes; turns--) {
       CacheItem item = probationaryItems.removeFirst();
-      long itemBytes = item.isProtected ? -1 : item.tryEvict();
+      boolean isAdmitted = item.isProtected && item.estimatePeakFrequency(sketch) >= admissionFrequency;
+      long itemBytes = isAdmitted ? -1 : item.tryEvict();
       if (itemBytes < 0) {
-        (item.isProtected ? protectedItems : probationaryItems).add(item);
+        (isAdmitted ? getProtectedItems(item) : probationaryItems).add(item);
       } else {
         evictedBytes += itemBytes;
       }
@@ -142,13 +155,15 @@ final class EvictionQueue {
   @GuardedBy("this")
   private long evictProtected(long bytes) {
     long evictedBytes = 0;
-    for (int pinnedCount = 0; evictedBytes < bytes && pinnedCount < protectedItems.size(); ) {
+    for (int pinnedCount = 0; evictedBytes < bytes && pinnedCount < Math.max(bulkItems.size(), smallItems.size()); ) {
       CacheItem victim = sampleVictim();
-      long itemBytes = victim == null ? -1 : victim.tryEvict();
+      long itemBytes = victim == null ? -1 : victim.tryShrink();
       if (itemBytes < 0) {
         pinnedCount += SAMPLE_SIZE;
       } else {
-        protectedItems.remove(victim);
+        if (victim.isEvicted()) {
+          getProtectedItems(victim).remove(victim);
+        }
         evictedBytes += itemBytes;
         pinnedCount = 0;
       }
@@ -160,17 +175,24 @@ final class EvictionQueue {
   @GuardedBy("this")
   private @Nullable CacheItem sampleVictim() {
     CacheItem victim = null;
-    int victimFrequency = 0;
-    for (int count = Math.min(SAMPLE_SIZE, protectedItems.size()); count > 0; count--) {
-      CacheItem item = protectedItems.getFirst();
-      protectedItems.addLast(item);
-      int frequency = item.estimateFrequency(sketch);
+    double victimFrequency = 0;
+    for (SequencedSet<CacheItem> items : List.of(bulkItems, smallItems)) {
+for (int count = Math.min(SAMPLE_SIZE, items.size()); count > 0; count--) {
+      CacheItem item = items.getFirst();
+      items.addLast(item);
+      double frequency = item.estimateFrequency(sketch);
       if ((victim == null || frequency < victimFrequency) && !item.isPinned()) {
         victim = item;
         victimFrequency = frequency;
       }
     }
+    }
     return victim;
+  }
+
+  @GuardedBy("this")
+  private SequencedSet<CacheItem> getProtectedItems(CacheItem item) {
+    return item.isBulkData() ? bulkItems : smallItems;
   }
 
   private synchronized long evictIdleItems() {
@@ -179,7 +201,7 @@ final class EvictionQueue {
       return 0;
     }
     lastSweepNanos = nanos;
-    return evictIdleItems(probationaryItems, nanos) + evictIdleItems(protectedItems, nanos);
+    return evictIdleItems(probationaryItems, nanos) + evictIdleItems(bulkItems, nanos) + evictIdleItems(smallItems, nanos);
   }
 
   private static long evictIdleItems(Set<CacheItem> items, long nanos) {

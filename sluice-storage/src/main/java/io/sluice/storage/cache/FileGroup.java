@@ -132,7 +132,13 @@ public final class FileGroup extends CacheItem {
   /** Pins and returns the segment of {@code key} if it is cached with all the given columns. */
   public @Nullable Segment tryPinSegment(SegmentKey key, List<CachedColumn> columns) {
     Segment segment = segments.get(key);
-    return segment != null && segment.hasColumns(columns) && segment.tryPin() ? segment : null;
+    if (segment == null || !segment.tryPin()) {
+      return null;
+    } else if (!segment.hasColumns(columns)) {
+      segment.releasePin();
+      return null;
+    }
+    return segment;
   }
 
   /** Returns the key of the segment that holds the rows of {@code key}, as far as it is known. */

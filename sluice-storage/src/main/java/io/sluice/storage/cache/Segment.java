@@ -1,5 +1,6 @@
 package io.sluice.storage.cache;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.VectorHasher;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The cached rows of one segment key. Columns are added as scans need them. Thread-safe. */
 public final class Segment extends CacheItem {
   private static final int OVERHEAD_BYTES = 384;
+  private static final int SMALL_GROUP_WEIGHT = 1024;
 
   /** Equal exactly as long as the rows and their order are, on any worker. */
   public record Identity(long groupId, SegmentKey key, long membershipHash) {}
@@ -150,19 +152,70 @@ public final class Segment extends CacheItem {
   }
 
   @Override
-  int estimateFrequency(FrequencySketch sketch) {
-    return group.isRetired() ? -1 : sketch.estimateFrequency(frequencyHash);
+  boolean isBulkData() {
+    return !group.isSmall();
+  }
+
+  @Override
+  double estimateFrequency(FrequencySketch sketch) {
+    return estimateColumnFrequency(sketch, findColumn(false));
+  }
+
+  @Override
+  double estimatePeakFrequency(FrequencySketch sketch) {
+    return estimateColumnFrequency(sketch, findColumn(true));
+  }
+
+  @Override
+  long dropRarestColumn() {
+    CachedColumn rarest = findColumn(false);
+    if (rarest == null || rarest == findColumn(true)) {
+      return 0;
+    }
+    long columnBytes = getColumn(rarest).getRetainedBytes();
+    @Nullable EncodedColumn[] remaining = columns.clone();
+    remaining[rarest.getIndex()] = null;
+    columns = remaining;
+    addReservedBytes(-columnBytes);
+    return columnBytes + detachDictionaries(dictionary -> dictionary.getFamily() == rarest.getFamily());
   }
 
   @Override
   long detachItem() {
     group.removeSegment(this);
+    return detachDictionaries(_ -> true);
+  }
+
+  /** Returns the bytes of the dictionaries that no other segment uses. */
+  private long detachDictionaries(Predicate<SharedDictionary> filter) {
     long evictedBytes = 0;
     for (SharedDictionary dictionary : dictionaries) {
-      dictionary.addAttachedRows(-getRowCount());
-      dictionary.releasePin();
-      evictedBytes += Math.max(0, dictionary.tryEvict());
+      if (filter.test(dictionary)) {
+        dictionary.addAttachedRows(-getRowCount());
+        dictionary.releasePin();
+        evictedBytes += Math.max(0, dictionary.tryEvict());
+      }
     }
+    dictionaries.removeIf(filter);
     return evictedBytes;
+  }
+
+  /** Returns the most or the least used column, other than the tenant's, which all scans read. */
+  private @Nullable CachedColumn findColumn(boolean isMostUsed) {
+    @Nullable EncodedColumn[] loaded = columns;
+    CachedColumn found = null;
+    for (int index = 0; index < loaded.length; index++) {
+      CachedColumn column = loaded[index] == null ? null : group.getTable().getColumn(index);
+      if (column != null && !column.isTenantColumn() && (found == null || isMostUsed == (column.getScanShare() > found.getScanShare()))) {
+        found = column;
+      }
+    }
+    return found;
+  }
+
+  /** A small group is not on disk, so a miss in it costs far more than its few rows take. */
+  private double estimateColumnFrequency(FrequencySketch sketch, @Nullable CachedColumn column) {
+    double frequency = sketch.estimateFrequency(frequencyHash) * (column == null ? 1 : column.getScanShare());
+    return group.isRetired() ? -1 : group.isSmall() ? SMALL_GROUP_WEIGHT * (frequency + 1) : frequency;
   }
 }

@@ -1,5 +1,6 @@
 package io.sluice.storage.cache;
 
+import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.columnar.Column;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
@@ -241,9 +242,11 @@ public final class SegmentCache {
     merges.scheduleMerge(manifest);
   }
 
+  /** When memory is full, a few new rows must not keep a rarely used tenant's dictionaries in it. */
   private boolean hasDictionary(SegmentKey key) {
+    int minRowCount = resources.queue().isFull() ? EncodedColumn.BLOCK_ROW_COUNT : 0;
     for (ColumnFamily family : families.values()) {
-      if (family.hasDictionaries() && family.findCurrentDomain(key) != null) {
+      if (family.hasDictionaries() && family.countAttachedRows(key) > minRowCount) {
         return true;
       }
     }

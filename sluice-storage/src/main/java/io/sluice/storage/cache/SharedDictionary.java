@@ -90,12 +90,20 @@ final class SharedDictionary extends CacheItem {
     return restored;
   }
 
+  ColumnFamily getFamily() {
+    return family;
+  }
+
   Key getKey() {
     return key;
   }
 
   DictionaryDomain getDomain() {
     return domain;
+  }
+
+  long getAttachedRowCount() {
+    return attachedRowCount.get();
   }
 
   void addAttachedRows(long rowCount) {
