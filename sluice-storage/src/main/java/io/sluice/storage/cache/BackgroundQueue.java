@@ -1,5 +1,6 @@
 package io.sluice.storage.cache;
 
+import io.sluice.runtime.error.SqlState;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.Clock;
@@ -148,7 +149,7 @@ final class BackgroundQueue {
       coldScanCount =
           Math.min(
               coldScanCount + (isContended ? COLD_SCANS_PER_THREAD : 1),
-              COLD_SCANS_PER_THREAD * Math.ceilDiv(ioExecutor.getThreadCount(), 2));
+              COLD_SCANS_PER_THREAD * ioExecutor.getThreadCount());
       if (burstTimeout != null) {
         burstTimeout.cancel();
       }
@@ -216,8 +217,10 @@ final class BackgroundQueue {
     try {
       successors = step.action().runStep();
     } catch (QueryException failure) {
-      // A query that needs the same data reports the failure to its client.
-      LOGGER.warn("background load failed: {}", failure.getMessage());
+      // A query that needs the same data reports the failure to its client. Compaction deletes files.
+      if (failure.getSqlState() != SqlState.UNDEFINED_FILE) {
+        LOGGER.warn("background load failed: {}", failure.getMessage());
+      }
     } finally {
       long elapsedNanos = clock.getNanos() - startNanos;
       boolean isPauseDue;

@@ -7,6 +7,9 @@ public final class CachePolicy {
   /** After this many misses of a column in sorted files, it is loaded for all owned tenants. */
   private static final int MISSES_BEFORE_HOT = 3;
 
+  /** A single query misses several small groups, and must not make its columns hot. */
+  private static final int SMALL_GROUP_MISSES_BEFORE_HOT = 16;
+
   /**
    * Misses that continue start another pass: memory may have become free, or tenants have moved.
    */
@@ -34,15 +37,17 @@ public final class CachePolicy {
    * What is known about a miss.
    *
    * @param isClustered whether a tenant's rows can be read without reading most others
+   * @param isSmallGroup whether the group is loaded in one step. A table's small groups count their
+   *     misses together
    * @param isLoadCheap whether a load decodes few rows, or other workers take part in it
    * @param isContended whether many other scans are cold too
-   * @param isPreloading whether all owned tenants are being loaded in the background
+   * @param isPreloading whether the tenants' row groups consist largely of other tenants, which are
+   *     being loaded in the background together with them
    * @param isRepeated whether the same segments and columns have recently been missed
    * @param missCount the group's misses of the column that has had the fewest, this one included
    */
   public record Miss(
-      boolean isClustered,
-      boolean isLoadCheap,
+      boolean isClustered, boolean isSmallGroup, boolean isLoadCheap,
       boolean isContended,
       boolean isPreloading,
       boolean isRepeated,
@@ -99,6 +104,9 @@ public final class CachePolicy {
   }
 
   private static int getHotMissCount(Miss miss) {
+    if (miss.isSmallGroup()) {
+      return SMALL_GROUP_MISSES_BEFORE_HOT;
+    }
     return miss.isClustered() ? MISSES_BEFORE_HOT : miss.isLoadCheap() ? 1 : 2;
   }
 }

@@ -58,6 +58,7 @@ public final class CachedTable {
   private final Object deleteLock = new Object();
 
   private final AtomicInteger scanCount = new AtomicInteger();
+  private final MissHistory smallGroupMisses = new MissHistory();
   private final RecentUses usedBuckets;
   private final RecentUses usedColumns;
 
@@ -157,6 +158,10 @@ public final class CachedTable {
 
   CachedColumn getColumn(int index) {
     return columns.get(index);
+  }
+
+  MissHistory getSmallGroupMisses() {
+    return smallGroupMisses;
   }
 
   BitSet listUsedBuckets() {

@@ -121,7 +121,7 @@ public final class FileGroup extends CacheItem {
   }
 
   public MissHistory getMissHistory() {
-    return missHistory;
+    return isSmall() ? table.getSmallGroupMisses() : missHistory;
   }
 
   /** Returns the segments of {@code bucket}, or null if no load has needed them. Never changes. */

@@ -172,7 +172,7 @@ public final class SegmentCache {
   /** Returns whether the owned tenants are being loaded in the background. */
   public boolean isPreloading() {
     return steps.isBusy(BackgroundQueue.Urgency.OWNED)
-        || steps.isBusy(BackgroundQueue.Urgency.OVERFLOW);
+        ;
   }
 
   public void closeColdScan() {

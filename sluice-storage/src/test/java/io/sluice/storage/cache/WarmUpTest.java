@@ -1,0 +1,45 @@
+package io.sluice.storage.cache;
+
+import io.sluice.columnar.Column;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.storage.TestWorker;
+import io.sluice.storage.catalog.MemoryCatalog;
+import io.sluice.storage.source.TenantBuckets;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+class WarmUpTest {
+  private final TestWorker worker = new TestWorker("unused", 1 << 26);
+  private final WarmUp warmUp = worker.getCache().getWarmUp();
+
+  @Test
+  void isReadyAtOnceIfNoColumnIsHot() {
+    warmUp.startLoading();
+    assertThat(warmUp.isLoading()).isTrue();
+
+    warmUp.recordAdvice(false);
+
+    assertThat(warmUp.isReady()).isTrue();
+  }
+
+  @Test
+  void takesQueriesAfterLoadingAndIsReadyAfterRunningThem() {
+    MemoryCatalog catalog = new MemoryCatalog("tenant_id");
+    catalog.putTable("t", List.of(new Column("tenant_id", DataType.INTEGER)), List.of(List.of(Value.fromLong(1))), 1);
+    warmUp.startLoading();
+    worker.getCache().getPreloader().addTargets(TestWorker.listManifests(catalog.getSnapshot().findTable("t")), BitSet.valueOf(new long[] {1}));
+    warmUp.recordAdvice(true);
+    worker.getCache().setOwnership(TenantBuckets.selectAllBuckets(), new BitSet());
+    assertThat(warmUp.isLoading()).isTrue();
+
+    worker.runOperations();
+    assertThat(warmUp.isLoading()).isFalse();
+    assertThat(warmUp.isReady()).isFalse();
+
+    worker.advanceTime(Duration.ofMinutes(1));
+    assertThat(warmUp.isReady()).isTrue();
+  }
+}
