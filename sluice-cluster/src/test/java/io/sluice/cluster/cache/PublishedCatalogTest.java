@@ -1,10 +1,12 @@
 package io.sluice.cluster.cache;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sluice.runtime.io.Clock;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class PublishedCatalogTest implements Clock {
   private final CatalogSnapshot initial = new CatalogSnapshot(List.of());
   private CatalogSnapshot latest = initial;

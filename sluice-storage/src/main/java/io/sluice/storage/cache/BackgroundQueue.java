@@ -1,8 +1,8 @@
 package io.sluice.storage.cache;
 
-import io.sluice.runtime.error.SqlState;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.io.Timer;
@@ -217,7 +217,8 @@ final class BackgroundQueue {
     try {
       successors = step.action().runStep();
     } catch (QueryException failure) {
-      // A query that needs the same data reports the failure to its client. Compaction deletes files.
+      // A query that needs the same data reports the failure to its client. Compaction deletes
+      // files.
       if (failure.getSqlState() != SqlState.UNDEFINED_FILE) {
         LOGGER.warn("background load failed: {}", failure.getMessage());
       }

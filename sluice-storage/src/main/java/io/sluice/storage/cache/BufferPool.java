@@ -6,6 +6,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+
 /** A bounded number of reusable buffers of one size, allocated on first use. Thread-safe. */
 final class BufferPool {
   private final int bufferBytes;
@@ -26,7 +27,11 @@ final class BufferPool {
       return null;
     }
     ByteBuffer buffer = idleBuffers.poll();
-    return buffer == null && bufferCount.getAndUpdate(count -> Math.min(count + 1, maxBufferCount)) < maxBufferCount ? allocator.apply(bufferBytes) : buffer;
+    return buffer == null
+            && bufferCount.getAndUpdate(count -> Math.min(count + 1, maxBufferCount))
+                < maxBufferCount
+        ? allocator.apply(bufferBytes)
+        : buffer;
   }
 
   void releaseBuffer(ByteBuffer buffer) {

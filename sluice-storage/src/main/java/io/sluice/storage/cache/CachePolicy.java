@@ -41,15 +41,14 @@ public final class CachePolicy {
    *     misses together
    * @param isLoadCheap whether a load decodes few rows, or other workers take part in it
    * @param isContended whether many other scans are cold too
-   * @param isPreloading whether the tenants' row groups consist largely of other tenants, which are
-   *     being loaded in the background together with them
    * @param isRepeated whether the same segments and columns have recently been missed
    * @param missCount the group's misses of the column that has had the fewest, this one included
    */
   public record Miss(
-      boolean isClustered, boolean isSmallGroup, boolean isLoadCheap,
+      boolean isClustered,
+      boolean isSmallGroup,
+      boolean isLoadCheap,
       boolean isContended,
-      boolean isPreloading,
       boolean isRepeated,
       int missCount) {}
 
@@ -59,9 +58,7 @@ public final class CachePolicy {
    * all.
    */
   public static MissAction chooseAction(Miss miss) {
-    if (miss.isClustered() && miss.isContended() && miss.isPreloading()) {
-      return MissAction.STREAM;
-    }
+
     boolean isLoadDue = miss.isClustered() || miss.missCount() >= getHotMissCount(miss);
     if (miss.isLoadCheap()
         || (miss.isContended() && isLoadDue)

@@ -1,6 +1,5 @@
 package io.sluice.storage.cache;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.Column;
 import io.sluice.storage.source.DeletedRows;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;

@@ -50,7 +50,9 @@ public final class DiskTier implements AutoCloseable {
   private static final int MAX_RECORD_COUNT = 1 << 24;
   private static final int SMALL_BUFFER_COUNT = 16;
 
-  /** The large buffers are in the heap, outside the pool, and each has at most this fraction of it. */
+  /**
+   * The large buffers are in the heap, outside the pool, and each has at most this fraction of it.
+   */
   private static final int LARGE_BUFFER_DIVISOR = 256;
 
   private static final int LARGE_BUFFER_COUNT = 2;
@@ -61,7 +63,8 @@ public final class DiskTier implements AutoCloseable {
   private final long fileBytes;
   private final RecordIndex index;
   private final NavigableMap<Long, LogFile> files = new ConcurrentSkipListMap<>();
-  private final BufferPool smallBuffers = new BufferPool(LogFile.MAX_TRANSFER_BYTES, SMALL_BUFFER_COUNT, ByteBuffer::allocateDirect);
+  private final BufferPool smallBuffers =
+      new BufferPool(LogFile.MAX_TRANSFER_BYTES, SMALL_BUFFER_COUNT, ByteBuffer::allocateDirect);
   private final BufferPool largeBuffers;
   private final AtomicLong usedBytes = new AtomicLong();
   private final LongAdder readBytes = new LongAdder();
@@ -79,7 +82,11 @@ public final class DiskTier implements AutoCloseable {
     this.fileBytes =
         Math.clamp(
             TARGET_FILE_BYTES, capacityBytes / MAX_FILE_COUNT, capacityBytes / MIN_FILE_COUNT);
-    this.largeBuffers = new BufferPool(Math.clamp(poolBytes / LARGE_BUFFER_DIVISOR, 0, MAX_LARGE_BUFFER_BYTES), LARGE_BUFFER_COUNT, ByteBuffer::allocate);
+    this.largeBuffers =
+        new BufferPool(
+            Math.clamp(poolBytes / LARGE_BUFFER_DIVISOR, 0, MAX_LARGE_BUFFER_BYTES),
+            LARGE_BUFFER_COUNT,
+            ByteBuffer::allocate);
     this.index =
         new RecordIndex(Math.clamp(poolBytes / POOL_BYTES_PER_RECORD, 1, MAX_RECORD_COUNT));
     try (Stream<Path> paths = Files.list(Files.createDirectories(directory))) {
@@ -131,7 +138,8 @@ public final class DiskTier implements AutoCloseable {
     if (extent == null || file == null) {
       return null;
     }
-    BufferPool buffers = extent.length() <= LogFile.MAX_TRANSFER_BYTES ? smallBuffers : largeBuffers;
+    BufferPool buffers =
+        extent.length() <= LogFile.MAX_TRANSFER_BYTES ? smallBuffers : largeBuffers;
     ByteBuffer pooled = buffers.tryAcquireBuffer(extent.length());
     try (ScopedBudget scratch = new ScopedBudget(budget)) {
       scratch.reserve((pooled == null ? 2L : 1L) * extent.length());
@@ -261,8 +269,6 @@ public final class DiskTier implements AutoCloseable {
         ? entry.getValue()
         : null;
   }
-
-  
 
   private void discardFile(LogFile file, IOException failure) {
     LOGGER.debug("discarding a cache file: " + failure);

@@ -1,12 +1,12 @@
 package io.sluice.storage.cache;
 
-import java.util.List;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.memory.CacheMemory;
 import io.sluice.runtime.memory.MemoryPool;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -16,10 +16,11 @@ import org.jspecify.annotations.Nullable;
  * The cache's memory and the order in which items give it back. Thread-safe.
  *
  * <p>Items start in the probationary queue, which is evicted first. Those that a selective scan has
- * used move to the protected queue when they reach its head. There, the least frequently used column
- * of the next few segments is evicted. While that is necessary, a segment is admitted to the protected
- * queue only if it is more frequent than what it would displace, as in TinyLFU. The others are freed
- * right after their scan, when the garbage collector has not yet copied them. A hit takes no lock.
+ * used move to the protected queue when they reach its head. There, the least frequently used
+ * column of the next few segments is evicted. While that is necessary, a segment is admitted to the
+ * protected queue only if it is more frequent than what it would displace, as in TinyLFU. The
+ * others are freed right after their scan, when the garbage collector has not yet copied them. A
+ * hit takes no lock.
  */
 final class EvictionQueue {
   /** The share of the pool up to which loads that may not evict fill it. */
@@ -127,7 +128,9 @@ final class EvictionQueue {
     long evictedBytes;
     synchronized (this) {
       CacheItem victim = includeProtected ? sampleVictim() : null;
-      evictedBytes = evictProbationary(bytes, victim instanceof Segment ? victim.estimateFrequency(sketch) : 0);
+      evictedBytes =
+          evictProbationary(
+              bytes, victim instanceof Segment ? victim.estimateFrequency(sketch) : 0);
       if (includeProtected) {
         evictedBytes += evictProtected(bytes - evictedBytes);
       }
@@ -141,7 +144,8 @@ final class EvictionQueue {
     long evictedBytes = 0;
     for (int turns = probationaryItems.size(); turns > 0 && evictedBytes < bytes; turns--) {
       CacheItem item = probationaryItems.removeFirst();
-      boolean isAdmitted = item.isProtected && item.estimatePeakFrequency(sketch) >= admissionFrequency;
+      boolean isAdmitted =
+          item.isProtected && item.estimatePeakFrequency(sketch) >= admissionFrequency;
       long itemBytes = isAdmitted ? -1 : item.tryEvict();
       if (itemBytes < 0) {
         (isAdmitted ? getProtectedItems(item) : probationaryItems).add(item);
@@ -155,7 +159,8 @@ final class EvictionQueue {
   @GuardedBy("this")
   private long evictProtected(long bytes) {
     long evictedBytes = 0;
-    for (int pinnedCount = 0; evictedBytes < bytes && pinnedCount < Math.max(bulkItems.size(), smallItems.size()); ) {
+    for (int pinnedCount = 0;
+        evictedBytes < bytes && pinnedCount < Math.max(bulkItems.size(), smallItems.size()); ) {
       CacheItem victim = sampleVictim();
       long itemBytes = victim == null ? -1 : victim.tryShrink();
       if (itemBytes < 0) {
@@ -177,15 +182,15 @@ final class EvictionQueue {
     CacheItem victim = null;
     double victimFrequency = 0;
     for (SequencedSet<CacheItem> items : List.of(bulkItems, smallItems)) {
-for (int count = Math.min(SAMPLE_SIZE, items.size()); count > 0; count--) {
-      CacheItem item = items.getFirst();
-      items.addLast(item);
-      double frequency = item.estimateFrequency(sketch);
-      if ((victim == null || frequency < victimFrequency) && !item.isPinned()) {
-        victim = item;
-        victimFrequency = frequency;
+      for (int count = Math.min(SAMPLE_SIZE, items.size()); count > 0; count--) {
+        CacheItem item = items.getFirst();
+        items.addLast(item);
+        double frequency = item.estimateFrequency(sketch);
+        if ((victim == null || frequency < victimFrequency) && !item.isPinned()) {
+          victim = item;
+          victimFrequency = frequency;
+        }
       }
-    }
     }
     return victim;
   }
@@ -201,7 +206,9 @@ for (int count = Math.min(SAMPLE_SIZE, items.size()); count > 0; count--) {
       return 0;
     }
     lastSweepNanos = nanos;
-    return evictIdleItems(probationaryItems, nanos) + evictIdleItems(bulkItems, nanos) + evictIdleItems(smallItems, nanos);
+    return evictIdleItems(probationaryItems, nanos)
+        + evictIdleItems(bulkItems, nanos)
+        + evictIdleItems(smallItems, nanos);
   }
 
   private static long evictIdleItems(Set<CacheItem> items, long nanos) {

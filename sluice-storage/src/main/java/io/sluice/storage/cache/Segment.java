@@ -1,6 +1,5 @@
 package io.sluice.storage.cache;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.VectorHasher;
@@ -12,6 +11,7 @@ import io.sluice.storage.segment.SourceRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The cached rows of one segment key. Columns are added as scans need them. Thread-safe. */
@@ -177,7 +177,8 @@ public final class Segment extends CacheItem {
     remaining[rarest.getIndex()] = null;
     columns = remaining;
     addReservedBytes(-columnBytes);
-    return columnBytes + detachDictionaries(dictionary -> dictionary.getFamily() == rarest.getFamily());
+    return columnBytes
+        + detachDictionaries(dictionary -> dictionary.getFamily() == rarest.getFamily());
   }
 
   @Override
@@ -206,7 +207,9 @@ public final class Segment extends CacheItem {
     CachedColumn found = null;
     for (int index = 0; index < loaded.length; index++) {
       CachedColumn column = loaded[index] == null ? null : group.getTable().getColumn(index);
-      if (column != null && !column.isTenantColumn() && (found == null || isMostUsed == (column.getScanShare() > found.getScanShare()))) {
+      if (column != null
+          && !column.isTenantColumn()
+          && (found == null || isMostUsed == (column.getScanShare() > found.getScanShare()))) {
         found = column;
       }
     }
@@ -215,7 +218,10 @@ public final class Segment extends CacheItem {
 
   /** A small group is not on disk, so a miss in it costs far more than its few rows take. */
   private double estimateColumnFrequency(FrequencySketch sketch, @Nullable CachedColumn column) {
-    double frequency = sketch.estimateFrequency(frequencyHash) * (column == null ? 1 : column.getScanShare());
-    return group.isRetired() ? -1 : group.isSmall() ? SMALL_GROUP_WEIGHT * (frequency + 1) : frequency;
+    double frequency =
+        sketch.estimateFrequency(frequencyHash) * (column == null ? 1 : column.getScanShare());
+    return group.isRetired()
+        ? -1
+        : group.isSmall() ? SMALL_GROUP_WEIGHT * (frequency + 1) : frequency;
   }
 }

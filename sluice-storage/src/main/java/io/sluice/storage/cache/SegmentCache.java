@@ -1,11 +1,11 @@
 package io.sluice.storage.cache;
 
-import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.columnar.Column;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.io.Timer;
 import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.FooterCache;
@@ -169,12 +169,6 @@ public final class SegmentCache {
     return isContended;
   }
 
-  /** Returns whether the owned tenants are being loaded in the background. */
-  public boolean isPreloading() {
-    return steps.isBusy(BackgroundQueue.Urgency.OWNED)
-        ;
-  }
-
   public void closeColdScan() {
     coldScanCount.decrementAndGet();
   }
@@ -242,7 +236,9 @@ public final class SegmentCache {
     merges.scheduleMerge(manifest);
   }
 
-  /** When memory is full, a few new rows must not keep a rarely used tenant's dictionaries in it. */
+  /**
+   * When memory is full, a few new rows must not keep a rarely used tenant's dictionaries in it.
+   */
   private boolean hasDictionary(SegmentKey key) {
     int minRowCount = resources.queue().isFull() ? EncodedColumn.BLOCK_ROW_COUNT : 0;
     for (ColumnFamily family : families.values()) {

@@ -43,9 +43,6 @@ final class MissResolver {
   /** A query waits for a load that decodes at most this many rows, even if it could stream. */
   private static final int MAX_EAGER_ROW_COUNT = 64 * 1024;
 
-  /** Tenants whose row groups have this many times their neighbors' rows load well by themselves. */
-  private static final int MIN_ROWS_PER_NEIGHBOR_ROW = 3;
-
   /** Each load of unsorted files decodes them all, so more loads are not worth running. */
   private static final int MAX_UNCLUSTERED_LOAD_COUNT = 8;
 
@@ -142,10 +139,10 @@ final class MissResolver {
     int[] missCounts = columns.stream().mapToInt(history::countMiss).toArray();
     CachePolicy.Miss facts =
         new CachePolicy.Miss(
-            index != null && index.isClustered(), group.isSmall(),
+            index != null && index.isClustered(),
+            group.isSmall(),
             rowCount <= MAX_EAGER_ROW_COUNT || loader.usesPeers(group, LoadCause.DEMAND),
             scan.isContended(),
-            index != null && rowCount < MIN_ROWS_PER_NEIGHBOR_ROW * index.estimateNeighborRowCount() && cache.isPreloading(),
             history.recordMiss(miss.listKeys(), columns),
             Arrays.stream(missCounts).min().orElse(0));
     if (Arrays.stream(missCounts).anyMatch(count -> CachePolicy.startsPass(facts, count))) {

@@ -1,5 +1,7 @@
 package io.sluice.storage.cache;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
@@ -10,7 +12,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class WarmUpTest {
   private final TestWorker worker = new TestWorker("unused", 1 << 26);
   private final WarmUp warmUp = worker.getCache().getWarmUp();
@@ -28,9 +30,18 @@ class WarmUpTest {
   @Test
   void takesQueriesAfterLoadingAndIsReadyAfterRunningThem() {
     MemoryCatalog catalog = new MemoryCatalog("tenant_id");
-    catalog.putTable("t", List.of(new Column("tenant_id", DataType.INTEGER)), List.of(List.of(Value.fromLong(1))), 1);
+    catalog.putTable(
+        "t",
+        List.of(new Column("tenant_id", DataType.INTEGER)),
+        List.of(List.of(Value.fromLong(1))),
+        1);
     warmUp.startLoading();
-    worker.getCache().getPreloader().addTargets(TestWorker.listManifests(catalog.getSnapshot().findTable("t")), BitSet.valueOf(new long[] {1}));
+    worker
+        .getCache()
+        .getPreloader()
+        .addTargets(
+            TestWorker.listManifests(catalog.getSnapshot().findTable("t")),
+            BitSet.valueOf(new long[] {1}));
     warmUp.recordAdvice(true);
     worker.getCache().setOwnership(TenantBuckets.selectAllBuckets(), new BitSet());
     assertThat(warmUp.isLoading()).isTrue();
