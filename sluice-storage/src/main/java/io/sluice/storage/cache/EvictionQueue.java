@@ -163,7 +163,7 @@ final class EvictionQueue {
         evictedBytes < bytes && pinnedCount < Math.max(bulkItems.size(), smallItems.size()); ) {
       CacheItem victim = sampleVictim();
       long itemBytes = victim == null ? -1 : victim.tryShrink();
-      if (itemBytes < 0) {
+      if (victim == null || itemBytes < 0) {
         pinnedCount += SAMPLE_SIZE;
       } else {
         if (victim.isEvicted()) {

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -35,6 +36,11 @@ public final class Preloader {
 
     /** Identifies the latest pass. The remaining steps of earlier ones do nothing. */
     int passNumber;
+
+    /** Completes when the latest pass has run, apart from its standby steps. */
+    CompletableFuture<Void> passEnd = BackgroundQueue.DONE;
+
+    int passColumnCount;
 
     Target(Manifest manifest) {
       this.manifest = manifest;
@@ -70,7 +76,7 @@ public final class Preloader {
   /** Makes {@code manifests} targets, and loads {@code columns} of them in that order. */
   public void addTargets(List<Manifest> manifests, BitSet columns) {
     for (Manifest manifest : manifests) {
-      startPass(updateTarget(manifest, columns, true));
+      requestPass(updateTarget(manifest, columns, true));
     }
   }
 
@@ -117,7 +123,7 @@ public final class Preloader {
 
   /** Starts a pass for columns that queries keep missing in some version of {@code manifest}. */
   void addHotColumns(Manifest manifest, BitSet columns) {
-    startPass(updateTarget(manifest, columns, false));
+    requestPass(updateTarget(manifest, columns, false));
   }
 
   /** Starts a pass over all targets. */
@@ -175,14 +181,30 @@ public final class Preloader {
     return target;
   }
 
+  /** Misses continue while a pass runs. If they restarted it, it might never end. */
+  private void requestPass(Target target) {
+    synchronized (this) {
+      if (!target.passEnd.isDone() && target.passColumnCount == target.columns.cardinality()) {
+        return;
+      }
+    }
+    startPass(target);
+  }
+
   private void startPass(Target target) {
     int passNumber;
+    CompletableFuture<Void> passEnd = new CompletableFuture<>();
     synchronized (this) {
       passNumber = ++target.passNumber;
+      target.passColumnCount = target.columns.cardinality();
+      target.passEnd = passEnd;
     }
-    for (Urgency urgency : List.of(Urgency.OWNED, Urgency.STANDBY, Urgency.OVERFLOW)) {
-      var _ = steps.submitLast(urgency, () -> planPass(target, passNumber, urgency));
-    }
+    Function<Urgency, CompletableFuture<Void>> submitter =
+        urgency -> steps.submitLast(urgency, () -> planPass(target, passNumber, urgency));
+    var _ =
+        CompletableFuture.allOf(submitter.apply(Urgency.OWNED), submitter.apply(Urgency.OVERFLOW))
+            .thenAccept(passEnd::complete);
+    var _ = submitter.apply(Urgency.STANDBY);
   }
 
   private CompletableFuture<Void> planPass(Target target, int passNumber, Urgency urgency) {
