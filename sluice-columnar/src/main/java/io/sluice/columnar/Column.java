@@ -8,12 +8,15 @@ import org.jspecify.annotations.Nullable;
  * @param nestedType only for a table's column that contains structs or maps
  * @param catalogType only for a value of {@code pg_catalog}: PostgreSQL's type of it or its
  *     elements
+ * @param path only for a derived column of a scan
  */
 public record Column(
     String name,
     DataType type,
     @Nullable NestedType nestedType,
-    @Nullable PostgresType catalogType) {
+    @Nullable PostgresType catalogType, @Nullable ColumnPath path) {
+public Column(String name, DataType type, @Nullable NestedType nestedType, @Nullable PostgresType catalogType) { this(name, type, nestedType, catalogType, null); }
+
   public Column(String name, DataType type, @Nullable NestedType nestedType) {
     this(name, type, nestedType, null);
   }
@@ -33,4 +36,12 @@ public record Column(
   public static Column createNested(String name, NestedType type) {
     return new Column(name, type.type(), type.containsObjects() ? type : null);
   }
+
+public static Column createDerived(String name, DataType type, ColumnPath path) { return new Column(name, type, null, null, path); }
+
+/** Returns the table's column that this one is, or is derived from. */
+public Column findBaseColumn() { return path == null ? this : path.base(); }
+
+/** Returns whether the values are parts of those of the base column, to which its statistics do not apply. */
+public boolean selectsPart() { return path != null && !path.keys().isEmpty(); }
 }

@@ -1,15 +1,17 @@
 package io.sluice.sql;
 
+import io.sluice.columnar.Column;
+import java.util.function.BiPredicate;
 /**
- * The session settings that a plan depends on.
+ * What the optimizer may do to one statement.
  *
  * @param appliesRewrites false to skip every rewrite that the result does not depend on
+ * @param derivedColumnAdmission decides whether the table with a name may get a derived column
  */
-public record PlannerSettings(boolean appliesRewrites) {
+public record PlannerSettings(boolean appliesRewrites, BiPredicate<String, Column> derivedColumnAdmission) {
   public static final String REWRITES = "sluice.optimizer_rewrites";
-  public static final PlannerSettings DEFAULT = new PlannerSettings(true);
 
-  static PlannerSettings readSettings(SessionContext session) {
-    return "off".equals(session.settings().get(REWRITES)) ? new PlannerSettings(false) : DEFAULT;
+  static boolean allowsRewrites(SessionContext session) {
+    return !"off".equals(session.settings().get(REWRITES));
   }
 }

@@ -49,7 +49,7 @@ public final class QueryOptimizer {
 
     LogicalPlan root =
         new LogicalOptimizer(query.allocator(), estimator, settings.appliesRewrites())
-            .optimizeQuery(query);
+            .optimizeQuery(query, catalog, settings.derivedColumnAdmission());
     QueryPlan singleStagePlan = planStages(query, root, estimator, Topology.SINGLE_INSTANCE);
 
     Map<Topology, QueryPlan> plans = new LinkedHashMap<>();

@@ -1,5 +1,6 @@
 package io.sluice.sql;
 
+import io.sluice.sql.cache.DerivedColumnQuota;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
@@ -57,7 +58,7 @@ public final class StatementPlanner<P> {
   private final Function<OptimizedQuery, P> planCompiler;
   private final CatalogSettings catalogSettings;
   private final ShapeCache<CachedPlan<P>> plans;
-  private final ShapeCache<StatementTypes> descriptions;
+  private final ShapeCache<StatementTypes> descriptions; private final DerivedColumnQuota derivedColumns = new DerivedColumnQuota();
 
   /**
    * Creates a planner.
@@ -175,7 +176,7 @@ public final class StatementPlanner<P> {
             bound.query(),
             request.snapshot(),
             sampleParameters,
-            PlannerSettings.readSettings(request.session()));
+            new PlannerSettings(PlannerSettings.allowsRewrites(request.session()), (table, column) -> derivedColumns.tryAdmitColumn(table, column, request.nowMicros())));
     long planBytes = PlanSize.chargePlans(optimized);
     CachedPlan<P> plan =
         new CachedPlan<>(
@@ -186,10 +187,10 @@ public final class StatementPlanner<P> {
             bound.parameterSources());
     return new ShapeCache.Variant<>(
         plan,
-        bound.pinnedLiterals(),
+        bound.pinnedLiterals().get(),
         planBytes
             + estimateBytes(
-                request.sql(), bound.parameterSources().size() + bound.pinnedLiterals().size()));
+                request.sql(), bound.parameterSources().size() + bound.pinnedLiterals().get().size()));
   }
 
   private static ShapeCache.Variant<StatementTypes> compileDescription(
@@ -204,9 +205,9 @@ public final class StatementPlanner<P> {
             : CatalogTypes.describeOutputs(query);
     return new ShapeCache.Variant<>(
         new StatementTypes(bound.placeholderTypes(), columns),
-        bound.pinnedLiterals(),
+        bound.pinnedLiterals().get(),
         estimateBytes(
-            sql, columns.size() + bound.placeholderTypes().size() + bound.pinnedLiterals().size()));
+            sql, columns.size() + bound.placeholderTypes().size() + bound.pinnedLiterals().get().size()));
   }
 
   private VisibleCatalog createCatalog(SessionContext session, CatalogSnapshot snapshot) {
@@ -243,7 +244,7 @@ public final class StatementPlanner<P> {
         List.copyOf(placeholderTypes),
         snapshot.getSchemaVersion(),
         TenantRestriction.findRestriction(session),
-        PlannerSettings.readSettings(session).appliesRewrites());
+        PlannerSettings.allowsRewrites(session));
   }
 
   private static int estimateBytes(String sql, int expressionCount) {

@@ -1,5 +1,6 @@
 package io.sluice.sql.binder;
 
+import java.util.function.Supplier;
 import io.sluice.columnar.DataType;
 import io.sluice.sql.ast.ExpressionNode.Literal;
 import io.sluice.sql.ast.QueryNode;
@@ -13,13 +14,13 @@ import org.jspecify.annotations.Nullable;
  * A bound query with what is needed to reuse it.
  *
  * @param parameterSources the source of each parameter of the plan, by index
- * @param pinnedLiterals the literals whose values the plan depends on
+ * @param pinnedLiterals the literals whose values the plan depends on, to which the optimizer may add
  * @param placeholderTypes the declared or inferred types of {@code $1..$n}
  */
 public record BoundStatement(
     BoundQuery query,
     List<ParameterSource> parameterSources,
-    List<Literal> pinnedLiterals,
+    Supplier<List<Literal>> pinnedLiterals,
     List<DataType> placeholderTypes,
     @Nullable SignalStatement signal) {
 
@@ -50,9 +51,9 @@ public record BoundStatement(
             AttributeOrder.orderAttributes(relation.plan(), relation.columns()),
             relation.columns(),
             relation.names(),
-            context.getAllocator()),
+            context.getAllocator(), parameters::readConstant),
         parameters.getSources(),
-        parameters.listPinnedLiterals(),
+        parameters::listPinnedLiterals,
         parameters.listPlaceholderTypes(),
         signal);
   }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShapeCache<V> {
   /** The most values of one shape, which differ in pinned literals. The oldest is dropped. */
-  private static final int MAX_VARIANT_COUNT = 32;
+  private static final int MAX_VARIANT_COUNT = 256;
 
   /** Everything but pinned literals that a value depends on. */
   public record Key(

@@ -254,7 +254,7 @@ public final class Plans {
     };
   }
 
-  private static void visitNodes(LogicalPlan plan, Consumer<LogicalPlan> visitor) {
+  static void visitNodes(LogicalPlan plan, Consumer<LogicalPlan> visitor) {
     PlanningBudget.checkDeadline();
     visitor.accept(plan);
     plan.getInputs().forEach(input -> visitNodes(input, visitor));

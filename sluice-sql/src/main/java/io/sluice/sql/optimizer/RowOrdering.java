@@ -42,7 +42,9 @@ final class RowOrdering {
 
   static LogicalPlan makeOrdersExplicit(BoundQuery query) {
     RowOrdering ordering = new RowOrdering(query.allocator());
-    return ordering.sortIfOrdered(ordering.rewritePlan(query.root()), query.outputs());
+    LogicalPlan root = ordering.rewritePlan(query.root());
+// The root has no copy, so this limit cannot become a spool.
+return root instanceof Limit ? root : ordering.sortIfOrdered(root, query.outputs());
   }
 
   /** Returns whether the stages of {@code plan} return its rows in order without a further sort. */

@@ -1,5 +1,8 @@
 package io.sluice.storage.cache;
 
+import io.sluice.columnar.ColumnPath;
+import io.sluice.columnar.VectorHasher;
+import io.sluice.columnar.Value;
 import io.sluice.columnar.Layout;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.TableLayout;
@@ -14,7 +17,7 @@ public final class CachedColumn {
   private static final float SAMPLE_WEIGHT = 1f / 128;
 
   private final TableLayout layout;
-  private final int index;
+  private final int index; private final long id;
   private final ColumnFamily family;
 
   /** Null while undecided. A decision never changes, so a race only repeats it. */
@@ -28,7 +31,7 @@ public final class CachedColumn {
   CachedColumn(TableLayout layout, int index, ColumnFamily family) {
     this.layout = layout;
     this.index = index;
-    this.family = family;
+    this.family = family; ColumnPath path = layout.getColumn(index).path(); this.id = path == null ? family.getId() : VectorHasher.hashWords(family.getId(), VectorHasher.hashValue(Value.fromText(path.base().name())));
     this.bytesPerRow =
         family.getType().getLayout() == Layout.INT64 ? Integer.BYTES : DEFAULT_STRING_BYTES;
   }
@@ -54,14 +57,16 @@ public final class CachedColumn {
 
   /** Returns what identifies the column within its table, in every process. */
   long getId() {
-    return family.getId();
+    return id;
   }
 
   ColumnFamily getFamily() {
     return family;
   }
 
-  boolean isTenantColumn() {
+  boolean isDerived() { return index >= layout.columns().size(); }
+
+boolean isTenantColumn() {
     return index == layout.tenantColumnIndex();
   }
 

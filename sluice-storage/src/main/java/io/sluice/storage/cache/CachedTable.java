@@ -42,7 +42,7 @@ public final class CachedTable {
   private final TableDefinition definition;
   private final CacheResources resources;
   private final List<CachedColumn> columns = new ArrayList<>();
-  private final Consumer<Manifest> coverListener;
+  private final Map<Integer, CachedColumn> derivedColumns = new ConcurrentHashMap<>(); private final Function<Column, ColumnFamily> families; private final Consumer<Manifest> coverListener;
   private final Map<Long, FileGroup> groupsByPart = new ConcurrentHashMap<>();
 
   /** By manifest key, the latest first. */
@@ -70,7 +70,7 @@ public final class CachedTable {
       Consumer<Manifest> coverListener) {
     this.definition = definition;
     this.resources = resources;
-    this.coverListener = coverListener;
+    this.families = families; this.coverListener = coverListener;
     this.usedBuckets = new RecentUses(resources.clock().getNanos());
     this.usedColumns = new RecentUses(resources.clock().getNanos());
     for (Column column : definition.getLayout().columns()) {
@@ -84,7 +84,7 @@ public final class CachedTable {
     for (Column column : scanColumns) {
       int index = definition.getLayout().getColumnIndex(column);
       usedColumns.recordUse(index, nanos);
-      resolved.add(columns.get(index));
+      resolved.add(getColumn(index));
     }
     if (scanCount.incrementAndGet() % SCANS_PER_SAMPLE == 0) {
       columns.forEach(column -> column.sampleScan(resolved.contains(column)));
@@ -144,7 +144,11 @@ public final class CachedTable {
         .toList();
   }
 
-  TableDefinition getDefinition() {
+  CachedColumn getColumn(int index) {
+TableLayout layout = definition.getLayout();
+return index < columns.size() ? columns.get(index) : derivedColumns.computeIfAbsent(index, _ -> new CachedColumn(layout, index, families.apply(new Column(layout.getColumn(index).name(), layout.getType(index))))); }
+
+TableDefinition getDefinition() {
     return definition;
   }
 
@@ -153,7 +157,7 @@ public final class CachedTable {
   }
 
   List<CachedColumn> listColumns(BitSet columnIndexes) {
-    return columnIndexes.stream().mapToObj(columns::get).toList();
+    return columnIndexes.stream().mapToObj(this::getColumn).toList();
   }
 
   CachedColumn getColumn(int index) {

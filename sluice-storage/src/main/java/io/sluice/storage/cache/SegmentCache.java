@@ -146,7 +146,8 @@ public final class SegmentCache {
   /** Starts loading {@code columns} of all owned tenants of a manifest into free memory. */
   public void addHotColumns(GroupView view, List<CachedColumn> columns) {
     BitSet columnIndexes = new BitSet();
-    columns.forEach(column -> columnIndexes.set(column.getIndex()));
+    // Other nodes do not know the indexes of derived columns.
+columns.stream().filter(column -> !column.isDerived()).forEach(column -> columnIndexes.set(column.getIndex()));
     preloader.addHotColumns(view.getManifest(), columnIndexes);
     hotColumnListener.accept(view.getManifest().table(), columnIndexes);
   }

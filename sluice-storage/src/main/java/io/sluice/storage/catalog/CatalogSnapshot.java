@@ -1,5 +1,6 @@
 package io.sluice.storage.catalog;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.Column;
@@ -55,8 +56,8 @@ public final class CatalogSnapshot {
    */
   public List<Split> selectSplits(
       String tableName, List<Column> columns, List<ColumnConstraint> constraints) {
-    defectsByTable.getOrDefault(tableName, TableDefects.NONE).checkScan(columns, constraints);
-    return requireNonNull(tablesByName.get(tableName), tableName).selectSplits(constraints);
+    List<ColumnConstraint> prunable = new ArrayList<>(constraints); prunable.removeIf(constraint -> constraint.getColumn().selectsPart()); defectsByTable.getOrDefault(tableName, TableDefects.NONE).checkScan(columns, prunable);
+    return requireNonNull(tablesByName.get(tableName), tableName).selectSplits(prunable);
   }
 
   /** Returns the tables in the order of their names. */

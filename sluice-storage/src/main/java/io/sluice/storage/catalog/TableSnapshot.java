@@ -106,7 +106,7 @@ public final class TableSnapshot {
     FlatVector tenants = null;
     for (int index = 0; index < columnIndexes.length; index++) {
       ColumnConstraint constraint = constraints.get(index);
-      columnIndexes[index] = layout.getColumnIndex(constraint.getColumn());
+      columnIndexes[index] = layout.getColumnIndex(constraint.getColumn().findBaseColumn());
       if (columnIndexes[index] == layout.timeColumnIndex()) {
         Int64Range range = Int64Range.fromConstraint(constraint);
         timeRange = range == null ? timeRange : timeRange.intersectRange(range);

@@ -1,5 +1,6 @@
 package io.sluice.storage.parquet;
 
+import java.util.List;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.LittleEndian;
 import io.sluice.runtime.error.QueryException;
@@ -53,7 +54,7 @@ public final class ParquetFile implements AutoCloseable {
     return Arrays.equals(magic, MAGIC) || Arrays.equals(magic, ENCRYPTED_MAGIC);
   }
 
-  /** Creates a reader of a top-level {@code field}. */
+  /** Creates a reader of a {@code field} that lies in no list. */
   public ColumnReader createReader(FieldProjection field, MemoryBudget budget) {
     if (field instanceof FieldProjection.Scalar scalar) {
       ColumnReader reader = new LeafReader(input, scalar.field(), buffers, budget);
@@ -63,7 +64,13 @@ public final class ParquetFile implements AutoCloseable {
     return new FailureNamingReader(new NestedReader(input, field, buffers, budget));
   }
 
-  @Override
+  /** Creates a reader of the value of {@code key} in a {@code map} from text to scalars that lies in no list. */
+  public ColumnReader createMapEntryReader(FieldProjection.Repeated map, String key, MemoryBudget budget) {
+    List<LeafReader> leaves = map.listLeaves().stream().map(leaf -> new LeafReader(input, leaf, buffers, budget)).toList();
+    return new FailureNamingReader(new MapEntryReader(leaves.getFirst(), leaves.getLast(), key, map.element().type(), budget));
+  }
+
+@Override
   public void close() {
     buffers.close();
     input.close();

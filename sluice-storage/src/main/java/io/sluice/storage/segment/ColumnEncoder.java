@@ -81,7 +81,7 @@ final class ColumnEncoder {
     }
     boolean isIdentifier =
         table.tenantColumnIndex() >= 0
-            && IDENTIFIER_NAME.matcher(table.columns().get(columnIndex).name()).matches();
+            && IDENTIFIER_NAME.matcher(table.getColumn(columnIndex).name()).matches();
     return integerRange.getAsDouble()
         > (isIdentifier ? MIN_IDENTIFIER_DICTIONARY_RANGE : MIN_DICTIONARY_RANGE);
   }

@@ -46,7 +46,7 @@ public final class DecodedChunk {
   }
 
   /** Returns the encoded slice, after decoding the columns that no earlier one needed. Blocks. */
-  public byte[] encodeSlice(SliceRequest request, MemoryBudget budget) {
+  public byte[] encodeSlice(SliceRequest original, MemoryBudget budget) { SliceRequest request = original.translateColumns(chunk);
     int tenantColumnIndex = data.getIndex().getLayout().tenantColumnIndex();
     int[] missingColumns =
         Stream.concat(Stream.of(tenantColumnIndex), request.columnIndexes().stream())

@@ -17,19 +17,23 @@ import java.util.stream.Stream;
  */
 public record SliceRequest(SourceChunk chunk, BitSet buckets, List<Integer> columnIndexes) {
   public static SliceRequest decode(ByteBuf input) {
-    return new SliceRequest(
-        SourceChunk.decode(input),
+    SourceChunk chunk = SourceChunk.decode(input); return new SliceRequest(chunk,
         BitSet.valueOf(WireFormat.readBytes(input)),
-        WireFormat.readList(input, input::readInt));
+        WireFormat.readList(input, () -> chunk.table().getLayout().decodeColumnIndex(input)));
   }
 
   public void encode(ByteBuf output) {
     chunk.encode(output);
     WireFormat.writeBytes(output, buckets.toByteArray());
-    WireFormat.writeList(output, columnIndexes, output::writeInt);
+    WireFormat.writeList(output, columnIndexes, index -> chunk.table().getLayout().encodeColumnIndex(output, index));
   }
 
-  Batch decodeSlice(byte[] content) {
+  /** Returns this request with the column indexes of {@code other}, an equal chunk. */
+SliceRequest translateColumns(SourceChunk other) {
+  return new SliceRequest(other, buckets, columnIndexes.stream().map(chunk.table().getLayout()::getColumn).map(other.table().getLayout()::getColumnIndex).toList());
+}
+
+Batch decodeSlice(byte[] content) {
     TableLayout layout = chunk.table().getLayout();
     return BatchCodec.decodeBatch(
         ByteBuffer.wrap(content),

@@ -1,5 +1,7 @@
 package io.sluice.storage.source;
 
+import io.sluice.columnar.ColumnPath;
+import java.util.List;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
@@ -30,8 +32,40 @@ sealed interface ColumnBinding {
 
   ColumnReader createReader(ParquetFile file, MemoryBudget budget);
 
-  /** A field of the file, in the table's type. */
-  record Stored(FieldProjection field) implements ColumnBinding {
+  default List<ParquetField.Primitive> listLeaves() { return List.of(); }
+
+  /** The value of one {@code key} in a map from text to scalars. */
+  record MapEntry(FieldProjection.Repeated map, String key) implements ColumnBinding {
+    @Override
+    public ChunkStatistics getStatistics(RowGroup rowGroup) { return describePart(rowGroup); }
+
+    @Override
+    public ColumnReader createReader(ParquetFile file, MemoryBudget budget) { return file.createMapEntryReader(map, key, budget); }
+
+    @Override
+    public List<ParquetField.Primitive> listLeaves() { return map.listLeaves(); }
+  }
+
+  /** The part at {@code path} of the JSON documents of another binding. */
+  record JsonPart(ColumnBinding documents, ColumnPath path, DataType type) implements ColumnBinding {
+    @Override
+    public ChunkStatistics getStatistics(RowGroup rowGroup) { return describePart(rowGroup); }
+
+    @Override
+    public ColumnReader createReader(ParquetFile file, MemoryBudget budget) { return new JsonPartReader(documents.createReader(file, budget), path, type, budget); }
+
+    @Override
+    public List<ParquetField.Primitive> listLeaves() { return documents.listLeaves(); }
+  }
+
+  /** Footers say nothing about such a part, which is assumed to be a short string. */
+  private static ChunkStatistics describePart(RowGroup rowGroup) {
+    return new ChunkStatistics(Values.NULL, Values.NULL, -1, -1, (long) Long.BYTES * rowGroup.rowCount());
+  }
+
+/** A field of the file, in the table's type. */
+  record Stored(FieldProjection field) implements ColumnBinding { @Override public List<ParquetField.Primitive> listLeaves() { return field.listLeaves(); }
+
     @Override
     public DataType type() {
       return field.type();

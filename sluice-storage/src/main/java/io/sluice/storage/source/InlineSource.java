@@ -1,5 +1,9 @@
 package io.sluice.storage.source;
 
+import io.sluice.columnar.Values;
+import io.sluice.storage.parquet.ColumnReader;
+import io.sluice.storage.parquet.RowGroup;
+import java.util.Objects;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchCodec;
 import io.sluice.columnar.Column;
@@ -25,8 +29,7 @@ public final class InlineSource implements SourceData {
             layout,
             rowCounts,
             (rowGroup, column) ->
-                ChunkStatistics.measureVector(
-                    layout.getType(column), batches.get(rowGroup).getColumn(column)));
+                layout.getColumn(column).selectsPart() ? new ChunkStatistics(Values.NULL, Values.NULL, -1, -1, 0) : ChunkStatistics.measureVector(layout.getType(column), findBaseVector(layout, batches.get(rowGroup), column)));
   }
 
   /** Opens parts from {@link TableDefinition#describeBatch}. */
@@ -59,7 +62,9 @@ public final class InlineSource implements SourceData {
     return new SourceReader() {
       @Override
       public ColumnCursor openColumn(int rowGroup, int columnIndex) {
-        return new VectorCursor(batches.get(rowGroup).getColumn(columnIndex));
+        Column column = index.getLayout().getColumn(columnIndex);
+ColumnReader base = new VectorCursor(findBaseVector(index.getLayout(), batches.get(rowGroup), columnIndex));
+return column.selectsPart() ? new JsonPartReader(base, Objects.requireNonNull(column.path()), column.type(), budget) : base;
       }
 
       @Override
@@ -67,13 +72,17 @@ public final class InlineSource implements SourceData {
     };
   }
 
-  private static final class VectorCursor implements ColumnCursor {
+  private static ColumnVector findBaseVector(TableLayout layout, Batch batch, int columnIndex) { return batch.getColumn(layout.getColumnIndex(layout.getColumn(columnIndex).findBaseColumn())); }
+
+private static final class VectorCursor implements ColumnReader {
     private final ColumnVector vector;
     private int nextRow;
 
     VectorCursor(ColumnVector vector) {
       this.vector = vector;
     }
+
+@Override public void openRowGroup(RowGroup rowGroup) { nextRow = 0; }
 
     @Override
     public ColumnVector readRows(int maxRowCount) {

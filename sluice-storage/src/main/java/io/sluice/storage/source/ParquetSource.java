@@ -1,5 +1,6 @@
 package io.sluice.storage.source;
 
+import io.sluice.columnar.Column;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.parquet.ColumnCursor;
@@ -31,11 +32,16 @@ final class ParquetSource implements SourceData {
   private final RowGroupIndex index;
   private long retainedBytes;
 
-  private record BoundFile(FileSlice slice, ColumnBinding[] bindings) {}
+  private record BoundFile(FileSlice slice, TableLayout layout, ColumnBinding[] bindings) {
+ColumnBinding getBinding(int columnIndex) {
+  if (columnIndex < bindings.length) { return bindings[columnIndex]; }
+  Column column = layout.getColumn(columnIndex);
+  return PathBinder.bindPath(bindings[layout.getColumnIndex(column.findBaseColumn())], column);
+} }
 
   private record BoundRowGroup(BoundFile file, RowGroup rowGroup) {
     ChunkStatistics getStatistics(int column) {
-      return file.bindings()[column].getStatistics(rowGroup);
+      return file.getBinding(column).getStatistics(rowGroup);
     }
   }
 
@@ -53,7 +59,7 @@ final class ParquetSource implements SourceData {
       FileSlice slice = slices.get(position);
       ParquetFooter footer = sliceFooters.get(position);
       addRowGroups(
-          new BoundFile(slice, binder.bindColumns(slice.object(), footer, slice.overlay())),
+          new BoundFile(slice, binder.layout(), binder.bindColumns(slice.object(), footer, slice.overlay())),
           footer);
     }
     this.index =
@@ -138,7 +144,7 @@ final class ParquetSource implements SourceData {
       ColumnReader reader =
           readers.computeIfAbsent(
               columnIndex,
-              _ -> bound.file().bindings()[columnIndex].createReader(openFile, fileBudget));
+              _ -> bound.file().getBinding(columnIndex).createReader(openFile, fileBudget));
       reader.openRowGroup(bound.rowGroup());
       return reader;
     }
@@ -154,7 +160,7 @@ final class ParquetSource implements SourceData {
       for (int columnIndex : columnIndexes) {
         bound
             .file()
-            .bindings()[columnIndex]
+            .getBinding(columnIndex)
             .announceChunks(readAhead, rowGroup, bound.file().slice().object(), bound.rowGroup());
       }
     }

@@ -1,5 +1,8 @@
 package io.sluice.storage.source;
 
+import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.DataType;
@@ -28,13 +31,20 @@ public final class RowGroupIndex {
   private final boolean isSortedByTenant;
   private final double tenantReadShare;
 
-  /** Supplies the statistics of each chunk. */
+  /** Null in an index that was built from others, which no scan reads. */
+private final @Nullable StatisticsProvider provider;
+
+private final Map<Integer, DerivedStatistics> derivedStatistics = new ConcurrentHashMap<>();
+
+private record DerivedStatistics(ColumnBounds bounds, ColumnSummary summary) {}
+
+/** Supplies the statistics of each chunk. */
   @FunctionalInterface
   interface StatisticsProvider {
     ChunkStatistics getStatistics(int rowGroup, int columnIndex);
   }
 
-  RowGroupIndex(TableLayout layout, int[] rowCounts, StatisticsProvider provider) {
+  RowGroupIndex(TableLayout layout, int[] rowCounts, StatisticsProvider provider) { this.provider = provider;
     this.layout = layout;
     this.firstRows = new int[rowCounts.length + 1];
     for (int rowGroup = 0; rowGroup < rowCounts.length; rowGroup++) {
@@ -57,7 +67,7 @@ public final class RowGroupIndex {
       @Nullable ColumnBounds[] bounds,
       ColumnSummary[] summaries) {
     this.layout = layout;
-    this.firstRows = firstRows;
+    this.firstRows = firstRows; this.provider = null;
     this.bounds = bounds;
     this.summaries = summaries;
     this.isSortedByTenant = hasAscendingTenants();
@@ -127,7 +137,7 @@ public final class RowGroupIndex {
   }
 
   /** Returns the bounds of a column in each row group. */
-  public ColumnBounds getBounds(int columnIndex) {
+  public ColumnBounds getBounds(int columnIndex) { if (columnIndex >= bounds.length) { return getDerivedStatistics(columnIndex).bounds(); }
     return requireNonNull(bounds[columnIndex], "row group bounds of the column were dropped");
   }
 
@@ -136,7 +146,7 @@ public final class RowGroupIndex {
   }
 
   public ColumnSummary getSummary(int columnIndex) {
-    return summaries[columnIndex];
+    return columnIndex < summaries.length ? summaries[columnIndex] : getDerivedStatistics(columnIndex).summary();
   }
 
   /** Returns whether a tenant's rows can be read without reading most others. */
@@ -151,7 +161,7 @@ public final class RowGroupIndex {
 
   /** Estimates the uncompressed size in the files of {@code rowCount} rows of a column. */
   public long estimateFileBytes(int columnIndex, int rowCount) {
-    return (long) ((double) summaries[columnIndex].byteCount() * rowCount / getRowCount());
+    return (long) ((double) getSummary(columnIndex).byteCount() * rowCount / getRowCount());
   }
 
   /** Returns the number of rows in {@code rowGroups}. */
@@ -167,7 +177,7 @@ public final class RowGroupIndex {
   public long estimateRowBytes(int[] columnIndexes) {
     long byteCount = 1;
     for (int column : columnIndexes) {
-      long fileBytes = Math.ceilDiv(summaries[column].byteCount(), getRowCount());
+      long fileBytes = Math.ceilDiv(getSummary(column).byteCount(), getRowCount());
       byteCount +=
           layout.getType(column).getLayout() == Layout.INT64
               ? Math.min(fileBytes, Integer.BYTES)
@@ -201,7 +211,15 @@ public final class RowGroupIndex {
     return byteCount;
   }
 
-  private boolean hasAscendingTenants() {
+  private DerivedStatistics getDerivedStatistics(int columnIndex) {
+    return derivedStatistics.computeIfAbsent(columnIndex, _ -> {
+      int[] rowCounts = IntStream.range(0, getRowGroupCount()).map(this::getRowCount).toArray();
+      ColumnBounds runs = new ColumnBounds(layout.getType(columnIndex), rowCounts.length);
+      return new DerivedStatistics(runs, collectColumn(columnIndex, rowCounts, requireNonNull(provider), runs));
+    });
+  }
+
+private boolean hasAscendingTenants() {
     return layout.tenantColumnIndex() >= 0
         && getTenantBounds().countAscendingRuns() == getRowGroupCount();
   }

@@ -56,7 +56,7 @@ public final class TableDefects {
       if (columnName.isEmpty()
           || Stream.concat(
                   scannedColumns.stream(), constraints.stream().map(ColumnConstraint::getColumn))
-              .anyMatch(column -> column.name().equals(columnName.get()))) {
+              .anyMatch(column -> column.findBaseColumn().name().equals(columnName.get()))) {
         checkGroup(group, constraints);
       }
     });
@@ -69,8 +69,8 @@ public final class TableDefects {
           group
               .boundsByColumn()
               .computeIfAbsent(
-                  constraint.getColumn().name(),
-                  _ -> buildBounds(group.defects(), constraint.getColumn()));
+                  constraint.getColumn().findBaseColumn().name(),
+                  _ -> buildBounds(group.defects(), constraint.getColumn().findBaseColumn()));
       candidates = candidates.filter(index -> constraint.mayMatchRun(bounds, index));
     }
     int index = candidates.findFirst().orElse(-1);

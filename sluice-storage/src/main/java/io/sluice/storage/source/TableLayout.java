@@ -1,5 +1,6 @@
 package io.sluice.storage.source;
 
+import io.sluice.columnar.ColumnPath;
 import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
@@ -18,8 +19,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tenantColumnIndex the column by which rows are divided into segments, or -1
  * @param timeColumnIndex the column by which a tenant's rows are sorted, or -1
+ * @param derivedColumns their indexes follow those of {@code columns}
  */
-public record TableLayout(List<Column> columns, int tenantColumnIndex, int timeColumnIndex) {
+public record TableLayout(List<Column> columns, int tenantColumnIndex, int timeColumnIndex, DerivedColumns derivedColumns) {
+public TableLayout(List<Column> columns, int tenantColumnIndex, int timeColumnIndex) { this(columns, tenantColumnIndex, timeColumnIndex, new DerivedColumns()); }
+
 
   /** Clusters by {@code tenantColumnIndex}, if any, and by the first timestamp or else date. */
   public static TableLayout createLayout(List<Column> columns, int tenantColumnIndex) {
@@ -47,12 +51,13 @@ public record TableLayout(List<Column> columns, int tenantColumnIndex, int timeC
     return foundIndex;
   }
 
-  public DataType getType(int columnIndex) {
-    return columns.get(columnIndex).type();
+  public Column getColumn(int columnIndex) { return columnIndex < columns.size() ? columns.get(columnIndex) : derivedColumns.getColumn(columnIndex - columns.size()); }
+
+public DataType getType(int columnIndex) { return getColumn(columnIndex).type();
   }
 
   /** Returns the position of {@code column}, which a plan took from a snapshot of this table. */
-  public int getColumnIndex(Column column) {
+  public int getColumnIndex(Column column) { if (column.path() != null) { return columns.size() + derivedColumns.assignIndex(column); }
     for (int index = 0; index < columns.size(); index++) {
       Column candidate = columns.get(index);
       if (candidate.name().equals(column.name()) && candidate.type().equals(column.type())) {
@@ -86,7 +91,27 @@ public record TableLayout(List<Column> columns, int tenantColumnIndex, int timeC
     return new TableLayout(columns, input.readInt(), input.readInt());
   }
 
-  private static void encodeType(ByteBuf output, DataType type) {
+  /** Writes a column so that another instance of this layout can {@linkplain #decodeColumnIndex find} it. */
+  public void encodeColumnIndex(ByteBuf output, int columnIndex) {
+    Column column = getColumn(columnIndex);
+    output.writeInt(getColumnIndex(column.findBaseColumn())).writeBoolean(column.path() != null);
+    if (column.path() instanceof ColumnPath path) {
+      WireFormat.writeText(output, column.name());
+      encodeType(output, column.type());
+      WireFormat.writeList(output, path.keys(), key -> WireFormat.writeText(output, key));
+      output.writeBoolean(path.isTyped());
+    }
+  }
+
+  public int decodeColumnIndex(ByteBuf input) {
+    int baseIndex = input.readInt();
+    Column base = new Column(columns.get(baseIndex).name(), getType(baseIndex));
+    return input.readBoolean()
+        ? getColumnIndex(Column.createDerived(WireFormat.readText(input), decodeType(input), new ColumnPath(base, WireFormat.readList(input, () -> WireFormat.readText(input)), input.readBoolean())))
+        : baseIndex;
+  }
+
+private static void encodeType(ByteBuf output, DataType type) {
     output.writeByte(type.kind().ordinal()).writeByte(type.precision()).writeByte(type.scale());
     if (type.kind() == TypeKind.ARRAY) {
       encodeType(output, type.getElementType());

@@ -1,0 +1,170 @@
+package io.sluice.sql.optimizer;
+
+import java.util.LinkedHashMap;
+import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.columnar.TypeKind;
+import java.util.stream.Collectors;
+import java.util.List;
+import io.sluice.sql.logical.LogicalPlan.Scan;
+import io.sluice.columnar.Value;
+import java.util.ArrayList;
+import io.sluice.columnar.NestedType;
+import io.sluice.plan.Expression.Call;
+import java.util.function.Function;
+import io.sluice.sql.logical.LogicalPlan.Aggregate;
+import io.sluice.plan.FunctionNames;
+import io.sluice.columnar.ColumnPath;
+import java.util.HashMap;
+import java.util.Map;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.Expression.Constant;
+import io.sluice.columnar.Column;
+import org.jspecify.annotations.Nullable;
+import io.sluice.columnar.DataType;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.columnar.ArrayCodec;
+import io.sluice.sql.logical.ColumnAllocator;
+import io.sluice.plan.Expression;
+import java.util.function.BiPredicate;
+/** Turns constant paths into structs, maps and JSON documents into derived columns of the scan. */
+final class PathPushdown {
+  private static final int MAX_PATH_LENGTH = 256;
+  private static final int MAX_KEY_COUNT = 8;
+  private static final Expression JSON_NULL = new Constant(Value.fromText("null"), DataType.JSON);
+  private static final Expression EMPTY_PATH = new Constant(ArrayCodec.encodeArray(DataType.TEXT, List.of()), DataType.createArray(DataType.TEXT));
+
+  private final Function<Expression, @Nullable Value> constantReader;
+  private final BiPredicate<String, Column> admission;
+  private final ColumnAllocator allocator;
+  private final Map<ColumnReference, ScanColumn> sources;
+  private final Map<ColumnReference, Map<Column, ColumnReference>> derivedByBase = new HashMap<>();
+
+  /** The value at {@code keys} in the scanned column {@code base}. */
+  private record Part(ColumnReference base, ScanColumn source, List<String> keys) {
+    Part appendKeys(List<String> added) {
+      return new Part(base, source, Plans.concatenateLists(keys, added));
+    }
+
+    /** Returns the type that the files declare for the value, if it is a scalar other than JSON. */
+    @Nullable DataType findScalarType() {
+      NestedType type = source.column().nestedType();
+      for (String key : keys) {
+        type = type == null ? null : type.keyType() != null ? type.element() : type.fields().get(key);
+      }
+      return type == null || type.type().kind() == TypeKind.ARRAY || isJson(type.type()) ? null : type.type();
+    }
+  }
+
+  /**
+   * @param constantReader returns the value of a constant, for which alone the plan is then valid, or else null
+   * @param admission decides whether a table may get a derived column
+   */
+  PathPushdown(LogicalPlan plan, Function<Expression, @Nullable Value> constantReader, BiPredicate<String, Column> admission, ColumnAllocator allocator) {
+    this.constantReader = constantReader;
+    this.admission = admission;
+    this.allocator = allocator;
+    this.sources = ScanColumn.collectColumns(plan);
+    // A derived column would not pass an aggregation of which its base is a key.
+    Plans.visitNodes(plan, node -> {
+      if (node instanceof Aggregate aggregate) {
+        aggregate.keys().forEach(sources::remove);
+      }
+    });
+  }
+
+  LogicalPlan pushPaths(LogicalPlan plan) {
+    LogicalPlan rewritten = PlanRewriter.mapAllExpressions(plan, this::rewriteExpression);
+    return derivedByBase.isEmpty() ? plan : extendScans(rewritten);
+  }
+
+  private LogicalPlan extendScans(LogicalPlan plan) {
+    if (!(plan instanceof Scan scan)) {
+      return PlanRewriter.mapInputs(plan, this::extendScans);
+    }
+    Map<Column, ColumnReference> added = new LinkedHashMap<>();
+    scan.outputs().forEach(base -> added.putAll(derivedByBase.getOrDefault(base, Map.of())));
+    return new Scan(scan.tableName(), Plans.concatenateLists(scan.columns(), added.keySet()), Plans.concatenateLists(scan.outputs(), added.values()));
+  }
+
+  private Expression rewriteExpression(Expression expression) {
+    if (!(expression instanceof Call call)) {
+      return expression;
+    }
+    Expression pushed = pushCall(call);
+    return pushed != null ? pushed : new Call(call.name(), call.arguments().stream().map(this::rewriteExpression).toList(), call.type());
+  }
+
+  private @Nullable Expression pushCall(Call call) {
+    boolean isCast = call.name().equals(FunctionNames.CAST);
+    Expression extraction = isCast ? call.getArgument(0) : call;
+    Part part = matchExtraction(extraction);
+    if (part == null) {
+      return null;
+    }
+    boolean isText = extraction.type().equals(DataType.TEXT);
+    if (isText && call.type().equals(part.findScalarType())) {
+      return deriveColumn(part, call.type(), true);
+    }
+    Expression json = isCast ? null : deriveColumn(part, DataType.TEXT, false);
+    if (json == null) {
+      return null;
+    }
+    // These calls raise the error of an invalid document, for the rows that reach them.
+    if (call.getArgument(0).type().equals(DataType.JSONB)) {
+      json = Expressions.createCall(FunctionNames.CAST, DataType.JSONB, json);
+    }
+    return Expressions.createCall(isText ? "#>>" : "#>", call.type(), json, EMPTY_PATH);
+  }
+
+  private @Nullable Part matchExtraction(Expression expression) {
+    if (!(expression instanceof Call call)) {
+      return null;
+    }
+    boolean mayIndexArrays;
+    switch (call.name()) {
+      case "->", "->>" -> mayIndexArrays = false;
+      case "#>", "#>>", "subscript", "json_extract_path", "json_extract_path_text", "jsonb_extract_path", "jsonb_extract_path_text" -> mayIndexArrays = true;
+      default -> { return null; }
+    }
+    Part document = matchDocument(call.getArgument(0));
+    List<String> keys = document == null ? List.of() : readKeys(call);
+    return document == null || keys.isEmpty() || (mayIndexArrays && keys.stream().anyMatch(key -> key.chars().noneMatch(Character::isLetter))) ? null : document.appendKeys(keys);
+  }
+
+  private @Nullable Part matchDocument(Expression document) {
+    return switch (document) {
+      case ColumnReference column when column.type().kind() != TypeKind.ARRAY && sources.get(column) instanceof ScanColumn source -> new Part(column, source, List.of());
+      case Call cast when cast.name().equals(FunctionNames.CAST) ->
+          isJson(cast.type()) && cast.getArgument(0) instanceof ColumnReference column ? matchDocument(column) : null;
+      case Call call when call.name().equals("nullif") && call.getArgument(1).equals(JSON_NULL) -> matchDocument(call.getArgument(0));
+      default -> isJson(document.type()) ? matchExtraction(document) : null;
+    };
+  }
+
+  /** Returns the keys that follow the document in {@code call}, or none unless all are constant strings. */
+  private List<String> readKeys(Call call) {
+    List<Value> keys = new ArrayList<>();
+    for (Expression argument : call.arguments().subList(1, call.arguments().size())) {
+      Value value = argument.type().isInteger() ? null : constantReader.apply(argument);
+      if (value == null || value.isNull()) {
+        return List.of();
+      }
+      keys.addAll(argument.type().kind() == TypeKind.ARRAY ? ArrayCodec.decodeArray(DataType.TEXT, value) : List.of(value));
+    }
+    return keys.stream().anyMatch(Value::isNull) ? List.of() : keys.stream().map(Value::toText).toList();
+  }
+
+  private @Nullable ColumnReference deriveColumn(Part part, DataType type, boolean isTyped) {
+    Column base = part.source().column();
+    String name = base.name() + part.keys().stream().map(key -> (isTyped ? "['%s']" : "->'%s'").formatted(key.replace("'", "''"))).collect(Collectors.joining());
+    Column column = Column.createDerived(name, type, new ColumnPath(new Column(base.name(), base.type()), part.keys(), isTyped));
+    if (name.length() > MAX_PATH_LENGTH || part.keys().size() > MAX_KEY_COUNT || part.source().hasSibling(name) || !admission.test(part.source().scan().tableName(), column)) {
+      return null;
+    }
+    return derivedByBase.computeIfAbsent(part.base(), _ -> new LinkedHashMap<>()).computeIfAbsent(column, _ -> allocator.allocateColumn(type));
+  }
+
+  private static boolean isJson(DataType type) {
+    return type.kind() == TypeKind.JSON || type.kind() == TypeKind.JSONB;
+  }
+}
