@@ -219,7 +219,7 @@ public final class ClusterNode implements AutoCloseable {
   }
 
   private Catalog openCatalog(Storage storage, Timer timer) {
-    RefreshingCatalog catalog = storage.openCatalog(config.tenantColumn());
+    RefreshingCatalog catalog = storage.openCatalog(config.tenantColumn(), config.timeColumns());
     closeActions.push(catalog::close);
     catalog.startRefreshing(config.refreshSchedule(), timer);
     return catalog;

@@ -1,5 +1,6 @@
 package io.sluice.cluster;
 
+import java.util.Map;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.NodeSettings;
 import io.sluice.runtime.transport.TransportConfig;
@@ -21,7 +22,7 @@ public record ClusterNodeConfig(
     NodeSettings settings,
     NodeRole role,
     StorageConfig storage,
-    String tenantColumn,
+    String tenantColumn, Map<String, String> timeColumns,
     RefreshSchedule refreshSchedule,
     int threadCount,
     long poolBytes,

@@ -1,5 +1,6 @@
 package io.sluice.storage;
 
+import java.util.Map;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.io.Timer;
@@ -44,7 +45,10 @@ public final class Storage implements AutoCloseable {
 
   /** Lists all tables and reads their footers. Blocks. */
   public RefreshingCatalog openCatalog(String tenantColumn) {
-    return RefreshingCatalog.openCatalog(location, tenantColumn, footers, pool, clock);
+    return openCatalog(tenantColumn, Map.of()); }
+
+/** The same, with the declared {@code timeColumns} by table name. */
+public RefreshingCatalog openCatalog(String tenantColumn, Map<String, String> timeColumns) { return RefreshingCatalog.openCatalog(location, tenantColumn, timeColumns, footers, pool, clock);
   }
 
   public SegmentCache getSegmentCache() {

@@ -1,5 +1,6 @@
 package io.sluice.server.config;
 
+import java.util.Map;
 import io.sluice.cluster.config.NodeSettings;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -28,6 +29,9 @@ public final class CommonOptions {
       paramLabel = "NAME",
       description = "Column that identifies the tenant. Default: tenant_id.")
   public String tenantColumn = "tenant_id";
+
+@Option(names = "--time-columns", paramLabel = "TABLE=COLUMN", split = ",", description = "Columns by which cached rows are sorted. Default: learned from the queries.")
+public Map<String, String> timeColumns = Map.of();
 
   @Option(
       names = "--shared-tables",

@@ -164,7 +164,7 @@ public final class SluiceNode implements AutoCloseable {
             common.rowsPerPartition),
         options.role,
         common.storage.createStorageConfig(options),
-        common.tenantColumn,
+        common.tenantColumn, common.timeColumns,
         new RefreshSchedule(common.refreshInterval, common.maxStaleness),
         options.threadCount,
         MemoryLayout.divideCap(options.getMemoryCap()).poolBytes(),

@@ -1,5 +1,6 @@
 package io.sluice.sql.optimizer;
 
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
@@ -141,7 +142,7 @@ final class OrderDerivation {
     List<LogicalPlan> inputs = new ArrayList<>();
     List<List<ColumnReference>> inputColumns = new ArrayList<>();
     for (InputOrder branch : branches) {
-      Map<KeySlot, Expression> values = assignSlots(branch);
+      PlanningBudget.chargeMemory((long) PlanningBudget.NODE_BYTES * slots.size()); Map<KeySlot, Expression> values = assignSlots(branch);
       List<Assignment<Expression>> assignments = new ArrayList<>();
       assignments.add(new Assignment<>(allocateOrdinal(), Expressions.createBigint(inputs.size())));
       slots.forEach(slot ->

@@ -1,5 +1,6 @@
 package io.sluice.sql.optimizer;
 
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.execution.aggregate.AggregateCatalog;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression.ColumnReference;
@@ -102,7 +103,7 @@ return root instanceof Limit ? root : ordering.sortIfOrdered(root, query.outputs
       List<SortKey> keys =
           Plans.concatenateLists(
               Plans.appendAscending(List.of(), window.partitionKeys()), window.orderKeys());
-      keys.addAll(input.keys());
+      keys.addAll(input.keys()); PlanningBudget.chargeMemory((long) PlanningBudget.REFERENCE_BYTES * keys.size());
       windowOrders.put(
           ordered,
           new InputOrder(

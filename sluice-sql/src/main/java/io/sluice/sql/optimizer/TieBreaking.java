@@ -1,5 +1,6 @@
 package io.sluice.sql.optimizer;
 
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.SortKey;
 import io.sluice.sql.logical.LogicalPlan;
@@ -24,7 +25,10 @@ import java.util.stream.Stream;
  * used if any reference uses it.
  */
 final class TieBreaking {
-  private final Map<Integer, BitSet> usedIndexesByQueryId = new HashMap<>();
+  /** A sort key in the logical plan and in each form of the final one. */
+private static final int TIE_BREAKER_BYTES = 3 * PlanningBudget.NODE_BYTES;
+
+private final Map<Integer, BitSet> usedIndexesByQueryId = new HashMap<>();
 
   /** The columns that the nodes visited so far read. Consumers are visited before their inputs. */
   private final Set<ColumnReference> usedColumns = new HashSet<>();
@@ -95,9 +99,7 @@ final class TieBreaking {
   }
 
   private List<ColumnReference> listUsedColumns(LogicalPlan plan) {
-    return plan.getOutputs().stream()
-        .filter(usedColumns::contains)
-        .sorted(Comparator.comparingInt(ColumnReference::index))
-        .toList();
+    List<ColumnReference> columns = plan.getOutputs().stream().filter(usedColumns::contains).sorted(Comparator.comparingInt(ColumnReference::index)).toList();
+PlanningBudget.chargeMemory((long) TIE_BREAKER_BYTES * columns.size()); return columns;
   }
 }

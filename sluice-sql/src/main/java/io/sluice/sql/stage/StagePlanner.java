@@ -1,5 +1,6 @@
 package io.sluice.sql.stage;
 
+import io.sluice.sql.budget.PlanningBudget;
 import static io.sluice.plan.Expressions.collectColumns;
 
 import io.sluice.columnar.Column;
@@ -154,7 +155,7 @@ public final class StagePlanner {
   /** Returns {@code required} together with the columns that {@code expressions} read. */
   static Set<ColumnReference> addRequired(
       Set<ColumnReference> required, Collection<? extends Expression> expressions) {
-    Set<ColumnReference> columns = new HashSet<>(required);
+    PlanningBudget.chargeMemory((long) PlanningBudget.REFERENCE_BYTES * required.size()); Set<ColumnReference> columns = new HashSet<>(required);
     expressions.forEach(expression -> collectColumns(expression, columns));
     return columns;
   }

@@ -77,7 +77,7 @@ final class DirectoryTable {
       observedFiles.retainAll(
           listing.streamFiles().filter(observedFiles::contains).collect(Collectors.toSet()));
     }
-    if (isStateStale) {
+    if (isStateStale || context.timeColumn().isOutdated()) {
       state = buildState();
       isStateStale = false;
     }

@@ -32,7 +32,7 @@ final class IcebergTable {
   /** Returns the state that {@code metadata} describes. Blocks. */
   TableState refreshState(TableMetadata metadata) {
     IcebergVersion version = IcebergVersion.describeMetadata(metadata);
-    if (!version.equals(builtVersion)) {
+    if (!version.equals(builtVersion) || context.timeColumn().isOutdated()) {
       List<IcebergFile> listed =
           lister.listFiles(
               metadata,

@@ -21,10 +21,10 @@ final class TableAssembler {
   private final String name;
   private final String location;
   private final String tenantColumn;
-  private final FooterCache footers;
+  private final TimeColumnSelector timeColumn; private final FooterCache footers;
   private @Nullable ManifestPacker packer;
 
-  TableAssembler(String name, String location, String tenantColumn, FooterCache footers) {
+  TableAssembler(String name, String location, String tenantColumn, TimeColumnSelector timeColumn, FooterCache footers) { this.timeColumn = timeColumn;
     this.name = name;
     this.location = location;
     this.tenantColumn = tenantColumn;
@@ -39,7 +39,7 @@ final class TableAssembler {
         tenantColumnIndex >= 0
             && columns.get(tenantColumnIndex).type().hasBitwiseEquality()
             && files.stream().mapToLong(CatalogFile::rowCount).sum() >= MIN_CLUSTERED_ROW_COUNT;
-    TableLayout layout = TableLayout.createLayout(columns, isClustered ? tenantColumnIndex : -1);
+    TableLayout layout = timeColumn.selectLayout(TableLayout.createLayout(columns, isClustered ? tenantColumnIndex : -1));
     TableDefinition table =
         TableDefinition.defineFileTable(new FileBinder(layout, location, identities));
     if (packer == null || packer.getTableId() != table.getId()) {
@@ -49,7 +49,7 @@ final class TableAssembler {
         packer.packFiles(files).stream()
             .sorted(Comparator.comparingLong(ManifestSummary::getMaxTime))
             .toList();
-    return new TableSnapshot(name, layout, tenantColumnIndex, byTime, null);
+    return new TableSnapshot(name, layout, tenantColumnIndex, byTime, timeColumn, null);
   }
 
   /** Builds a snapshot whose scans fail with {@code failure}. */
@@ -58,7 +58,6 @@ final class TableAssembler {
         name,
         TableLayout.createLayout(columns, -1),
         TableLayout.findTenantColumn(columns, tenantColumn),
-        List.of(),
-        failure);
+        List.of(), timeColumn, failure);
   }
 }

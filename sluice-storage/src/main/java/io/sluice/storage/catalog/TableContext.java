@@ -6,7 +6,7 @@ import io.sluice.storage.source.FooterCache;
 /** What the reader of one table's files works with. */
 record TableContext(
     String location,
-    String tenantColumn,
+    String tenantColumn, TimeColumnSelector timeColumn,
     FooterCache footers,
     Clock clock,
     FileReservation reservation,

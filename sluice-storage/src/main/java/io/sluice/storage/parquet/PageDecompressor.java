@@ -48,9 +48,7 @@ final class PageDecompressor {
     if (pageBytes == 0) {
       target.resetToLength(0);
     } else if (isStreamed(codec, pageBytes, source)) {
-      InputStream compressed =
-          BoundedInputStream.builder().setInputStream(source).setMaxCount(compressedBytes).get();
-      target.resetToStream(openStream(codec, compressed), pageBytes, STREAM_WINDOW_BYTES);
+      target.resetToStream(openStream(codec, source, compressedBytes), pageBytes, STREAM_WINDOW_BYTES);
     } else if (codec == CompressionCodec.UNCOMPRESSED) {
       source.moveBytes(compressedBytes, target);
     } else {
@@ -93,12 +91,11 @@ final class PageDecompressor {
     return !isSingleSegment && 1L << windowLog <= ZSTD_STREAM_STATE_BYTES;
   }
 
-  private InputStream openStream(CompressionCodec codec, InputStream compressed)
-      throws IOException {
+  private InputStream openStream(CompressionCodec codec, ByteInput source, int compressedBytes) throws IOException { InputStream compressed = BoundedInputStream.builder().setInputStream(source).setMaxCount(compressedBytes).get();
     return switch (codec) {
       case GZIP -> new GZIPInputStream(compressed, 8192);
       case BROTLI -> new BrotliInputStream(compressed);
-      case SNAPPY -> new SnappyCompressorInputStream(compressed, STREAM_WINDOW_BYTES);
+      case SNAPPY -> { streamBudget.reserveAtLeast(SnappyPageStream.BUFFER_BYTES); yield new SnappyPageStream(source, compressedBytes); }
       case LZ4_RAW -> new BlockLZ4CompressorInputStream(compressed);
       case ZSTD -> {
         streamBudget.reserveAtLeast(ZSTD_STREAM_STATE_BYTES);

@@ -28,14 +28,15 @@ sealed interface ColumnBinding {
 
   /** Announces the reads of {@code rowGroup} that will happen during {@code step}. */
   default void announceChunks(
-      ReadAhead readAhead, int step, StoredObject object, RowGroup rowGroup) {}
+      ReadAhead readAhead, int step, StoredObject object, RowGroup rowGroup) { for (ParquetField.Primitive leaf : listLeaves()) { ColumnChunk chunk = rowGroup.chunks()[leaf.leafIndex()]; readAhead.announceRange(step, object, chunk.offset(), chunk.length()); } }
 
   ColumnReader createReader(ParquetFile file, MemoryBudget budget);
 
   default List<ParquetField.Primitive> listLeaves() { return List.of(); }
 
   /** The value of one {@code key} in a map from text to scalars. */
-  record MapEntry(FieldProjection.Repeated map, String key) implements ColumnBinding {
+  record MapEntry(FieldProjection.Repeated map, String key) implements ColumnBinding { @Override public DataType type() { return map.element().type(); }
+
     @Override
     public ChunkStatistics getStatistics(RowGroup rowGroup) { return describePart(rowGroup); }
 
@@ -71,14 +72,7 @@ sealed interface ColumnBinding {
       return field.type();
     }
 
-    @Override
-    public void announceChunks(
-        ReadAhead readAhead, int step, StoredObject object, RowGroup rowGroup) {
-      for (ParquetField.Primitive leaf : field.listLeaves()) {
-        ColumnChunk chunk = rowGroup.chunks()[leaf.leafIndex()];
-        readAhead.announceRange(step, object, chunk.offset(), chunk.length());
-      }
-    }
+    
 
     @Override
     public ChunkStatistics getStatistics(RowGroup rowGroup) {

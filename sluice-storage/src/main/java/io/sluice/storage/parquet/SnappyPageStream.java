@@ -1,0 +1,101 @@
+package io.sluice.storage.parquet;
+
+import java.io.InputStream;
+import io.sluice.columnar.LittleEndian;
+/**
+ * Decompresses one raw Snappy block as it is read. Aircompressor needs the whole block in memory, and the stream of Commons
+ * Compress is over ten times slower than this one.
+ */
+final class SnappyPageStream extends InputStream {
+  /** Compressors work on fragments of this size, so no copy reaches further back. */
+  private static final int HISTORY_BYTES = 64 << 10;
+
+  private static final int MAX_COPY_BYTES = 64;
+  private static final int MAX_INLINE_LITERAL_BYTES = 60;
+  private static final int FILL_LIMIT = 3 * HISTORY_BYTES;
+  static final int BUFFER_BYTES = FILL_LIMIT + MAX_COPY_BYTES + Long.BYTES;
+
+  private final ByteInput source;
+  private final long sourceEndBytes;
+  private final byte[] output = new byte[BUFFER_BYTES];
+  private int position;
+  private int limit;
+  private long pendingLiteralBytes;
+
+  SnappyPageStream(ByteInput source, int compressedBytes) {
+    this.source = source;
+    this.sourceEndBytes = source.getRemainingBytes() - compressedBytes;
+    source.readVarint();
+  }
+
+  @Override
+  public int read() {
+    return position < limit || fillOutput() ? output[position++] & 0xFF : -1;
+  }
+
+  @Override
+  public int read(byte[] target, int offset, int length) {
+    if (length > 0 && position == limit && !fillOutput()) {
+      return -1;
+    }
+    int byteCount = Math.min(length, limit - position);
+    System.arraycopy(output, position, target, offset, byteCount);
+    position += byteCount;
+    return byteCount;
+  }
+
+  private boolean fillOutput() {
+    position = Math.min(limit, HISTORY_BYTES);
+    System.arraycopy(output, limit - position, output, 0, position);
+    limit = position;
+    while (limit < FILL_LIMIT && source.getRemainingBytes() > sourceEndBytes) {
+      if (pendingLiteralBytes > 0) {
+        appendLiteral();
+      } else {
+        decodeElement();
+      }
+    }
+    return limit > position;
+  }
+
+  private void decodeElement() {
+    int tag = source.readUnsignedByte();
+    int length = (tag >>> 2) + 1;
+    switch (tag & 3) {
+      case 0 -> pendingLiteralBytes = length <= MAX_INLINE_LITERAL_BYTES ? length : readNumber(length - MAX_INLINE_LITERAL_BYTES) + 1;
+      case 1 -> appendCopy(((tag >>> 5) << Byte.SIZE) | readNumber(1), 4 + ((tag >>> 2) & 7));
+      case 2 -> appendCopy(readNumber(Short.BYTES), length);
+      default -> appendCopy(readNumber(Integer.BYTES), length);
+    }
+  }
+
+  private long readNumber(int byteCount) {
+    int offset = source.consumeBytes(byteCount);
+    return LittleEndian.readLong(source.getBuffer(), offset) & ((1L << (Byte.SIZE * byteCount)) - 1);
+  }
+
+  private void appendLiteral() {
+    int byteCount = (int) Math.min(pendingLiteralBytes, FILL_LIMIT - limit);
+    int offset = source.consumeBytes(byteCount);
+    System.arraycopy(source.getBuffer(), offset, output, limit, byteCount);
+    limit += byteCount;
+    pendingLiteralBytes -= byteCount;
+  }
+
+  private void appendCopy(long distance, int length) {
+    if (distance == 0 || distance > limit) {
+      throw new MalformedParquetException("Snappy copy has distance=%d with window_bytes=%d".formatted(distance, limit));
+    }
+    int start = limit - (int) distance;
+    if (distance >= Long.BYTES) {
+      for (int index = 0; index < length; index += Long.BYTES) {
+        LittleEndian.writeLong(output, limit + index, LittleEndian.readLong(output, start + index));
+      }
+    } else {
+      for (int index = 0; index < length; index++) {
+        output[limit + index] = output[start + index];
+      }
+    }
+    limit += length;
+  }
+}
