@@ -1,6 +1,5 @@
 package io.sluice.cluster;
 
-import java.util.Map;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.NodeSettings;
 import io.sluice.runtime.transport.TransportConfig;
@@ -8,6 +7,7 @@ import io.sluice.storage.StorageConfig;
 import io.sluice.storage.catalog.RefreshSchedule;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 
 /**
  * All that a {@link ClusterNode} needs to start.
@@ -22,7 +22,8 @@ public record ClusterNodeConfig(
     NodeSettings settings,
     NodeRole role,
     StorageConfig storage,
-    String tenantColumn, Map<String, String> timeColumns,
+    String tenantColumn,
+    Map<String, String> timeColumns,
     RefreshSchedule refreshSchedule,
     int threadCount,
     long poolBytes,

@@ -14,8 +14,15 @@ public record Column(
     String name,
     DataType type,
     @Nullable NestedType nestedType,
-    @Nullable PostgresType catalogType, @Nullable ColumnPath path) {
-public Column(String name, DataType type, @Nullable NestedType nestedType, @Nullable PostgresType catalogType) { this(name, type, nestedType, catalogType, null); }
+    @Nullable PostgresType catalogType,
+    @Nullable ColumnPath path) {
+  public Column(
+      String name,
+      DataType type,
+      @Nullable NestedType nestedType,
+      @Nullable PostgresType catalogType) {
+    this(name, type, nestedType, catalogType, null);
+  }
 
   public Column(String name, DataType type, @Nullable NestedType nestedType) {
     this(name, type, nestedType, null);
@@ -37,11 +44,20 @@ public Column(String name, DataType type, @Nullable NestedType nestedType, @Null
     return new Column(name, type.type(), type.containsObjects() ? type : null);
   }
 
-public static Column createDerived(String name, DataType type, ColumnPath path) { return new Column(name, type, null, null, path); }
+  public static Column createDerived(String name, DataType type, ColumnPath path) {
+    return new Column(name, type, null, null, path);
+  }
 
-/** Returns the table's column that this one is, or is derived from. */
-public Column findBaseColumn() { return path == null ? this : path.base(); }
+  /** Returns the table's column that this one is, or is derived from. */
+  public Column findBaseColumn() {
+    return path == null ? this : path.base();
+  }
 
-/** Returns whether the values are parts of those of the base column, to which its statistics do not apply. */
-public boolean selectsPart() { return path != null && !path.keys().isEmpty(); }
+  /**
+   * Returns whether the values are parts of those of the base column, to which its statistics do
+   * not apply.
+   */
+  public boolean selectsPart() {
+    return path != null && !path.keys().isEmpty();
+  }
 }

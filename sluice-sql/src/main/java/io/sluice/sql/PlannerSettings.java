@@ -2,13 +2,15 @@ package io.sluice.sql;
 
 import io.sluice.columnar.Column;
 import java.util.function.BiPredicate;
+
 /**
  * What the optimizer may do to one statement.
  *
  * @param appliesRewrites false to skip every rewrite that the result does not depend on
  * @param derivedColumnAdmission decides whether the table with a name may get a derived column
  */
-public record PlannerSettings(boolean appliesRewrites, BiPredicate<String, Column> derivedColumnAdmission) {
+public record PlannerSettings(
+    boolean appliesRewrites, BiPredicate<String, Column> derivedColumnAdmission) {
   public static final String REWRITES = "sluice.optimizer_rewrites";
 
   static boolean allowsRewrites(SessionContext session) {

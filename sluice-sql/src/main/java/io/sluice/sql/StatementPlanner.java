@@ -1,6 +1,5 @@
 package io.sluice.sql;
 
-import io.sluice.sql.cache.DerivedColumnQuota;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
@@ -15,6 +14,7 @@ import io.sluice.sql.binder.ParameterSource;
 import io.sluice.sql.binder.SignalStatement;
 import io.sluice.sql.binder.ViewBinder;
 import io.sluice.sql.budget.PlanSize;
+import io.sluice.sql.cache.DerivedColumnQuota;
 import io.sluice.sql.cache.ShapeCache;
 import io.sluice.sql.cache.StatementShape;
 import io.sluice.sql.catalog.CatalogRows;
@@ -58,7 +58,8 @@ public final class StatementPlanner<P> {
   private final Function<OptimizedQuery, P> planCompiler;
   private final CatalogSettings catalogSettings;
   private final ShapeCache<CachedPlan<P>> plans;
-  private final ShapeCache<StatementTypes> descriptions; private final DerivedColumnQuota derivedColumns = new DerivedColumnQuota();
+  private final ShapeCache<StatementTypes> descriptions;
+  private final DerivedColumnQuota derivedColumns = new DerivedColumnQuota();
 
   /**
    * Creates a planner.
@@ -176,7 +177,10 @@ public final class StatementPlanner<P> {
             bound.query(),
             request.snapshot(),
             sampleParameters,
-            new PlannerSettings(PlannerSettings.allowsRewrites(request.session()), (table, column) -> derivedColumns.tryAdmitColumn(table, column, request.nowMicros())));
+            new PlannerSettings(
+                PlannerSettings.allowsRewrites(request.session()),
+                (table, column) ->
+                    derivedColumns.tryAdmitColumn(table, column, request.nowMicros())));
     long planBytes = PlanSize.chargePlans(optimized);
     CachedPlan<P> plan =
         new CachedPlan<>(
@@ -190,7 +194,8 @@ public final class StatementPlanner<P> {
         bound.pinnedLiterals().get(),
         planBytes
             + estimateBytes(
-                request.sql(), bound.parameterSources().size() + bound.pinnedLiterals().get().size()));
+                request.sql(),
+                bound.parameterSources().size() + bound.pinnedLiterals().get().size()));
   }
 
   private static ShapeCache.Variant<StatementTypes> compileDescription(
@@ -207,7 +212,10 @@ public final class StatementPlanner<P> {
         new StatementTypes(bound.placeholderTypes(), columns),
         bound.pinnedLiterals().get(),
         estimateBytes(
-            sql, columns.size() + bound.placeholderTypes().size() + bound.pinnedLiterals().get().size()));
+            sql,
+            columns.size()
+                + bound.placeholderTypes().size()
+                + bound.pinnedLiterals().get().size()));
   }
 
   private VisibleCatalog createCatalog(SessionContext session, CatalogSnapshot snapshot) {

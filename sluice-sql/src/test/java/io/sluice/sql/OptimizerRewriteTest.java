@@ -1,95 +1,129 @@
 package io.sluice.sql;
 
-import io.sluice.sql.logical.LogicalPlan.Union;
-import io.sluice.sql.logical.LogicalPlan.Filter;
-import io.sluice.columnar.DataType;
-import io.sluice.columnar.Value;
-import io.sluice.plan.QueryPlan;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import io.sluice.sql.logical.LogicalPlan.ValuesList;
-import io.sluice.sql.logical.LogicalPlan.Limit;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.sluice.storage.catalog.MemoryCatalog;
-import io.sluice.plan.PlanNode;
-import io.sluice.sql.logical.LogicalPlan.TableFunction;
-import io.sluice.sql.logical.LogicalPlan.Aggregate;
-import io.sluice.sql.stage.Topology;
-import io.sluice.sql.logical.LogicalPlan.Window;
-import io.sluice.sql.logical.LogicalPlan.Expand;
-import io.sluice.sql.logical.LogicalPlan.Sort;
-import org.junit.jupiter.api.BeforeAll;
-import java.util.Set;
-import io.sluice.columnar.Column;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.List;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
-/** Pins the effect of each rewrite as an outline of the plan, in which {@code t[2]} is a scan with two predicates. */
+import io.sluice.columnar.Column;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.plan.PlanNode;
+import io.sluice.plan.QueryPlan;
+import io.sluice.sql.stage.Topology;
+import io.sluice.storage.catalog.MemoryCatalog;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Pins the effect of each rewrite as an outline of the plan, in which {@code t[2]} is a scan with
+ * two predicates.
+ */
 class OptimizerRewriteTest {
   private static final MemoryCatalog CATALOG = new MemoryCatalog("tenant_id");
 
   @BeforeAll
   static void createTables() {
-    CATALOG.putTable("facts",
-        List.of(new Column("k", DataType.BIGINT), new Column("v", DataType.BIGINT), new Column("t", DataType.TIMESTAMP)),
-        IntStream.range(0, 20_000).mapToObj(row -> List.of(Value.fromLong(row % 1000), Value.fromLong(row), Value.fromLong(row))).toList(), 2000);
-    CATALOG.putTable("dims",
-        List.of(new Column("k", DataType.BIGINT), new Column("a", DataType.TEXT), new Column("b", DataType.TEXT)),
-        IntStream.range(0, 1000).mapToObj(row -> List.of(Value.fromLong(row), Value.fromText("a" + row), Value.fromText("b" + row))).toList(), 2000);
+    CATALOG.putTable(
+        "facts",
+        List.of(
+            new Column("k", DataType.BIGINT),
+            new Column("v", DataType.BIGINT),
+            new Column("t", DataType.TIMESTAMP)),
+        IntStream.range(0, 20_000)
+            .mapToObj(row ->
+                List.of(Value.fromLong(row % 1000), Value.fromLong(row), Value.fromLong(row)))
+            .toList(),
+        2000);
+    CATALOG.putTable(
+        "dims",
+        List.of(
+            new Column("k", DataType.BIGINT),
+            new Column("a", DataType.TEXT),
+            new Column("b", DataType.TEXT)),
+        IntStream.range(0, 1000)
+            .mapToObj(row ->
+                List.of(Value.fromLong(row), Value.fromText("a" + row), Value.fromText("b" + row)))
+            .toList(),
+        2000);
   }
 
   @ParameterizedTest(name = "{0}")
-  @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-      push-down across a join key | SELECT v FROM facts JOIN dims USING (k) WHERE dims.k < 5 | INNER(facts[1], dims[1])
-      push-down below a window | SELECT r FROM (SELECT k, rank() OVER (PARTITION BY k ORDER BY v) r FROM facts) s WHERE k = 1 | Window(Sort(facts[1]))
-      push-down into a union | SELECT k FROM (SELECT k FROM facts UNION ALL SELECT k FROM dims) s WHERE k = 1 | Union(facts[1], dims[1])
-      push-down below row positions | SELECT array_agg(n) FROM facts, generate_series(1, v) n WHERE k = 1 | Aggregate(TableFunction(Window(Sort(facts[1]))))
-      outer join narrowing | SELECT v FROM facts LEFT JOIN dims USING (k) WHERE a = 'x' | INNER(facts[0], dims[1])
-      cast unwrapping | SELECT v FROM facts WHERE t::date = '2026-01-01' | facts[2]
-      costly constants stay in the filter | SELECT k FROM dims WHERE a = repeat('x', 9) AND b = lower('X') | dims[1]
-      join order | SELECT v FROM dims JOIN facts USING (k) | INNER(facts[0], dims[0])
-      build input of an outer join | SELECT v FROM dims LEFT JOIN facts USING (k) | RIGHT(facts[0], dims[0])
-      semi join | SELECT v FROM facts WHERE k IN (SELECT k FROM dims) | SEMI(facts[0], dims[0])
-      anti join | SELECT v FROM facts f WHERE NOT EXISTS (SELECT FROM dims WHERE k = f.k) | ANTI(facts[0], dims[0])
-      decorrelation by equality | SELECT (SELECT max(a) FROM dims WHERE k = f.k) FROM facts f | LEFT(facts[0], Aggregate(dims[0]))
-      decorrelation by a filtered domain | SELECT (SELECT max(v) FROM facts WHERE k < d.k) FROM dims d WHERE a = 'x' | LEFT(dims[1], Aggregate(INNER(facts[0], Aggregate(dims[1]))))
-      semi-join reduction | SELECT n FROM dims LEFT JOIN (SELECT k, count(*) n FROM facts GROUP BY k) s USING (k) WHERE a = 'x' | RIGHT(Aggregate(SEMI(facts[0], dims[1])), dims[1])
-      eager aggregation | SELECT a, b, sum(v) FROM facts JOIN dims USING (k) GROUP BY a, b | Aggregate(INNER(dims[0], Aggregate(facts[0])))
-      grouping set reduction | SELECT sum(v) FROM facts GROUP BY GROUPING SETS ((k, t), (k)) | Aggregate(Expand(Aggregate(facts[0])))
-      subplan sharing | WITH s AS (SELECT max(v) m FROM facts) SELECT a.m + b.m FROM s a, s b | Union(SpoolWrite(Aggregate(facts[0])), INNER(SpoolRead(), SpoolRead()))
-      top-N | SELECT v FROM facts ORDER BY v LIMIT 5 | Limit(Sort(facts[0]))
-      rank filter | SELECT DISTINCT ON (k) v FROM facts ORDER BY k, t | Sort(Filter(Window(Sort(RankFilter(facts[0])))))
-      no sort of generated rows | SELECT n FROM generate_series(1, 9) n WHERE n > 2 LIMIT 5 | Limit(Filter(TableFunction(ValuesList())))
-      """)
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          push-down across a join key | SELECT v FROM facts JOIN dims USING (k) WHERE dims.k < 5 | INNER(facts[1], dims[1])
+          push-down below a window | SELECT r FROM (SELECT k, rank() OVER (PARTITION BY k ORDER BY v) r FROM facts) s WHERE k = 1 | Window(Sort(facts[1]))
+          push-down into a union | SELECT k FROM (SELECT k FROM facts UNION ALL SELECT k FROM dims) s WHERE k = 1 | Union(facts[1], dims[1])
+          push-down below row positions | SELECT array_agg(n) FROM facts, generate_series(1, v) n WHERE k = 1 | Aggregate(TableFunction(Window(Sort(facts[1]))))
+          outer join narrowing | SELECT v FROM facts LEFT JOIN dims USING (k) WHERE a = 'x' | INNER(facts[0], dims[1])
+          cast unwrapping | SELECT v FROM facts WHERE t::date = '2026-01-01' | facts[2]
+          costly constants stay in the filter | SELECT k FROM dims WHERE a = repeat('x', 9) AND b = lower('X') | dims[1]
+          join order | SELECT v FROM dims JOIN facts USING (k) | INNER(facts[0], dims[0])
+          build input of an outer join | SELECT v FROM dims LEFT JOIN facts USING (k) | RIGHT(facts[0], dims[0])
+          semi join | SELECT v FROM facts WHERE k IN (SELECT k FROM dims) | SEMI(facts[0], dims[0])
+          anti join | SELECT v FROM facts f WHERE NOT EXISTS (SELECT FROM dims WHERE k = f.k) | ANTI(facts[0], dims[0])
+          decorrelation by equality | SELECT (SELECT max(a) FROM dims WHERE k = f.k) FROM facts f | LEFT(facts[0], Aggregate(dims[1]))
+          decorrelation by a filtered domain | SELECT (SELECT max(v) FROM facts WHERE k < d.k) FROM dims d WHERE a = 'x' | RIGHT(Aggregate(INNER(facts[0], Aggregate(dims[1]))), dims[1])
+          semi-join reduction | SELECT n FROM dims LEFT JOIN (SELECT k, count(*) n FROM facts GROUP BY k) s USING (k) WHERE a = 'x' | RIGHT(Aggregate(SEMI(facts[0], dims[1])), dims[1])
+          eager aggregation | SELECT a, b, sum(v) FROM facts JOIN dims USING (k) GROUP BY a, b | Aggregate(INNER(dims[0], Aggregate(facts[0])))
+          grouping set reduction | SELECT sum(v) FROM facts GROUP BY GROUPING SETS ((k, t), (k)) | Aggregate(Expand(Aggregate(facts[0])))
+          subplan sharing | WITH s AS (SELECT max(v) m FROM facts) SELECT a.m + b.m FROM s a, s b | Union(SpoolWrite(Aggregate(facts[0])), INNER(SpoolRead(), SpoolRead()))
+          top-N | SELECT v FROM facts ORDER BY v LIMIT 5 | Limit(Sort(facts[0]))
+          rank filter | SELECT DISTINCT ON (k) v FROM facts ORDER BY k, t | Sort(Filter(Window(Sort(RankFilter(facts[0])))))
+          no sort of generated rows | SELECT n FROM generate_series(1, 9) n WHERE n > 2 LIMIT 5 | Limit(Filter(TableFunction(ValuesList())))
+          """)
   void producesTheExpectedPlan(String rewrite, String sql, String expectedOutline) {
-    assertThat(outlineNode(planQuery(sql).getFinalStage().root())).as(rewrite).isEqualTo(expectedOutline);
+    assertThat(outlineNode(planQuery(sql).getFinalStage().root()))
+        .as(rewrite)
+        .isEqualTo(expectedOutline);
   }
 
   @Test
   void decorrelatesAChainOfSubqueriesInLinearSize() {
-    String chain = IntStream.range(1, 40)
-        .mapToObj(index -> " LEFT JOIN LATERAL (SELECT k FROM dims WHERE k > d%d.k ORDER BY 1 LIMIT 1) d%d ON true".formatted(index - 1, index)).collect(Collectors.joining());
+    String chain =
+        IntStream.range(1, 40)
+            .mapToObj(index ->
+                " LEFT JOIN LATERAL (SELECT k FROM dims WHERE k > d%d.k ORDER BY 1 LIMIT 1) d%d ON true"
+                    .formatted(index - 1, index))
+            .collect(Collectors.joining());
     assertThat(planQuery("SELECT d39.k FROM dims d0" + chain).listScans()).hasSizeLessThan(200);
   }
 
   @Test
   void keepsALongListAboveAWideUnion() {
     String union = String.join(" UNION ALL ", Collections.nCopies(200, "SELECT k FROM dims"));
-    String list = IntStream.range(0, 1000).mapToObj(Integer::toString).collect(Collectors.joining(","));
-    assertThat(planQuery("SELECT k FROM (%s) s WHERE k IN (%s) AND k > 5".formatted(union, list)).listScans()).hasSize(200).allMatch(scan -> scan.predicates().size() == 1);
+    String list =
+        IntStream.range(0, 1000).mapToObj(Integer::toString).collect(Collectors.joining(","));
+    assertThat(
+            planQuery("SELECT k FROM (%s) s WHERE k IN (%s) AND k > 5".formatted(union, list))
+                .listScans())
+        .hasSize(200)
+        .allMatch(scan -> scan.predicates().size() == 1);
   }
 
   private static QueryPlan planQuery(String sql) {
-    PlanRequest request = new PlanRequest(sql, List.of(), List.of(), StatementPlannerTest.UNRESTRICTED, CATALOG.getSnapshot(), 0);
-    return new StatementPlanner<OptimizedQuery>(Set.of(), 1 << 20, Function.identity()).planStatement(request).plan().selectPlan(Topology.SINGLE_INSTANCE);
+    PlanRequest request =
+        new PlanRequest(
+            sql, List.of(), List.of(), StatementPlannerTest.UNRESTRICTED, CATALOG.getSnapshot(), 0);
+    return new StatementPlanner<OptimizedQuery>(Set.of(), 1 << 20, Function.identity())
+        .planStatement(request)
+        .plan()
+        .selectPlan(Topology.SINGLE_INSTANCE);
   }
 
   private static String outlineNode(PlanNode node) {
-    String inputs = node.getInputs().stream().map(OptimizerRewriteTest::outlineNode).collect(Collectors.joining(", "));
+    String inputs =
+        node.getInputs().stream()
+            .map(OptimizerRewriteTest::outlineNode)
+            .collect(Collectors.joining(", "));
     return switch (node) {
       case PlanNode.Project _ -> inputs;
       case PlanNode.Scan scan -> "%s[%d]".formatted(scan.tableName(), scan.predicates().size());

@@ -1,6 +1,5 @@
 package io.sluice.storage;
 
-import java.util.Map;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.io.Timer;
@@ -11,6 +10,7 @@ import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.store.RoutingObjectStore;
 import java.nio.file.Path;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A node's access to a data location: its catalog if it coordinates, its cache if it scans. */
@@ -45,10 +45,12 @@ public final class Storage implements AutoCloseable {
 
   /** Lists all tables and reads their footers. Blocks. */
   public RefreshingCatalog openCatalog(String tenantColumn) {
-    return openCatalog(tenantColumn, Map.of()); }
+    return openCatalog(tenantColumn, Map.of());
+  }
 
-/** The same, with the declared {@code timeColumns} by table name. */
-public RefreshingCatalog openCatalog(String tenantColumn, Map<String, String> timeColumns) { return RefreshingCatalog.openCatalog(location, tenantColumn, timeColumns, footers, pool, clock);
+  /** The same, with the declared {@code timeColumns} by table name. */
+  public RefreshingCatalog openCatalog(String tenantColumn, Map<String, String> timeColumns) {
+    return RefreshingCatalog.openCatalog(location, tenantColumn, timeColumns, footers, pool, clock);
   }
 
   public SegmentCache getSegmentCache() {

@@ -1,15 +1,16 @@
 package io.sluice.cluster.coordinator;
 
-import java.util.ArrayDeque;
-import java.time.Duration;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.ArrayList;
-import io.sluice.sql.budget.PlanningBudget;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
-import io.sluice.runtime.memory.MemoryPool;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.sql.budget.PlanningBudget;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class PlanningSchedulerTest {
   private static final long POOL_BYTES = 256 << 20;
@@ -19,7 +20,8 @@ class PlanningSchedulerTest {
 
   private final MemoryPool pool = new MemoryPool(POOL_BYTES);
   private long nanos;
-  private final PlanningScheduler scheduler = new PlanningScheduler(startedTasks::add, () -> nanos, pool);
+  private final PlanningScheduler scheduler =
+      new PlanningScheduler(startedTasks::add, () -> nanos, pool);
 
   @Test
   void startsAnotherTenantBesideABacklog() {
@@ -53,12 +55,14 @@ class PlanningSchedulerTest {
     CompletableFuture<Integer> result = scheduler.submitTask("a", () -> planEndlessly(0, () -> {}));
     runAllTasks();
     assertThat(result.exceptionNow()).hasMessageContaining("longer than the limit");
-    assertThat(Duration.ofNanos(nanos)).isBetween(PlanningScheduler.TIME_LIMIT, PlanningScheduler.TIME_LIMIT.plusSeconds(1));
+    assertThat(Duration.ofNanos(nanos))
+        .isBetween(PlanningScheduler.TIME_LIMIT, PlanningScheduler.TIME_LIMIT.plusSeconds(1));
   }
 
   @Test
   void reservesMemoryUpToTheLimitAndReleasesIt() {
-    CompletableFuture<Integer> result = scheduler.submitTask("a", () -> planEndlessly(1 << 20, () -> {}));
+    CompletableFuture<Integer> result =
+        scheduler.submitTask("a", () -> planEndlessly(1 << 20, () -> {}));
     runAllTasks();
     assertThat(result.exceptionNow()).hasMessageContaining("more memory");
     assertThat(pool.getPeakBytes()).isBetween(POOL_BYTES / 9, POOL_BYTES / 7);
@@ -68,7 +72,8 @@ class PlanningSchedulerTest {
   @Test
   void stopsARunningTaskThatIsCancelled() {
     List<CompletableFuture<Integer>> results = new ArrayList<>();
-    results.add(scheduler.submitTask("a", () -> planEndlessly(0, () -> results.getFirst().cancel(false))));
+    results.add(
+        scheduler.submitTask("a", () -> planEndlessly(0, () -> results.getFirst().cancel(false))));
     runAllTasks();
     assertThat(nanos).isLessThan(PlanningScheduler.SHORT_TIME_LIMIT.toNanos());
   }

@@ -1,12 +1,12 @@
 package io.sluice.server.config;
 
-import java.util.Map;
 import io.sluice.cluster.config.NodeSettings;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.event.Level;
 import picocli.CommandLine.Mixin;
@@ -30,8 +30,12 @@ public final class CommonOptions {
       description = "Column that identifies the tenant. Default: tenant_id.")
   public String tenantColumn = "tenant_id";
 
-@Option(names = "--time-columns", paramLabel = "TABLE=COLUMN", split = ",", description = "Columns by which cached rows are sorted. Default: learned from the queries.")
-public Map<String, String> timeColumns = Map.of();
+  @Option(
+      names = "--time-columns",
+      paramLabel = "TABLE=COLUMN",
+      split = ",",
+      description = "Columns by which cached rows are sorted. Default: learned from the queries.")
+  public Map<String, String> timeColumns = Map.of();
 
   @Option(
       names = "--shared-tables",

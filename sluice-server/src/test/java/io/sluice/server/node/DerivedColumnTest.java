@@ -1,18 +1,20 @@
 package io.sluice.server.node;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import org.junit.jupiter.api.AfterAll;
-import java.sql.ResultSet;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.BeforeAll;
 import static io.sluice.server.node.TestNode.runStatement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares derived columns with the evaluation of the same paths on whole values. */
 class DerivedColumnTest {
@@ -32,8 +34,14 @@ class DerivedColumnTest {
         FROM range(%d, %d) t (i)
         """;
     TestNode.writeFile(directory, "t/a.parquet", rows.formatted("INTEGER", "", 3, 0, 20_000));
-    TestNode.writeFile(directory, "t/b.parquet", rows.formatted("BIGINT", ", 'added': i / 4", 99_999, 20_000, 40_000));
-    TestNode.writeFile(directory, "owners/a.parquet", "SELECT i % 7 AS tenant_id, i * 100003 AS id FROM range(9000) t (i)");
+    TestNode.writeFile(
+        directory,
+        "t/b.parquet",
+        rows.formatted("BIGINT", ", 'added': i / 4", 99_999, 20_000, 40_000));
+    TestNode.writeFile(
+        directory,
+        "owners/a.parquet",
+        "SELECT i % 7 AS tenant_id, i * 100003 AS id FROM range(9000) t (i)");
     node = new TestNode(directory, _ -> {});
   }
 
@@ -43,17 +51,39 @@ class DerivedColumnTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"s.n", "s.added", "(s).inner.text", "(s).inner.list", "s->>'n'", "s->'inner'", "m['k']", "m['absent']", "m->'k'", "counts['k']", "(days['k']).day",
-      "j::json->>'a'", "j::jsonb->'a'", "j::json->'a'->>'b'", "j::jsonb->'a'->>'b'", "j::jsonb #>> '{a,c}'", "json_extract_path(j::json, 'a', 'c')", "(j::jsonb)['a']['c']"})
+  @ValueSource(
+      strings = {
+        "s.n",
+        "s.added",
+        "(s).inner.text",
+        "(s).inner.list",
+        "s->>'n'",
+        "s->'inner'",
+        "m['k']",
+        "m['absent']",
+        "m->'k'",
+        "counts['k']",
+        "(days['k']).day",
+        "j::json->>'a'",
+        "j::jsonb->'a'",
+        "j::json->'a'->>'b'",
+        "j::jsonb->'a'->>'b'",
+        "j::jsonb #>> '{a,c}'",
+        "json_extract_path(j::json, 'a', 'c')",
+        "(j::jsonb)['a']['c']"
+      })
   void readsTheSameValuesAsAnEvaluatedPath(String path) throws SQLException {
-    String sql = "SELECT md5(string_agg(concat(id, ':', (%1$s) IS NULL, %1$s), ',' ORDER BY id)) FROM t WHERE %2$s";
+    String sql =
+        "SELECT md5(string_agg(concat(id, ':', (%1$s) IS NULL, %1$s), ',' ORDER BY id)) FROM t WHERE %2$s";
     assertSameResult(sql.formatted(path, "tenant_id = 2"), "(\\['|->')");
     assertSameResult(sql.formatted(path, "id > 3 AND (" + path + ") IS NOT NULL"), "(\\['|->')");
   }
 
   @Test
   void readsAJoinKeyUnderTheNameOfItsPartner() throws SQLException {
-    assertSameResult("SELECT sum(o.id) FROM t JOIN owners o ON o.id = t.owner AND o.tenant_id = t.tenant_id WHERE t.tenant_id = 2 AND o.id > 5", "owners.*owner");
+    assertSameResult(
+        "SELECT sum(o.id) FROM t JOIN owners o ON o.id = t.owner AND o.tenant_id = t.tenant_id WHERE t.tenant_id = 2 AND o.id > 5",
+        "owners.*owner");
   }
 
   @Test
@@ -61,18 +91,21 @@ class DerivedColumnTest {
     try (Connection connection = node.openConnection("")) {
       String sql = "SELECT count(j::json->>'a') FROM t WHERE tenant_id = 3 AND id IN (%d, 10)";
       assertThat(runStatement(connection, sql.formatted(17))).isEqualTo("2");
-      assertThatThrownBy(() -> runStatement(connection, sql.formatted(3))).hasFieldOrPropertyWithValue("SQLState", "22P02");
+      assertThatThrownBy(() -> runStatement(connection, sql.formatted(3)))
+          .hasFieldOrPropertyWithValue("SQLState", "22P02");
     }
   }
 
   private static void assertSameResult(String sql, String planPattern) throws SQLException {
-    try (Connection connection = node.openConnection(""); ResultSet plan = connection.createStatement().executeQuery("EXPLAIN " + sql)) {
+    try (Connection connection = node.openConnection("");
+        ResultSet plan = connection.createStatement().executeQuery("EXPLAIN " + sql)) {
       StringBuilder lines = new StringBuilder();
       while (plan.next()) {
         lines.append(plan.getString(1)).append('\n');
       }
       assertThat(lines).containsPattern("Scan.*" + planPattern);
-      assertThat(runStatement(connection, sql)).isEqualTo(runStatement(connection, "SET sluice.optimizer_rewrites = off; " + sql));
+      assertThat(runStatement(connection, sql))
+          .isEqualTo(runStatement(connection, "SET sluice.optimizer_rewrites = off; " + sql));
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.sluice.sql.binder;
 
-import java.util.function.Supplier;
 import io.sluice.columnar.DataType;
 import io.sluice.sql.ast.ExpressionNode.Literal;
 import io.sluice.sql.ast.QueryNode;
@@ -8,13 +7,15 @@ import io.sluice.sql.catalog.AttributeOrder;
 import io.sluice.sql.catalog.VisibleCatalog;
 import io.sluice.sql.logical.BoundQuery;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A bound query with what is needed to reuse it.
  *
  * @param parameterSources the source of each parameter of the plan, by index
- * @param pinnedLiterals the literals whose values the plan depends on, to which the optimizer may add
+ * @param pinnedLiterals the literals whose values the plan depends on, to which the optimizer may
+ *     add
  * @param placeholderTypes the declared or inferred types of {@code $1..$n}
  */
 public record BoundStatement(
@@ -51,7 +52,8 @@ public record BoundStatement(
             AttributeOrder.orderAttributes(relation.plan(), relation.columns()),
             relation.columns(),
             relation.names(),
-            context.getAllocator(), parameters::readConstant),
+            context.getAllocator(),
+            parameters::readConstant),
         parameters.getSources(),
         parameters::listPinnedLiterals,
         parameters.listPlaceholderTypes(),

@@ -1,14 +1,15 @@
 package io.sluice.sql.cache;
 
-import java.util.HashSet;
 import io.sluice.columnar.Column;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+
 /**
- * Limits how fast a table gains derived columns, each of which leaves some bookkeeping on its workers. Past the limit, a
- * query evaluates its paths itself. Thread-safe.
+ * Limits how fast a table gains derived columns, each of which leaves some bookkeeping on its
+ * workers. Past the limit, a query evaluates its paths itself. Thread-safe.
  */
 public final class DerivedColumnQuota {
   static final int MAX_COLUMNS_PER_HOUR = 1024;
@@ -23,6 +24,7 @@ public final class DerivedColumnQuota {
       columnsByTable.clear();
     }
     Set<Column> columns = columnsByTable.computeIfAbsent(tableName, _ -> new HashSet<>());
-    return columns.contains(column) || (columns.size() < MAX_COLUMNS_PER_HOUR && columns.add(column));
+    return columns.contains(column)
+        || (columns.size() < MAX_COLUMNS_PER_HOUR && columns.add(column));
   }
 }

@@ -1,11 +1,11 @@
 package io.sluice.sql.logical;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Function;
-import io.sluice.plan.Expression;
 import io.sluice.columnar.Value;
+import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The binder's result.
@@ -19,4 +19,5 @@ public record BoundQuery(
     LogicalPlan root,
     List<ColumnReference> outputs,
     List<String> outputNames,
-    ColumnAllocator allocator, Function<Expression, @Nullable Value> constantReader) {}
+    ColumnAllocator allocator,
+    Function<Expression, @Nullable Value> constantReader) {}

@@ -60,7 +60,10 @@ public sealed interface LogicalPlan {
     }
   }
 
-  /** A table of the catalog, with all its columns and then any derived ones. {@code outputs} has one entry for each of {@code columns}. */
+  /**
+   * A table of the catalog, with all its columns and then any derived ones. {@code outputs} has one
+   * entry for each of {@code columns}.
+   */
   record Scan(String tableName, List<Column> columns, List<ColumnReference> outputs)
       implements Leaf {}
 

@@ -49,7 +49,8 @@ import org.jspecify.annotations.Nullable;
 public final class CardinalityEstimator {
   private static final double VIRTUAL_TABLE_ROW_COUNT = 100;
   private static final double TABLE_FUNCTION_ROW_COUNT = 20;
-  private static final double PART_DISTINCT_COUNT = 100; private static final double ITERATION_COUNT = 10;
+  private static final double PART_DISTINCT_COUNT = 100;
+  private static final double ITERATION_COUNT = 10;
   private static final double MIN_ANTI_JOIN_SELECTIVITY = 0.1;
 
   /** The share of each table that {@link #assumeLargeTenant} gives a tenant, at least. */
@@ -198,8 +199,11 @@ public final class CardinalityEstimator {
     TableSnapshot table = getTable(scan);
     for (int index = 0; index < scan.columns().size(); index++) {
       Column column = scan.columns().get(index);
-      if (column.selectsPart()) { domains.put(scan.outputs().get(index), ColumnDomain.createWithCount(PART_DISTINCT_COUNT)); continue; }
-ColumnStatistics statistics = table.getStatistics(index);
+      if (column.selectsPart()) {
+        domains.put(scan.outputs().get(index), ColumnDomain.createWithCount(PART_DISTINCT_COUNT));
+        continue;
+      }
+      ColumnStatistics statistics = table.getStatistics(index);
       domains.put(
           scan.outputs().get(index),
           new ColumnDomain(

@@ -1,28 +1,30 @@
 package io.sluice.sql.optimizer;
 
-import io.sluice.sql.logical.LogicalPlan;
-import io.sluice.storage.catalog.CatalogSnapshot;
-import io.sluice.columnar.ColumnPath;
-import java.util.stream.IntStream;
-import java.util.HashMap;
-import java.util.Map;
-import io.sluice.plan.Expressions;
-import java.util.List;
-import java.util.Objects;
-import io.sluice.sql.logical.LogicalPlan.Scan;
-import java.util.Comparator;
-import io.sluice.plan.Expression.Call;
-import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.Column;
+import io.sluice.columnar.ColumnPath;
 import io.sluice.columnar.DataType;
-import io.sluice.storage.catalog.TableSnapshot;
-import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.Call;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
+import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.logical.LogicalPlan.Scan;
+import io.sluice.storage.catalog.CatalogSnapshot;
+import io.sluice.storage.catalog.TableSnapshot;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Reads the key of a smaller table under the name of the column that it is joined with. A tenant's columns of one name and
- * type share a dictionary in the cache, so {@code events.user_id = users.id} then matches codes instead of values.
+ * Reads the key of a smaller table under the name of the column that it is joined with. A tenant's
+ * columns of one name and type share a dictionary in the cache, so {@code events.user_id =
+ * users.id} then matches codes instead of values.
  */
 final class JoinKeyAliasing {
   private final CatalogSnapshot catalog;
@@ -30,7 +32,8 @@ final class JoinKeyAliasing {
   private final Map<ColumnReference, ScanColumn> sources;
   private final Map<ColumnReference, Column> aliases = new HashMap<>();
 
-  private JoinKeyAliasing(LogicalPlan plan, CatalogSnapshot catalog, BiPredicate<String, Column> admission) {
+  private JoinKeyAliasing(
+      LogicalPlan plan, CatalogSnapshot catalog, BiPredicate<String, Column> admission) {
     this.catalog = catalog;
     this.admission = admission;
     this.sources = ScanColumn.collectColumns(plan);
@@ -38,30 +41,41 @@ final class JoinKeyAliasing {
 
   private record KeyPair(ColumnReference smallerKey, ScanColumn smaller, ScanColumn larger) {}
 
-  static LogicalPlan aliasKeys(LogicalPlan plan, CatalogSnapshot catalog, BiPredicate<String, Column> admission) {
+  static LogicalPlan aliasKeys(
+      LogicalPlan plan, CatalogSnapshot catalog, BiPredicate<String, Column> admission) {
     JoinKeyAliasing aliasing = new JoinKeyAliasing(plan, catalog, admission);
     // A key that is joined with several tables follows the largest.
-    Plans.listExpressions(plan).stream().flatMap(predicate -> Expressions.splitConjuncts(predicate).stream())
-        .map(aliasing::matchKeys).filter(Objects::nonNull)
+    Plans.listExpressions(plan).stream()
+        .flatMap(predicate -> Expressions.splitConjuncts(predicate).stream())
+        .map(aliasing::matchKeys)
+        .filter(Objects::nonNull)
         .sorted(Comparator.comparingLong(pair -> -aliasing.getTable(pair.larger()).getRowCount()))
         .forEach(aliasing::addAlias);
     return aliasing.aliases.isEmpty() ? plan : aliasing.rewriteScans(plan);
   }
 
   private @Nullable KeyPair matchKeys(Expression conjunct) {
-    if (!(conjunct instanceof Call call && call.name().equals(FunctionNames.EQUAL)
-        && call.getArgument(0) instanceof ColumnReference leftKey && call.getArgument(1) instanceof ColumnReference rightKey
+    if (!(conjunct instanceof Call call
+        && call.name().equals(FunctionNames.EQUAL)
+        && call.getArgument(0) instanceof ColumnReference leftKey
+        && call.getArgument(1) instanceof ColumnReference rightKey
         && leftKey.type().equals(rightKey.type())
-        && sources.get(leftKey) instanceof ScanColumn left && sources.get(rightKey) instanceof ScanColumn right && isKey(left) && isKey(right))) {
+        && sources.get(leftKey) instanceof ScanColumn left
+        && sources.get(rightKey) instanceof ScanColumn right
+        && isKey(left)
+        && isKey(right))) {
       return null;
     }
-    return getTable(left).getRowCount() < getTable(right).getRowCount() ? new KeyPair(leftKey, left, right) : new KeyPair(rightKey, right, left);
+    return getTable(left).getRowCount() < getTable(right).getRowCount()
+        ? new KeyPair(leftKey, left, right)
+        : new KeyPair(rightKey, right, left);
   }
 
   private boolean isKey(ScanColumn source) {
     int tenantIndex = getTable(source).getTenantColumnIndex();
     DataType type = source.column().type();
-    return tenantIndex >= 0 && !source.column().equals(source.scan().columns().get(tenantIndex))
+    return tenantIndex >= 0
+        && !source.column().equals(source.scan().columns().get(tenantIndex))
         && (type.isInteger() || type.equals(DataType.TEXT) || type.equals(DataType.UUID));
   }
 
@@ -70,15 +84,27 @@ final class JoinKeyAliasing {
     Scan scan = pair.smaller().scan();
     String name = pair.larger().column().name();
     Column alias = Column.createDerived(name, key.type(), new ColumnPath(key, List.of(), true));
-    boolean isNameTaken = pair.smaller().hasSibling(name) || scan.outputs().stream().anyMatch(output -> aliases.get(output) instanceof Column other && other.name().equals(name));
-    aliases.computeIfAbsent(pair.smallerKey(), _ -> !isNameTaken && admission.test(scan.tableName(), alias) ? alias : key);
+    boolean isNameTaken =
+        pair.smaller().hasSibling(name)
+            || scan.outputs().stream()
+                .anyMatch(output ->
+                    aliases.get(output) instanceof Column other && other.name().equals(name));
+    aliases.computeIfAbsent(
+        pair.smallerKey(),
+        _ -> !isNameTaken && admission.test(scan.tableName(), alias) ? alias : key);
   }
 
   private LogicalPlan rewriteScans(LogicalPlan plan) {
     if (!(plan instanceof Scan scan)) {
       return PlanRewriter.mapInputs(plan, this::rewriteScans);
     }
-    return new Scan(scan.tableName(), IntStream.range(0, scan.columns().size()).mapToObj(index -> aliases.getOrDefault(scan.outputs().get(index), scan.columns().get(index))).toList(), scan.outputs());
+    return new Scan(
+        scan.tableName(),
+        IntStream.range(0, scan.columns().size())
+            .mapToObj(
+                index -> aliases.getOrDefault(scan.outputs().get(index), scan.columns().get(index)))
+            .toList(),
+        scan.outputs());
   }
 
   private TableSnapshot getTable(ScanColumn source) {

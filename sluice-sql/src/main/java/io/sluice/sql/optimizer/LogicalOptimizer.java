@@ -1,11 +1,11 @@
 package io.sluice.sql.optimizer;
 
-import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.columnar.Column;
-import java.util.function.BiPredicate;
 import io.sluice.sql.logical.BoundQuery;
 import io.sluice.sql.logical.ColumnAllocator;
 import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.storage.catalog.CatalogSnapshot;
+import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 
 /** Applies the logical rewrites in order. */
@@ -23,12 +23,19 @@ public final class LogicalOptimizer {
   }
 
   /** Returns an equivalent plan without dependent joins, whose joins build their right input. */
-  public LogicalPlan optimizeQuery(BoundQuery query, CatalogSnapshot catalog, BiPredicate<String, Column> derivedColumnAdmission) {
+  public LogicalPlan optimizeQuery(
+      BoundQuery query,
+      CatalogSnapshot catalog,
+      BiPredicate<String, Column> derivedColumnAdmission) {
     LogicalPlan plan =
         TieBreaking.chooseTieBreakers(RowOrdering.makeOrdersExplicit(query), query.outputs());
     plan = ExactCountSubstitution.substituteCounts(plan, estimator);
     if (appliesRewrites) {
-      plan = JoinKeyAliasing.aliasKeys(plan, catalog, derivedColumnAdmission); plan = new PathPushdown(plan, query.constantReader(), derivedColumnAdmission, allocator).pushPaths(plan); plan = GroupingSetReduction.reduceGroupingSets(plan, allocator);
+      plan = JoinKeyAliasing.aliasKeys(plan, catalog, derivedColumnAdmission);
+      plan =
+          new PathPushdown(plan, query.constantReader(), derivedColumnAdmission, allocator)
+              .pushPaths(plan);
+      plan = GroupingSetReduction.reduceGroupingSets(plan, allocator);
     }
     return optimizeDecorrelated(
         new Decorrelator(allocator, new Reevaluation(allocator, this::optimizeDecorrelated))

@@ -1,6 +1,5 @@
 package io.sluice.sql.optimizer;
 
-import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.columnar.DataType;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
@@ -8,6 +7,7 @@ import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.SortKey;
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.ColumnAllocator;
 import io.sluice.sql.logical.LogicalPlan;
@@ -142,7 +142,8 @@ final class OrderDerivation {
     List<LogicalPlan> inputs = new ArrayList<>();
     List<List<ColumnReference>> inputColumns = new ArrayList<>();
     for (InputOrder branch : branches) {
-      PlanningBudget.chargeMemory((long) PlanningBudget.NODE_BYTES * slots.size()); Map<KeySlot, Expression> values = assignSlots(branch);
+      PlanningBudget.chargeMemory((long) PlanningBudget.NODE_BYTES * slots.size());
+      Map<KeySlot, Expression> values = assignSlots(branch);
       List<Assignment<Expression>> assignments = new ArrayList<>();
       assignments.add(new Assignment<>(allocateOrdinal(), Expressions.createBigint(inputs.size())));
       slots.forEach(slot ->

@@ -1,37 +1,40 @@
 package io.sluice.sql.optimizer;
 
-import java.util.LinkedHashMap;
-import io.sluice.sql.logical.LogicalPlan;
-import io.sluice.columnar.TypeKind;
-import java.util.stream.Collectors;
-import java.util.List;
-import io.sluice.sql.logical.LogicalPlan.Scan;
-import io.sluice.columnar.Value;
-import java.util.ArrayList;
-import io.sluice.columnar.NestedType;
-import io.sluice.plan.Expression.Call;
-import java.util.function.Function;
-import io.sluice.sql.logical.LogicalPlan.Aggregate;
-import io.sluice.plan.FunctionNames;
-import io.sluice.columnar.ColumnPath;
-import java.util.HashMap;
-import java.util.Map;
-import io.sluice.plan.Expressions;
-import io.sluice.plan.Expression.Constant;
-import io.sluice.columnar.Column;
-import org.jspecify.annotations.Nullable;
-import io.sluice.columnar.DataType;
-import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.columnar.ArrayCodec;
-import io.sluice.sql.logical.ColumnAllocator;
+import io.sluice.columnar.Column;
+import io.sluice.columnar.ColumnPath;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.NestedType;
+import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.Value;
 import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.Call;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expression.Constant;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import io.sluice.sql.logical.ColumnAllocator;
+import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.logical.LogicalPlan.Aggregate;
+import io.sluice.sql.logical.LogicalPlan.Scan;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
 /** Turns constant paths into structs, maps and JSON documents into derived columns of the scan. */
 final class PathPushdown {
   private static final int MAX_PATH_LENGTH = 256;
   private static final int MAX_KEY_COUNT = 8;
   private static final Expression JSON_NULL = new Constant(Value.fromText("null"), DataType.JSON);
-  private static final Expression EMPTY_PATH = new Constant(ArrayCodec.encodeArray(DataType.TEXT, List.of()), DataType.createArray(DataType.TEXT));
+  private static final Expression EMPTY_PATH =
+      new Constant(
+          ArrayCodec.encodeArray(DataType.TEXT, List.of()), DataType.createArray(DataType.TEXT));
 
   private final Function<Expression, @Nullable Value> constantReader;
   private final BiPredicate<String, Column> admission;
@@ -49,27 +52,37 @@ final class PathPushdown {
     @Nullable DataType findScalarType() {
       NestedType type = source.column().nestedType();
       for (String key : keys) {
-        type = type == null ? null : type.keyType() != null ? type.element() : type.fields().get(key);
+        type =
+            type == null ? null : type.keyType() != null ? type.element() : type.fields().get(key);
       }
-      return type == null || type.type().kind() == TypeKind.ARRAY || isJson(type.type()) ? null : type.type();
+      return type == null || type.type().kind() == TypeKind.ARRAY || isJson(type.type())
+          ? null
+          : type.type();
     }
   }
 
   /**
-   * @param constantReader returns the value of a constant, for which alone the plan is then valid, or else null
+   * @param constantReader returns the value of a constant, for which alone the plan is then valid,
+   *     or else null
    * @param admission decides whether a table may get a derived column
    */
-  PathPushdown(LogicalPlan plan, Function<Expression, @Nullable Value> constantReader, BiPredicate<String, Column> admission, ColumnAllocator allocator) {
+  PathPushdown(
+      LogicalPlan plan,
+      Function<Expression, @Nullable Value> constantReader,
+      BiPredicate<String, Column> admission,
+      ColumnAllocator allocator) {
     this.constantReader = constantReader;
     this.admission = admission;
     this.allocator = allocator;
     this.sources = ScanColumn.collectColumns(plan);
     // A derived column would not pass an aggregation of which its base is a key.
-    Plans.visitNodes(plan, node -> {
-      if (node instanceof Aggregate aggregate) {
-        aggregate.keys().forEach(sources::remove);
-      }
-    });
+    Plans.visitNodes(
+        plan,
+        node -> {
+          if (node instanceof Aggregate aggregate) {
+            aggregate.keys().forEach(sources::remove);
+          }
+        });
   }
 
   LogicalPlan pushPaths(LogicalPlan plan) {
@@ -83,7 +96,10 @@ final class PathPushdown {
     }
     Map<Column, ColumnReference> added = new LinkedHashMap<>();
     scan.outputs().forEach(base -> added.putAll(derivedByBase.getOrDefault(base, Map.of())));
-    return new Scan(scan.tableName(), Plans.concatenateLists(scan.columns(), added.keySet()), Plans.concatenateLists(scan.outputs(), added.values()));
+    return new Scan(
+        scan.tableName(),
+        Plans.concatenateLists(scan.columns(), added.keySet()),
+        Plans.concatenateLists(scan.outputs(), added.values()));
   }
 
   private Expression rewriteExpression(Expression expression) {
@@ -91,7 +107,12 @@ final class PathPushdown {
       return expression;
     }
     Expression pushed = pushCall(call);
-    return pushed != null ? pushed : new Call(call.name(), call.arguments().stream().map(this::rewriteExpression).toList(), call.type());
+    return pushed != null
+        ? pushed
+        : new Call(
+            call.name(),
+            call.arguments().stream().map(this::rewriteExpression).toList(),
+            call.type());
   }
 
   private @Nullable Expression pushCall(Call call) {
@@ -123,25 +144,48 @@ final class PathPushdown {
     boolean mayIndexArrays;
     switch (call.name()) {
       case "->", "->>" -> mayIndexArrays = false;
-      case "#>", "#>>", "subscript", "json_extract_path", "json_extract_path_text", "jsonb_extract_path", "jsonb_extract_path_text" -> mayIndexArrays = true;
-      default -> { return null; }
+      case "#>",
+          "#>>",
+          "subscript",
+          "json_extract_path",
+          "json_extract_path_text",
+          "jsonb_extract_path",
+          "jsonb_extract_path_text" ->
+          mayIndexArrays = true;
+      default -> {
+        return null;
+      }
     }
     Part document = matchDocument(call.getArgument(0));
     List<String> keys = document == null ? List.of() : readKeys(call);
-    return document == null || keys.isEmpty() || (mayIndexArrays && keys.stream().anyMatch(key -> key.chars().noneMatch(Character::isLetter))) ? null : document.appendKeys(keys);
+    return document == null
+            || keys.isEmpty()
+            || (mayIndexArrays
+                && keys.stream().anyMatch(key -> key.chars().noneMatch(Character::isLetter)))
+        ? null
+        : document.appendKeys(keys);
   }
 
   private @Nullable Part matchDocument(Expression document) {
     return switch (document) {
-      case ColumnReference column when column.type().kind() != TypeKind.ARRAY && sources.get(column) instanceof ScanColumn source -> new Part(column, source, List.of());
+      case ColumnReference column
+          when column.type().kind() != TypeKind.ARRAY
+              && sources.get(column) instanceof ScanColumn source ->
+          new Part(column, source, List.of());
       case Call cast when cast.name().equals(FunctionNames.CAST) ->
-          isJson(cast.type()) && cast.getArgument(0) instanceof ColumnReference column ? matchDocument(column) : null;
-      case Call call when call.name().equals("nullif") && call.getArgument(1).equals(JSON_NULL) -> matchDocument(call.getArgument(0));
+          isJson(cast.type()) && cast.getArgument(0) instanceof ColumnReference column
+              ? matchDocument(column)
+              : null;
+      case Call call when call.name().equals("nullif") && call.getArgument(1).equals(JSON_NULL) ->
+          matchDocument(call.getArgument(0));
       default -> isJson(document.type()) ? matchExtraction(document) : null;
     };
   }
 
-  /** Returns the keys that follow the document in {@code call}, or none unless all are constant strings. */
+  /**
+   * Returns the keys that follow the document in {@code call}, or none unless all are constant
+   * strings.
+   */
   private List<String> readKeys(Call call) {
     List<Value> keys = new ArrayList<>();
     for (Expression argument : call.arguments().subList(1, call.arguments().size())) {
@@ -149,19 +193,35 @@ final class PathPushdown {
       if (value == null || value.isNull()) {
         return List.of();
       }
-      keys.addAll(argument.type().kind() == TypeKind.ARRAY ? ArrayCodec.decodeArray(DataType.TEXT, value) : List.of(value));
+      keys.addAll(
+          argument.type().kind() == TypeKind.ARRAY
+              ? ArrayCodec.decodeArray(DataType.TEXT, value)
+              : List.of(value));
     }
-    return keys.stream().anyMatch(Value::isNull) ? List.of() : keys.stream().map(Value::toText).toList();
+    return keys.stream().anyMatch(Value::isNull)
+        ? List.of()
+        : keys.stream().map(Value::toText).toList();
   }
 
   private @Nullable ColumnReference deriveColumn(Part part, DataType type, boolean isTyped) {
     Column base = part.source().column();
-    String name = base.name() + part.keys().stream().map(key -> (isTyped ? "['%s']" : "->'%s'").formatted(key.replace("'", "''"))).collect(Collectors.joining());
-    Column column = Column.createDerived(name, type, new ColumnPath(new Column(base.name(), base.type()), part.keys(), isTyped));
-    if (name.length() > MAX_PATH_LENGTH || part.keys().size() > MAX_KEY_COUNT || part.source().hasSibling(name) || !admission.test(part.source().scan().tableName(), column)) {
+    String name =
+        base.name()
+            + part.keys().stream()
+                .map(key -> (isTyped ? "['%s']" : "->'%s'").formatted(key.replace("'", "''")))
+                .collect(Collectors.joining());
+    Column column =
+        Column.createDerived(
+            name, type, new ColumnPath(new Column(base.name(), base.type()), part.keys(), isTyped));
+    if (name.length() > MAX_PATH_LENGTH
+        || part.keys().size() > MAX_KEY_COUNT
+        || part.source().hasSibling(name)
+        || !admission.test(part.source().scan().tableName(), column)) {
       return null;
     }
-    return derivedByBase.computeIfAbsent(part.base(), _ -> new LinkedHashMap<>()).computeIfAbsent(column, _ -> allocator.allocateColumn(type));
+    return derivedByBase
+        .computeIfAbsent(part.base(), _ -> new LinkedHashMap<>())
+        .computeIfAbsent(column, _ -> allocator.allocateColumn(type));
   }
 
   private static boolean isJson(DataType type) {

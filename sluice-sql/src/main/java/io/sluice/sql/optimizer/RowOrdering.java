@@ -1,11 +1,11 @@
 package io.sluice.sql.optimizer;
 
-import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.execution.aggregate.AggregateCatalog;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.SortKey;
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.BoundQuery;
 import io.sluice.sql.logical.ColumnAllocator;
@@ -44,8 +44,8 @@ final class RowOrdering {
   static LogicalPlan makeOrdersExplicit(BoundQuery query) {
     RowOrdering ordering = new RowOrdering(query.allocator());
     LogicalPlan root = ordering.rewritePlan(query.root());
-// The root has no copy, so this limit cannot become a spool.
-return root instanceof Limit ? root : ordering.sortIfOrdered(root, query.outputs());
+    // The root has no copy, so this limit cannot become a spool.
+    return root instanceof Limit ? root : ordering.sortIfOrdered(root, query.outputs());
   }
 
   /** Returns whether the stages of {@code plan} return its rows in order without a further sort. */
@@ -103,7 +103,8 @@ return root instanceof Limit ? root : ordering.sortIfOrdered(root, query.outputs
       List<SortKey> keys =
           Plans.concatenateLists(
               Plans.appendAscending(List.of(), window.partitionKeys()), window.orderKeys());
-      keys.addAll(input.keys()); PlanningBudget.chargeMemory((long) PlanningBudget.REFERENCE_BYTES * keys.size());
+      keys.addAll(input.keys());
+      PlanningBudget.chargeMemory((long) PlanningBudget.REFERENCE_BYTES * keys.size());
       windowOrders.put(
           ordered,
           new InputOrder(

@@ -1,8 +1,8 @@
 package io.sluice.sql.optimizer;
 
-import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.logical.ColumnAllocator;
 import io.sluice.sql.logical.LogicalPlan;
 import java.util.HashMap;
@@ -25,12 +25,15 @@ final class SubplanSharing {
   private final IdentityHashMap<LogicalPlan, Subplan> subplansByNode = new IdentityHashMap<>();
   private final Map<LogicalPlan, Subplan> subplansByCanonicalForm = new HashMap<>();
 
-  /** A hash of the classes of each node and its descendants. Only subplans that repeat one are compared. */
-private final IdentityHashMap<LogicalPlan, Long> shapeHashes = new IdentityHashMap<>();
+  /**
+   * A hash of the classes of each node and its descendants. Only subplans that repeat one are
+   * compared.
+   */
+  private final IdentityHashMap<LogicalPlan, Long> shapeHashes = new IdentityHashMap<>();
 
-private final Map<Long, Integer> shapeCounts = new HashMap<>();
+  private final Map<Long, Integer> shapeCounts = new HashMap<>();
 
-/** The occurrences of one subplan. */
+  /** The occurrences of one subplan. */
   private static final class Subplan {
     int useCount;
     LogicalPlan.@Nullable SpoolScan firstScan;
@@ -52,18 +55,26 @@ private final Map<Long, Integer> shapeCounts = new HashMap<>();
       ColumnAllocator allocator,
       UnaryOperator<LogicalPlan> sourceOptimizer) {
     SubplanSharing sharing = new SubplanSharing(isCandidate, allocator, sourceOptimizer);
-    sharing.countShapes(plan); sharing.countUses(plan);
+    sharing.countShapes(plan);
+    sharing.countUses(plan);
     return sharing.replaceUses(plan);
   }
 
   private long countShapes(LogicalPlan plan) {
-long hash = plan.getClass().getName().hashCode();
-for (LogicalPlan input : plan.getInputs()) { hash = VectorHasher.hashWords(hash, countShapes(input)); }
-shapeHashes.put(plan, hash); shapeCounts.merge(hash, 1, Integer::sum); return hash; }
+    long hash = plan.getClass().getName().hashCode();
+    for (LogicalPlan input : plan.getInputs()) {
+      hash = VectorHasher.hashWords(hash, countShapes(input));
+    }
+    shapeHashes.put(plan, hash);
+    shapeCounts.merge(hash, 1, Integer::sum);
+    return hash;
+  }
 
-/** Only the first occurrence of a subplan runs, so only its inputs count. */
+  /** Only the first occurrence of a subplan runs, so only its inputs count. */
   private void countUses(LogicalPlan plan) {
-    if (shapeCounts.getOrDefault(shapeHashes.get(plan), 0) > 1 && isShareable(plan) && isCandidate.test(plan)) {
+    if (shapeCounts.getOrDefault(shapeHashes.get(plan), 0) > 1
+        && isShareable(plan)
+        && isCandidate.test(plan)) {
       Subplan subplan =
           subplansByCanonicalForm.computeIfAbsent(createCanonicalForm(plan), _ -> new Subplan());
       subplansByNode.put(plan, subplan);
@@ -116,6 +127,10 @@ shapeHashes.put(plan, hash); shapeCounts.merge(hash, 1, Integer::sum); return ha
     Map<ColumnReference, ColumnReference> renamed = new HashMap<>();
     return PlanRewriter.renameColumns(
         plan,
-        column -> { PlanningBudget.chargeMemory(PlanningBudget.NODE_BYTES / 4); return renamed.computeIfAbsent(column, _ -> new ColumnReference(renamed.size(), column.type())); });
+        column -> {
+          PlanningBudget.chargeMemory(PlanningBudget.NODE_BYTES / 4);
+          return renamed.computeIfAbsent(
+              column, _ -> new ColumnReference(renamed.size(), column.type()));
+        });
   }
 }

@@ -1,8 +1,8 @@
 package io.sluice.sql.optimizer;
 
-import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.SortKey;
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.DependentJoin;
 import io.sluice.sql.logical.LogicalPlan.Limit;
@@ -26,9 +26,9 @@ import java.util.stream.Stream;
  */
 final class TieBreaking {
   /** A sort key in the logical plan and in each form of the final one. */
-private static final int TIE_BREAKER_BYTES = 3 * PlanningBudget.NODE_BYTES;
+  private static final int TIE_BREAKER_BYTES = 3 * PlanningBudget.NODE_BYTES;
 
-private final Map<Integer, BitSet> usedIndexesByQueryId = new HashMap<>();
+  private final Map<Integer, BitSet> usedIndexesByQueryId = new HashMap<>();
 
   /** The columns that the nodes visited so far read. Consumers are visited before their inputs. */
   private final Set<ColumnReference> usedColumns = new HashSet<>();
@@ -99,7 +99,12 @@ private final Map<Integer, BitSet> usedIndexesByQueryId = new HashMap<>();
   }
 
   private List<ColumnReference> listUsedColumns(LogicalPlan plan) {
-    List<ColumnReference> columns = plan.getOutputs().stream().filter(usedColumns::contains).sorted(Comparator.comparingInt(ColumnReference::index)).toList();
-PlanningBudget.chargeMemory((long) TIE_BREAKER_BYTES * columns.size()); return columns;
+    List<ColumnReference> columns =
+        plan.getOutputs().stream()
+            .filter(usedColumns::contains)
+            .sorted(Comparator.comparingInt(ColumnReference::index))
+            .toList();
+    PlanningBudget.chargeMemory((long) TIE_BREAKER_BYTES * columns.size());
+    return columns;
   }
 }

@@ -1,6 +1,5 @@
 package io.sluice.sql.stage;
 
-import io.sluice.sql.budget.PlanningBudget;
 import static io.sluice.plan.Expressions.collectColumns;
 
 import io.sluice.columnar.Column;
@@ -10,6 +9,7 @@ import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.QueryPlan;
+import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.ColumnAllocator;
 import io.sluice.sql.logical.LogicalPlan;
@@ -155,7 +155,8 @@ public final class StagePlanner {
   /** Returns {@code required} together with the columns that {@code expressions} read. */
   static Set<ColumnReference> addRequired(
       Set<ColumnReference> required, Collection<? extends Expression> expressions) {
-    PlanningBudget.chargeMemory((long) PlanningBudget.REFERENCE_BYTES * required.size()); Set<ColumnReference> columns = new HashSet<>(required);
+    PlanningBudget.chargeMemory((long) PlanningBudget.REFERENCE_BYTES * required.size());
+    Set<ColumnReference> columns = new HashSet<>(required);
     expressions.forEach(expression -> collectColumns(expression, columns));
     return columns;
   }

@@ -1,9 +1,9 @@
 package io.sluice.storage.cache;
 
 import io.sluice.columnar.ColumnPath;
-import io.sluice.columnar.VectorHasher;
-import io.sluice.columnar.Value;
 import io.sluice.columnar.Layout;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.TableLayout;
 import java.util.List;
@@ -17,7 +17,8 @@ public final class CachedColumn {
   private static final float SAMPLE_WEIGHT = 1f / 128;
 
   private final TableLayout layout;
-  private final int index; private final long id;
+  private final int index;
+  private final long id;
   private final ColumnFamily family;
 
   /** Null while undecided. A decision never changes, so a race only repeats it. */
@@ -31,7 +32,13 @@ public final class CachedColumn {
   CachedColumn(TableLayout layout, int index, ColumnFamily family) {
     this.layout = layout;
     this.index = index;
-    this.family = family; ColumnPath path = layout.getColumn(index).path(); this.id = path == null ? family.getId() : VectorHasher.hashWords(family.getId(), VectorHasher.hashValue(Value.fromText(path.base().name())));
+    this.family = family;
+    ColumnPath path = layout.getColumn(index).path();
+    this.id =
+        path == null
+            ? family.getId()
+            : VectorHasher.hashWords(
+                family.getId(), VectorHasher.hashValue(Value.fromText(path.base().name())));
     this.bytesPerRow =
         family.getType().getLayout() == Layout.INT64 ? Integer.BYTES : DEFAULT_STRING_BYTES;
   }
@@ -64,9 +71,11 @@ public final class CachedColumn {
     return family;
   }
 
-  boolean isDerived() { return index >= layout.columns().size(); }
+  boolean isDerived() {
+    return index >= layout.columns().size();
+  }
 
-boolean isTenantColumn() {
+  boolean isTenantColumn() {
     return index == layout.tenantColumnIndex();
   }
 

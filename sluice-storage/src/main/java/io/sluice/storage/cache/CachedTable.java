@@ -42,7 +42,9 @@ public final class CachedTable {
   private final TableDefinition definition;
   private final CacheResources resources;
   private final List<CachedColumn> columns = new ArrayList<>();
-  private final Map<Integer, CachedColumn> derivedColumns = new ConcurrentHashMap<>(); private final Function<Column, ColumnFamily> families; private final Consumer<Manifest> coverListener;
+  private final Map<Integer, CachedColumn> derivedColumns = new ConcurrentHashMap<>();
+  private final Function<Column, ColumnFamily> families;
+  private final Consumer<Manifest> coverListener;
   private final Map<Long, FileGroup> groupsByPart = new ConcurrentHashMap<>();
 
   /** By manifest key, the latest first. */
@@ -70,7 +72,8 @@ public final class CachedTable {
       Consumer<Manifest> coverListener) {
     this.definition = definition;
     this.resources = resources;
-    this.families = families; this.coverListener = coverListener;
+    this.families = families;
+    this.coverListener = coverListener;
     this.usedBuckets = new RecentUses(resources.clock().getNanos());
     this.usedColumns = new RecentUses(resources.clock().getNanos());
     for (Column column : definition.getLayout().columns()) {
@@ -145,10 +148,20 @@ public final class CachedTable {
   }
 
   CachedColumn getColumn(int index) {
-TableLayout layout = definition.getLayout();
-return index < columns.size() ? columns.get(index) : derivedColumns.computeIfAbsent(index, _ -> new CachedColumn(layout, index, families.apply(new Column(layout.getColumn(index).name(), layout.getType(index))))); }
+    TableLayout layout = definition.getLayout();
+    return index < columns.size()
+        ? columns.get(index)
+        : derivedColumns.computeIfAbsent(
+            index,
+            _ ->
+                new CachedColumn(
+                    layout,
+                    index,
+                    families.apply(
+                        new Column(layout.getColumn(index).name(), layout.getType(index)))));
+  }
 
-TableDefinition getDefinition() {
+  TableDefinition getDefinition() {
     return definition;
   }
 

@@ -147,7 +147,9 @@ public final class SegmentCache {
   public void addHotColumns(GroupView view, List<CachedColumn> columns) {
     BitSet columnIndexes = new BitSet();
     // Other nodes do not know the indexes of derived columns.
-columns.stream().filter(column -> !column.isDerived()).forEach(column -> columnIndexes.set(column.getIndex()));
+    columns.stream()
+        .filter(column -> !column.isDerived())
+        .forEach(column -> columnIndexes.set(column.getIndex()));
     preloader.addHotColumns(view.getManifest(), columnIndexes);
     hotColumnListener.accept(view.getManifest().table(), columnIndexes);
   }

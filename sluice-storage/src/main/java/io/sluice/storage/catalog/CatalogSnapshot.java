@@ -1,6 +1,5 @@
 package io.sluice.storage.catalog;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.Column;
@@ -8,6 +7,7 @@ import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.TableDefects;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -56,7 +56,9 @@ public final class CatalogSnapshot {
    */
   public List<Split> selectSplits(
       String tableName, List<Column> columns, List<ColumnConstraint> constraints) {
-    List<ColumnConstraint> prunable = new ArrayList<>(constraints); prunable.removeIf(constraint -> constraint.getColumn().selectsPart()); defectsByTable.getOrDefault(tableName, TableDefects.NONE).checkScan(columns, prunable);
+    List<ColumnConstraint> prunable = new ArrayList<>(constraints);
+    prunable.removeIf(constraint -> constraint.getColumn().selectsPart());
+    defectsByTable.getOrDefault(tableName, TableDefects.NONE).checkScan(columns, prunable);
     return requireNonNull(tablesByName.get(tableName), tableName).selectSplits(prunable);
   }
 

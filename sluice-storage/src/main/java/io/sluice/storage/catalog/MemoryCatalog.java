@@ -72,7 +72,14 @@ public final class MemoryCatalog implements Catalog {
             .toList();
     List<TableSnapshot> tables = new ArrayList<>(snapshot.listTables());
     tables.removeIf(table -> table.getName().equals(name));
-    tables.add(new TableSnapshot(name, layout, layout.tenantColumnIndex(), summaries, new TimeColumnSelector(null), null));
+    tables.add(
+        new TableSnapshot(
+            name,
+            layout,
+            layout.tenantColumnIndex(),
+            summaries,
+            new TimeColumnSelector(null),
+            null));
     snapshot = new CatalogSnapshot(tables);
   }
 

@@ -41,7 +41,8 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RefreshingCatalog.class);
 
   private final TableNamespace namespace;
-  private final String tenantColumn; private final Map<String, String> timeColumns;
+  private final String tenantColumn;
+  private final Map<String, String> timeColumns;
   private final FooterCache footers;
   private final MemoryPool pool;
   private final Clock clock;
@@ -59,12 +60,18 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
       CompletableFuture.completedFuture(snapshot);
 
   private RefreshingCatalog(
-      String location, String tenantColumn, Map<String, String> timeColumns, FooterCache footers, MemoryPool pool, Clock clock) {
+      String location,
+      String tenantColumn,
+      Map<String, String> timeColumns,
+      FooterCache footers,
+      MemoryPool pool,
+      Clock clock) {
     this.namespace =
         location.startsWith(RestCatalogClient.SCHEME_PREFIX)
             ? new RestNamespace(new RestCatalogClient(location, footers.getStore()))
             : new DirectoryNamespace(footers.getStore(), location);
-    this.tenantColumn = tenantColumn; this.timeColumns = timeColumns;
+    this.tenantColumn = tenantColumn;
+    this.timeColumns = timeColumns;
     this.footers = footers;
     this.pool = pool;
     this.clock = clock;
@@ -73,8 +80,14 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
 
   /** Lists {@code location} and reads all footers, blocking until the first snapshot is ready. */
   public static RefreshingCatalog openCatalog(
-      String location, String tenantColumn, Map<String, String> timeColumns, FooterCache footers, MemoryPool pool, Clock clock) {
-    RefreshingCatalog catalog = new RefreshingCatalog(location, tenantColumn, timeColumns, footers, pool, clock);
+      String location,
+      String tenantColumn,
+      Map<String, String> timeColumns,
+      FooterCache footers,
+      MemoryPool pool,
+      Clock clock) {
+    RefreshingCatalog catalog =
+        new RefreshingCatalog(location, tenantColumn, timeColumns, footers, pool, clock);
     long startNanos = clock.getNanos();
     catalog.refreshSnapshot();
     if (clock.getNanos() - startNanos > PAUSE_THRESHOLD.toNanos()) {
@@ -215,11 +228,14 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   private TableTracker createTracker(String name) {
     String location = namespace.getTableLocation(name);
     FileReservation reservation = new FileReservation(location, pool);
-    TimeColumnSelector timeColumn = new TimeColumnSelector(timeColumns.get(name)); TableAssembler assembler = new TableAssembler(name, location, tenantColumn, timeColumn, footers);
+    TimeColumnSelector timeColumn = new TimeColumnSelector(timeColumns.get(name));
+    TableAssembler assembler =
+        new TableAssembler(name, location, tenantColumn, timeColumn, footers);
     TableContext context =
         new TableContext(
             location,
-            tenantColumn, timeColumn,
+            tenantColumn,
+            timeColumn,
             footers,
             clock,
             reservation,

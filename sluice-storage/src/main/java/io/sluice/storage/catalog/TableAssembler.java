@@ -21,10 +21,17 @@ final class TableAssembler {
   private final String name;
   private final String location;
   private final String tenantColumn;
-  private final TimeColumnSelector timeColumn; private final FooterCache footers;
+  private final TimeColumnSelector timeColumn;
+  private final FooterCache footers;
   private @Nullable ManifestPacker packer;
 
-  TableAssembler(String name, String location, String tenantColumn, TimeColumnSelector timeColumn, FooterCache footers) { this.timeColumn = timeColumn;
+  TableAssembler(
+      String name,
+      String location,
+      String tenantColumn,
+      TimeColumnSelector timeColumn,
+      FooterCache footers) {
+    this.timeColumn = timeColumn;
     this.name = name;
     this.location = location;
     this.tenantColumn = tenantColumn;
@@ -39,7 +46,9 @@ final class TableAssembler {
         tenantColumnIndex >= 0
             && columns.get(tenantColumnIndex).type().hasBitwiseEquality()
             && files.stream().mapToLong(CatalogFile::rowCount).sum() >= MIN_CLUSTERED_ROW_COUNT;
-    TableLayout layout = timeColumn.selectLayout(TableLayout.createLayout(columns, isClustered ? tenantColumnIndex : -1));
+    TableLayout layout =
+        timeColumn.selectLayout(
+            TableLayout.createLayout(columns, isClustered ? tenantColumnIndex : -1));
     TableDefinition table =
         TableDefinition.defineFileTable(new FileBinder(layout, location, identities));
     if (packer == null || packer.getTableId() != table.getId()) {
@@ -58,6 +67,8 @@ final class TableAssembler {
         name,
         TableLayout.createLayout(columns, -1),
         TableLayout.findTenantColumn(columns, tenantColumn),
-        List.of(), timeColumn, failure);
+        List.of(),
+        timeColumn,
+        failure);
   }
 }

@@ -6,7 +6,8 @@ import io.sluice.storage.source.FooterCache;
 /** What the reader of one table's files works with. */
 record TableContext(
     String location,
-    String tenantColumn, TimeColumnSelector timeColumn,
+    String tenantColumn,
+    TimeColumnSelector timeColumn,
     FooterCache footers,
     Clock clock,
     FileReservation reservation,

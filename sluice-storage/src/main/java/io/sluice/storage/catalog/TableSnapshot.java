@@ -23,7 +23,8 @@ public final class TableSnapshot {
   private final TableLayout layout;
   private final int tenantColumnIndex;
   private final List<ManifestSummary> summaries;
-  private final ManifestTree tree; private final TimeColumnSelector timeColumn;
+  private final ManifestTree tree;
+  private final TimeColumnSelector timeColumn;
   private final long rowCount;
   private final List<ColumnStatistics> statistics = new ArrayList<>();
   private final @Nullable QueryException failure;
@@ -38,7 +39,10 @@ public final class TableSnapshot {
       String name,
       TableLayout layout,
       int tenantColumnIndex,
-      List<ManifestSummary> summaries, TimeColumnSelector timeColumn, @Nullable QueryException failure) { this.timeColumn = timeColumn;
+      List<ManifestSummary> summaries,
+      TimeColumnSelector timeColumn,
+      @Nullable QueryException failure) {
+    this.timeColumn = timeColumn;
     this.name = name;
     this.layout = layout;
     this.tenantColumnIndex = tenantColumnIndex;
@@ -106,8 +110,10 @@ public final class TableSnapshot {
     for (int index = 0; index < columnIndexes.length; index++) {
       ColumnConstraint constraint = constraints.get(index);
       columnIndexes[index] = layout.getColumnIndex(constraint.getColumn().findBaseColumn());
-      if (constraint.getOperands().getRowCount() == 1) { timeColumn.recordRestriction(constraint.getColumn()); }
-if (columnIndexes[index] == layout.timeColumnIndex()) {
+      if (constraint.getOperands().getRowCount() == 1) {
+        timeColumn.recordRestriction(constraint.getColumn());
+      }
+      if (columnIndexes[index] == layout.timeColumnIndex()) {
         Int64Range range = Int64Range.fromConstraint(constraint);
         timeRange = range == null ? timeRange : timeRange.intersectRange(range);
       } else if (columnIndexes[index] == tenantColumnIndex

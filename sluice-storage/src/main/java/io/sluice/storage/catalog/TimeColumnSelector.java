@@ -1,19 +1,21 @@
 package io.sluice.storage.catalog;
 
-import io.sluice.columnar.TypeKind;
-import org.slf4j.Logger;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.Column;
-import org.slf4j.LoggerFactory;
-import java.util.Comparator;
+import io.sluice.columnar.TypeKind;
 import io.sluice.storage.source.TableLayout;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
- * Selects the column by which one table's cached rows are sorted: the declared one, or else the one that queries restrict.
- * Another column means loading the table again, so it must be far ahead of the current one. Thread-safe.
+ * Selects the column by which one table's cached rows are sorted: the declared one, or else the one
+ * that queries restrict. Another column means loading the table again, so it must be far ahead of
+ * the current one. Thread-safe.
  */
 final class TimeColumnSelector {
   static final int MIN_SCAN_COUNT = 32;
@@ -50,12 +52,16 @@ final class TimeColumnSelector {
     }
     List<Column> columns = defaultLayout.columns();
     List<String> names = columns.stream().map(Column::name).toList();
-    List<String> candidates = columns.stream().filter(TimeColumnSelector::isTime).map(Column::name).toList();
+    List<String> candidates =
+        columns.stream().filter(TimeColumnSelector::isTime).map(Column::name).toList();
     scanCountsByColumn.keySet().retainAll(candidates);
     String current = declaredName != null ? declaredName : currentName;
     if (current == null || !candidates.contains(current)) {
       if (declaredName != null && currentName == null) {
-        LOGGER.warn("--time-columns names column \"{}\", but the table's timestamps and dates are {}", declaredName, candidates);
+        LOGGER.warn(
+            "--time-columns names column \"{}\", but the table's timestamps and dates are {}",
+            declaredName,
+            candidates);
       }
       current = names.get(defaultLayout.timeColumnIndex());
     }
@@ -66,7 +72,10 @@ final class TimeColumnSelector {
 
   private String findLeader(String current) {
     long threshold = Math.max(MIN_SCAN_COUNT, MIN_LEAD_FACTOR * getScanCount(current));
-    return scanCountsByColumn.keySet().stream().filter(name -> getScanCount(name) >= threshold).max(Comparator.comparingLong(this::getScanCount)).orElse(current);
+    return scanCountsByColumn.keySet().stream()
+        .filter(name -> getScanCount(name) >= threshold)
+        .max(Comparator.comparingLong(this::getScanCount))
+        .orElse(current);
   }
 
   private long getScanCount(String name) {

@@ -1,19 +1,21 @@
 package io.sluice.storage.parquet;
 
-import io.sluice.columnar.FlatVector;
-import io.sluice.columnar.DictionaryVector;
-import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.Batch;
-import io.sluice.columnar.ColumnVector;
-import java.util.Arrays;
-import io.sluice.storage.store.ScopedBudget;
 import io.sluice.columnar.BytesVector;
-import java.nio.charset.StandardCharsets;
-import org.jspecify.annotations.Nullable;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.FlatVector;
 import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.ScopedBudget;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Reads the value of one key from a map that lies in no list. It compares dictionary codes where it can.
+ * Reads the value of one key from a map that lies in no list. It compares dictionary codes where it
+ * can.
  */
 final class MapEntryReader implements ColumnReader {
   private static final int NO_ENTRY = -1;
@@ -39,7 +41,8 @@ final class MapEntryReader implements ColumnReader {
   private @Nullable Dictionary keyDictionary;
   private boolean[] matchingCodes = {};
 
-  MapEntryReader(LeafReader keys, LeafReader values, String key, DataType type, MemoryBudget budget) {
+  MapEntryReader(
+      LeafReader keys, LeafReader values, String key, DataType type, MemoryBudget budget) {
     budget.reserve(2L * Long.BYTES * MAX_ROW_COUNT);
     this.keys = keys;
     this.values = values;
@@ -62,7 +65,9 @@ final class MapEntryReader implements ColumnReader {
   public ColumnVector readRows(int maxRowCount) {
     int endMatch = prepareMatches(maxRowCount);
     flatOutput.clear();
-    for (; nextMatch < endMatch && flatOutput.getUsedBytes() < Batch.TARGET_BYTE_COUNT; nextMatch++) {
+    for (;
+        nextMatch < endMatch && flatOutput.getUsedBytes() < Batch.TARGET_BYTE_COUNT;
+        nextMatch++) {
       long entry = matches[nextMatch];
       if (entry == NO_ENTRY) {
         flatOutput.appendNull();
@@ -94,7 +99,10 @@ final class MapEntryReader implements ColumnReader {
     return nextMatch + Math.min(matchCount - nextMatch, maxRowCount);
   }
 
-  /** Consumes the keys of {@code matchCount} rows. Of duplicate keys, the last one counts, as in JSON. */
+  /**
+   * Consumes the keys of {@code matchCount} rows. Of duplicate keys, the last one counts, as in
+   * JSON.
+   */
   private void findMatches() {
     Arrays.fill(matches, 0, matchCount, NO_ENTRY);
     int row = -1;
@@ -107,7 +115,9 @@ final class MapEntryReader implements ColumnReader {
         if (keys.getRepetitionLevel(keyRow) == 0 && ++row == matchCount) {
           return;
         }
-        if (codes != null ? matchingCodes[codes[keyRow]] : isExpectedKey((BytesVector) keyBatch, keyRow)) {
+        if (codes != null
+            ? matchingCodes[codes[keyRow]]
+            : isExpectedKey((BytesVector) keyBatch, keyRow)) {
           matches[row] = nextKeyEntry;
         }
       }
@@ -129,7 +139,14 @@ final class MapEntryReader implements ColumnReader {
   }
 
   private boolean isExpectedKey(BytesVector texts, int row) {
-    return !texts.isNull(row) && Arrays.equals(texts.getData(), texts.getOffset(row), texts.getOffset(row + 1), expectedKey, 0, expectedKey.length);
+    return !texts.isNull(row)
+        && Arrays.equals(
+            texts.getData(),
+            texts.getOffset(row),
+            texts.getOffset(row + 1),
+            expectedKey,
+            0,
+            expectedKey.length);
   }
 
   private void loadValue(long entry) {

@@ -14,7 +14,6 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.compress.compressors.lz4.BlockLZ4CompressorInputStream;
-import org.apache.commons.compress.compressors.snappy.SnappyCompressorInputStream;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.apache.parquet.format.CompressionCodec;
 import org.brotli.dec.BrotliInputStream;
@@ -48,7 +47,8 @@ final class PageDecompressor {
     if (pageBytes == 0) {
       target.resetToLength(0);
     } else if (isStreamed(codec, pageBytes, source)) {
-      target.resetToStream(openStream(codec, source, compressedBytes), pageBytes, STREAM_WINDOW_BYTES);
+      target.resetToStream(
+          openStream(codec, source, compressedBytes), pageBytes, STREAM_WINDOW_BYTES);
     } else if (codec == CompressionCodec.UNCOMPRESSED) {
       source.moveBytes(compressedBytes, target);
     } else {
@@ -91,11 +91,17 @@ final class PageDecompressor {
     return !isSingleSegment && 1L << windowLog <= ZSTD_STREAM_STATE_BYTES;
   }
 
-  private InputStream openStream(CompressionCodec codec, ByteInput source, int compressedBytes) throws IOException { InputStream compressed = BoundedInputStream.builder().setInputStream(source).setMaxCount(compressedBytes).get();
+  private InputStream openStream(CompressionCodec codec, ByteInput source, int compressedBytes)
+      throws IOException {
+    InputStream compressed =
+        BoundedInputStream.builder().setInputStream(source).setMaxCount(compressedBytes).get();
     return switch (codec) {
       case GZIP -> new GZIPInputStream(compressed, 8192);
       case BROTLI -> new BrotliInputStream(compressed);
-      case SNAPPY -> { streamBudget.reserveAtLeast(SnappyPageStream.BUFFER_BYTES); yield new SnappyPageStream(source, compressedBytes); }
+      case SNAPPY -> {
+        streamBudget.reserveAtLeast(SnappyPageStream.BUFFER_BYTES);
+        yield new SnappyPageStream(source, compressedBytes);
+      }
       case LZ4_RAW -> new BlockLZ4CompressorInputStream(compressed);
       case ZSTD -> {
         streamBudget.reserveAtLeast(ZSTD_STREAM_STATE_BYTES);

@@ -1,6 +1,5 @@
 package io.sluice.storage.parquet;
 
-import java.util.List;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.LittleEndian;
 import io.sluice.runtime.error.QueryException;
@@ -11,6 +10,7 @@ import io.sluice.storage.store.StoredObject;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 
 /** An open Parquet file. Every failure is a {@link QueryException} that names the file. */
 public final class ParquetFile implements AutoCloseable {
@@ -64,13 +64,21 @@ public final class ParquetFile implements AutoCloseable {
     return new FailureNamingReader(new NestedReader(input, field, buffers, budget));
   }
 
-  /** Creates a reader of the value of {@code key} in a {@code map} from text to scalars that lies in no list. */
-  public ColumnReader createMapEntryReader(FieldProjection.Repeated map, String key, MemoryBudget budget) {
-    List<LeafReader> leaves = map.listLeaves().stream().map(leaf -> new LeafReader(input, leaf, buffers, budget)).toList();
-    return new FailureNamingReader(new MapEntryReader(leaves.getFirst(), leaves.getLast(), key, map.element().type(), budget));
+  /**
+   * Creates a reader of the value of {@code key} in a {@code map} from text to scalars that lies in
+   * no list.
+   */
+  public ColumnReader createMapEntryReader(
+      FieldProjection.Repeated map, String key, MemoryBudget budget) {
+    List<LeafReader> leaves =
+        map.listLeaves().stream()
+            .map(leaf -> new LeafReader(input, leaf, buffers, budget))
+            .toList();
+    return new FailureNamingReader(
+        new MapEntryReader(leaves.getFirst(), leaves.getLast(), key, map.element().type(), budget));
   }
 
-@Override
+  @Override
   public void close() {
     buffers.close();
     input.close();

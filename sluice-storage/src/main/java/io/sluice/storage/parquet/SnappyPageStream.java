@@ -1,10 +1,11 @@
 package io.sluice.storage.parquet;
 
-import java.io.InputStream;
 import io.sluice.columnar.LittleEndian;
+import java.io.InputStream;
+
 /**
- * Decompresses one raw Snappy block as it is read. Aircompressor needs the whole block in memory, and the stream of Commons
- * Compress is over ten times slower than this one.
+ * Decompresses one raw Snappy block as it is read. Aircompressor needs the whole block in memory,
+ * and the stream of Commons Compress is over ten times slower than this one.
  */
 final class SnappyPageStream extends InputStream {
   /** Compressors work on fragments of this size, so no copy reaches further back. */
@@ -62,7 +63,11 @@ final class SnappyPageStream extends InputStream {
     int tag = source.readUnsignedByte();
     int length = (tag >>> 2) + 1;
     switch (tag & 3) {
-      case 0 -> pendingLiteralBytes = length <= MAX_INLINE_LITERAL_BYTES ? length : readNumber(length - MAX_INLINE_LITERAL_BYTES) + 1;
+      case 0 ->
+          pendingLiteralBytes =
+              length <= MAX_INLINE_LITERAL_BYTES
+                  ? length
+                  : readNumber(length - MAX_INLINE_LITERAL_BYTES) + 1;
       case 1 -> appendCopy(((tag >>> 5) << Byte.SIZE) | readNumber(1), 4 + ((tag >>> 2) & 7));
       case 2 -> appendCopy(readNumber(Short.BYTES), length);
       default -> appendCopy(readNumber(Integer.BYTES), length);
@@ -71,7 +76,8 @@ final class SnappyPageStream extends InputStream {
 
   private long readNumber(int byteCount) {
     int offset = source.consumeBytes(byteCount);
-    return LittleEndian.readLong(source.getBuffer(), offset) & ((1L << (Byte.SIZE * byteCount)) - 1);
+    return LittleEndian.readLong(source.getBuffer(), offset)
+        & ((1L << (Byte.SIZE * byteCount)) - 1);
   }
 
   private void appendLiteral() {
@@ -84,7 +90,8 @@ final class SnappyPageStream extends InputStream {
 
   private void appendCopy(long distance, int length) {
     if (distance == 0 || distance > limit) {
-      throw new MalformedParquetException("Snappy copy has distance=%d with window_bytes=%d".formatted(distance, limit));
+      throw new MalformedParquetException(
+          "Snappy copy has distance=%d with window_bytes=%d".formatted(distance, limit));
     }
     int start = limit - (int) distance;
     if (distance >= Long.BYTES) {

@@ -46,7 +46,8 @@ public final class DecodedChunk {
   }
 
   /** Returns the encoded slice, after decoding the columns that no earlier one needed. Blocks. */
-  public byte[] encodeSlice(SliceRequest original, MemoryBudget budget) { SliceRequest request = original.translateColumns(chunk);
+  public byte[] encodeSlice(SliceRequest original, MemoryBudget budget) {
+    SliceRequest request = original.translateColumns(chunk);
     int tenantColumnIndex = data.getIndex().getLayout().tenantColumnIndex();
     int[] missingColumns =
         Stream.concat(Stream.of(tenantColumnIndex), request.columnIndexes().stream())

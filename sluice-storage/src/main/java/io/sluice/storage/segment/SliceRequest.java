@@ -17,7 +17,9 @@ import java.util.stream.Stream;
  */
 public record SliceRequest(SourceChunk chunk, BitSet buckets, List<Integer> columnIndexes) {
   public static SliceRequest decode(ByteBuf input) {
-    SourceChunk chunk = SourceChunk.decode(input); return new SliceRequest(chunk,
+    SourceChunk chunk = SourceChunk.decode(input);
+    return new SliceRequest(
+        chunk,
         BitSet.valueOf(WireFormat.readBytes(input)),
         WireFormat.readList(input, () -> chunk.table().getLayout().decodeColumnIndex(input)));
   }
@@ -25,15 +27,22 @@ public record SliceRequest(SourceChunk chunk, BitSet buckets, List<Integer> colu
   public void encode(ByteBuf output) {
     chunk.encode(output);
     WireFormat.writeBytes(output, buckets.toByteArray());
-    WireFormat.writeList(output, columnIndexes, index -> chunk.table().getLayout().encodeColumnIndex(output, index));
+    WireFormat.writeList(
+        output, columnIndexes, index -> chunk.table().getLayout().encodeColumnIndex(output, index));
   }
 
   /** Returns this request with the column indexes of {@code other}, an equal chunk. */
-SliceRequest translateColumns(SourceChunk other) {
-  return new SliceRequest(other, buckets, columnIndexes.stream().map(chunk.table().getLayout()::getColumn).map(other.table().getLayout()::getColumnIndex).toList());
-}
+  SliceRequest translateColumns(SourceChunk other) {
+    return new SliceRequest(
+        other,
+        buckets,
+        columnIndexes.stream()
+            .map(chunk.table().getLayout()::getColumn)
+            .map(other.table().getLayout()::getColumnIndex)
+            .toList());
+  }
 
-Batch decodeSlice(byte[] content) {
+  Batch decodeSlice(byte[] content) {
     TableLayout layout = chunk.table().getLayout();
     return BatchCodec.decodeBatch(
         ByteBuffer.wrap(content),

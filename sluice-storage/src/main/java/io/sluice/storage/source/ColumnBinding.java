@@ -1,7 +1,6 @@
 package io.sluice.storage.source;
 
 import io.sluice.columnar.ColumnPath;
-import java.util.List;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
@@ -18,6 +17,7 @@ import io.sluice.storage.parquet.RowGroup;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ReadAhead;
 import io.sluice.storage.store.StoredObject;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Where the values of one table column come from in one file. */
@@ -28,51 +28,78 @@ sealed interface ColumnBinding {
 
   /** Announces the reads of {@code rowGroup} that will happen during {@code step}. */
   default void announceChunks(
-      ReadAhead readAhead, int step, StoredObject object, RowGroup rowGroup) { for (ParquetField.Primitive leaf : listLeaves()) { ColumnChunk chunk = rowGroup.chunks()[leaf.leafIndex()]; readAhead.announceRange(step, object, chunk.offset(), chunk.length()); } }
+      ReadAhead readAhead, int step, StoredObject object, RowGroup rowGroup) {
+    for (ParquetField.Primitive leaf : listLeaves()) {
+      ColumnChunk chunk = rowGroup.chunks()[leaf.leafIndex()];
+      readAhead.announceRange(step, object, chunk.offset(), chunk.length());
+    }
+  }
 
   ColumnReader createReader(ParquetFile file, MemoryBudget budget);
 
-  default List<ParquetField.Primitive> listLeaves() { return List.of(); }
+  default List<ParquetField.Primitive> listLeaves() {
+    return List.of();
+  }
 
   /** The value of one {@code key} in a map from text to scalars. */
-  record MapEntry(FieldProjection.Repeated map, String key) implements ColumnBinding { @Override public DataType type() { return map.element().type(); }
+  record MapEntry(FieldProjection.Repeated map, String key) implements ColumnBinding {
+    @Override
+    public DataType type() {
+      return map.element().type();
+    }
 
     @Override
-    public ChunkStatistics getStatistics(RowGroup rowGroup) { return describePart(rowGroup); }
+    public ChunkStatistics getStatistics(RowGroup rowGroup) {
+      return describePart(rowGroup);
+    }
 
     @Override
-    public ColumnReader createReader(ParquetFile file, MemoryBudget budget) { return file.createMapEntryReader(map, key, budget); }
+    public ColumnReader createReader(ParquetFile file, MemoryBudget budget) {
+      return file.createMapEntryReader(map, key, budget);
+    }
 
     @Override
-    public List<ParquetField.Primitive> listLeaves() { return map.listLeaves(); }
+    public List<ParquetField.Primitive> listLeaves() {
+      return map.listLeaves();
+    }
   }
 
   /** The part at {@code path} of the JSON documents of another binding. */
-  record JsonPart(ColumnBinding documents, ColumnPath path, DataType type) implements ColumnBinding {
+  record JsonPart(ColumnBinding documents, ColumnPath path, DataType type)
+      implements ColumnBinding {
     @Override
-    public ChunkStatistics getStatistics(RowGroup rowGroup) { return describePart(rowGroup); }
+    public ChunkStatistics getStatistics(RowGroup rowGroup) {
+      return describePart(rowGroup);
+    }
 
     @Override
-    public ColumnReader createReader(ParquetFile file, MemoryBudget budget) { return new JsonPartReader(documents.createReader(file, budget), path, type, budget); }
+    public ColumnReader createReader(ParquetFile file, MemoryBudget budget) {
+      return new JsonPartReader(documents.createReader(file, budget), path, type, budget);
+    }
 
     @Override
-    public List<ParquetField.Primitive> listLeaves() { return documents.listLeaves(); }
+    public List<ParquetField.Primitive> listLeaves() {
+      return documents.listLeaves();
+    }
   }
 
   /** Footers say nothing about such a part, which is assumed to be a short string. */
   private static ChunkStatistics describePart(RowGroup rowGroup) {
-    return new ChunkStatistics(Values.NULL, Values.NULL, -1, -1, (long) Long.BYTES * rowGroup.rowCount());
+    return new ChunkStatistics(
+        Values.NULL, Values.NULL, -1, -1, (long) Long.BYTES * rowGroup.rowCount());
   }
 
-/** A field of the file, in the table's type. */
-  record Stored(FieldProjection field) implements ColumnBinding { @Override public List<ParquetField.Primitive> listLeaves() { return field.listLeaves(); }
+  /** A field of the file, in the table's type. */
+  record Stored(FieldProjection field) implements ColumnBinding {
+    @Override
+    public List<ParquetField.Primitive> listLeaves() {
+      return field.listLeaves();
+    }
 
     @Override
     public DataType type() {
       return field.type();
     }
-
-    
 
     @Override
     public ChunkStatistics getStatistics(RowGroup rowGroup) {

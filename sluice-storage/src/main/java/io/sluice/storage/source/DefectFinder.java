@@ -85,7 +85,7 @@ public record DefectFinder(FileBinder binder) {
     return Arrays.stream(bindings)
         .map(binding ->
             switch (binding) {
-case ColumnBinding.MapEntry _, ColumnBinding.JsonPart _ -> UNKNOWN;
+              case ColumnBinding.MapEntry _, ColumnBinding.JsonPart _ -> UNKNOWN;
               case ColumnBinding.Constant constant -> describeConstant(constant);
               case ColumnBinding.Stored stored -> summarizeChunks(stored, footer.rowGroups());
             })

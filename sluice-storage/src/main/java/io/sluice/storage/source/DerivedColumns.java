@@ -1,13 +1,14 @@
 package io.sluice.storage.source;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import io.sluice.columnar.Column;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+
 /**
- * Numbers the derived columns that scans have asked of one {@link TableLayout} instance. The numbers are never sent to
- * another node or stored. Thread-safe.
+ * Numbers the derived columns that scans have asked of one {@link TableLayout} instance. The
+ * numbers are never sent to another node or stored. Thread-safe.
  */
 public final class DerivedColumns {
   private final List<Column> columns = new CopyOnWriteArrayList<>();

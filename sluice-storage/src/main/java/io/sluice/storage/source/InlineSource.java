@@ -1,19 +1,19 @@
 package io.sluice.storage.source;
 
-import io.sluice.columnar.Values;
-import io.sluice.storage.parquet.ColumnReader;
-import io.sluice.storage.parquet.RowGroup;
-import java.util.Objects;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchCodec;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Values;
 import io.sluice.storage.parquet.ColumnCursor;
+import io.sluice.storage.parquet.ColumnReader;
+import io.sluice.storage.parquet.RowGroup;
 import io.sluice.storage.store.MemoryBudget;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 
 /** File parts whose rows travel in their descriptors, for tests and simulation. */
 public final class InlineSource implements SourceData {
@@ -29,7 +29,11 @@ public final class InlineSource implements SourceData {
             layout,
             rowCounts,
             (rowGroup, column) ->
-                layout.getColumn(column).selectsPart() ? new ChunkStatistics(Values.NULL, Values.NULL, -1, -1, 0) : ChunkStatistics.measureVector(layout.getType(column), findBaseVector(layout, batches.get(rowGroup), column)));
+                layout.getColumn(column).selectsPart()
+                    ? new ChunkStatistics(Values.NULL, Values.NULL, -1, -1, 0)
+                    : ChunkStatistics.measureVector(
+                        layout.getType(column),
+                        findBaseVector(layout, batches.get(rowGroup), column)));
   }
 
   /** Opens parts from {@link TableDefinition#describeBatch}. */
@@ -63,8 +67,11 @@ public final class InlineSource implements SourceData {
       @Override
       public ColumnCursor openColumn(int rowGroup, int columnIndex) {
         Column column = index.getLayout().getColumn(columnIndex);
-ColumnReader base = new VectorCursor(findBaseVector(index.getLayout(), batches.get(rowGroup), columnIndex));
-return column.selectsPart() ? new JsonPartReader(base, Objects.requireNonNull(column.path()), column.type(), budget) : base;
+        ColumnReader base =
+            new VectorCursor(findBaseVector(index.getLayout(), batches.get(rowGroup), columnIndex));
+        return column.selectsPart()
+            ? new JsonPartReader(base, Objects.requireNonNull(column.path()), column.type(), budget)
+            : base;
       }
 
       @Override
@@ -72,9 +79,11 @@ return column.selectsPart() ? new JsonPartReader(base, Objects.requireNonNull(co
     };
   }
 
-  private static ColumnVector findBaseVector(TableLayout layout, Batch batch, int columnIndex) { return batch.getColumn(layout.getColumnIndex(layout.getColumn(columnIndex).findBaseColumn())); }
+  private static ColumnVector findBaseVector(TableLayout layout, Batch batch, int columnIndex) {
+    return batch.getColumn(layout.getColumnIndex(layout.getColumn(columnIndex).findBaseColumn()));
+  }
 
-private static final class VectorCursor implements ColumnReader {
+  private static final class VectorCursor implements ColumnReader {
     private final ColumnVector vector;
     private int nextRow;
 
@@ -82,7 +91,10 @@ private static final class VectorCursor implements ColumnReader {
       this.vector = vector;
     }
 
-@Override public void openRowGroup(RowGroup rowGroup) { nextRow = 0; }
+    @Override
+    public void openRowGroup(RowGroup rowGroup) {
+      nextRow = 0;
+    }
 
     @Override
     public ColumnVector readRows(int maxRowCount) {

@@ -1,24 +1,25 @@
 package io.sluice.storage.source;
 
-import io.sluice.storage.parquet.RowGroup;
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.ColumnPath;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.text.JsonMemberFinder;
+import io.sluice.columnar.text.JsonTree;
+import io.sluice.columnar.text.TextParser;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.parquet.ColumnReader;
-import java.time.ZoneOffset;
-import io.sluice.columnar.ColumnPath;
-import io.sluice.columnar.Batch;
-import java.util.List;
-import io.sluice.columnar.ColumnVector;
-import io.sluice.columnar.text.JsonTree;
-import io.sluice.columnar.DictionaryVector;
-import io.sluice.columnar.Value;
-import io.sluice.columnar.text.TextParser;
-import io.sluice.storage.store.ScopedBudget;
-import io.sluice.columnar.BytesVector;
-import java.nio.charset.StandardCharsets;
-import io.sluice.columnar.DataType;
-import io.sluice.columnar.text.JsonMemberFinder;
+import io.sluice.storage.parquet.RowGroup;
 import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.ScopedBudget;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneOffset;
+import java.util.List;
+
 /** Reads the part at a path of each document of another reader. */
 final class JsonPartReader implements ColumnReader {
   private final ColumnReader documents;
@@ -38,7 +39,10 @@ final class JsonPartReader implements ColumnReader {
   JsonPartReader(ColumnReader documents, ColumnPath path, DataType type, MemoryBudget budget) {
     budget.reserve(2L * Integer.BYTES * MAX_ROW_COUNT);
     this.documents = documents;
-    this.finders = path.keys().stream().map(key -> new JsonMemberFinder(key.getBytes(StandardCharsets.UTF_8))).toList();
+    this.finders =
+        path.keys().stream()
+            .map(key -> new JsonMemberFinder(key.getBytes(StandardCharsets.UTF_8)))
+            .toList();
     this.isTyped = path.isTyped();
     this.type = type;
     this.budget = new ScopedBudget(budget);
@@ -84,7 +88,11 @@ final class JsonPartReader implements ColumnReader {
 
   /** Consumes up to {@code maxRowCount} documents, or none if one of them is invalid. */
   private boolean tryAppendParts(int maxRowCount) {
-    BytesVector texts = (BytesVector) (pending instanceof DictionaryVector encoded ? encoded.getDictionary().getValues() : pending);
+    BytesVector texts =
+        (BytesVector)
+            (pending instanceof DictionaryVector encoded
+                ? encoded.getDictionary().getValues()
+                : pending);
     int rowCount = 0;
     long byteCount = 0;
     for (; rowCount < maxRowCount && byteCount < Batch.TARGET_BYTE_COUNT; rowCount++) {
@@ -116,7 +124,10 @@ final class JsonPartReader implements ColumnReader {
     if (start < 0 || (isTyped && data[start] == 'n')) {
       parts.appendNull();
     } else if (isTyped) {
-      String text = data[start] == '"' ? (String) JsonTree.parseJson(data, start, length) : new String(data, start, length, StandardCharsets.UTF_8);
+      String text =
+          data[start] == '"'
+              ? (String) JsonTree.parseJson(data, start, length)
+              : new String(data, start, length, StandardCharsets.UTF_8);
       parts.appendValue(TextParser.parseValue(type, text, ZoneOffset.UTC));
     } else {
       ((BytesVector) parts).appendBytes(data, start, length);

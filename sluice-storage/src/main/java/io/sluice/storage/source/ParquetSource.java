@@ -33,11 +33,14 @@ final class ParquetSource implements SourceData {
   private long retainedBytes;
 
   private record BoundFile(FileSlice slice, TableLayout layout, ColumnBinding[] bindings) {
-ColumnBinding getBinding(int columnIndex) {
-  if (columnIndex < bindings.length) { return bindings[columnIndex]; }
-  Column column = layout.getColumn(columnIndex);
-  return PathBinder.bindPath(bindings[layout.getColumnIndex(column.findBaseColumn())], column);
-} }
+    ColumnBinding getBinding(int columnIndex) {
+      if (columnIndex < bindings.length) {
+        return bindings[columnIndex];
+      }
+      Column column = layout.getColumn(columnIndex);
+      return PathBinder.bindPath(bindings[layout.getColumnIndex(column.findBaseColumn())], column);
+    }
+  }
 
   private record BoundRowGroup(BoundFile file, RowGroup rowGroup) {
     ChunkStatistics getStatistics(int column) {
@@ -59,7 +62,8 @@ ColumnBinding getBinding(int columnIndex) {
       FileSlice slice = slices.get(position);
       ParquetFooter footer = sliceFooters.get(position);
       addRowGroups(
-          new BoundFile(slice, binder.layout(), binder.bindColumns(slice.object(), footer, slice.overlay())),
+          new BoundFile(
+              slice, binder.layout(), binder.bindColumns(slice.object(), footer, slice.overlay())),
           footer);
     }
     this.index =

@@ -1,8 +1,5 @@
 package io.sluice.storage.source;
 
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.DataType;
@@ -11,7 +8,10 @@ import io.sluice.columnar.Layout;
 import io.sluice.columnar.ValueOrder;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,19 +32,20 @@ public final class RowGroupIndex {
   private final double tenantReadShare;
 
   /** Null in an index that was built from others, which no scan reads. */
-private final @Nullable StatisticsProvider provider;
+  private final @Nullable StatisticsProvider provider;
 
-private final Map<Integer, DerivedStatistics> derivedStatistics = new ConcurrentHashMap<>();
+  private final Map<Integer, DerivedStatistics> derivedStatistics = new ConcurrentHashMap<>();
 
-private record DerivedStatistics(ColumnBounds bounds, ColumnSummary summary) {}
+  private record DerivedStatistics(ColumnBounds bounds, ColumnSummary summary) {}
 
-/** Supplies the statistics of each chunk. */
+  /** Supplies the statistics of each chunk. */
   @FunctionalInterface
   interface StatisticsProvider {
     ChunkStatistics getStatistics(int rowGroup, int columnIndex);
   }
 
-  RowGroupIndex(TableLayout layout, int[] rowCounts, StatisticsProvider provider) { this.provider = provider;
+  RowGroupIndex(TableLayout layout, int[] rowCounts, StatisticsProvider provider) {
+    this.provider = provider;
     this.layout = layout;
     this.firstRows = new int[rowCounts.length + 1];
     for (int rowGroup = 0; rowGroup < rowCounts.length; rowGroup++) {
@@ -67,7 +68,8 @@ private record DerivedStatistics(ColumnBounds bounds, ColumnSummary summary) {}
       @Nullable ColumnBounds[] bounds,
       ColumnSummary[] summaries) {
     this.layout = layout;
-    this.firstRows = firstRows; this.provider = null;
+    this.firstRows = firstRows;
+    this.provider = null;
     this.bounds = bounds;
     this.summaries = summaries;
     this.isSortedByTenant = hasAscendingTenants();
@@ -137,7 +139,10 @@ private record DerivedStatistics(ColumnBounds bounds, ColumnSummary summary) {}
   }
 
   /** Returns the bounds of a column in each row group. */
-  public ColumnBounds getBounds(int columnIndex) { if (columnIndex >= bounds.length) { return getDerivedStatistics(columnIndex).bounds(); }
+  public ColumnBounds getBounds(int columnIndex) {
+    if (columnIndex >= bounds.length) {
+      return getDerivedStatistics(columnIndex).bounds();
+    }
     return requireNonNull(bounds[columnIndex], "row group bounds of the column were dropped");
   }
 
@@ -146,7 +151,9 @@ private record DerivedStatistics(ColumnBounds bounds, ColumnSummary summary) {}
   }
 
   public ColumnSummary getSummary(int columnIndex) {
-    return columnIndex < summaries.length ? summaries[columnIndex] : getDerivedStatistics(columnIndex).summary();
+    return columnIndex < summaries.length
+        ? summaries[columnIndex]
+        : getDerivedStatistics(columnIndex).summary();
   }
 
   /** Returns whether a tenant's rows can be read without reading most others. */
@@ -212,14 +219,17 @@ private record DerivedStatistics(ColumnBounds bounds, ColumnSummary summary) {}
   }
 
   private DerivedStatistics getDerivedStatistics(int columnIndex) {
-    return derivedStatistics.computeIfAbsent(columnIndex, _ -> {
-      int[] rowCounts = IntStream.range(0, getRowGroupCount()).map(this::getRowCount).toArray();
-      ColumnBounds runs = new ColumnBounds(layout.getType(columnIndex), rowCounts.length);
-      return new DerivedStatistics(runs, collectColumn(columnIndex, rowCounts, requireNonNull(provider), runs));
-    });
+    return derivedStatistics.computeIfAbsent(
+        columnIndex,
+        _ -> {
+          int[] rowCounts = IntStream.range(0, getRowGroupCount()).map(this::getRowCount).toArray();
+          ColumnBounds runs = new ColumnBounds(layout.getType(columnIndex), rowCounts.length);
+          return new DerivedStatistics(
+              runs, collectColumn(columnIndex, rowCounts, requireNonNull(provider), runs));
+        });
   }
 
-private boolean hasAscendingTenants() {
+  private boolean hasAscendingTenants() {
     return layout.tenantColumnIndex() >= 0
         && getTenantBounds().countAscendingRuns() == getRowGroupCount();
   }

@@ -1,8 +1,8 @@
 package io.sluice.storage.source;
 
-import io.sluice.columnar.ColumnPath;
 import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.Column;
+import io.sluice.columnar.ColumnPath;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.NestedType;
 import io.sluice.columnar.TypeKind;
@@ -21,9 +21,14 @@ import org.jspecify.annotations.Nullable;
  * @param timeColumnIndex the column by which a tenant's rows are sorted, or -1
  * @param derivedColumns their indexes follow those of {@code columns}
  */
-public record TableLayout(List<Column> columns, int tenantColumnIndex, int timeColumnIndex, DerivedColumns derivedColumns) {
-public TableLayout(List<Column> columns, int tenantColumnIndex, int timeColumnIndex) { this(columns, tenantColumnIndex, timeColumnIndex, new DerivedColumns()); }
-
+public record TableLayout(
+    List<Column> columns,
+    int tenantColumnIndex,
+    int timeColumnIndex,
+    DerivedColumns derivedColumns) {
+  public TableLayout(List<Column> columns, int tenantColumnIndex, int timeColumnIndex) {
+    this(columns, tenantColumnIndex, timeColumnIndex, new DerivedColumns());
+  }
 
   /** Clusters by {@code tenantColumnIndex}, if any, and by the first timestamp or else date. */
   public static TableLayout createLayout(List<Column> columns, int tenantColumnIndex) {
@@ -51,13 +56,21 @@ public TableLayout(List<Column> columns, int tenantColumnIndex, int timeColumnIn
     return foundIndex;
   }
 
-  public Column getColumn(int columnIndex) { return columnIndex < columns.size() ? columns.get(columnIndex) : derivedColumns.getColumn(columnIndex - columns.size()); }
+  public Column getColumn(int columnIndex) {
+    return columnIndex < columns.size()
+        ? columns.get(columnIndex)
+        : derivedColumns.getColumn(columnIndex - columns.size());
+  }
 
-public DataType getType(int columnIndex) { return getColumn(columnIndex).type();
+  public DataType getType(int columnIndex) {
+    return getColumn(columnIndex).type();
   }
 
   /** Returns the position of {@code column}, which a plan took from a snapshot of this table. */
-  public int getColumnIndex(Column column) { if (column.path() != null) { return columns.size() + derivedColumns.assignIndex(column); }
+  public int getColumnIndex(Column column) {
+    if (column.path() != null) {
+      return columns.size() + derivedColumns.assignIndex(column);
+    }
     for (int index = 0; index < columns.size(); index++) {
       Column candidate = columns.get(index);
       if (candidate.name().equals(column.name()) && candidate.type().equals(column.type())) {
@@ -91,7 +104,10 @@ public DataType getType(int columnIndex) { return getColumn(columnIndex).type();
     return new TableLayout(columns, input.readInt(), input.readInt());
   }
 
-  /** Writes a column so that another instance of this layout can {@linkplain #decodeColumnIndex find} it. */
+  /**
+   * Writes a column so that another instance of this layout can {@linkplain #decodeColumnIndex
+   * find} it.
+   */
   public void encodeColumnIndex(ByteBuf output, int columnIndex) {
     Column column = getColumn(columnIndex);
     output.writeInt(getColumnIndex(column.findBaseColumn())).writeBoolean(column.path() != null);
@@ -107,11 +123,18 @@ public DataType getType(int columnIndex) { return getColumn(columnIndex).type();
     int baseIndex = input.readInt();
     Column base = new Column(columns.get(baseIndex).name(), getType(baseIndex));
     return input.readBoolean()
-        ? getColumnIndex(Column.createDerived(WireFormat.readText(input), decodeType(input), new ColumnPath(base, WireFormat.readList(input, () -> WireFormat.readText(input)), input.readBoolean())))
+        ? getColumnIndex(
+            Column.createDerived(
+                WireFormat.readText(input),
+                decodeType(input),
+                new ColumnPath(
+                    base,
+                    WireFormat.readList(input, () -> WireFormat.readText(input)),
+                    input.readBoolean())))
         : baseIndex;
   }
 
-private static void encodeType(ByteBuf output, DataType type) {
+  private static void encodeType(ByteBuf output, DataType type) {
     output.writeByte(type.kind().ordinal()).writeByte(type.precision()).writeByte(type.scale());
     if (type.kind() == TypeKind.ARRAY) {
       encodeType(output, type.getElementType());
