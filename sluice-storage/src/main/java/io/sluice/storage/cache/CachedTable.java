@@ -90,7 +90,8 @@ public final class CachedTable {
       resolved.add(getColumn(index));
     }
     if (scanCount.incrementAndGet() % SCANS_PER_SAMPLE == 0) {
-      columns.forEach(column -> column.sampleScan(resolved.contains(column)));
+      Stream.concat(columns.stream(), derivedColumns.values().stream())
+          .forEach(column -> column.sampleScan(resolved.contains(column)));
     }
     return resolved;
   }
@@ -171,10 +172,6 @@ public final class CachedTable {
 
   List<CachedColumn> listColumns(BitSet columnIndexes) {
     return columnIndexes.stream().mapToObj(this::getColumn).toList();
-  }
-
-  CachedColumn getColumn(int index) {
-    return columns.get(index);
   }
 
   MissHistory getSmallGroupMisses() {
