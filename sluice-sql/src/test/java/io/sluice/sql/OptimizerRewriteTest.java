@@ -113,7 +113,8 @@ class OptimizerRewriteTest {
     PlanRequest request =
         new PlanRequest(
             sql, List.of(), List.of(), StatementPlannerTest.UNRESTRICTED, CATALOG.getSnapshot(), 0);
-    return new StatementPlanner<OptimizedQuery>(Set.of(), 1 << 20, Function.identity())
+    return new StatementPlanner<OptimizedQuery>(
+            new CatalogSettings(Set.of(), Map.of()), 1 << 20, Function.identity())
         .planStatement(request)
         .plan()
         .selectPlan(Topology.SINGLE_INSTANCE);
