@@ -15,6 +15,7 @@ public final class Batch {
 
   private final ColumnVector[] columns;
   private int rowCount;
+private boolean hasUniqueKeys;
 
   /** Creates an empty batch whose columns the producer sets before it emits the batch. */
   public Batch(int columnCount) {
@@ -32,6 +33,17 @@ public final class Batch {
 
   public void setRowCount(int rowCount) {
     this.rowCount = rowCount;
+  }
+
+  /**
+   * Returns whether the rows are partial states whose keys occur in no other row of their producer.
+   */
+  public boolean hasUniqueKeys() {
+    return hasUniqueKeys;
+  }
+
+  public void setUniqueKeys(boolean hasUniqueKeys) {
+    this.hasUniqueKeys = hasUniqueKeys;
   }
 
   public int getColumnCount() {

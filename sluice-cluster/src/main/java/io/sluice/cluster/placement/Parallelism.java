@@ -84,9 +84,9 @@ record Parallelism(
       long usefulCount =
           IDLE_PARTITION_FACTOR
               * Math.ceilDiv(estimateWeightedRowCount() / workerCount, rowsPerPartition);
-      localCount =
-          Math.max(
-              localCount, Math.min(usefulCount, ring.getWorker(startIndex).countFreeThreads()));
+      // The last quarter of the threads is left to further queries.
+int freeCount = ring.getWorker(startIndex).countFreeThreads();
+localCount = 4 * freeCount > getThreadsPerWorker() ? Math.max(localCount, Math.min(usefulCount, freeCount)) : localCount;
     }
     return workerCount
         * Math.clamp(

@@ -59,6 +59,11 @@ final class AggregateOperator implements Operator {
 
   @Override
   public OperatorStatus advance() {
+    if (input != null && input.hasUniqueKeys() && plan.readsStates && !plan.writesStates) {
+      output = getTable().convertToResults(input);
+      input = null;
+      return OperatorStatus.HAS_OUTPUT;
+    }
     if (input != null) {
       boolean added =
           phase == Phase.READING_INPUT

@@ -66,6 +66,9 @@ public final class AggregationPlan {
   /** Whether each call needs all rows of a group at once, to compute its result. */
   final boolean[] holisticCalls;
 
+  /** Whether a batch of states with unique keys can become results in one step, without a table. */
+  final boolean convertsUniqueStates;
+
   private final List<AggregateCall> calls;
 
   private AggregationPlan(
@@ -78,6 +81,7 @@ public final class AggregationPlan {
     this.keyTypes = keyTypes;
     this.keyLayouts = getLayouts(keyTypes);
     this.calls = calls;
+this.convertsUniqueStates = !keyTypes.isEmpty() && calls.stream().allMatch(AggregationPlan::hasCheapResult);
     this.readsStates = readsStates;
     this.writesStates = writesStates;
     this.resultTypes = calls.stream().map(AggregateCall::type).toList();
@@ -152,6 +156,13 @@ public final class AggregationPlan {
     return writesStates || AggregateCatalog.isDecomposable(call)
         ? call.withoutDistinct()
         : AggregateCall.createPlain("any_value", call.type(), new ColumnReference(0, call.type()));
+  }
+
+  private static boolean hasCheapResult(AggregateCall call) {
+    return switch (AggregateFunction.getFunction(call.name()).getFamily()) {
+      case COUNT, SUM, EXTREMUM, BOOLEAN, BITWISE -> !AggregateCatalog.removesDuplicates(call);
+      default -> false;
+    };
   }
 
   private static List<ColumnReference> listColumns(AggregateCall call) {

@@ -1,5 +1,6 @@
 package io.sluice.execution.aggregate;
 
+import io.sluice.execution.hash.VectorRows;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
@@ -58,6 +59,23 @@ abstract sealed class AggregationTable permits CompleteTable, PartialTable {
     boolean assigned = grouper.assignGroups(keys, batch.getRowCount());
     ensureGroupCount(getGroupCount());
     return assigned;
+  }
+
+  /**
+   * Gives each row of {@code batch} an empty group, without recording its keys. Returns {@code
+   * columnCount} columns, of which those keys are the first.
+   */
+  final ColumnVector[] assignOwnGroups(Batch batch, int columnCount) {
+    ensureGroupCount(batch.getRowCount());
+    for (Aggregator aggregator : aggregators) {
+      aggregator.clearGroups(batch.getRowCount());
+    }
+    grouper.getGroups().setGroupIds(VectorRows.getIdentity(), batch.getRowCount());
+    ColumnVector[] columns = new ColumnVector[columnCount];
+    for (int key = 0; key < keyCount; key++) {
+      columns[key] = batch.getColumn(plan.keyIndexes[key]);
+    }
+    return columns;
   }
 
   void ensureGroupCount(int groupCount) {

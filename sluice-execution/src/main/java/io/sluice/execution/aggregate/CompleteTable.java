@@ -103,10 +103,20 @@ final class CompleteTable extends AggregationTable {
     if (count == 0) {
       return null;
     }
+    return writeResults(startGroup, count, readKeys(startGroup, count, keyCount + aggregators.length));
+  }
+
+  /** Returns the results of {@code states}, each of which is a whole group. The table has none. */
+  Batch convertToResults(Batch states) {
+    ColumnVector[] columns = assignOwnGroups(states, keyCount + aggregators.length);
+    addToPlainCalls(states);
+    return writeResults(0, states.getRowCount(), columns);
+  }
+
+  private Batch writeResults(int startGroup, int count, ColumnVector[] columns) {
     if (resultColumns == null) {
       resultColumns = createVectors(plan.resultTypes);
     }
-    ColumnVector[] columns = readKeys(startGroup, count, keyCount + aggregators.length);
     for (int call = 0; call < aggregators.length; call++) {
       resultColumns[call].clear();
       aggregators[call].appendResults(startGroup, count, resultColumns[call]);

@@ -39,6 +39,7 @@ final class PartialAggregateOperator implements Operator {
   private @Nullable Batch output;
   private boolean inputFinished;
   private boolean flushing;
+private boolean hasEmittedEarly;
   private int emittedGroupCount;
   private long tableRowCount;
   private long rowsToPassThrough;
@@ -131,6 +132,8 @@ final class PartialAggregateOperator implements Operator {
         return OperatorStatus.IN_PROGRESS;
       }
       emittedGroupCount += output.getRowCount();
+      hasEmittedEarly |= !inputFinished;
+      output.setUniqueKeys(plan.convertsUniqueStates && !hasEmittedEarly);
       return OperatorStatus.HAS_OUTPUT;
     }
     output = getTable().readBitmapStates();

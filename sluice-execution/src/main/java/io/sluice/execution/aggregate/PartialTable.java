@@ -81,23 +81,17 @@ final class PartialTable extends AggregationTable {
   /** Returns each row of {@code batch} as the state of its own group. The table has no groups. */
   Batch convertToStates(Batch batch) {
     int rowCount = batch.getRowCount();
-    ensureGroupCount(rowCount);
-    for (Aggregator aggregator : aggregators) {
-      aggregator.clearGroups(rowCount);
-    }
+    ColumnVector[] columns = assignOwnGroups(batch, plan.partialColumnCount);
     for (ValueLog log : logs) {
       log.clearValues();
     }
-    grouper.getGroups().setGroupIds(VectorRows.getIdentity(), rowCount);
+    
     addRows(batch, false);
     for (ValueLog log : logs) {
       // One step sorts more than a batch.
       log.sortValues();
     }
-    ColumnVector[] columns = new ColumnVector[plan.partialColumnCount];
-    for (int key = 0; key < keyCount; key++) {
-      columns[key] = batch.getColumn(plan.keyIndexes[key]);
-    }
+    
     return writeStates(0, rowCount, columns);
   }
 

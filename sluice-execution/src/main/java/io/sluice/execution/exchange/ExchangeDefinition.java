@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 record ExchangeDefinition(
     int stageId,
     List<DataType> types,
-    int consumerStageId,
+    int consumerStageId, boolean isScanDriven,
     boolean broadcast,
     PlanNode.@Nullable Scan broadcastScan,
     int[] keyIndexes,
@@ -34,7 +34,7 @@ record ExchangeDefinition(
     return new ExchangeDefinition(
         producer.id(),
         types,
-        consumer.id(),
+        consumer.id(), !Stage.listDrivingScans(producer.root()).isEmpty(),
         output instanceof Distribution.Broadcast,
         producer.findBroadcastScan(),
         output instanceof Distribution.Hash hash

@@ -1,5 +1,6 @@
 package io.sluice.execution.exchange;
 
+import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.Batch;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
@@ -20,7 +21,8 @@ final class ExchangeSinkOperator implements Operator {
 
   private final OperatorContext context;
   private final ExchangeOutput output;
-  private State state = State.ACCEPTING;
+  private @Nullable Batch pendingBatch;
+private State state = State.ACCEPTING;
 
   ExchangeSinkOperator(OperatorContext context, ExchangeOutput output) {
     this.context = context;
@@ -32,6 +34,10 @@ final class ExchangeSinkOperator implements Operator {
     ExchangeTargets targets = output.getTargets();
     if (state == State.FINISHED || targets.isClosed()) {
       return OperatorStatus.FINISHED;
+    }
+    if (pendingBatch != null) {
+      addInput(pendingBatch);
+      return pendingBatch == null ? OperatorStatus.IN_PROGRESS : context.blockOn(WaitReason.EXCHANGE_CREDIT);
     }
     if (state == State.AWAITING_DELIVERY) {
       return targets.isDelivered(context.getWaker())
@@ -52,16 +58,21 @@ final class ExchangeSinkOperator implements Operator {
 
   @Override
   public void addInput(Batch input) {
-    output.appendBatch(input);
+    pendingBatch = input;
+    if (output.getTargets().uniqueness().tryDecide(input, context.getWaker())) {
+      pendingBatch = null;
+      output.appendBatch(input);
+    }
   }
 
   @Override
-  public void finishInput() {
+  public void finishInput() { output.getTargets().uniqueness().finishSink();
     state = output.finishSink() ? State.FLUSHING : State.FINISHED;
   }
 
   @Override
   public void close() {
-    output.closeSink();
+    if (state == State.ACCEPTING) { output.getTargets().uniqueness().abandonSink(); }
+output.closeSink();
   }
 }

@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** The content of an exchange frame: batches, each after its queue index and its encoded length. */
+/** The content of an exchange frame: batches, each after its queue index, its encoded length and a byte for {@link Batch#hasUniqueKeys}. */
 final class FrameLayout {
-  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int HEADER_BYTES = 2 * Integer.BYTES + 1;
 
   /** The position of one encoded batch in a frame. */
   record Section(int queueIndex, int offset, int length) {}
@@ -20,7 +20,7 @@ final class FrameLayout {
   private FrameLayout() {}
 
   /** Encodes the non-null {@code batches}, whose positions are their queue indexes. */
-  static Frame encodeFrame(@Nullable Batch[] batches) {
+  static Frame encodeFrame(@Nullable Batch[] batches, boolean hasUniqueKeys) {
     int byteCount = 0;
     int rowCount = 0;
     for (Batch batch : batches) {
@@ -37,9 +37,9 @@ final class FrameLayout {
     for (int queueIndex = 0; queueIndex < batches.length; queueIndex++) {
       Batch batch = batches[queueIndex];
       if (batch != null) {
-        int start = output.putInt(queueIndex).putInt(0).position();
+        int start = output.putInt(queueIndex).putInt(0).put((byte) (hasUniqueKeys ? 1 : 0)).position();
         BatchCodec.encodeBatch(batch, output);
-        output.putInt(start - Integer.BYTES, output.position() - start);
+        output.putInt(start - 1 - Integer.BYTES, output.position() - start);
       }
     }
     CRC32C checksum = new CRC32C();
@@ -60,7 +60,9 @@ final class FrameLayout {
   }
 
   static Batch decodeSection(Frame frame, Section section, List<DataType> types) {
-    return BatchCodec.decodeBatch(
+    Batch batch = BatchCodec.decodeBatch(
         ByteBuffer.wrap(frame.data(), section.offset(), section.length()), types);
+batch.setUniqueKeys(frame.data()[section.offset() - 1] != 0);
+return batch;
   }
 }
