@@ -42,6 +42,17 @@ Nanoseconds per row over skewed ids, best of 200, on one core:
 A grouped query needs a gather and one to three updates for each row, or 1 to 5 ns beside the scan. The mix takes about 4 ns a row. What remains is to drop passes:
 codes as group ids would save the gather, an estimated 8% of the mix, at the price of empty groups in every table. That was not built.
 
+A second program, `experiments/group-ids`, measured that on cold state. Nanoseconds per row with dense ids and with codes, as the median of 31 runs on a busy machine:
+
+| Codes | Rows | One count | Three counts |
+|---|---|---|---|
+| 20,000 | 205,000 | 3.3, 1.2 | 3.5, 2.7 |
+| 20,000 | 5.7 million | 1.7, 1.0 | 2.3, 1.9 |
+| 430,000 | 205,000 | 5.1, 3.9 | 6.1, 8.5 |
+| 430,000 | 5.7 million | 2.8, 1.1 | 5.9, 7.5 |
+
+Codes win with one word of state or a small dictionary, and lose otherwise. Weighted by the queries that qualify, that is an estimated 3% of the mix, so it was again left out.
+
 ## Other schemas
 
 The same queries ran on variants of the data with 38 million events.

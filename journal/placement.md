@@ -14,19 +14,19 @@ and a hot tenant must not overload its owner.
 | Single instance | A query of at most 4 partitions, except one over all tenants and more than one partition while a thread is free: that gets 4 times the partitions, on one worker. A one-tenant query of at most 16 partitions too, if its owner has no free thread. |
 | Fan-out | At most 256 workers and 1,024 partitions. A one-tenant query fills a worker's threads before it takes the next worker on the ring. |
 | Forced partitions | `sluice.partition_count` takes 8 workers, and more only if the rows need them. |
-| Window | A query runs on consecutive workers of the ring, from its key's first owner on. |
-| Hot keys | If that window is busy and the key causes at least 5% of its work, the query goes to the least loaded of both owners' windows and 3 sampled successors. The successors are twice the workers that the key's current load would fill. |
-| Splits | Rendezvous hashing within the window, with bounded loads: a split goes to its owner unless that exceeds 1.1 times the mean row count. Large splits are divided by a hash of their source sets. |
+| Worker range | A query runs on consecutive workers of the ring, from its key's first owner on. |
+| Hot keys | If that range is busy and the key causes at least 5% of its work, the query goes to the least loaded of both owners' ranges and 3 sampled successors. The successors are twice the workers that the key's current load would fill. |
+| Splits | Rendezvous hashing within the range, with bounded loads: a split goes to its owner unless that exceeds 1.1 times the mean row count. Large splits are divided by a hash of their source sets. |
 
-These thresholds were chosen by reasoning, except for the load bound below.
+[elastic-parallelism.md](elastic-parallelism.md) later changed when a query takes idle threads. These thresholds were chosen by reasoning, except for the load bound below.
 
 ## What a lost worker moves
 
 A tenant's key moves only if its owner is lost. A scan of all tenants is balanced too, which moves more. The table gives the rows that change their worker when one is lost,
-in shares of one worker, so 1 is the minimum (2 for a window, which also gains a worker). It is the mean over 16 lost workers, for 256 buckets of Zipf-distributed sizes
+in shares of one worker, so 1 is the minimum (2 for a range, which also gains a worker). It is the mean over 16 lost workers, for 256 buckets of Zipf-distributed sizes
 (`QueryPlacerTest`).
 
-| Overflow goes to | Bound | 20 workers | 200 workers | Window of 64 in 200 |
+| Overflow goes to | Bound | 20 workers | 200 workers | Range of 64 in 200 |
 |---|---|---|---|---|
 | The next worker on the ring, in one pass | 1.1 | 2.2 | 14.8 | 5.0 |
 | The next worker by rank, after all other splits | 1.1 | 2.2 | 9.6 | 4.1 |
@@ -54,6 +54,6 @@ the stalled query, which does use 64, sends 22,200 messages.
   A one-tenant query now stays on one instance up to 16 million rows.
 - **Every worker preloaded every tenant**, which multiplied cache memory and decoding by the worker count. Background loading now follows ownership.
 - **All wide queries of one key ran on the same workers.** Only single-instance queries were spread, so 4,000 queries of 64 workers would have left 136 of 200 workers idle.
-  With windows chosen by load, each worker held 6,142 to 6,670 instances.
+  With ranges chosen by load, each worker held 6,142 to 6,670 instances.
 - **A hot key was replicated by its share of the work alone**, so on a nearly idle cluster of 1,000 workers all of them could decode the largest tenant. The count now follows the attempts in flight.
 - **A scan of all tenants was divided into one split for each bucket and source set**, which is 43 million at 80 TB. The parts are now bounded by the worker count.
