@@ -15,7 +15,7 @@ public final class Batch {
 
   private final ColumnVector[] columns;
   private int rowCount;
-private boolean hasUniqueKeys;
+  private boolean hasUniqueKeys;
 
   /** Creates an empty batch whose columns the producer sets before it emits the batch. */
   public Batch(int columnCount) {

@@ -85,8 +85,11 @@ record Parallelism(
           IDLE_PARTITION_FACTOR
               * Math.ceilDiv(estimateWeightedRowCount() / workerCount, rowsPerPartition);
       // The last quarter of the threads is left to further queries.
-int freeCount = ring.getWorker(startIndex).countFreeThreads();
-localCount = 4 * freeCount > getThreadsPerWorker() ? Math.max(localCount, Math.min(usefulCount, freeCount)) : localCount;
+      int freeCount = ring.getWorker(startIndex).countFreeThreads();
+      localCount =
+          4 * freeCount > getThreadsPerWorker()
+              ? Math.max(localCount, Math.min(usefulCount, freeCount))
+              : localCount;
     }
     return workerCount
         * Math.clamp(

@@ -9,10 +9,12 @@ public final class RowCost {
   /** Rows in this range of costs have the weight 1, so that noise changes few placements. */
   private static final double MIN_ORDINARY_NANOS = 2;
 
-  private static final double MAX_ORDINARY_NANOS = 50;
-  private static final double MAX_WEIGHT = 16;
+  private static final double MAX_ORDINARY_NANOS = 20;
+  private static final double MAX_WEIGHT = 64;
 
-  /** With fewer rows, the fixed cost of an attempt hides that of its rows. */
+  /** With less CPU time and fewer rows, the fixed cost of an attempt hides that of its rows. */
+  private static final long MIN_MEASURED_NANOS = 10_000_000;
+
   private static final long MIN_MEASURED_ROW_COUNT = 2 * Placement.ATTEMPT_COST_ROWS;
 
   private volatile double weight = 1;
@@ -21,10 +23,11 @@ public final class RowCost {
    * Records a completed attempt. One attempt, which may have been cold, at most doubles the weight.
    */
   public void recordAttempt(long estimatedRowCount, long cpuNanos) {
-    if (estimatedRowCount < MIN_MEASURED_ROW_COUNT) {
+    if (cpuNanos < MIN_MEASURED_NANOS
+        && Math.max(estimatedRowCount, weighRows(estimatedRowCount)) < MIN_MEASURED_ROW_COUNT) {
       return;
     }
-    double nanos = (double) cpuNanos / (double) estimatedRowCount;
+    double nanos = (double) cpuNanos / (double) (estimatedRowCount + Placement.ATTEMPT_COST_ROWS);
     double measured = nanos / Math.clamp(nanos, MIN_ORDINARY_NANOS, MAX_ORDINARY_NANOS);
     double previous = weight;
     weight = Math.min((previous + measured) / 2, Math.clamp(2 * previous, 1, MAX_WEIGHT));

@@ -81,7 +81,8 @@ public final class AggregationPlan {
     this.keyTypes = keyTypes;
     this.keyLayouts = getLayouts(keyTypes);
     this.calls = calls;
-this.convertsUniqueStates = !keyTypes.isEmpty() && calls.stream().allMatch(AggregationPlan::hasCheapResult);
+    this.convertsUniqueStates =
+        !keyTypes.isEmpty() && calls.stream().allMatch(AggregationPlan::hasCheapResult);
     this.readsStates = readsStates;
     this.writesStates = writesStates;
     this.resultTypes = calls.stream().map(AggregateCall::type).toList();

@@ -1,11 +1,11 @@
 package io.sluice.execution.aggregate;
 
-import io.sluice.execution.hash.VectorRows;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.execution.aggregate.AggregationPlan.DistinctInput;
+import io.sluice.execution.hash.VectorRows;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.state.StateArena;
 import java.util.List;

@@ -103,7 +103,8 @@ final class CompleteTable extends AggregationTable {
     if (count == 0) {
       return null;
     }
-    return writeResults(startGroup, count, readKeys(startGroup, count, keyCount + aggregators.length));
+    return writeResults(
+        startGroup, count, readKeys(startGroup, count, keyCount + aggregators.length));
   }
 
   /** Returns the results of {@code states}, each of which is a whole group. The table has none. */

@@ -39,7 +39,7 @@ final class PartialAggregateOperator implements Operator {
   private @Nullable Batch output;
   private boolean inputFinished;
   private boolean flushing;
-private boolean hasEmittedEarly;
+  private boolean hasEmittedEarly;
   private int emittedGroupCount;
   private long tableRowCount;
   private long rowsToPassThrough;

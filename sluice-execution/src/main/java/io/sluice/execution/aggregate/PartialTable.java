@@ -4,7 +4,6 @@ import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
-import io.sluice.execution.hash.VectorRows;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.state.StateArena;
 import java.util.Arrays;
@@ -85,13 +84,13 @@ final class PartialTable extends AggregationTable {
     for (ValueLog log : logs) {
       log.clearValues();
     }
-    
+
     addRows(batch, false);
     for (ValueLog log : logs) {
       // One step sorts more than a batch.
       log.sortValues();
     }
-    
+
     return writeStates(0, rowCount, columns);
   }
 

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 record ExchangeDefinition(
     int stageId,
     List<DataType> types,
-    int consumerStageId, boolean isScanDriven,
+    int consumerStageId,
+    boolean isScanDriven,
     boolean broadcast,
     PlanNode.@Nullable Scan broadcastScan,
     int[] keyIndexes,
@@ -34,7 +35,8 @@ record ExchangeDefinition(
     return new ExchangeDefinition(
         producer.id(),
         types,
-        consumer.id(), !Stage.listDrivingScans(producer.root()).isEmpty(),
+        consumer.id(),
+        !Stage.listDrivingScans(producer.root()).isEmpty(),
         output instanceof Distribution.Broadcast,
         producer.findBroadcastScan(),
         output instanceof Distribution.Hash hash

@@ -1,11 +1,11 @@
 package io.sluice.execution.exchange;
 
-import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.Batch;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.runtime.scheduler.WaitReason;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes an instance's rows to its stage's output. It requests input only while every consumer has
@@ -22,7 +22,7 @@ final class ExchangeSinkOperator implements Operator {
   private final OperatorContext context;
   private final ExchangeOutput output;
   private @Nullable Batch pendingBatch;
-private State state = State.ACCEPTING;
+  private State state = State.ACCEPTING;
 
   ExchangeSinkOperator(OperatorContext context, ExchangeOutput output) {
     this.context = context;
@@ -37,7 +37,9 @@ private State state = State.ACCEPTING;
     }
     if (pendingBatch != null) {
       addInput(pendingBatch);
-      return pendingBatch == null ? OperatorStatus.IN_PROGRESS : context.blockOn(WaitReason.EXCHANGE_CREDIT);
+      return pendingBatch == null
+          ? OperatorStatus.IN_PROGRESS
+          : context.blockOn(WaitReason.EXCHANGE_CREDIT);
     }
     if (state == State.AWAITING_DELIVERY) {
       return targets.isDelivered(context.getWaker())
@@ -66,13 +68,16 @@ private State state = State.ACCEPTING;
   }
 
   @Override
-  public void finishInput() { output.getTargets().uniqueness().finishSink();
+  public void finishInput() {
+    output.getTargets().uniqueness().finishSink();
     state = output.finishSink() ? State.FLUSHING : State.FINISHED;
   }
 
   @Override
   public void close() {
-    if (state == State.ACCEPTING) { output.getTargets().uniqueness().abandonSink(); }
-output.closeSink();
+    if (state == State.ACCEPTING) {
+      output.getTargets().uniqueness().abandonSink();
+    }
+    output.closeSink();
   }
 }

@@ -43,7 +43,7 @@ final class ExchangeSourceOperator implements Operator {
           : context.blockOn(WaitReason.EXCHANGE_DATA);
     }
     output = batch.hasCodes() ? batch : concatenateBatches(batch);
-output.setUniqueKeys(batch.hasUniqueKeys());
+    output.setUniqueKeys(batch.hasUniqueKeys());
     memory.resizeReservation(
         output.getRetainedBytes() + (nextBatch == null ? 0 : nextBatch.getRetainedBytes()));
     return OperatorStatus.HAS_OUTPUT;

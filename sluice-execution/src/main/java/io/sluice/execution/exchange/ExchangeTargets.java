@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 record ExchangeTargets(
     boolean broadcast,
-    boolean keepsCodes, KeyUniqueness uniqueness, StageLocation consumers,
+    boolean keepsCodes,
+    KeyUniqueness uniqueness,
+    StageLocation consumers,
     @Nullable Inbox inbox,
     @Nullable FrameSender sender) {
 
@@ -78,8 +80,12 @@ record ExchangeTargets(
           Arrays.setAll(
               batches, index -> batches[index] instanceof Batch batch ? batch.copyBatch() : null);
         }
-        for (Batch batch : batches) { if (batch != null) { batch.setUniqueKeys(uniqueness.isUnique()); } }
-inbox.addBatches(batches, flush == Flush.FINAL || flush == Flush.LAST);
+        for (Batch batch : batches) {
+          if (batch != null) {
+            batch.setUniqueKeys(uniqueness.isUnique());
+          }
+        }
+        inbox.addBatches(batches, flush == Flush.FINAL || flush == Flush.LAST);
       }
       if (flush == Flush.LAST) {
         inbox.finishLocalProducer();

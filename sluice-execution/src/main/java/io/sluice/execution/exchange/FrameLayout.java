@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** The content of an exchange frame: batches, each after its queue index, its encoded length and a byte for {@link Batch#hasUniqueKeys}. */
+/**
+ * The content of an exchange frame: batches, each after its queue index, its encoded length and a
+ * byte for {@link Batch#hasUniqueKeys}.
+ */
 final class FrameLayout {
   private static final int HEADER_BYTES = 2 * Integer.BYTES + 1;
 
@@ -37,7 +40,8 @@ final class FrameLayout {
     for (int queueIndex = 0; queueIndex < batches.length; queueIndex++) {
       Batch batch = batches[queueIndex];
       if (batch != null) {
-        int start = output.putInt(queueIndex).putInt(0).put((byte) (hasUniqueKeys ? 1 : 0)).position();
+        int start =
+            output.putInt(queueIndex).putInt(0).put((byte) (hasUniqueKeys ? 1 : 0)).position();
         BatchCodec.encodeBatch(batch, output);
         output.putInt(start - 1 - Integer.BYTES, output.position() - start);
       }
@@ -60,9 +64,10 @@ final class FrameLayout {
   }
 
   static Batch decodeSection(Frame frame, Section section, List<DataType> types) {
-    Batch batch = BatchCodec.decodeBatch(
-        ByteBuffer.wrap(frame.data(), section.offset(), section.length()), types);
-batch.setUniqueKeys(frame.data()[section.offset() - 1] != 0);
-return batch;
+    Batch batch =
+        BatchCodec.decodeBatch(
+            ByteBuffer.wrap(frame.data(), section.offset(), section.length()), types);
+    batch.setUniqueKeys(frame.data()[section.offset() - 1] != 0);
+    return batch;
   }
 }

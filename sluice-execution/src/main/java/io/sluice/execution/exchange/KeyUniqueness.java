@@ -4,12 +4,14 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.columnar.Batch;
 import io.sluice.runtime.scheduler.Waker;
 import org.jspecify.annotations.Nullable;
+
 /**
- * Decides whether all rows of an exchange {@linkplain Batch#hasUniqueKeys have unique keys}, because
- * they come from one sink. That is usual when no thread was idle for a second reader. Thread-safe.
+ * Decides whether all rows of an exchange {@linkplain Batch#hasUniqueKeys have unique keys},
+ * because they come from one sink. That is usual when no thread was idle for a second reader.
+ * Thread-safe.
  *
- * <p>A sink with such rows waits until every other sink has finished or has rows too. The stage's only
- * inputs are scans and broadcasts, so no other sink waits for this one.
+ * <p>A sink with such rows waits until every other sink has finished or has rows too. The stage's
+ * only inputs are scans and broadcasts, so no other sink waits for this one.
  */
 final class KeyUniqueness {
   @GuardedBy("this")
@@ -57,7 +59,9 @@ final class KeyUniqueness {
     return true;
   }
 
-  /** Records that a sink has closed before the end of its input, so others may lack parts of groups. */
+  /**
+   * Records that a sink has closed before the end of its input, so others may lack parts of groups.
+   */
   void abandonSink() {
     tryDecide(new Batch(0), () -> {});
   }

@@ -191,7 +191,14 @@ public final class QueryExchanges implements AutoCloseable {
     if (producers.isLocal()) {
       FrameSender sender = openSender(channelId, consumers, producers.ownIndex());
       ends.outputs =
-          List.of(createOutput(definition, producers.localCount(), !producers.hasRemoteNodes(), consumers, inbox, sender));
+          List.of(
+              createOutput(
+                  definition,
+                  producers.localCount(),
+                  !producers.hasRemoteNodes(),
+                  consumers,
+                  inbox,
+                  sender));
     }
   }
 
@@ -244,12 +251,19 @@ public final class QueryExchanges implements AutoCloseable {
 
   private ExchangeOutput createOutput(
       ExchangeDefinition definition,
-      int sinkCount, boolean isOnlyProducer, StageLocation consumers,
+      int sinkCount,
+      boolean isOnlyProducer,
+      StageLocation consumers,
       @Nullable Inbox inbox,
       @Nullable FrameSender sender) {
     ExchangeTargets targets =
         new ExchangeTargets(
-            definition.broadcast(), definition.broadcastScan() != null, new KeyUniqueness(isOnlyProducer && definition.isScanDriven(), sinkCount), consumers, inbox, sender);
+            definition.broadcast(),
+            definition.broadcastScan() != null,
+            new KeyUniqueness(isOnlyProducer && definition.isScanDriven(), sinkCount),
+            consumers,
+            inbox,
+            sender);
     return new ExchangeOutput(
         this::getBufferBytes, definition, sinkCount, targets, query.getMemory());
   }

@@ -17,6 +17,9 @@ final class ReaderGate {
   /** Without idle threads, a query gets one more reader for each such CPU time. */
   private static final long CPU_NANOS_PER_READER = 32_000_000;
 
+  /** Whatever the estimate, a query may take one more idle thread for each such CPU time. */
+  private static final long CPU_NANOS_PER_IDLE_READER = 500_000;
+
   enum Decision {
     READ,
     /** The instance's waker is called when it should ask again. */
@@ -25,6 +28,7 @@ final class ReaderGate {
     SKIP
   }
 
+  private final int estimatedReaderCount;
   private final int maxReaderCount;
 
   @GuardedBy("this")
@@ -38,7 +42,9 @@ final class ReaderGate {
 
   private volatile int permitCount = 1;
 
-  ReaderGate(int maxReaderCount) {
+  /** {@code estimatedReaderCount} readers are worth idle threads from the start. */
+  ReaderGate(int estimatedReaderCount, int maxReaderCount) {
+    this.estimatedReaderCount = estimatedReaderCount;
     this.maxReaderCount = maxReaderCount;
   }
 
@@ -57,7 +63,10 @@ final class ReaderGate {
 
   /** Admits the readers that idle threads or the CPU time of the query justify. */
   void admitReaders(int idleThreadCount, long cpuNanos) {
-    raisePermits(idleThreadCount, 1 + cpuNanos / CPU_NANOS_PER_READER);
+    raisePermits(
+        idleThreadCount,
+        1 + cpuNanos / CPU_NANOS_PER_READER,
+        Math.max(estimatedReaderCount, 1 + cpuNanos / CPU_NANOS_PER_IDLE_READER));
   }
 
   /** Returns whether {@link #admitReaders} can still have an effect. */
@@ -67,7 +76,7 @@ final class ReaderGate {
 
   /** Admits every instance, because a reader waits for storage or has stopped reading. */
   void admitAllReaders() {
-    raisePermits(0, maxReaderCount);
+    raisePermits(0, maxReaderCount, maxReaderCount);
   }
 
   /** Records that no morsel is left. */
@@ -75,13 +84,14 @@ final class ReaderGate {
     isExhausted = true;
   }
 
-  private void raisePermits(int idleThreadCount, long minPermitCount) {
+  private void raisePermits(int idleThreadCount, long minPermitCount, long maxPermitCount) {
     List<Waker> wakers;
     synchronized (this) {
       int newCount =
           (int)
               Math.min(
-                  maxReaderCount, Math.max(minPermitCount, (long) readerCount + idleThreadCount));
+                  maxReaderCount,
+                  Math.clamp((long) readerCount + idleThreadCount, minPermitCount, maxPermitCount));
       if (newCount <= permitCount) {
         return;
       }

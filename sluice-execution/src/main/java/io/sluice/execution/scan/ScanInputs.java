@@ -15,6 +15,8 @@ public final class ScanInputs {
    */
   private static final int TENANT_ROWS_PER_READER = 1 << 17;
 
+  private static final int MAX_ESTIMATION_ERROR = 16;
+
   private final SegmentCache cache;
   private final List<List<Split>> splitsByScanId;
   private final int threadCount;
@@ -31,7 +33,11 @@ public final class ScanInputs {
     this.splitsByScanId = splitsByScanId;
     this.gates = new ReaderGate[splitsByScanId.size()];
     Arrays.setAll(
-        gates, scanId -> new ReaderGate(hasSplits(scanId) ? getMaxReaderCount(scanId) : 0));
+        gates,
+        scanId ->
+            new ReaderGate(
+                estimateReaderCount(scanId, TENANT_ROWS_PER_READER),
+                hasSplits(scanId) ? getMaxReaderCount(scanId) : 0));
   }
 
   /** Returns the rows that scans have visited so far, after pruning and before filters. */
@@ -65,6 +71,10 @@ public final class ScanInputs {
 
   /** Returns how many instances the splits of a scan can occupy, which is at least one. */
   public int getMaxReaderCount(int scanId) {
+    return estimateReaderCount(scanId, TENANT_ROWS_PER_READER / MAX_ESTIMATION_ERROR);
+  }
+
+  private int estimateReaderCount(int scanId, int rowsPerReader) {
     long rowCount = 0;
     for (Split split : getSplits(scanId)) {
       if (split.tenant() == null) {
@@ -72,7 +82,7 @@ public final class ScanInputs {
       }
       rowCount += split.estimatedRowCount();
     }
-    return Math.clamp(rowCount / TENANT_ROWS_PER_READER, 1, threadCount);
+    return Math.clamp(rowCount / rowsPerReader, 1, threadCount);
   }
 
   void addScannedRows(long rowCount) {

@@ -1,10 +1,11 @@
 package io.sluice.execution.exchange;
 
-import java.util.concurrent.atomic.AtomicInteger;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sluice.columnar.Batch;
 import io.sluice.runtime.scheduler.Waker;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class KeyUniquenessTest {
   private final KeyUniqueness uniqueness = new KeyUniqueness(true, 3);
@@ -54,7 +55,8 @@ class KeyUniquenessTest {
     assertThat(uniqueness.isUnique()).isFalse();
   }
 
-  @Test void failsIfASinkMayRepeatItsKeys() {
+  @Test
+  void failsIfASinkMayRepeatItsKeys() {
     assertThat(uniqueness.tryDecide(new Batch(0), waker)).isTrue();
     assertThat(uniqueness.isUnique()).isFalse();
   }

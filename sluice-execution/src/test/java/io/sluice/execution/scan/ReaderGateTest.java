@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReaderGateTest {
-  private final ReaderGate gate = new ReaderGate(3);
+  private final ReaderGate gate = new ReaderGate(3, 3);
   private final List<Integer> wokenInstances = new ArrayList<>();
 
   @Test
@@ -38,6 +38,18 @@ class ReaderGateTest {
 
     assertThat(wokenInstances).containsExactly(1, 2);
     assertThat(enterGate(1, 2)).containsOnly(Decision.READ);
+  }
+
+  @Test
+  void takesIdleThreadsWhenAScanOutlastsItsEstimate() {
+    ReaderGate underestimated = new ReaderGate(1, 3);
+    underestimated.tryEnter(() -> {});
+
+    underestimated.admitReaders(8, 100_000);
+    assertThat(underestimated.tryEnter(() -> wokenInstances.add(1))).isEqualTo(Decision.WAIT);
+
+    underestimated.admitReaders(8, 5_000_000);
+    assertThat(wokenInstances).containsExactly(1);
   }
 
   @Test
