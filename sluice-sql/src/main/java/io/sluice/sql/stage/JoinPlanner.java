@@ -70,10 +70,14 @@ final class JoinPlanner {
         && planner.getTopology().workerCount() > 1
         && planner.getTopology().scanWorkerCount() == 1
         && !isBroadcast(join, left, right)) {
-      Join mirrored = new Join(join.type(), join.right(), join.left(), join.condition());
-      if (isBroadcast(mirrored, right, left)
-          && estimateSize(join.left(), left) < estimateSize(join.right(), right)) {
-        return joinSides(mirrored, right, left, required);
+      LogicalPlan probeInput = join.right();
+      LogicalPlan buildInput = join.left();
+      Join mirrored = new Join(join.type(), probeInput, buildInput, join.condition());
+      Side probe = right;
+      Side build = left;
+      if (isBroadcast(mirrored, probe, build)
+          && estimateSize(buildInput, build) < estimateSize(probeInput, probe)) {
+        return joinSides(mirrored, probe, build, required);
       }
     }
     return joinSides(join, left, right, required);
