@@ -15,6 +15,6 @@ public final class TestManifests {
 
   public static Manifest createManifest(long key, int descriptorBytes) {
     return Manifest.createManifest(
-        key, TABLE, List.of(new FilePart(key, key, 1, new byte[descriptorBytes])));
+        key, TABLE, List.of(new FilePart(key, key, 1, new byte[descriptorBytes])), true);
   }
 }

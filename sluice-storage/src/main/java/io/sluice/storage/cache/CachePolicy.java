@@ -1,5 +1,8 @@
 package io.sluice.storage.cache;
 
+import io.sluice.storage.source.FilePart;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** The decisions of the cache, as pure functions. */
@@ -20,6 +23,9 @@ public final class CachePolicy {
 
   /** A group is merged with the smaller ones once it has at most this many times their rows. */
   private static final int MERGE_RATIO = 1;
+
+  private static final int UNSORTED_GROUP_ROW_COUNT = 768 * 1024;
+  private static final int POOL_BYTES_PER_UNSORTED_ROW = 512;
 
   private CachePolicy() {}
 
@@ -81,6 +87,25 @@ public final class CachePolicy {
   /** Returns whether workers divide the decoding of a group, and ship each other the rows. */
   static boolean usesPeers(int peerCount, boolean isArrival, BooleanSupplier isCheapAlone) {
     return isArrival ? peerCount > 1 : peerCount >= MIN_PEER_COUNT && !isCheapAlone.getAsBoolean();
+  }
+
+  /**
+   * Divides parts that have no group yet into groups. One thread loads a group of unsorted files, all
+   * tenants at once, so those groups start small and are merged once they are loaded.
+   */
+  static List<List<FilePart>> divideNewParts(List<FilePart> parts, boolean isClustered, long poolBytes) {
+    long targetRowCount = isClustered ? Long.MAX_VALUE : Math.min(UNSORTED_GROUP_ROW_COUNT, poolBytes / POOL_BYTES_PER_UNSORTED_ROW);
+    List<List<FilePart>> groups = new ArrayList<>();
+    long rowCount = 0;
+    for (int start = 0, end = 1; end <= parts.size(); end++) {
+      rowCount += parts.get(end - 1).rowCount();
+      if (rowCount >= targetRowCount || end == parts.size()) {
+        groups.add(List.copyOf(parts.subList(start, end)));
+        start = end;
+        rowCount = 0;
+      }
+    }
+    return groups;
   }
 
   /**

@@ -318,8 +318,11 @@ public final class CachedTable {
       (group == null ? newParts : partsByGroup.computeIfAbsent(group, _ -> new ArrayList<>()))
           .add(part);
     }
-    for (List<FilePart> parts : resources.storedGroups().divideParts(newParts)) {
+    List<List<FilePart>> partLists = resources.storedGroups().extractGroups(newParts);
+    partLists.addAll(CachePolicy.divideNewParts(newParts, manifest.isClustered(), resources.queue().getCapacityBytes()));
+    for (List<FilePart> parts : partLists) {
       FileGroup group = new FileGroup(this, parts, manifest.key());
+      group.isDivided = partLists.size() > 1;
       partsByGroup.put(group, parts);
       if (group.tryAdmit()) {
         parts.forEach(part -> groupsByPart.put(part.id(), group));

@@ -57,7 +57,10 @@ public final class FileGroup extends CacheItem {
   /** Set while the group is an input of a merge, or is being loaded because it has arrived. */
   final AtomicBoolean isBusy = new AtomicBoolean();
 
-  /** Whether the group has been loaded on its arrival, or merged from groups that had. */
+  /** Whether the group was formed beside others, so that it is not merged before it is loaded. */
+  volatile boolean isDivided;
+
+  /** Whether the group has been loaded on its arrival, or comes from a merge. */
   volatile boolean isPreloaded;
 
   /** Whether decoding a chunk has taken too much memory. */

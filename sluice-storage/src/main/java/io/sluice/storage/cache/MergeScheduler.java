@@ -76,7 +76,7 @@ final class MergeScheduler {
             .filter(view ->
                 !view.getGroup().isBusy.get()
                     && view.listParts(true).stream().allMatch(table::isObsolete))
-            .map(GroupView::getGroup)
+            .map(GroupView::getGroup).filter(group -> group.isPreloaded || !group.isDivided)
             .toList();
     List<FileGroup> bySize =
         candidates.stream().sorted(Comparator.comparingInt(FileGroup::getRowCount)).toList();

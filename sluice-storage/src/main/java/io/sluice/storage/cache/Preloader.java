@@ -202,8 +202,8 @@ public final class Preloader {
     Function<Urgency, CompletableFuture<Void>> submitter =
         urgency -> steps.submitLast(urgency, () -> planPass(target, passNumber, urgency));
     var _ =
-        CompletableFuture.allOf(submitter.apply(Urgency.OWNED), submitter.apply(Urgency.OVERFLOW))
-            .thenAccept(passEnd::complete);
+        CompletableFuture.allOf(submitter.apply(Urgency.OWNED), submitter.apply(Urgency.OVERFLOW)).thenAccept(passEnd::complete);
+    var _ = passEnd.thenCompose(_ -> steps.submitLast(Urgency.STANDBY, () -> releaseForMerge(target, passNumber)));
     var _ = submitter.apply(Urgency.STANDBY);
   }
 
@@ -244,6 +244,21 @@ public final class Preloader {
             !load.group().isRetired()
                 && mayLoad.test(
                     load.estimateScratchBytes() + SegmentLoad.estimateResultBytes(List.of(load))));
+  }
+
+  private CompletableFuture<Void> releaseForMerge(Target target, int passNumber) {
+    Manifest manifest;
+    synchronized (this) {
+      manifest = target.manifest;
+    }
+    if (isCurrent(target, passNumber) && manifest.parts().size() > 1) {
+      Cover cover = cache.getTable(manifest.table()).findKnownCover(manifest);
+      if (cover != null) {
+        cover.views().forEach(view -> view.getGroup().isDivided = false);
+        cache.scheduleMerge(manifest);
+      }
+    }
+    return BackgroundQueue.DONE;
   }
 
   private boolean hasRoom(Urgency urgency, long bytes) {

@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -60,9 +59,9 @@ final class StoredGroups {
     }
   }
 
-  /** Divides {@code parts} into the stored groups that they contain, and a rest if there is any. */
-  synchronized List<List<FilePart>> divideParts(List<FilePart> parts) {
-    Map<Long, FilePart> remaining = new LinkedHashMap<>();
+  /** Removes the stored groups that {@code parts} contain from them, and returns those groups. */
+  synchronized List<List<FilePart>> extractGroups(List<FilePart> parts) {
+    Map<Long, FilePart> remaining = new HashMap<>();
     parts.forEach(part -> remaining.put(part.id(), part));
     List<List<FilePart>> groups = new ArrayList<>();
     for (FilePart part : parts) {
@@ -74,9 +73,7 @@ final class StoredGroups {
                 .toList());
       }
     }
-    if (!remaining.isEmpty()) {
-      groups.add(List.copyOf(remaining.values()));
-    }
+    parts.removeIf(part -> !remaining.containsKey(part.id()));
     return groups;
   }
 

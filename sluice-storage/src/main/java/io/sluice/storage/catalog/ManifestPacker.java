@@ -1,5 +1,6 @@
 package io.sluice.storage.catalog;
 
+import java.util.Arrays;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.RowGroupIndex;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a table's files in manifests of about a target weight, which is a row count unless values
  * are long. Not thread-safe.
  *
- * <p>A large file is divided into manifests of one part each. Any other file is appended to the
+ * <p>A large file is divided into manifests of its own. Any other file is appended to the
  * open manifest of its size class, and stays there until it leaves the table. Footers are read only
  * for new files, and for the rest of a manifest that has lost one.
  */
@@ -30,6 +31,8 @@ final class ManifestPacker {
 
   /** A file of this fraction of the target weight is large. */
   private static final int LARGE_FILE_DIVISOR = 4;
+
+  private static final int PARTS_PER_UNSORTED_MANIFEST = 16;
 
   /** Files below this fraction are kept apart from the others: compaction will replace them. */
   private static final int SMALL_FILE_DIVISOR = 64;
@@ -147,7 +150,9 @@ final class ManifestPacker {
   private void addFile(FileEntry entry) {
     long weight = entry.file.getWeight();
     if (weight >= targetWeight / LARGE_FILE_DIVISOR) {
-      divideFile(entry);
+      for (Member member : divideRowGroups(entry, 0, entry.file.rowGroupWeights().length, targetWeight)) {
+        createDraft(member).members.add(member);
+      }
     } else if (entry.file.rowCount() > 0) {
       Member member = createMember(entry, 0, entry.file.rowGroupWeights().length);
       Draft draft =
@@ -163,20 +168,31 @@ final class ManifestPacker {
     }
   }
 
-  private void divideFile(FileEntry entry) {
+  /** Divides some row groups of a file into members of about {@code memberWeight}. */
+  private List<Member> divideRowGroups(FileEntry entry, int firstRowGroup, int endRowGroup, long memberWeight) {
     int[] weights = entry.file.rowGroupWeights();
-    long fileWeight = entry.file.getWeight();
-    long partWeight = fileWeight / Math.max(1, Math.round((double) fileWeight / targetWeight));
-    int start = 0;
+    long totalWeight = Arrays.stream(weights, firstRowGroup, endRowGroup).asLongStream().sum();
+    long partWeight = totalWeight / Math.max(1, Math.round((double) totalWeight / memberWeight));
+    List<Member> members = new ArrayList<>();
+    int start = firstRowGroup;
     long weight = 0;
-    for (int end = 1; end <= weights.length; end++) {
+    for (int end = start + 1; end <= endRowGroup; end++) {
       weight += weights[end - 1];
-      if ((weight >= partWeight || end == weights.length) && entry.file.countRows(start, end) > 0) {
-        Member member = createMember(entry, start, end);
-        createDraft(member).members.add(member);
+      if ((weight >= partWeight || end == endRowGroup) && entry.file.countRows(start, end) > 0) {
+        members.add(createMember(entry, start, end));
         start = end;
         weight = 0;
       }
+    }
+    return members;
+  }
+
+  /** Gives workers several parts of a large file in arrival order, to load them in parallel. */
+  private void divideLargeMember(Draft draft) {
+    Member member = draft.members.getFirst();
+    if (draft.members.size() == 1 && member.file().getWeight() >= targetWeight / LARGE_FILE_DIVISOR) {
+      draft.members.clear();
+      draft.members.addAll(divideRowGroups(member.entry(), member.firstRowGroup(), member.endRowGroup(), targetWeight / PARTS_PER_UNSORTED_MANIFEST));
     }
   }
 
@@ -214,7 +230,11 @@ final class ManifestPacker {
         index =
             index.appendIndex(indexReader.apply(parts.subList(draft.indexedCount, parts.size())));
       }
-      draft.summary = new ManifestSummary(Manifest.createManifest(draft.key, table, parts), index);
+      if (!index.isClustered()) {
+        divideLargeMember(draft);
+        parts = draft.members.stream().map(Member::part).toList();
+      }
+      draft.summary = new ManifestSummary(Manifest.createManifest(draft.key, table, parts, index.isClustered()), index);
       draft.index = draft.summary.getIndex();
       draft.indexedCount = parts.size();
     }

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * decoding only copies arrays. A column keeps the codes of its shared dictionary.
  */
 public final class SegmentCodec {
-  /** Changes with these encodings, and with the division and order of rows in segments. */
-  public static final int FORMAT_VERSION = 2;
+  /** Changes with these encodings, {@link BatchCodec}, and the division and order of rows. */
+  public static final int FORMAT_VERSION = 3;
 
   private static final int HEADER_BYTES = 64;
   private static final byte PACKED_KIND = 0;

@@ -9,17 +9,18 @@ import java.util.List;
  *
  * @param id a hash of the versions of all parts
  * @param key stays the same from one version of the manifest to the next
+ * @param isClustered whether a tenant's rows can be read without reading most others
  */
-public record Manifest(long id, long key, TableDefinition table, List<FilePart> parts) {
+public record Manifest(long id, long key, TableDefinition table, List<FilePart> parts, boolean isClustered) {
   public long estimateRetainedBytes() {
     return parts.stream().mapToLong(FilePart::estimateRetainedBytes).sum();
   }
 
-  public static Manifest createManifest(long key, TableDefinition table, List<FilePart> parts) {
+  public static Manifest createManifest(long key, TableDefinition table, List<FilePart> parts, boolean isClustered) {
     long id = table.getId();
     for (FilePart part : parts) {
       id = VectorHasher.hashWords(id, part.versionId());
     }
-    return new Manifest(id, key, table, parts);
+    return new Manifest(id, key, table, parts, isClustered);
   }
 }

@@ -62,6 +62,7 @@ public final class ManifestCodec {
       table.encode(output);
     }
     encodeParts(output, base == null ? List.of() : base.parts(), manifest.parts());
+    output.writeBoolean(manifest.isClustered());
     putManifest(manifest);
   }
 
@@ -76,7 +77,7 @@ public final class ManifestCodec {
     TableDefinition table = known != null ? known : TableDefinition.decode(input);
     Manifest manifest =
         Manifest.createManifest(
-            key, table, decodeParts(input, base == null ? List.of() : base.parts()));
+            key, table, decodeParts(input, base == null ? List.of() : base.parts()), input.readBoolean());
     if (manifest.id() != id) {
       throw new IllegalArgumentException(
           "decoded manifest has id=%x, expected_id=%x".formatted(manifest.id(), id));
