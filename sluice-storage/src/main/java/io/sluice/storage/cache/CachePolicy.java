@@ -90,11 +90,15 @@ public final class CachePolicy {
   }
 
   /**
-   * Divides parts that have no group yet into groups. One thread loads a group of unsorted files, all
-   * tenants at once, so those groups start small and are merged once they are loaded.
+   * Divides parts that have no group yet into groups. One thread loads a group of unsorted files,
+   * all tenants at once, so those groups start small and are merged once they are loaded.
    */
-  static List<List<FilePart>> divideNewParts(List<FilePart> parts, boolean isClustered, long poolBytes) {
-    long targetRowCount = isClustered ? Long.MAX_VALUE : Math.min(UNSORTED_GROUP_ROW_COUNT, poolBytes / POOL_BYTES_PER_UNSORTED_ROW);
+  static List<List<FilePart>> divideNewParts(
+      List<FilePart> parts, boolean isClustered, long poolBytes) {
+    long targetRowCount =
+        isClustered
+            ? Long.MAX_VALUE
+            : Math.min(UNSORTED_GROUP_ROW_COUNT, poolBytes / POOL_BYTES_PER_UNSORTED_ROW);
     List<List<FilePart>> groups = new ArrayList<>();
     long rowCount = 0;
     for (int start = 0, end = 1; end <= parts.size(); end++) {

@@ -319,7 +319,9 @@ public final class CachedTable {
           .add(part);
     }
     List<List<FilePart>> partLists = resources.storedGroups().extractGroups(newParts);
-    partLists.addAll(CachePolicy.divideNewParts(newParts, manifest.isClustered(), resources.queue().getCapacityBytes()));
+    partLists.addAll(
+        CachePolicy.divideNewParts(
+            newParts, manifest.isClustered(), resources.queue().getCapacityBytes()));
     for (List<FilePart> parts : partLists) {
       FileGroup group = new FileGroup(this, parts, manifest.key());
       group.isDivided = partLists.size() > 1;

@@ -76,7 +76,8 @@ final class MergeScheduler {
             .filter(view ->
                 !view.getGroup().isBusy.get()
                     && view.listParts(true).stream().allMatch(table::isObsolete))
-            .map(GroupView::getGroup).filter(group -> group.isPreloaded || !group.isDivided)
+            .map(GroupView::getGroup)
+            .filter(group -> group.isPreloaded || !group.isDivided)
             .toList();
     List<FileGroup> bySize =
         candidates.stream().sorted(Comparator.comparingInt(FileGroup::getRowCount)).toList();

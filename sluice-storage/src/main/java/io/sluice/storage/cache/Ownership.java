@@ -38,14 +38,16 @@ final class Ownership {
     return queue.getUsedShare(bytes) <= STANDBY_MEMORY_LIMIT;
   }
 
-  /** Returns a new set of the buckets whose new rows of {@code table} this worker keeps. */
+  /**
+   * Returns a new set of the buckets whose new rows of {@code table} this worker keeps. Standby
+   * buckets are among them even when memory is short, since many small files are slow to load
+   * later.
+   */
   BitSet listActiveBuckets(CachedTable table) {
     BitSet buckets = table.listUsedBuckets();
     if (table.getDefinition().getLayout().tenantColumnIndex() >= 0) {
       buckets.or(ownedBuckets);
-      if (hasStandbyRoom(0)) {
-        buckets.or(standbyBuckets);
-      }
+      buckets.or(standbyBuckets);
     }
     return buckets;
   }

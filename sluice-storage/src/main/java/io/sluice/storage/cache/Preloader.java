@@ -202,8 +202,11 @@ public final class Preloader {
     Function<Urgency, CompletableFuture<Void>> submitter =
         urgency -> steps.submitLast(urgency, () -> planPass(target, passNumber, urgency));
     var _ =
-        CompletableFuture.allOf(submitter.apply(Urgency.OWNED), submitter.apply(Urgency.OVERFLOW)).thenAccept(passEnd::complete);
-    var _ = passEnd.thenCompose(_ -> steps.submitLast(Urgency.STANDBY, () -> releaseForMerge(target, passNumber)));
+        CompletableFuture.allOf(submitter.apply(Urgency.OWNED), submitter.apply(Urgency.OVERFLOW))
+            .thenAccept(passEnd::complete);
+    var _ =
+        passEnd.thenCompose(
+            _ -> steps.submitLast(Urgency.STANDBY, () -> releaseForMerge(target, passNumber)));
     var _ = submitter.apply(Urgency.STANDBY);
   }
 

@@ -1,12 +1,12 @@
 package io.sluice.storage.catalog;
 
-import java.util.Arrays;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.store.StoredObject;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * Keeps a table's files in manifests of about a target weight, which is a row count unless values
  * are long. Not thread-safe.
  *
- * <p>A large file is divided into manifests of its own. Any other file is appended to the
- * open manifest of its size class, and stays there until it leaves the table. Footers are read only
- * for new files, and for the rest of a manifest that has lost one.
+ * <p>A large file is divided into manifests of its own. Any other file is appended to the open
+ * manifest of its size class, and stays there until it leaves the table. Footers are read only for
+ * new files, and for the rest of a manifest that has lost one.
  */
 final class ManifestPacker {
   /** Workers merge a manifest's files, so large manifests give a tenant few segments. */
@@ -150,7 +150,8 @@ final class ManifestPacker {
   private void addFile(FileEntry entry) {
     long weight = entry.file.getWeight();
     if (weight >= targetWeight / LARGE_FILE_DIVISOR) {
-      for (Member member : divideRowGroups(entry, 0, entry.file.rowGroupWeights().length, targetWeight)) {
+      for (Member member :
+          divideRowGroups(entry, 0, entry.file.rowGroupWeights().length, targetWeight)) {
         createDraft(member).members.add(member);
       }
     } else if (entry.file.rowCount() > 0) {
@@ -169,7 +170,8 @@ final class ManifestPacker {
   }
 
   /** Divides some row groups of a file into members of about {@code memberWeight}. */
-  private List<Member> divideRowGroups(FileEntry entry, int firstRowGroup, int endRowGroup, long memberWeight) {
+  private List<Member> divideRowGroups(
+      FileEntry entry, int firstRowGroup, int endRowGroup, long memberWeight) {
     int[] weights = entry.file.rowGroupWeights();
     long totalWeight = Arrays.stream(weights, firstRowGroup, endRowGroup).asLongStream().sum();
     long partWeight = totalWeight / Math.max(1, Math.round((double) totalWeight / memberWeight));
@@ -190,9 +192,15 @@ final class ManifestPacker {
   /** Gives workers several parts of a large file in arrival order, to load them in parallel. */
   private void divideLargeMember(Draft draft) {
     Member member = draft.members.getFirst();
-    if (draft.members.size() == 1 && member.file().getWeight() >= targetWeight / LARGE_FILE_DIVISOR) {
+    if (draft.members.size() == 1
+        && member.file().getWeight() >= targetWeight / LARGE_FILE_DIVISOR) {
       draft.members.clear();
-      draft.members.addAll(divideRowGroups(member.entry(), member.firstRowGroup(), member.endRowGroup(), targetWeight / PARTS_PER_UNSORTED_MANIFEST));
+      draft.members.addAll(
+          divideRowGroups(
+              member.entry(),
+              member.firstRowGroup(),
+              member.endRowGroup(),
+              targetWeight / PARTS_PER_UNSORTED_MANIFEST));
     }
   }
 
@@ -234,7 +242,9 @@ final class ManifestPacker {
         divideLargeMember(draft);
         parts = draft.members.stream().map(Member::part).toList();
       }
-      draft.summary = new ManifestSummary(Manifest.createManifest(draft.key, table, parts, index.isClustered()), index);
+      draft.summary =
+          new ManifestSummary(
+              Manifest.createManifest(draft.key, table, parts, index.isClustered()), index);
       draft.index = draft.summary.getIndex();
       draft.indexedCount = parts.size();
     }

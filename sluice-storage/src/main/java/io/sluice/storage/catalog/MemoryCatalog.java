@@ -67,7 +67,8 @@ public final class MemoryCatalog implements Catalog {
         partLists.stream()
             .map(parts ->
                 new ManifestSummary(
-                    Manifest.createManifest(parts.getFirst().id(), definition, List.copyOf(parts), false),
+                    Manifest.createManifest(
+                        parts.getFirst().id(), definition, List.copyOf(parts), false),
                     InlineSource.openParts(layout, parts).getIndex()))
             .toList();
     List<TableSnapshot> tables = new ArrayList<>(snapshot.listTables());

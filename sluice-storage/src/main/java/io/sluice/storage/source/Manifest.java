@@ -11,12 +11,14 @@ import java.util.List;
  * @param key stays the same from one version of the manifest to the next
  * @param isClustered whether a tenant's rows can be read without reading most others
  */
-public record Manifest(long id, long key, TableDefinition table, List<FilePart> parts, boolean isClustered) {
+public record Manifest(
+    long id, long key, TableDefinition table, List<FilePart> parts, boolean isClustered) {
   public long estimateRetainedBytes() {
     return parts.stream().mapToLong(FilePart::estimateRetainedBytes).sum();
   }
 
-  public static Manifest createManifest(long key, TableDefinition table, List<FilePart> parts, boolean isClustered) {
+  public static Manifest createManifest(
+      long key, TableDefinition table, List<FilePart> parts, boolean isClustered) {
     long id = table.getId();
     for (FilePart part : parts) {
       id = VectorHasher.hashWords(id, part.versionId());

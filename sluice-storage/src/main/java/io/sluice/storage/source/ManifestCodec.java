@@ -77,7 +77,10 @@ public final class ManifestCodec {
     TableDefinition table = known != null ? known : TableDefinition.decode(input);
     Manifest manifest =
         Manifest.createManifest(
-            key, table, decodeParts(input, base == null ? List.of() : base.parts()), input.readBoolean());
+            key,
+            table,
+            decodeParts(input, base == null ? List.of() : base.parts()),
+            input.readBoolean());
     if (manifest.id() != id) {
       throw new IllegalArgumentException(
           "decoded manifest has id=%x, expected_id=%x".formatted(manifest.id(), id));

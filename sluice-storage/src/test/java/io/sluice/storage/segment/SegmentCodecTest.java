@@ -1,12 +1,14 @@
 package io.sluice.storage.segment;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Value;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class SegmentCodecTest {
   /** A worker would misread the disk tier of an earlier build, since its checksums still match. */
   @Test
@@ -15,12 +17,14 @@ class SegmentCodecTest {
     for (DataType type : List.of(DataType.BIGINT, DataType.TEXT)) {
       FlatVector values = type.createVector();
       for (int row = 0; row < 1000; row++) {
-        values.appendValue(type.isInteger() ? Value.fromLong(row) : Value.fromText("page-" + row % 9));
+        values.appendValue(
+            type.isInteger() ? Value.fromLong(row) : Value.fromText("page-" + row % 9));
       }
       values.appendNull();
       SegmentCodec.encodeVector(values, output);
     }
 
-    assertThat(List.of(SegmentCodec.FORMAT_VERSION, output.flip().hashCode())).containsExactly(3, -801067611);
+    assertThat(List.of(SegmentCodec.FORMAT_VERSION, output.flip().hashCode()))
+        .containsExactly(3, -801067611);
   }
 }
