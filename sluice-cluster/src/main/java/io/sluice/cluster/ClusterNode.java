@@ -14,6 +14,7 @@ import io.sluice.cluster.config.WorkerRuntime;
 import io.sluice.cluster.coordinator.PlanningScheduler;
 import io.sluice.cluster.protocol.ProcessUsage;
 import io.sluice.execution.exchange.ExchangeService;
+import io.sluice.execution.reuse.StateCache;
 import io.sluice.execution.spill.SpillSpace;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.DiskTemporaryStorage;
@@ -254,6 +255,7 @@ public final class ClusterNode implements AutoCloseable {
         ioExecutor,
         new ExchangeService(new StreamService(transport, timer), pool, config.threadCount()),
         new SpillSpace(spillStorage, ioExecutor, config.spillLimitBytes()),
-        storage.getSegmentCache());
+        storage.getSegmentCache(),
+        new StateCache(pool, StateCache.DEFAULT_MIN_SPAN_ROW_COUNT));
   }
 }

@@ -18,6 +18,7 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.execution.exchange.ExchangeService;
 import io.sluice.execution.result.ResultFormat;
+import io.sluice.execution.reuse.StateCache;
 import io.sluice.execution.spill.SpillSpace;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.memory.MemoryPool;
@@ -41,6 +42,9 @@ import java.util.stream.IntStream;
 
 /** Real nodes on a simulated clock, network and disk, with one generated table. */
 public final class SimulatedCluster {
+  /** The tables are small, and their partial results are to be reused all the same. */
+  private static final int MIN_SPAN_ROW_COUNT = 64;
+
   public static final int TENANT_COUNT = 20;
   public static final int ROW_COUNT = 20_000;
 
@@ -204,7 +208,8 @@ public final class SimulatedCluster {
             new StreamService(host.getTransport(), host), pool, threadCount, exchangeBufferBytes),
         new SpillSpace(host.getDisk(), ioExecutor, 1L << 30),
         new Storage(StorageConfig.forDirectory("simulated"), pool, simulation, ioExecutor, host)
-            .getSegmentCache());
+            .getSegmentCache(),
+        new StateCache(pool, MIN_SPAN_ROW_COUNT));
   }
 
   /**

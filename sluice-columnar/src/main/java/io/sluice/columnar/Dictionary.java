@@ -6,7 +6,10 @@ package io.sluice.columnar;
  * the same dictionary instance.
  */
 public final class Dictionary {
+  public static final long NO_DOMAIN = 0;
+
   private final FlatVector values;
+  private final long domainId;
   private final boolean distinct;
 
   /** Negative until it is computed. Threads that race write the same value. */
@@ -18,6 +21,15 @@ public final class Dictionary {
    * @param distinct whether different codes always have different values
    */
   public Dictionary(FlatVector values, boolean distinct) {
+    this(values, distinct, NO_DOMAIN);
+  }
+
+  /**
+   * Creates a version of a growing list. In all versions with {@code domainId}, a code has one
+   * value.
+   */
+  public Dictionary(FlatVector values, boolean distinct, long domainId) {
+    this.domainId = domainId;
     this.values = values;
     this.distinct = distinct;
   }
@@ -44,6 +56,10 @@ public final class Dictionary {
       maxStringBytes = maxLength;
     }
     return maxLength;
+  }
+
+  public long getDomainId() {
+    return domainId;
   }
 
   public boolean isDistinct() {

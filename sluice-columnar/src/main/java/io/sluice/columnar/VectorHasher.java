@@ -31,6 +31,14 @@ public final class VectorHasher {
     return BYTES_HASHER.hashBytesToLong(data, offset, length);
   }
 
+  /**
+   * Returns a hash that stands in for the bytes, which nobody compares afterwards. {@link
+   * #hashBytes} cannot: it is 0 for some long runs of set bits (journal/partial-results.md).
+   */
+  public static long computeFingerprint(byte[] data, int offset, int length) {
+    return Hashing.xxh3_64().hashBytesToLong(data, offset, length);
+  }
+
   /** Combines the hash of the preceding columns with that of the next one. */
   public static long combineHashes(long previous, long next) {
     return Long.rotateLeft(previous * GOLDEN_RATIO, 31) + next;

@@ -1,6 +1,5 @@
 package io.sluice.execution;
 
-import io.sluice.execution.aggregate.AggregationPlan;
 import io.sluice.execution.exchange.ExchangePlan;
 import io.sluice.execution.expression.ExpressionOperators;
 import io.sluice.execution.join.JoinFactory;
@@ -10,6 +9,7 @@ import io.sluice.execution.operator.OperatorTree;
 import io.sluice.execution.operator.UnionOperator;
 import io.sluice.execution.operator.VirtualTableRows;
 import io.sluice.execution.recursion.RecursionFactory;
+import io.sluice.execution.reuse.Fragment;
 import io.sluice.execution.scan.ScanOperatorFactory;
 import io.sluice.execution.sort.LimitOperator;
 import io.sluice.execution.sort.RankFilterOperator;
@@ -51,7 +51,8 @@ public final class StageCompiler {
       case PlanNode.RecursionRead _ ->
           throw new IllegalStateException("RecursionRead outside the step of a recursion");
       case PlanNode.SpoolRead read -> context -> new SpoolReader(context, read);
-      case PlanNode.Aggregate aggregate -> AggregationPlan.compileAggregate(aggregate);
+      case PlanNode.Aggregate aggregate ->
+          Fragment.compileAggregate(aggregate, StageCompiler::compileNode);
 
       case PlanNode.Join join -> new JoinFactory(join);
       case PlanNode.Sort sort -> new SortFactory(sort);

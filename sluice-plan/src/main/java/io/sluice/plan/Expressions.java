@@ -82,8 +82,12 @@ public final class Expressions {
   /** Returns whether {@code expression} may give different results for the same row. */
   public static boolean isVolatile(Expression expression) {
     return expression instanceof Call call
-        && (VOLATILE_FUNCTIONS.contains(call.name())
+        && (isVolatileFunction(call.name())
             || call.arguments().stream().anyMatch(Expressions::isVolatile));
+  }
+
+  public static boolean isVolatileFunction(String name) {
+    return VOLATILE_FUNCTIONS.contains(name);
   }
 
   /** Returns whether {@code expression} has one value for a whole execution. */

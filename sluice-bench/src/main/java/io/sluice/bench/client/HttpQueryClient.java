@@ -3,6 +3,7 @@ package io.sluice.bench.client;
 import io.sluice.bench.result.EndMarker;
 import io.sluice.bench.result.QueryResult;
 import io.sluice.bench.result.ResultBuilder;
+import io.sluice.cluster.api.SessionState;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -69,8 +70,9 @@ final class HttpQueryClient implements QueryClient {
   }
 
   private void sendQuery(String sql) throws SQLException {
-    byte[] body =
-        JSON.writeValueAsBytes(Map.of("sql", sql, "settings", settings.sessionSettings()));
+    Map<String, String> values = new HashMap<>(settings.sessionSettings());
+    values.putIfAbsent(SessionState.REUSE_SETTING, "off");
+    byte[] body = JSON.writeValueAsBytes(Map.of("sql", sql, "settings", values));
     var request = new BasicClassicHttpRequest("POST", "/v1/query");
     request.addHeader("Host", baseUri.getAuthority());
     request.addHeader("Content-Length", body.length);

@@ -5,6 +5,7 @@ import io.sluice.bench.result.EndMarker;
 import io.sluice.bench.result.JdbcRows;
 import io.sluice.bench.result.QueryResult;
 import io.sluice.bench.result.ResultBuilder;
+import io.sluice.cluster.api.SessionState;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -85,6 +86,9 @@ final class JdbcQueryClient implements QueryClient {
     if (connection == null) {
       connection = connector.openConnection();
       try (Statement statement = connection.createStatement()) {
+        if (isPostgres && settings.endMarkerRequired()) {
+          disableReuse(statement);
+        }
         for (Map.Entry<String, String> setting : settings.sessionSettings().entrySet()) {
           statement.execute(
               "SET " + setting.getKey() + " = " + DuckDb.quoteLiteral(setting.getValue()));
@@ -96,6 +100,18 @@ final class JdbcQueryClient implements QueryClient {
       }
     }
     return connection;
+  }
+
+  /** Benchmarks measure the scans unless their settings turn reuse on again. */
+  private static void disableReuse(Statement statement) throws SQLException {
+    try {
+      statement.execute("SET " + SessionState.REUSE_SETTING + " = off");
+    } catch (SQLException exception) {
+      // A release with which this one is compared may lack the setting.
+      if (!"42704".equals(exception.getSQLState())) {
+        throw exception;
+      }
+    }
   }
 
   @Override

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
       RewriteCommand.class,
       VerifyCommand.class,
       FuzzCommand.class,
+      ReuseCommand.class,
       RunCommand.class,
       LiveCommand.class,
       SlowdownCommand.class,

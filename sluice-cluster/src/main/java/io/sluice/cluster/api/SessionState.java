@@ -30,6 +30,11 @@ public record SessionState(
     Map<String, String> settings,
     StatementContext statement)
     implements SessionContext {
+  public static final String REUSE_SETTING = "sluice.reuse_partial_results";
+
+  public boolean reusesPartialResults() {
+    return !"off".equals(settings.get(REUSE_SETTING));
+  }
 
   public SessionState(
       String user,

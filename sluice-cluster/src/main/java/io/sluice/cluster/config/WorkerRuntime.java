@@ -1,6 +1,7 @@
 package io.sluice.cluster.config;
 
 import io.sluice.execution.exchange.ExchangeService;
+import io.sluice.execution.reuse.StateCache;
 import io.sluice.execution.spill.SpillSpace;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.scheduler.Scheduler;
@@ -12,4 +13,5 @@ public record WorkerRuntime(
     IoExecutor ioExecutor,
     ExchangeService exchanges,
     SpillSpace spillSpace,
-    SegmentCache segmentCache) {}
+    SegmentCache segmentCache,
+    StateCache stateCache) {}

@@ -351,6 +351,7 @@ final class Attempt {
         usage.workerIndex(),
         usage.cpuNanos(),
         usage.scannedRowCount(),
+        usage.reusedRowCount(),
         usage.cacheHitCount(),
         usage.cacheLoadCount(),
         0);

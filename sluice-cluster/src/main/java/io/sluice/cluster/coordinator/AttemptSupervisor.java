@@ -190,7 +190,8 @@ final class AttemptSupervisor {
         placement.partitionCount(),
         placement.scans(),
         costModel.computeInitialCpuNanos(placement),
-        query.isAnalyzed() || !placement.isInteractive());
+        query.isAnalyzed() || !placement.isInteractive(),
+        query.request().session().reusesPartialResults());
   }
 
   Assignment createAssignment(AttemptDefinition definition, Placement placement, int workerIndex) {

@@ -49,13 +49,14 @@ final class ExplainReport implements PlanPrinter.Annotations {
     lines.add(
         String.format(
             Locale.ROOT,
-            "Execution: rows=%d scanned_rows=%d attempts=%d queued=%.3f ms cpu=%.3f ms elapsed=%.3f ms",
+            "Execution: rows=%d scanned_rows=%d attempts=%d queued=%.3f ms cpu=%.3f ms elapsed=%.3f ms reused_rows=%d",
             totals.rowCount(),
             snapshot.scannedRowCount(),
             snapshot.attemptCount(),
             snapshot.queuedMillis(),
             snapshot.cpuMillis(),
-            snapshot.elapsedMillis()));
+            snapshot.elapsedMillis(),
+            record.getReusedRowCount()));
     return lines;
   }
 

@@ -49,6 +49,7 @@ final class QueryRecord {
   private long estimatedRowCount;
   private long cpuNanos;
   private long scannedRowCount;
+  private long reusedRowCount;
   private long memoryBytes;
   private int attemptCount;
 
@@ -88,6 +89,10 @@ final class QueryRecord {
 
   String getQueryId() {
     return HexFormat.of().toHexDigits(sequenceId);
+  }
+
+  synchronized long getReusedRowCount() {
+    return reusedRowCount;
   }
 
   SessionState getSession() {
@@ -164,6 +169,7 @@ final class QueryRecord {
   synchronized void addUsage(AttemptUsage previous, AttemptUsage current) {
     cpuNanos += current.cpuNanos() - previous.cpuNanos();
     scannedRowCount += current.scannedRowCount() - previous.scannedRowCount();
+    reusedRowCount += current.reusedRowCount() - previous.reusedRowCount();
     memoryBytes += current.memoryBytes() - previous.memoryBytes();
     getTenantCounters().addUsage(previous, current, clock.getNanos());
   }

@@ -25,4 +25,5 @@ public record AttemptDefinition(
     int partitionCount,
     List<ScanPlacement> scans,
     long initialCpuNanos,
-    boolean isProfiled) {}
+    boolean isProfiled,
+    boolean reusesPartialResults) {}

@@ -13,12 +13,13 @@ public record AttemptUsage(
     int workerIndex,
     long cpuNanos,
     long scannedRowCount,
+    long reusedRowCount,
     long cacheHitCount,
     long cacheLoadCount,
     long memoryBytes) {
   /** Creates the usage of an attempt that has not run. */
   public static AttemptUsage createEmpty(long attemptId, int workerIndex) {
-    return new AttemptUsage(attemptId, workerIndex, 0, 0, 0, 0, 0);
+    return new AttemptUsage(attemptId, workerIndex, 0, 0, 0, 0, 0, 0);
   }
 
   static AttemptUsage decode(ByteBuf input) {
@@ -29,12 +30,13 @@ public record AttemptUsage(
         input.readLong(),
         input.readLong(),
         input.readLong(),
+        input.readLong(),
         input.readLong());
   }
 
   void encode(ByteBuf output) {
     output.writeLong(attemptId).writeInt(workerIndex);
-    output.writeLong(cpuNanos).writeLong(scannedRowCount);
+    output.writeLong(cpuNanos).writeLong(scannedRowCount).writeLong(reusedRowCount);
     output.writeLong(cacheHitCount).writeLong(cacheLoadCount).writeLong(memoryBytes);
   }
 }

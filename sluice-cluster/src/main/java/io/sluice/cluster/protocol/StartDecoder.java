@@ -55,6 +55,7 @@ public final class StartDecoder {
                 new ScanPlacement(
                     BitSet.valueOf(WireFormat.readBytes(input)), input.readBoolean())),
         input.readLong(),
+        input.readBoolean(),
         input.readBoolean());
   }
 

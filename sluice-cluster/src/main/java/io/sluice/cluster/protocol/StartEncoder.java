@@ -87,6 +87,7 @@ public final class StartEncoder {
           output.writeBoolean(scan.isReplicated());
         });
     output.writeLong(attempt.initialCpuNanos()).writeBoolean(attempt.isProfiled());
+    output.writeBoolean(attempt.reusesPartialResults());
   }
 
   private void writeSplits(ByteBuf output, List<Split> splits) {

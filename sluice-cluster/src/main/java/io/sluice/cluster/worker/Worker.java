@@ -83,6 +83,14 @@ public final class Worker {
             "Bytes read from the disk tier.",
             (double) services.segmentCache().getDiskReadBytes()),
         new NodeMonitor.Metric(
+            "sluice_reused_rows_total",
+            "Rows whose cached partial results were merged instead of scanning them.",
+            (double) services.stateCache().getReusedRowCount()),
+        new NodeMonitor.Metric(
+            "sluice_partial_result_bytes",
+            "Bytes of cached partial results.",
+            (double) services.stateCache().getReservedBytes()),
+        new NodeMonitor.Metric(
             "sluice_spill_bytes",
             "Bytes in spill files.",
             (double) services.spillSpace().getUsedBytes()));

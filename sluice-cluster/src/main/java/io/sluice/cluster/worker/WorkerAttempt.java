@@ -20,6 +20,7 @@ import io.sluice.execution.operator.InstanceProfile;
 import io.sluice.execution.operator.OperatorTree;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.operator.VirtualTableRows;
+import io.sluice.execution.reuse.StateCache;
 import io.sluice.execution.scan.ScanInputs;
 import io.sluice.execution.spill.SpillContext;
 import io.sluice.runtime.error.QueryException;
@@ -312,6 +313,9 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
             taskGroup,
             services.ioExecutor());
     query.registerService(ScanInputs.class, scanInputs);
+    if (attempt.reusesPartialResults()) {
+      query.registerService(StateCache.class, services.stateCache());
+    }
     long maxSpillBytes = worker.getSettings().limits().maxSpillBytes();
     query.registerService(
         SpillContext.class, services.spillSpace().createContext(memory, taskGroup, maxSpillBytes));
@@ -388,6 +392,7 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
         assignment.workerIndex(),
         taskGroup.getCpuNanos(),
         scanInputs.getScannedRowCount(),
+        scanInputs.getReusedRowCount(),
         scanInputs.getCounters().getHitCount(),
         scanInputs.getCounters().getMissCount(),
         memoryBytes);

@@ -68,7 +68,8 @@ class StartCodecTest {
             4,
             List.of(new ScanPlacement(BitSet.valueOf(new long[] {5}), true)),
             1_000,
-            false);
+            false,
+            true);
     List<Split> splits =
         List.of(
             new Split(manifests, null, 5, 100, 6),

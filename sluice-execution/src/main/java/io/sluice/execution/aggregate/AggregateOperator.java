@@ -1,7 +1,6 @@
 package io.sluice.execution.aggregate;
 
 import io.sluice.columnar.Batch;
-import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.execution.state.StateArena;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * calls are sorted and reduced to results, and then all spilled states are merged one partition at
  * a time.
  */
-final class AggregateOperator implements Operator {
+final class AggregateOperator implements MergingAggregation {
   private enum Phase {
     READING_INPUT,
     FINISHING_INPUT,
@@ -42,6 +41,7 @@ final class AggregateOperator implements Operator {
   private @Nullable AggregationSpill spill;
   private @Nullable SpillReplay replay;
   private @Nullable Batch input;
+  private @Nullable StateBatch inputState;
   private @Nullable Batch output;
   private @Nullable OutputCopier outputCopier;
   private boolean spilling;
@@ -74,6 +74,10 @@ final class AggregateOperator implements Operator {
       }
       input = null;
     }
+    if (inputState != null && !getTable().addStateBatch(inputState)) {
+      return OperatorStatus.IN_PROGRESS;
+    }
+    inputState = null;
     if (!spilling && shouldSpill()) {
       startSpill(
           switch (phase) {
@@ -108,6 +112,11 @@ final class AggregateOperator implements Operator {
   @Override
   public void addInput(Batch batch) {
     input = batch;
+  }
+
+  @Override
+  public void addState(StateBatch state) {
+    inputState = state;
   }
 
   @Override

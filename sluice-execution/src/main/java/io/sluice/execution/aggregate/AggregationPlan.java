@@ -2,6 +2,7 @@ package io.sluice.execution.aggregate;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Layout;
+import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorFactory;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled {@link PlanNode.Aggregate}. Immutable. */
-public final class AggregationPlan {
+public final class AggregationPlan implements OperatorFactory {
   /**
    * The columns and the FILTER that some DISTINCT calls share. Those calls are compiled to read a
    * batch of only these columns.
@@ -70,13 +71,16 @@ public final class AggregationPlan {
   final boolean convertsUniqueStates;
 
   private final List<AggregateCall> calls;
+  private final boolean isPartial;
 
   private AggregationPlan(
       List<Integer> keyIndexes,
       List<DataType> keyTypes,
       List<AggregateCall> calls,
       boolean readsStates,
-      boolean writesStates) {
+      boolean writesStates,
+      boolean isPartial) {
+    this.isPartial = isPartial;
     this.keyIndexes = keyIndexes.stream().mapToInt(Integer::intValue).toArray();
     this.keyTypes = keyTypes;
     this.keyLayouts = getLayouts(keyTypes);
@@ -118,33 +122,37 @@ public final class AggregationPlan {
             .toArray(DistinctInput[]::new);
   }
 
-  public static OperatorFactory compileAggregate(PlanNode.Aggregate node) {
+  public static AggregationPlan compileAggregate(PlanNode.Aggregate node) {
     int keyCount = node.keyIndexes().size();
     boolean readsStates =
         node.step() == AggregateStep.FINAL || node.step() == AggregateStep.DISJOINT_MERGE;
-    AggregationPlan plan =
-        new AggregationPlan(
-            readsStates ? listPositions(keyCount) : node.keyIndexes(),
-            node.types().subList(0, keyCount),
-            node.calls(),
-            readsStates,
-            node.step() != AggregateStep.SINGLE && node.step() != AggregateStep.FINAL);
-    return node.step() == AggregateStep.PARTIAL
-        ? context -> new PartialAggregateOperator(plan, context)
-        : context -> new AggregateOperator(plan, context, 0);
+    return new AggregationPlan(
+        readsStates ? listPositions(keyCount) : node.keyIndexes(),
+        node.types().subList(0, keyCount),
+        node.calls(),
+        readsStates,
+        node.step() != AggregateStep.SINGLE && node.step() != AggregateStep.FINAL,
+        node.step() == AggregateStep.PARTIAL);
+  }
+
+  @Override
+  public MergingAggregation createOperator(OperatorContext context) {
+    return isPartial
+        ? new PartialAggregateOperator(this, context)
+        : new AggregateOperator(this, context, 0);
   }
 
   /** Returns the plan that turns this one's spilled states into its output. */
   AggregationPlan createMergePlan() {
     List<AggregateCall> plainCalls = calls.stream().map(this::createMergeCall).toList();
     return new AggregationPlan(
-        listPositions(keyTypes.size()), keyTypes, plainCalls, true, writesStates);
+        listPositions(keyTypes.size()), keyTypes, plainCalls, true, writesStates, false);
   }
 
   /** Returns the plan that removes duplicates from the spilled pairs of a DISTINCT input. */
   AggregationPlan createDeduplicationPlan(int inputIndex) {
     List<DataType> types = getPairTypes(inputIndex);
-    return new AggregationPlan(listPositions(types.size()), types, List.of(), true, false);
+    return new AggregationPlan(listPositions(types.size()), types, List.of(), true, false, false);
   }
 
   /** Returns the types of the keys followed by those of a DISTINCT input. */

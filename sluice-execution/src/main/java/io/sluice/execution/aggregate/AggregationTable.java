@@ -28,6 +28,7 @@ abstract sealed class AggregationTable permits CompleteTable, PartialTable {
   private final FlatVector[] @Nullable [] stateColumns;
   private int[] groupIds = {};
   private long outputBytes;
+  private boolean hasPendingPairs;
 
   AggregationTable(AggregationPlan plan, QueryContext query, StateArena arena) {
     this.plan = plan;
@@ -91,24 +92,55 @@ abstract sealed class AggregationTable permits CompleteTable, PartialTable {
         continue;
       }
       if (plan.readsStates) {
-        int columnCount = plan.specs[call].stateTypes.size();
-        ColumnVector[] states = sliceColumns(batch, plan.partialStateIndexes[call], columnCount);
-        aggregators[call].mergeStates(states, grouper.getGroups());
+        mergeCallStates(call, batch, plan.partialStateIndexes[call]);
       } else {
         aggregators[call].addRows(batch, grouper.getGroups());
       }
     }
   }
 
+  /** Merges a part of the state of other rows. */
+  final boolean addStateBatch(StateBatch state) {
+    Batch rows = state.rows();
+    if (!hasPendingPairs && !assignGroups(rows, VectorRows.getIdentity())) {
+      return false;
+    }
+    if (state.distinctIndex() != StateBatch.CALL_STATES) {
+      hasPendingPairs =
+          !addDistinctInput(
+              state.distinctIndex(),
+              sliceColumns(rows, keyCount, rows.getColumnCount() - keyCount));
+      return !hasPendingPairs;
+    }
+    for (int call = 0; call < aggregators.length; call++) {
+      if (!plan.distinctCalls[call]) {
+        mergeCallStates(call, rows, plan.spilledStateIndexes[call]);
+      }
+    }
+    return true;
+  }
+
+  /** Adds values, which have passed the FILTER of a DISTINCT input, to the assigned groups. */
+  abstract boolean addDistinctInput(int inputIndex, ColumnVector[] values);
+
+  private void mergeCallStates(int call, Batch batch, int firstColumn) {
+    aggregators[call].mergeStates(
+        sliceColumns(batch, firstColumn, plan.specs[call].stateTypes.size()), grouper.getGroups());
+  }
+
   /** Returns the rows that pass the FILTER of a DISTINCT input. */
   final RowFilter filterDistinctRows(int inputIndex, Batch batch) {
     DistinctInput input = plan.distinctInputs[inputIndex];
-    RowFilter selection = distinctFilters[inputIndex];
-    selection.selectAllRows(batch.getRowCount());
+    RowFilter selection = selectDistinctRows(inputIndex, batch.getRowCount());
     if (input.filter() != null) {
       selection.retainTrueRows(batch.getColumn(input.filter().index()));
     }
     return selection;
+  }
+
+  final RowFilter selectDistinctRows(int inputIndex, int rowCount) {
+    distinctFilters[inputIndex].selectAllRows(rowCount);
+    return distinctFilters[inputIndex];
   }
 
   final ColumnVector[] getDistinctColumns(int inputIndex, Batch batch) {

@@ -74,6 +74,11 @@ final class CompleteTable extends AggregationTable {
     return true;
   }
 
+  @Override
+  boolean addDistinctInput(int inputIndex, ColumnVector[] values) {
+    return distinctSets[inputIndex].addRows(values, grouper.getGroups());
+  }
+
   /** Completes the DISTINCT calls, unless the table is spilled instead. */
   boolean finishInput() {
     for (DistinctSet distinctSet : distinctSets) {

@@ -1,7 +1,6 @@
 package io.sluice.execution.aggregate;
 
 import io.sluice.columnar.Batch;
-import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.execution.state.StateArena;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * single-row states, and then another table is tried. Clustered keys are emitted sooner; see {@link
  * KeyClustering}.
  */
-final class PartialAggregateOperator implements Operator {
+final class PartialAggregateOperator implements MergingAggregation {
   /** At this size a table that does not reduce its input is abandoned. */
   private static final int TRIAL_GROUP_COUNT = 1 << 16;
 
@@ -36,6 +35,7 @@ final class PartialAggregateOperator implements Operator {
   private final KeyClustering clustering;
   private @Nullable PartialTable table;
   private @Nullable Batch input;
+  private @Nullable StateBatch inputState;
   private @Nullable Batch output;
   private boolean inputFinished;
   private boolean flushing;
@@ -78,6 +78,13 @@ final class PartialAggregateOperator implements Operator {
       clustering.finishBatch(getTable().grouper.getGroups(), getTable().getGroupCount());
       input = null;
     }
+    if (inputState != null) {
+      if (!getTable().addStateBatch(inputState)) {
+        return OperatorStatus.IN_PROGRESS;
+      }
+      tableRowCount += (long) StateBatch.MIN_REDUCTION * inputState.rows().getRowCount();
+      inputState = null;
+    }
     flushing = tableRowCount > 0 && shouldFlush();
     if (flushing) {
       return emitGroups();
@@ -89,6 +96,15 @@ final class PartialAggregateOperator implements Operator {
   public void addInput(Batch batch) {
     input = batch;
     flushing = clustering.startBatch(batch);
+  }
+
+  @Override
+  public void addState(StateBatch state) {
+    if (passedThrough) {
+      releaseTable();
+    }
+    rowsToPassThrough = 0;
+    inputState = state;
   }
 
   @Override

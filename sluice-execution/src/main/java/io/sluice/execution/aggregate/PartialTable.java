@@ -105,20 +105,30 @@ final class PartialTable extends AggregationTable {
   private void addRows(Batch batch, boolean groupsPersist) {
     addToPlainCalls(batch);
     for (int index = 0; index < logs.length; index++) {
-      ColumnVector[] columns = getDistinctColumns(index, batch);
-      RowFilter selection = filterDistinctRows(index, batch);
-      selection.retainNonNullRows(columns[0]);
-      if (selection.getRowCount() == 0) {
-        continue;
-      }
-      GroupAssignment groups = selection.selectGroups(grouper.getGroups());
-      ColumnVector[] values = selection.selectColumns(columns);
-      if (!groupsPersist) {
-        logs[index].passValues(values[0], groups);
-      } else if (getGroupCount() > MAX_BITMAP_GROUP_COUNT
-          || !bitmaps[index].trySetBits(values[0], groups, getGroupCount())) {
-        logs[index].addRows(values, groups);
-      }
+      addToLog(
+          index, getDistinctColumns(index, batch), filterDistinctRows(index, batch), groupsPersist);
+    }
+  }
+
+  @Override
+  boolean addDistinctInput(int inputIndex, ColumnVector[] values) {
+    addToLog(inputIndex, values, selectDistinctRows(inputIndex, values[0].getRowCount()), true);
+    return true;
+  }
+
+  private void addToLog(
+      int index, ColumnVector[] columns, RowFilter selection, boolean groupsPersist) {
+    selection.retainNonNullRows(columns[0]);
+    if (selection.getRowCount() == 0) {
+      return;
+    }
+    GroupAssignment groups = selection.selectGroups(grouper.getGroups());
+    ColumnVector[] values = selection.selectColumns(columns);
+    if (!groupsPersist) {
+      logs[index].passValues(values[0], groups);
+    } else if (getGroupCount() > MAX_BITMAP_GROUP_COUNT
+        || !bitmaps[index].trySetBits(values[0], groups, getGroupCount())) {
+      logs[index].addRows(values, groups);
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What the instances of one query attempt on one node share. Thread-safe. */
 public final class QueryContext {
@@ -61,12 +62,16 @@ public final class QueryContext {
     sharedStates.put(serviceClass, service);
   }
 
+  public <T> @Nullable T findService(Class<T> serviceClass) {
+    return serviceClass.cast(sharedStates.get(serviceClass));
+  }
+
   public <T> T getService(Class<T> serviceClass) {
-    Object service = sharedStates.get(serviceClass);
+    T service = findService(serviceClass);
     if (service == null) {
       throw new IllegalStateException("no service is registered for " + serviceClass.getName());
     }
-    return serviceClass.cast(service);
+    return service;
   }
 
   /**

@@ -7,6 +7,7 @@ import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorFactory;
 import io.sluice.execution.operator.OperatorTree;
+import io.sluice.execution.operator.SubtreeSource;
 import io.sluice.plan.PlanNode;
 import java.util.List;
 import java.util.function.Function;

@@ -25,6 +25,7 @@ public final class ScanInputs {
   private final ScanCounters counters = new ScanCounters();
 
   private final AtomicLong scannedRowCount = new AtomicLong();
+  private final AtomicLong reusedRowCount = new AtomicLong();
 
   public ScanInputs(SegmentCache cache, List<List<Split>> splitsByScanId, int threadCount) {
     this.threadCount = threadCount;
@@ -49,6 +50,15 @@ public final class ScanInputs {
     return counters;
   }
 
+  /** Returns the rows that were not scanned because their partial results were cached. */
+  public long getReusedRowCount() {
+    return reusedRowCount.get();
+  }
+
+  public void addReusedRows(long rowCount) {
+    reusedRowCount.addAndGet(rowCount);
+  }
+
   public boolean hasSplits(int scanId) {
     return !getSplits(scanId).isEmpty();
   }
@@ -57,11 +67,11 @@ public final class ScanInputs {
     return cache;
   }
 
-  DictionaryVersions getDictionaryVersions() {
+  public DictionaryVersions getDictionaryVersions() {
     return dictionaryVersions;
   }
 
-  List<Split> getSplits(int scanId) {
+  public List<Split> getSplits(int scanId) {
     return splitsByScanId.get(scanId);
   }
 

@@ -35,9 +35,14 @@ final class ScanOperator implements Operator {
 
   private final ScanOperatorFactory factory;
   private final OperatorContext context;
+
+  /** Null if the stage's instances share the scan. */
+  private final @Nullable TableScan ownScan;
+
   private @Nullable Reader reader;
 
-  ScanOperator(ScanOperatorFactory factory, OperatorContext context) {
+  ScanOperator(ScanOperatorFactory factory, OperatorContext context, @Nullable TableScan ownScan) {
+    this.ownScan = ownScan;
     this.factory = factory;
     this.context = context;
   }
@@ -47,13 +52,15 @@ final class ScanOperator implements Operator {
     if (reader == null) {
       ScanInputs inputs = context.getQuery().getService(ScanInputs.class);
       ReaderGate.Decision decision =
-          inputs.getGate(factory.getScan().scanId()).tryEnter(context.getWaker());
+          ownScan != null
+              ? ReaderGate.Decision.READ
+              : inputs.getGate(factory.getScan().scanId()).tryEnter(context.getWaker());
       if (decision != ReaderGate.Decision.READ) {
         return decision == ReaderGate.Decision.WAIT
             ? context.blockOn(WaitReason.IDLE_THREAD)
             : OperatorStatus.FINISHED;
       }
-      reader = new Reader(factory, context, inputs);
+      reader = new Reader(factory, context, inputs, ownScan);
     }
     return reader.advance();
   }
@@ -91,12 +98,16 @@ final class ScanOperator implements Operator {
     private int nextRow;
     private int endRow;
 
-    Reader(ScanOperatorFactory factory, OperatorContext context, ScanInputs inputs) {
+    Reader(
+        ScanOperatorFactory factory,
+        OperatorContext context,
+        ScanInputs inputs,
+        @Nullable TableScan ownScan) {
       PlanNode.Scan node = factory.getScan();
       QueryContext query = context.getQuery();
       this.context = context;
       this.inputs = inputs;
-      this.gate = inputs.getGate(node.scanId());
+      this.gate = ownScan != null ? new ReaderGate(1) : inputs.getGate(node.scanId());
       this.decoder = new ColumnDecoder(node.columns(), inputs.getDictionaryVersions());
 
       for (RuntimeFilter link : node.runtimeFilters()) {
@@ -107,11 +118,12 @@ final class ScanOperator implements Operator {
       this.memory = context.createMemoryAccount();
       this.residualFilter = factory.createResidualFilter(query, decoder, memory);
       this.scan =
-          factory.getTableScan(
-              query,
-              inputs,
-              topRows != null
-                  && topRows.getPreferredOrder() == ScanFilter.PreferredOrder.DESCENDING);
+          ownScan != null
+              ? ownScan
+              : factory.getTableScan(
+                  query,
+                  topRows != null
+                      && topRows.getPreferredOrder() == ScanFilter.PreferredOrder.DESCENDING);
       this.isDescending = scan.isDescending();
       this.output = new Batch(node.outputColumnCount());
       this.cursor = scan.openCursor(context.getWaker());

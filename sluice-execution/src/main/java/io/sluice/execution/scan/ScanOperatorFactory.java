@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A compiled {@link PlanNode.Scan}. */
 public final class ScanOperatorFactory implements OperatorFactory {
+  private record SharedScanKey(int scanId) {}
+
   private final PlanNode.Scan scan;
   private final ScanConstraints constraints;
   private final @Nullable CompiledExpression residualFilter;
@@ -37,7 +39,12 @@ public final class ScanOperatorFactory implements OperatorFactory {
 
   @Override
   public Operator createOperator(OperatorContext context) {
-    return new ScanOperator(this, context);
+    return new ScanOperator(this, context, null);
+  }
+
+  /** Creates the only reader of {@code ownScan}. */
+  public Operator createReader(OperatorContext context, TableScan ownScan) {
+    return new ScanOperator(this, context, ownScan);
   }
 
   PlanNode.Scan getScan() {
@@ -45,19 +52,23 @@ public final class ScanOperatorFactory implements OperatorFactory {
   }
 
   /** Returns the scan that this node's instances share; the first of them sets its direction. */
-  TableScan getTableScan(QueryContext query, ScanInputs inputs, boolean isDescending) {
+  public TableScan getTableScan(QueryContext query, boolean isDescending) {
     return query.getSharedState(
-        this,
+        new SharedScanKey(scan.scanId()),
         TableScan.class,
-        () ->
-            new TableScan(
-                inputs.getCache(),
-                inputs.getSplits(scan.scanId()),
-                new ScanConditions(scan.columns(), constraints.bindConstraints(query)),
-                isDescending,
-                query.getMemory(),
-                query.getIoExecutor(),
-                query.getTaskGroup()));
+        () -> createTableScan(query, isDescending));
+  }
+
+  public TableScan createTableScan(QueryContext query, boolean isDescending) {
+    ScanInputs inputs = query.getService(ScanInputs.class);
+    return new TableScan(
+        inputs.getCache(),
+        inputs.getSplits(scan.scanId()),
+        new ScanConditions(scan.columns(), constraints.bindConstraints(query)),
+        isDescending,
+        query.getMemory(),
+        query.getIoExecutor(),
+        query.getTaskGroup());
   }
 
   @Nullable ResidualFilter createResidualFilter(

@@ -20,6 +20,13 @@ public final class CacheMemory {
     return true;
   }
 
+  /**
+   * Evicts about {@code bytes}, first from the caches registered first. Returns whether any were.
+   */
+  public boolean evictCaches(long bytes) {
+    return pool.evictCaches(bytes, true);
+  }
+
   public void release(long bytes) {
     reservedBytes.addAndGet(-bytes);
     pool.releaseCache(bytes);

@@ -258,7 +258,7 @@ public final class MemoryPool {
     };
   }
 
-  private boolean evictCaches(long bytes, boolean mayEvictProtected) {
+  boolean evictCaches(long bytes, boolean mayEvictProtected) {
     return evictEntries(bytes, false) || (mayEvictProtected && evictEntries(bytes, true));
   }
 

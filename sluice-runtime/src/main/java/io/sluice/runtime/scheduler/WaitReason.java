@@ -10,7 +10,8 @@ public enum WaitReason {
   SPILL,
   JOIN_BUILD,
   SPOOL,
-  IDLE_THREAD;
+  IDLE_THREAD,
+  PARTIAL_RESULT;
 
   /** Returns whether further queries on this node would prolong the wait. */
   public boolean isLocalResource() {

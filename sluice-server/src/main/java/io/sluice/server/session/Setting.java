@@ -1,5 +1,6 @@
 package io.sluice.server.session;
 
+import io.sluice.cluster.api.SessionState;
 import io.sluice.columnar.time.TimeZones;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -55,6 +56,7 @@ public record Setting(
 
   static {
     define(PARTITION_COUNT, "0", acceptInteger(0, MAX_PARTITION_COUNT));
+    define(SessionState.REUSE_SETTING, "on", Setting::normalizeBoolean);
     define(PlannerSettings.REWRITES, "on", Setting::normalizeBoolean);
     define(TENANT, "", Setting::acceptTenant);
     define(STATEMENT_TIMEOUT, "0", Setting::normalizeDuration);

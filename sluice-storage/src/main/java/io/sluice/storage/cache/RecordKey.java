@@ -56,7 +56,7 @@ record RecordKey(long groupId, byte[] name) {
   }
 
   long computeHash() {
-    return VectorHasher.hashWords(groupId, VectorHasher.hashBytes(name, 0, name.length));
+    return VectorHasher.hashWords(groupId, VectorHasher.computeFingerprint(name, 0, name.length));
   }
 
   private static RecordKey createKey(long groupId, Kind kind, Consumer<ByteBuf> nameWriter) {

@@ -167,7 +167,7 @@ final class SharedDictionary extends CacheItem {
     ByteBuffer content = SegmentCodec.allocateBuffer(added.getRetainedBytes());
     SegmentCodec.encodeVector(added, content.putLong(checkpoint));
     long nextCheckpoint =
-        VectorHasher.hashBytes(content.array(), content.arrayOffset(), content.position());
+        VectorHasher.computeFingerprint(content.array(), content.arrayOffset(), content.position());
     diskTier.writeRecord(
         createRecordKey(family, key, checkpoint), content.putLong(0, nextCheckpoint).flip());
     checkpoints = Arrays.copyOf(checkpoints, checkpoints.length + 1);

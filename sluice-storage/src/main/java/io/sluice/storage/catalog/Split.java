@@ -26,8 +26,19 @@ public record Split(
     long placementKey) {
   public static final int ALL_BUCKETS = -1;
 
+  /** Equal for two splits only if they have the same rows. */
+  public record Version(long manifestsHash, @Nullable Value tenant, int bucket) {}
+
   /** Up to this many manifests for each part, every manifest becomes a part of its own. */
   private static final int MANIFESTS_PER_PART = 8;
+
+  public Version getVersion() {
+    long hash = 0;
+    for (Manifest manifest : manifests) {
+      hash = VectorHasher.hashWords(hash, manifest.id());
+    }
+    return new Version(hash, tenant, bucket);
+  }
 
   /**
    * Divides the split's manifests by hash among {@code partCount} parts, or few manifests one by

@@ -61,7 +61,7 @@ final class FooterParser {
   }
 
   static long hashFooter(byte[] footer) {
-    return VectorHasher.hashBytes(footer, 0, footer.length);
+    return VectorHasher.computeFingerprint(footer, 0, footer.length);
   }
 
   private static ColumnChunk parseChunk(

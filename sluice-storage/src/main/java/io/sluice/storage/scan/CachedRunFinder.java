@@ -74,6 +74,10 @@ final class CachedRunFinder {
     }
   }
 
+  CachedRunFinder createEmptyCopy() {
+    return new CachedRunFinder(table, List.of(), pinner, isDescending, missListener);
+  }
+
   /** Adds the next cached runs of one segment key to the empty {@code runs}, if any is ready. */
   void findNextRuns(Deque<RowRun> runs) {
     while (runs.isEmpty() && (!visits.isEmpty() || queueVisits())) {

@@ -1,7 +1,10 @@
 package io.sluice.storage.scan;
 
+import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.cache.Segment;
+import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.RowMask;
 import io.sluice.storage.source.ColumnConstraint;
@@ -35,15 +38,18 @@ public final class RowRun {
   /** The number of runs that share the rows' memory, in one array for all of them. */
   private final int[] shareCount;
 
+  private final int segmentRowCount;
+
   int startRow;
   int endRow;
 
   RowRun(Rows rows, int rowCount, Runnable releaseAction) {
-    this(rows, releaseAction, new int[1]);
+    this(rows, rowCount, releaseAction, new int[1]);
     this.endRow = rowCount;
   }
 
-  private RowRun(Rows rows, Runnable releaseAction, int[] shareCount) {
+  private RowRun(Rows rows, int segmentRowCount, Runnable releaseAction, int[] shareCount) {
+    this.segmentRowCount = segmentRowCount;
     this.rows = rows;
     this.releaseAction = releaseAction;
     this.shareCount = shareCount;
@@ -82,17 +88,53 @@ public final class RowRun {
     return rows;
   }
 
-  int getRowCount() {
+  /** Returns a hash that is equal for two runs only if their dictionary codes mean the same. */
+  public long hashDomains() {
+    long hash = 0;
+    for (EncodedColumn column : getColumns()) {
+      DictionaryDomain domain = column.getDomain();
+      hash = VectorHasher.hashWords(hash, domain == null ? Dictionary.NO_DOMAIN : domain.getId());
+    }
+    return hash;
+  }
+
+  public int getStartRow() {
+    return startRow;
+  }
+
+  public int getEndRow() {
+    return endRow;
+  }
+
+  public int getSegmentRowCount() {
+    return segmentRowCount;
+  }
+
+  long getRetainedBytes() {
+    long byteCount = 0;
+    for (EncodedColumn column : getColumns()) {
+      byteCount += column.getRetainedBytes();
+    }
+    return byteCount;
+  }
+
+  public int getRowCount() {
     return endRow - startRow;
   }
 
   /** Moves the second half of the rows to a new run. */
   RowRun splitInHalf() {
-    RowRun second = new RowRun(rows, releaseAction, shareCount);
-    second.startRow = (startRow + getRowCount() / 2) & -EncodedColumn.BLOCK_ROW_COUNT;
-    second.endRow = endRow;
+    RowRun second =
+        shareRows((startRow + getRowCount() / 2) & -EncodedColumn.BLOCK_ROW_COUNT, endRow);
     endRow = second.startRow;
     return second;
+  }
+
+  RowRun shareRows(int firstRow, int limitRow) {
+    RowRun part = new RowRun(rows, segmentRowCount, releaseAction, shareCount);
+    part.startRow = firstRow;
+    part.endRow = limitRow;
+    return part;
   }
 
   void release() {

@@ -40,6 +40,10 @@ public final class TableScan {
   /** A scan of more rows is selective only if it lists tenants. */
   private static final long MAX_SELECTIVE_ROW_COUNT = 1 << 20;
 
+  // Bounds on the work of taking runs, and on the fraction of the cache that they pin.
+  private static final int MAX_TAKEN_RUN_COUNT = 1024;
+  private static final int TAKEN_SHARE_DIVISOR = 8;
+
   private static final int MIN_COLD_TASK_LIMIT = 4;
   private static final long POOL_BYTES_PER_COLD_TASK = 96 << 20;
 
@@ -47,6 +51,7 @@ public final class TableScan {
   private final ScanConditions conditions;
   private final IoExecutor ioExecutor;
   private final @Nullable TaskGroup taskGroup;
+  private final QueryMemory memory;
   private final SharedBudget streamBudget;
   private final boolean isDescending;
   private final RunPinner pinner;
@@ -60,6 +65,9 @@ public final class TableScan {
 
   @GuardedBy("this")
   private final Deque<RowRun> readyRuns = new ArrayDeque<>(0);
+
+  @GuardedBy("this")
+  private final List<RowRun> takenRuns = new ArrayList<>(0);
 
   @GuardedBy("this")
   private final Deque<ColdTask> queuedTasks = new ArrayDeque<>(0);
@@ -105,6 +113,7 @@ public final class TableScan {
     this.conditions = conditions;
     this.ioExecutor = ioExecutor;
     this.taskGroup = taskGroup;
+    this.memory = memory;
     this.streamBudget = new SharedBudget(memory);
     this.isDescending = isDescending;
     long rowCount = 0;
@@ -118,6 +127,20 @@ public final class TableScan {
     this.pinner =
         new RunPinner(table.resolveColumns(conditions.getColumns(), nanos), isSelective, nanos);
     this.finder = new CachedRunFinder(table, splits, pinner, isDescending, new MissHandler());
+  }
+
+  private TableScan(TableScan parent, CachedRunFinder emptyFinder, RowRun run) {
+    cache = parent.cache;
+    conditions = parent.conditions;
+    ioExecutor = parent.ioExecutor;
+    taskGroup = parent.taskGroup;
+    memory = parent.memory;
+    streamBudget = new SharedBudget(memory);
+    isDescending = false;
+    pinner = parent.pinner;
+    estimatedRowCount = run.getRowCount();
+    finder = emptyFinder;
+    readyRuns.add(run);
   }
 
   public boolean isDescending() {
@@ -149,6 +172,55 @@ public final class TableScan {
     return status;
   }
 
+  /**
+   * Removes cached runs, up to a bound, from a scan that has an open cursor and no morsel yet. They
+   * stay valid until {@link #releaseTakenRuns} or the scan's end.
+   */
+  public synchronized List<RowRun> takeCachedRuns() {
+    Deque<RowRun> runs = new ArrayDeque<>();
+    long pinnedBytes = 0;
+    while (!isClosed
+        && takenRuns.size() < MAX_TAKEN_RUN_COUNT
+        && pinnedBytes < cache.getCapacityBytes() / TAKEN_SHARE_DIVISOR) {
+      runs.clear();
+      finder.findNextRuns(runs);
+      if (runs.isEmpty()) {
+        break;
+      }
+      for (RowRun run : runs) {
+        conditions.narrowRun(run);
+        takenRuns.add(run);
+        pinnedBytes += run.getRetainedBytes();
+      }
+    }
+    return List.copyOf(takenRuns);
+  }
+
+  /** Lets the cursors read the rows {@code [startRow, endRow)} of a taken run. */
+  public synchronized void returnRows(RowRun run, int startRow, int endRow) {
+    if (startRow >= endRow) {
+      return;
+    }
+    RowRun last = readyRuns.peekLast();
+    if (last != null && last.getRows() == run.getRows() && last.endRow == startRow) {
+      last.endRow = endRow;
+    } else {
+      readyRuns.add(run.shareRows(startRow, endRow));
+    }
+  }
+
+  public synchronized void releaseTakenRuns() {
+    takenRuns.forEach(RowRun::release);
+    takenRuns.clear();
+  }
+
+  /** Creates a scan of some rows of a taken run, which must end before this one. */
+  public synchronized TableScan createRangeScan(RowRun run, int startRow, int endRow) {
+    RowRun range = new RowRun(run.getRows(), endRow, () -> {});
+    range.startRow = startRow;
+    return new TableScan(this, finder.createEmptyCopy(), range);
+  }
+
   /** Drops the rows of the cursor's run that no morsel has covered yet. */
   public synchronized void skipRun(MorselCursor cursor) {
     cursor.getRun().endRow = cursor.getRun().startRow;
@@ -172,6 +244,7 @@ public final class TableScan {
       isClosed = true;
       readyRuns.forEach(RowRun::release);
       readyRuns.clear();
+      releaseTakenRuns();
       discardedTasks = queuedTasks.isEmpty() ? List.of() : List.copyOf(queuedTasks);
       queuedTasks.clear();
       endedScan = tenantScan;

@@ -6,6 +6,7 @@ import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.FlatVector;
 import io.sluice.storage.store.MemoryBudget;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,9 @@ public final class DictionaryDomain {
   /** Arrays that must grow get room for this fraction of their previous content in addition. */
   private static final int SLACK_DIVISOR = 8;
 
+  private static final AtomicLong LAST_ID = new AtomicLong(Dictionary.NO_DOMAIN);
+
+  private final long id = LAST_ID.incrementAndGet();
   private volatile Dictionary dictionary;
 
   @GuardedBy("this")
@@ -39,7 +43,7 @@ public final class DictionaryDomain {
   public DictionaryDomain(FlatVector entries) {
     this.entries = entries;
     this.capacity = entries.getRowCount();
-    this.dictionary = new Dictionary(entries.shareRows(), true);
+    this.dictionary = new Dictionary(entries.shareRows(), true, id);
   }
 
   /** Returns the number of distinct values of a newly built column if it can be adopted, else 0. */
@@ -55,6 +59,11 @@ public final class DictionaryDomain {
   /** Returns whether {@code column} has no dictionary, and values as short as identifiers are. */
   public static boolean mayBeKey(EncodedColumn column) {
     return column instanceof PlainColumn && column.getMeanValueBytes() <= MAX_MEAN_VALUE_BYTES;
+  }
+
+  /** Returns a number that no other domain in this process has. */
+  public long getId() {
+    return id;
   }
 
   /** Returns the latest version. */
@@ -103,7 +112,7 @@ public final class DictionaryDomain {
     if (newCount > 0) {
       ensureCapacity(values, newValues, newCount, scratch);
       entries.appendRows(values, newValues, 0, newCount);
-      dictionary = new Dictionary(entries.shareRows(), true);
+      dictionary = new Dictionary(entries.shareRows(), true, id);
     }
     // Values that are all new keep their order, so their codes only gain an offset.
     if (newCount == valueCount) {

@@ -13,7 +13,7 @@ public final class RowMask implements RowFilter {
   private RowMask(BitSet maskedRows) {
     this.maskedRows = maskedRows;
     byte[] bytes = maskedRows.toByteArray();
-    this.hash = VectorHasher.hashBytes(bytes, 0, bytes.length);
+    this.hash = VectorHasher.computeFingerprint(bytes, 0, bytes.length);
   }
 
   /**

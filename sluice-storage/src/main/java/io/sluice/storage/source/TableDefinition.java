@@ -49,7 +49,7 @@ public final class TableDefinition {
       binder.encode(output);
     }
     this.descriptor = ByteBufUtil.getBytes(output);
-    this.id = VectorHasher.hashBytes(descriptor, 0, descriptor.length);
+    this.id = VectorHasher.computeFingerprint(descriptor, 0, descriptor.length);
   }
 
   public static TableDefinition defineFileTable(FileBinder binder) {
@@ -168,6 +168,6 @@ public final class TableDefinition {
   }
 
   private long hashDescriptor(byte[] encoded) {
-    return VectorHasher.hashWords(id, VectorHasher.hashBytes(encoded, 0, encoded.length));
+    return VectorHasher.hashWords(id, VectorHasher.computeFingerprint(encoded, 0, encoded.length));
   }
 }

@@ -23,7 +23,7 @@ record LocalVersion(String origin, String statusHash, String changeTime, String 
   }
 
   static String hashBytes(byte[] bytes) {
-    return formatHash(VectorHasher.hashBytes(bytes, 0, bytes.length));
+    return formatHash(VectorHasher.computeFingerprint(bytes, 0, bytes.length));
   }
 
   LocalVersion withTailHash(String hash) {

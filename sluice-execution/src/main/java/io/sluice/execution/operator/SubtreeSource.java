@@ -1,20 +1,18 @@
-package io.sluice.execution.recursion;
+package io.sluice.execution.operator;
 
 import io.sluice.columnar.Batch;
-import io.sluice.execution.operator.Operator;
-import io.sluice.execution.operator.OperatorStatus;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An operator together with the sources of its inputs, which is therefore itself a source. */
-final class SubtreeSource implements Operator {
+public final class SubtreeSource implements Operator {
   private final Operator root;
 
   /** An entry is null once its source has finished and is closed. */
   private final @Nullable Operator[] sources;
 
-  SubtreeSource(Operator root, @Nullable Operator[] sources) {
+  public SubtreeSource(Operator root, @Nullable Operator[] sources) {
     this.root = root;
     this.sources = sources;
   }

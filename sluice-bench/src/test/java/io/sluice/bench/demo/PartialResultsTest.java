@@ -1,0 +1,79 @@
+package io.sluice.bench.demo;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.bench.BenchMain;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A short run of {@code bench reuse} on two workers. */
+class PartialResultsTest {
+  private static final Pattern REUSED_ROWS = Pattern.compile("reused_rows=(\\d+)");
+  private static final String WINDOW = " WHERE f.tenant_id = 1 AND time >= '2026-03-02'";
+
+  @Test
+  void reusesStatesWithoutChangingAnswers(@TempDir Path directory) throws Exception {
+    Path data = Files.createDirectory(directory.resolve("data"));
+    try (ManagedCluster cluster =
+            ManagedCluster.startCluster(
+                directory.resolve("state"),
+                "--data=" + data,
+                "--workers=2",
+                "--memory=512MB",
+                "--threads=2",
+                "--refresh-interval=100ms");
+        Connection connection = DriverManager.getConnection(cluster.getJdbcUrl(), "sluice", "");
+        Statement statement = connection.createStatement()) {
+      assertThat(
+              BenchMain.executeCommand(
+                  "bench",
+                  "reuse",
+                  "--data=" + data,
+                  "--url=" + cluster.getJdbcUrl(),
+                  "--sequences=300"))
+          .isZero();
+
+      String grouped =
+          "SELECT kind, count(DISTINCT member_id) FROM facts f" + WINDOW + " GROUP BY 1";
+      assertThat(measureReusedRows(statement, grouped)).isGreaterThan(100_000);
+      assertThat(
+              measureReusedRows(
+                  statement,
+                  "SELECT plan, sum(score) FROM facts f JOIN members USING (tenant_id, member_id)"
+                      + WINDOW
+                      + " GROUP BY 1"))
+          .isGreaterThan(100_000);
+      assertThat(measureReusedRows(statement, "SELECT sum(random()) FROM facts f" + WINDOW))
+          .isZero();
+      assertThat(measureReusedRows(statement, "SELECT DISTINCT price, page FROM facts f" + WINDOW))
+          .isZero();
+      statement.execute("SET sluice.reuse_partial_results = off");
+      assertThat(measureReusedRows(statement, grouped)).isZero();
+    }
+  }
+
+  /** Returns the most rows that one of several executions has reused. */
+  private static long measureReusedRows(Statement statement, String sql) throws SQLException {
+    long rowCount = -1;
+    for (int execution = 0; execution < 20; execution++) {
+      try (ResultSet lines = statement.executeQuery("EXPLAIN ANALYZE " + sql)) {
+        while (lines.next()) {
+          Matcher matcher = REUSED_ROWS.matcher(lines.getString(1));
+          if (matcher.find()) {
+            rowCount = Math.max(rowCount, Long.parseLong(matcher.group(1)));
+          }
+        }
+      }
+    }
+    return rowCount;
+  }
+}

@@ -1,0 +1,161 @@
+package io.sluice.execution.reuse;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sluice.columnar.Value;
+import io.sluice.execution.aggregate.AggregationPlan;
+import io.sluice.execution.operator.Operator;
+import io.sluice.execution.operator.OperatorContext;
+import io.sluice.execution.operator.OperatorFactory;
+import io.sluice.execution.operator.OperatorTree;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.operator.SubtreeSource;
+import io.sluice.execution.scan.ScanInputs;
+import io.sluice.execution.scan.ScanOperatorFactory;
+import io.sluice.plan.PlanNode;
+import io.sluice.storage.catalog.Split;
+import io.sluice.storage.scan.TableScan;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A compiled aggregation whose states can be reused. Thread-safe. */
+public final class Fragment implements OperatorFactory {
+  /** Each state retains its fragment's definition. */
+  private static final long MAX_DEFINITION_BYTES = 64 << 10;
+
+  private final FragmentDefinition definition;
+  private final AggregationPlan aggregation;
+  private final PlanNode input;
+  private final PlanNode.Scan factScan;
+  private final List<PlanNode.Scan> joinedScans = new ArrayList<>();
+  private final IdentityHashMap<PlanNode, OperatorFactory> factories = new IdentityHashMap<>();
+  private final Map<Integer, int[]> keyParametersByTimePosition = new ConcurrentHashMap<>();
+
+  private Fragment(
+      FragmentDefinition definition,
+      PlanNode.Aggregate node,
+      PlanNode.Scan factScan,
+      Function<PlanNode, OperatorFactory> compiler) {
+    this.definition = definition;
+    this.aggregation = AggregationPlan.compileAggregate(node);
+    this.input = node.input();
+    this.factScan = factScan;
+    for (PlanNode part : OperatorTree.listNodes(input)) {
+      factories.put(
+          part,
+          part instanceof PlanNode.Aggregate nested
+              ? AggregationPlan.compileAggregate(nested)
+              : compiler.apply(part));
+      if (part instanceof PlanNode.Scan scan && scan.scanId() != factScan.scanId()) {
+        joinedScans.add(scan);
+      }
+    }
+  }
+
+  /** Compiles {@code node} as a fragment if it is one, and otherwise as a plain aggregation. */
+  public static OperatorFactory compileAggregate(
+      PlanNode.Aggregate node, Function<PlanNode, OperatorFactory> compiler) {
+    PlanNode.Scan factScan = FragmentShapes.findFactScan(node);
+    if (factScan != null) {
+      FragmentDefinition definition = FragmentDefinition.internDefinition(node);
+      if (!definition.isVolatile() && definition.estimateRetainedBytes() <= MAX_DEFINITION_BYTES) {
+        return new Fragment(definition, node, factScan, compiler);
+      }
+    }
+    return AggregationPlan.compileAggregate(node);
+  }
+
+  @Override
+  public Operator createOperator(OperatorContext context) {
+    QueryContext query = context.getQuery();
+    StateCache cache = query.findService(StateCache.class);
+    return cache == null || estimateRowCount(query, factScan) < cache.getMinSpanRowCount()
+        ? aggregation.createOperator(context)
+        : new ReusingAggregateOperator(this, cache, context);
+  }
+
+  AggregationPlan getAggregation() {
+    return aggregation;
+  }
+
+  int getFactScanId() {
+    return factScan.scanId();
+  }
+
+  /** Returns the scan from which the plan's own operators read the facts. */
+  TableScan getFactScan(QueryContext query) {
+    return getScanFactory(factScan).getTableScan(query, false);
+  }
+
+  /** Returns the rows of other tables that the computation of each state reads. */
+  long estimateJoinedRowCount(QueryContext query) {
+    long rowCount = 0;
+    for (PlanNode.Scan scan : joinedScans) {
+      rowCount += estimateRowCount(query, scan);
+    }
+    return rowCount;
+  }
+
+  FragmentKey createKey(QueryContext query, int timePosition) {
+    List<Value> parameters = new ArrayList<>();
+    for (int index :
+        keyParametersByTimePosition.computeIfAbsent(timePosition, this::listKeyParameters)) {
+      parameters.add(query.getParameters().get(index));
+    }
+    List<List<Split.Version>> versions = new ArrayList<>(joinedScans.size());
+    for (PlanNode.Scan scan : joinedScans) {
+      versions.add(getSplits(query, scan).stream().map(Split::getVersion).toList());
+    }
+    return new FragmentKey(
+        definition, timePosition, parameters, query.getFormatSettings(), versions);
+  }
+
+  /** Creates a source of the aggregation's input for the fact rows that {@code facts} returns. */
+  Operator createSource(OperatorContext context, TableScan facts) {
+    return createSource(input, new IsolatedContext(context), facts);
+  }
+
+  private Operator createSource(PlanNode node, OperatorContext context, TableScan facts) {
+    if (node instanceof PlanNode.Scan scan) {
+      ScanOperatorFactory factory = getScanFactory(scan);
+      return factory.createReader(
+          context,
+          scan.scanId() == factScan.scanId()
+              ? facts
+              : factory.createTableScan(context.getQuery(), false));
+    }
+    @Nullable Operator[] sources = new Operator[node.getInputs().size()];
+    for (int index = 0; index < sources.length; index++) {
+      sources[index] = createSource(node.getInputs().get(index), context, facts);
+    }
+    return new SubtreeSource(requireNonNull(factories.get(node)).createOperator(context), sources);
+  }
+
+  private int[] listKeyParameters(int timePosition) {
+    return definition.listParametersOutside(
+        FragmentShapes.listRangePredicates(factScan).stream()
+            .filter(predicate -> predicate.columnIndex() == timePosition)
+            .toList());
+  }
+
+  private ScanOperatorFactory getScanFactory(PlanNode.Scan scan) {
+    return (ScanOperatorFactory) requireNonNull(factories.get(scan));
+  }
+
+  private static long estimateRowCount(QueryContext query, PlanNode.Scan scan) {
+    long rowCount = 0;
+    for (Split split : getSplits(query, scan)) {
+      rowCount += split.estimatedRowCount();
+    }
+    return rowCount;
+  }
+
+  private static List<Split> getSplits(QueryContext query, PlanNode.Scan scan) {
+    return query.getService(ScanInputs.class).getSplits(scan.scanId());
+  }
+}

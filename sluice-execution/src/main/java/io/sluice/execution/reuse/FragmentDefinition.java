@@ -1,0 +1,106 @@
+package io.sluice.execution.reuse;
+
+import com.github.benmanes.caffeine.cache.Interner;
+import io.sluice.columnar.Value;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.PlanNode;
+import io.sluice.plan.ScanPredicate;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a fragment computes. It is equal for the SINGLE and the PARTIAL step of a statement, and in
+ * all plans that have the fragment. Immutable once created.
+ */
+final class FragmentDefinition {
+  private static final Interner<FragmentDefinition> INTERNER = Interner.newWeakInterner();
+  private static final int BYTES_PER_COMPONENT = 16;
+  private static final ClassValue<RecordComponent[]> COMPONENTS =
+      new ClassValue<>() {
+        @Override
+        protected RecordComponent[] computeValue(Class<?> recordClass) {
+          return recordClass.getRecordComponents();
+        }
+      };
+
+  private final List<Object> parts;
+  private final int hashCode;
+
+  /** One element for each use of a parameter. */
+  private final List<Integer> parameterUses = new ArrayList<>();
+
+  private long retainedBytes;
+  private boolean isVolatile;
+
+  private FragmentDefinition(PlanNode.Aggregate node) {
+    parts = List.of(node.input(), node.keyIndexes(), node.calls());
+    hashCode = parts.hashCode();
+    visitComponents(parts, this::recordComponent);
+  }
+
+  /** Equal definitions are one instance, so that comparing keys does not compare plans. */
+  static FragmentDefinition internDefinition(PlanNode.Aggregate node) {
+    return INTERNER.intern(new FragmentDefinition(node));
+  }
+
+  boolean isVolatile() {
+    return isVolatile;
+  }
+
+  long estimateRetainedBytes() {
+    return retainedBytes;
+  }
+
+  /** Returns the parameters that have a use outside {@code predicates} of the fragment. */
+  int[] listParametersOutside(List<ScanPredicate> predicates) {
+    List<Integer> uses = new ArrayList<>(parameterUses);
+    visitComponents(
+        predicates,
+        component -> {
+          if (component instanceof Expression.Parameter parameter) {
+            uses.remove(Integer.valueOf(parameter.index()));
+          }
+        });
+    return uses.stream().mapToInt(Integer::intValue).distinct().toArray();
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof FragmentDefinition that && parts.equals(that.parts);
+  }
+
+  @Override
+  public int hashCode() {
+    return hashCode;
+  }
+
+  private void recordComponent(Object component) {
+    retainedBytes += BYTES_PER_COMPONENT;
+    switch (component) {
+      case Expression.Parameter parameter -> parameterUses.add(parameter.index());
+      case Expression.Call call -> isVolatile |= Expressions.isVolatileFunction(call.name());
+      case Value.Bytes(byte[] bytes) -> retainedBytes += bytes.length;
+      default -> {}
+    }
+  }
+
+  /** Uses reflection, so that no key can omit a parameter in a component that a node gains. */
+  private static void visitComponents(@Nullable Object value, Consumer<Object> visitor) {
+    if (value instanceof Iterable<?> elements) {
+      elements.forEach(element -> visitComponents(element, visitor));
+    } else if (value instanceof Record) {
+      visitor.accept(value);
+      try {
+        for (RecordComponent component : COMPONENTS.get(value.getClass())) {
+          visitComponents(component.getAccessor().invoke(value), visitor);
+        }
+      } catch (ReflectiveOperationException exception) {
+        throw new LinkageError("cannot read a component of " + value.getClass(), exception);
+      }
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.sluice.execution.reuse;
+
+import io.sluice.columnar.Value;
+import io.sluice.columnar.text.FormatSettings;
+import io.sluice.storage.catalog.Split;
+import java.util.List;
+
+/**
+ * Everything besides a span's rows on which the span's state depends.
+ *
+ * @param timePosition the scan column whose range predicates all rows of a span satisfy, or -1
+ * @param parameters those that the fragment uses outside these predicates; one is the tenant
+ * @param joinedVersions the rows of each of the fragment's other scans
+ */
+record FragmentKey(
+    FragmentDefinition definition,
+    int timePosition,
+    List<Value> parameters,
+    FormatSettings settings,
+    List<List<Split.Version>> joinedVersions) {
+  private static final int BYTES_PER_OBJECT = 64;
+
+  long estimateRetainedBytes() {
+    long byteCount = definition.estimateRetainedBytes();
+    for (Value parameter : parameters) {
+      byteCount += BYTES_PER_OBJECT + (parameter instanceof Value.Bytes(byte[] b) ? b.length : 0);
+    }
+    for (List<Split.Version> versions : joinedVersions) {
+      byteCount += (long) BYTES_PER_OBJECT * versions.size();
+    }
+    return byteCount;
+  }
+}

@@ -1,0 +1,80 @@
+package io.sluice.execution.reuse;
+
+import io.sluice.execution.aggregate.AggregateCatalog;
+import io.sluice.execution.operator.OperatorTree;
+import io.sluice.plan.JoinType;
+import io.sluice.plan.PlanNode;
+import io.sluice.plan.PlanNode.AggregateStep;
+import io.sluice.plan.ScanPredicate;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Recognizes the aggregations that can be computed from states over parts of one scan. */
+final class FragmentShapes {
+  /** A fragment's operators are compiled a second time, for each aggregation above them. */
+  private static final int MAX_NODE_COUNT = 32;
+
+  private FragmentShapes() {}
+
+  /**
+   * Returns the scan whose rows can be divided into spans, preferably one with a window, or null.
+   */
+  static PlanNode.@Nullable Scan findFactScan(PlanNode.Aggregate node) {
+    List<PlanNode> parts = OperatorTree.listNodes(node.input());
+    if ((node.step() != AggregateStep.SINGLE && node.step() != AggregateStep.PARTIAL)
+        || !node.calls().stream().allMatch(AggregateCatalog::isDecomposable)
+        || parts.size() > MAX_NODE_COUNT
+        || !parts.stream().allMatch(FragmentShapes::dependsOnlyOnScans)) {
+      return null;
+    }
+    List<PlanNode.Scan> scans = new ArrayList<>();
+    collectAdditiveScans(node.input(), scans);
+    return scans.stream()
+        .filter(scan -> !listRangePredicates(scan).isEmpty())
+        .findFirst()
+        .orElse(scans.isEmpty() ? null : scans.getFirst());
+  }
+
+  /** Returns the predicates that a scan enforces by binary search if their column is sorted. */
+  static List<ScanPredicate> listRangePredicates(PlanNode.Scan scan) {
+    return scan.predicates().stream()
+        .filter(predicate ->
+            switch (predicate.comparison()) {
+              case LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL -> true;
+              default -> false;
+            })
+        .toList();
+  }
+
+  /** Returns whether the node's rows depend on nothing but its inputs' rows, in any order. */
+  private static boolean dependsOnlyOnScans(PlanNode node) {
+    return node instanceof PlanNode.Scan
+        || node instanceof PlanNode.Join
+        || (node instanceof PlanNode.Aggregate nested && nested.step() == AggregateStep.SINGLE)
+        || isRowWise(node);
+  }
+
+  private static boolean isRowWise(PlanNode node) {
+    return node instanceof PlanNode.Filter
+        || node instanceof PlanNode.Project
+        || node instanceof PlanNode.Expand
+        || node instanceof PlanNode.TableFunction;
+  }
+
+  /** Lists the scans for which the output on a union of rows is the union of the outputs. */
+  private static void collectAdditiveScans(PlanNode node, List<PlanNode.Scan> scans) {
+    if (node instanceof PlanNode.Scan scan) {
+      scans.add(scan);
+    } else if (isRowWise(node)) {
+      collectAdditiveScans(node.getInputs().getFirst(), scans);
+    } else if (node instanceof PlanNode.Join join && join.type() != JoinType.FULL) {
+      if (!join.type().tracksRightMatches()) {
+        collectAdditiveScans(join.left(), scans);
+      }
+      if (join.type() == JoinType.INNER || join.type().tracksRightMatches()) {
+        collectAdditiveScans(join.right(), scans);
+      }
+    }
+  }
+}

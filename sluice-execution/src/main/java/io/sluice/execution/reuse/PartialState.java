@@ -1,0 +1,49 @@
+package io.sluice.execution.reuse;
+
+import io.sluice.storage.segment.CompactVector;
+import java.util.List;
+
+/** The immutable state of a fragment over some rows. */
+final class PartialState {
+  /** The stored form of a {@link io.sluice.execution.aggregate.StateBatch}. */
+  record Part(int distinctIndex, int rowCount, List<CompactVector> columns) {}
+
+  private final List<Part> parts;
+  private final long sourceRowCount;
+  private final long retainedBytes;
+  private final boolean isRejected;
+
+  PartialState(List<Part> parts, long sourceRowCount, long retainedBytes) {
+    this(parts, sourceRowCount, retainedBytes, false);
+  }
+
+  private PartialState(
+      List<Part> parts, long sourceRowCount, long retainedBytes, boolean isRejected) {
+    this.parts = parts;
+    this.sourceRowCount = sourceRowCount;
+    this.retainedBytes = retainedBytes;
+    this.isRejected = isRejected;
+  }
+
+  /** Creates the marker that keeps queries from computing a state that is not worth caching. */
+  static PartialState createRejection(long sourceRowCount) {
+    return new PartialState(List.of(), sourceRowCount, 0, true);
+  }
+
+  List<Part> getParts() {
+    return parts;
+  }
+
+  /** Returns the rows that a scan would visit instead. */
+  long getSourceRowCount() {
+    return sourceRowCount;
+  }
+
+  long getRetainedBytes() {
+    return retainedBytes;
+  }
+
+  boolean isRejected() {
+    return isRejected;
+  }
+}

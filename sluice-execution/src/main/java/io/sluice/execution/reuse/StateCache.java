@@ -1,0 +1,173 @@
+package io.sluice.execution.reuse;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.runtime.memory.CacheMemory;
+import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.runtime.scheduler.TaskGroup;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker's partial states, in its memory pool. Thread-safe.
+ *
+ * <p>Eviction is GreedyDual-Size-Frequency. An entry's priority is the rows that it has saved for
+ * each of its bytes, plus the priority of the last evicted entry at the time of its latest use. A
+ * hit only writes to the entry, whose position in the heap is corrected when it reaches the top.
+ */
+public final class StateCache {
+  /** Scanning fewer rows costs about as much as finding and merging a state. */
+  public static final int DEFAULT_MIN_SPAN_ROW_COUNT = 1 << 13;
+
+  /** Up to this fraction of the pool, states displace the pages of other caches. */
+  private static final int GUARANTEED_SHARE_DIVISOR = 16;
+
+  /** Up to this fraction of the pool, states use free memory. */
+  private static final int MAX_SHARE_DIVISOR = 4;
+
+  /** A state that a query is computing. The future completes whatever the outcome. */
+  record PendingState(TaskGroup owner, CompletableFuture<@Nullable Void> completion) {}
+
+  private static final class Entry {
+    final StateKey key;
+    final PartialState state;
+    final long byteCount;
+    double heapPriority;
+
+    // Hints for eviction. A lost update only changes which entry is evicted.
+    double priority;
+    long useCount;
+
+    Entry(StateKey key, PartialState state) {
+      this.key = key;
+      this.state = state;
+      this.byteCount = key.estimateRetainedBytes() + state.getRetainedBytes();
+    }
+  }
+
+  private final MemoryPool pool;
+  private final CacheMemory memory;
+  private final int minSpanRowCount;
+  private final Map<StateKey, Entry> entries = new ConcurrentHashMap<>();
+  private final Map<StateKey, PendingState> pendingStates = new ConcurrentHashMap<>();
+  private final RequestCounter requests = new RequestCounter();
+  private final LongAdder reusedRowCount = new LongAdder();
+
+  @GuardedBy("this")
+  private final PriorityQueue<Entry> heap =
+      new PriorityQueue<>(Comparator.comparingDouble(entry -> entry.heapPriority));
+
+  private volatile double evictedPriority;
+
+  /** Creates a cache of states over spans of a multiple of {@code minSpanRowCount} rows. */
+  public StateCache(MemoryPool pool, int minSpanRowCount) {
+    this.pool = pool;
+    this.minSpanRowCount = minSpanRowCount;
+    this.memory = pool.registerCache(this::evictBytes);
+  }
+
+  public long getReservedBytes() {
+    return memory.getReservedBytes();
+  }
+
+  /** Returns the rows that queries did not scan because their states were cached. */
+  public long getReusedRowCount() {
+    return reusedRowCount.sum();
+  }
+
+  int getMinSpanRowCount() {
+    return minSpanRowCount;
+  }
+
+  long getMaxStateBytes() {
+    return getGuaranteedBytes() / 4;
+  }
+
+  void addReusedRows(long rowCount) {
+    reusedRowCount.add(rowCount);
+  }
+
+  /** Records a request for a key with {@code hashCode}, and returns the recent ones' number. */
+  int countRequest(int hashCode) {
+    return requests.countRequest(hashCode);
+  }
+
+  @Nullable PartialState findState(StateKey key) {
+    Entry entry = entries.get(key);
+    if (entry == null) {
+      return null;
+    }
+    recordUse(entry);
+    return entry.state;
+  }
+
+  /** Returns null if the caller now computes the state, and otherwise the other computation. */
+  @Nullable PendingState claimState(StateKey key, PendingState claim) {
+    return pendingStates.putIfAbsent(key, claim);
+  }
+
+  /** Wakes the queries that wait for {@code claim}. Idempotent. */
+  void releaseClaim(StateKey key, PendingState claim) {
+    pendingStates.remove(key, claim);
+    claim.completion().complete(null);
+  }
+
+  /** Adds {@code state}, unless it exists or no memory can be found for it. */
+  void addState(StateKey key, PartialState state) {
+    Entry entry = new Entry(key, state);
+    while (getReservedBytes() + entry.byteCount > pool.getCapacityBytes() / MAX_SHARE_DIVISOR
+        || !memory.tryReserve(entry.byteCount)) {
+      boolean isGuaranteed = getReservedBytes() + entry.byteCount <= getGuaranteedBytes();
+      if (isGuaranteed ? !memory.evictCaches(entry.byteCount) : evictEntries(1) == 0) {
+        return;
+      }
+    }
+    if (entries.putIfAbsent(key, entry) != null) {
+      memory.release(entry.byteCount);
+      return;
+    }
+    recordUse(entry);
+    synchronized (this) {
+      entry.heapPriority = entry.priority;
+      heap.add(entry);
+    }
+  }
+
+  private void recordUse(Entry entry) {
+    entry.priority =
+        evictedPriority
+            + (double) ++entry.useCount * entry.state.getSourceRowCount() / entry.byteCount;
+  }
+
+  private long getGuaranteedBytes() {
+    return pool.getCapacityBytes() / GUARANTEED_SHARE_DIVISOR;
+  }
+
+  private long evictBytes(long bytes, boolean includeProtected) {
+    return evictEntries(
+        includeProtected ? bytes : Math.min(bytes, getReservedBytes() - getGuaranteedBytes()));
+  }
+
+  private long evictEntries(long bytes) {
+    long evictedBytes = 0;
+    synchronized (this) {
+      while (evictedBytes < bytes && !heap.isEmpty()) {
+        Entry entry = heap.remove();
+        if (entry.priority > entry.heapPriority) {
+          entry.heapPriority = entry.priority;
+          heap.add(entry);
+        } else {
+          evictedPriority = entry.heapPriority;
+          entries.remove(entry.key);
+          evictedBytes += entry.byteCount;
+        }
+      }
+    }
+    memory.release(evictedBytes);
+    return evictedBytes;
+  }
+}

@@ -1,0 +1,131 @@
+package io.sluice.execution.reuse;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.DataType;
+import io.sluice.execution.aggregate.AggregationPlan;
+import io.sluice.execution.aggregate.StateBatch;
+import io.sluice.execution.aggregate.StateBuilder;
+import io.sluice.execution.operator.Operator;
+import io.sluice.execution.operator.OperatorContext;
+import io.sluice.execution.operator.OperatorStatus;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.memory.MemoryAccount;
+import io.sluice.storage.segment.CompactVector;
+import io.sluice.storage.segment.DictionaryDomain;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Computes one state from other states and from rows, in bounded steps. */
+final class StateComputation {
+
+  /**
+   * A page saves about a nanosecond for each byte, and a state at least that for each row, with
+   * more for the wide and numerous groups that make it large.
+   */
+  private static final int MAX_BYTES_PER_SOURCE_ROW = 3;
+
+  /** A state of one batch costs a fixed time to merge, so only the larger limits apply to it. */
+  private static final int MIN_BYTE_LIMIT = 16 << 10;
+
+  private final StateBuilder builder;
+  private final StateReader inputStates;
+  private final Operator inputRows;
+  private final Map<Long, DictionaryDomain> domains;
+  private final long sourceRowCount;
+  private final long maxBytes;
+  private final MemoryAccount memory;
+  private final List<PartialState.Part> callParts = new ArrayList<>();
+
+  /** These are merged first: bitmaps are abandoned if groups appear long before their values. */
+  private final List<PartialState.Part> distinctParts = new ArrayList<>();
+
+  private long stateRowCount;
+  private boolean isAbandoned;
+
+  /** Takes ownership of {@code inputRows}. */
+  StateComputation(
+      AggregationPlan aggregation,
+      OperatorContext context,
+      StateReader inputStates,
+      Operator inputRows,
+      long sourceRowCount,
+      long maxStateBytes) {
+    this.builder = new StateBuilder(aggregation, context);
+    this.inputStates = inputStates;
+    this.inputRows = inputRows;
+    this.domains = inputStates.getDomains();
+    this.sourceRowCount = sourceRowCount;
+    this.maxBytes =
+        Math.min(
+            maxStateBytes, Math.max(MIN_BYTE_LIMIT, MAX_BYTES_PER_SOURCE_ROW * sourceRowCount));
+    this.memory = context.createMemoryAccount();
+  }
+
+  /** Returns IN_PROGRESS, BLOCKED or FINISHED. */
+  OperatorStatus advance() {
+    try {
+      return advanceBuilder();
+    } catch (QueryException _) {
+      // The query's own operators may spill or filter out the failing row; otherwise they fail too.
+      isAbandoned = true;
+      return OperatorStatus.FINISHED;
+    }
+  }
+
+  /** After FINISHED, returns the state, or a rejection if it is too large or has failed. */
+  PartialState getState() {
+    return isAbandoned
+        ? PartialState.createRejection(sourceRowCount)
+        : new PartialState(
+            Stream.concat(distinctParts.stream(), callParts.stream()).toList(),
+            sourceRowCount,
+            memory.getReservedBytes());
+  }
+
+  void close() {
+    builder.close();
+    memory.releaseAll();
+    inputRows.close();
+  }
+
+  private OperatorStatus advanceBuilder() {
+    OperatorStatus status = builder.advance();
+    if (status == OperatorStatus.HAS_OUTPUT) {
+      isAbandoned = !tryStoreOutput();
+      return isAbandoned ? OperatorStatus.FINISHED : OperatorStatus.IN_PROGRESS;
+    }
+    if (status != OperatorStatus.NEEDS_INPUT) {
+      return status;
+    }
+    StateBatch state = inputStates.readBatch();
+    if (state != null) {
+      builder.addState(state);
+      return OperatorStatus.IN_PROGRESS;
+    }
+    status = inputRows.advance();
+    if (status == OperatorStatus.HAS_OUTPUT) {
+      builder.addInput(inputRows.getOutput());
+    } else if (status == OperatorStatus.FINISHED) {
+      builder.finishInput();
+    }
+    return status == OperatorStatus.BLOCKED ? status : OperatorStatus.IN_PROGRESS;
+  }
+
+  private boolean tryStoreOutput() {
+    Batch batch = builder.getOutput();
+    List<DataType> types = builder.getOutputTypes();
+    List<CompactVector> columns = new ArrayList<>(types.size());
+    for (int index = 0; index < types.size(); index++) {
+      columns.add(
+          CompactVector.copyVector(
+              batch.getColumn(index), types.get(index), domains, memory::reserve));
+    }
+    (builder.getDistinctIndex() == StateBatch.CALL_STATES ? callParts : distinctParts)
+        .add(new PartialState.Part(builder.getDistinctIndex(), batch.getRowCount(), columns));
+    stateRowCount += batch.getRowCount();
+    return stateRowCount * StateBatch.MIN_REDUCTION <= sourceRowCount
+        && memory.getReservedBytes() <= maxBytes;
+  }
+}

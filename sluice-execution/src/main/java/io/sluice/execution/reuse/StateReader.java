@@ -1,0 +1,56 @@
+package io.sluice.execution.reuse;
+
+import io.sluice.columnar.Batch;
+import io.sluice.execution.aggregate.StateBatch;
+import io.sluice.storage.segment.ColumnBuffer;
+import io.sluice.storage.segment.CompactVector;
+import io.sluice.storage.segment.DictionaryDomain;
+import io.sluice.storage.segment.DictionaryVersions;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes a queue of states, with the dictionaries that the query's scans use. */
+final class StateReader {
+  private final Map<Long, DictionaryDomain> domains;
+  private final DictionaryVersions versions;
+  private final Deque<Iterator<PartialState.Part>> states = new ArrayDeque<>();
+  private final List<ColumnBuffer> buffers = new ArrayList<>();
+
+  StateReader(Map<Long, DictionaryDomain> domains, DictionaryVersions versions) {
+    this.domains = domains;
+    this.versions = versions;
+  }
+
+  Map<Long, DictionaryDomain> getDomains() {
+    return domains;
+  }
+
+  void addState(PartialState state) {
+    states.add(state.getParts().iterator());
+  }
+
+  /** Returns the next batch, which is valid until the next call, or null at the end. */
+  @Nullable StateBatch readBatch() {
+    while (!states.isEmpty() && !states.element().hasNext()) {
+      states.remove();
+    }
+    if (states.isEmpty()) {
+      return null;
+    }
+    PartialState.Part part = states.element().next();
+    Batch rows = new Batch(part.columns().size());
+    rows.setRowCount(part.rowCount());
+    for (int index = 0; index < rows.getColumnCount(); index++) {
+      if (index == buffers.size()) {
+        buffers.add(CompactVector.createBuffer(versions));
+      }
+      rows.setColumn(index, part.columns().get(index).readRows(domains, buffers.get(index)));
+    }
+    return new StateBatch(part.distinctIndex(), rows);
+  }
+}

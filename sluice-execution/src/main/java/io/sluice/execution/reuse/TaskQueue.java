@@ -1,0 +1,71 @@
+package io.sluice.execution.reuse;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.reuse.StateTask.FromRows;
+import io.sluice.storage.scan.RowRun;
+import io.sluice.storage.scan.TableScan;
+import io.sluice.storage.segment.DictionaryDomain;
+import io.sluice.storage.segment.EncodedColumn;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The tasks of one execution of a fragment, which its instances on a worker share. */
+final class TaskQueue {
+  @GuardedBy("this")
+  private final Deque<FromRows> sharedTasks = new ArrayDeque<>();
+
+  @GuardedBy("this")
+  private @Nullable Map<Long, DictionaryDomain> domains;
+
+  /**
+   * Plans the tasks if the caller is the first, which precedes any read of {@code scan}. Returns
+   * those that only merge states: dividing them would only add partial results to merge.
+   */
+  synchronized List<StateTask> planTasks(
+      Fragment fragment, QueryContext query, StateCache cache, TableScan scan) {
+    if (domains != null) {
+      return List.of();
+    }
+    domains = new HashMap<>();
+    List<RowRun> runs = scan.takeCachedRuns();
+    List<StateTask> tasks =
+        runs.isEmpty() ? List.of() : SpanPlanner.planTasks(fragment, query, cache, scan, runs);
+    if (tasks.isEmpty()) {
+      scan.releaseTakenRuns();
+      return tasks;
+    }
+    for (RowRun run : runs) {
+      for (EncodedColumn column : run.getColumns()) {
+        if (column.getDomain() instanceof DictionaryDomain domain) {
+          domains.put(domain.getId(), domain);
+        }
+      }
+    }
+    List<StateTask> ownTasks = new ArrayList<>();
+    for (StateTask task : tasks) {
+      if (task instanceof FromRows span) {
+        sharedTasks.add(span);
+      } else {
+        ownTasks.add(task);
+      }
+    }
+    return ownTasks;
+  }
+
+  /** Returns the dictionaries to which the states of the planned tasks refer, by id. */
+  synchronized Map<Long, DictionaryDomain> getDomains() {
+    return requireNonNull(domains);
+  }
+
+  synchronized @Nullable FromRows pollTask() {
+    return sharedTasks.poll();
+  }
+}

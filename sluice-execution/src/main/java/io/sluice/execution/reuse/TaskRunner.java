@@ -1,0 +1,231 @@
+package io.sluice.execution.reuse;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sluice.execution.aggregate.MergingAggregation;
+import io.sluice.execution.aggregate.StateBatch;
+import io.sluice.execution.operator.BatchListSource;
+import io.sluice.execution.operator.Operator;
+import io.sluice.execution.operator.OperatorContext;
+import io.sluice.execution.operator.OperatorStatus;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.reuse.StateCache.PendingState;
+import io.sluice.execution.reuse.StateTask.Cached;
+import io.sluice.execution.reuse.StateTask.FromRows;
+import io.sluice.execution.reuse.StateTask.FromStates;
+import io.sluice.execution.reuse.StateTask.Missing;
+import io.sluice.execution.scan.ScanInputs;
+import io.sluice.runtime.scheduler.WaitReason;
+import io.sluice.storage.scan.MorselCursor;
+import io.sluice.storage.scan.TableScan;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one instance's share of a {@link TaskQueue}, and passes the results to its aggregation.
+ *
+ * <p>A state that another query is computing is deferred until nothing else is left, and then
+ * awaited. That cannot deadlock: an instance that waits has no computation of its own, and a
+ * computation waits only for storage.
+ */
+final class TaskRunner {
+  private final Fragment fragment;
+  private final StateCache cache;
+  private final OperatorContext context;
+  private final QueryContext query;
+  private final MergingAggregation aggregation;
+  private final ScanInputs inputs;
+  private final TableScan scan;
+  private final TaskQueue queue;
+  private final Deque<Missing> deferredTasks = new ArrayDeque<>(0);
+
+  /** Keeps the scan open, and with it the rows of the tasks. */
+  private final MorselCursor cursor;
+
+  private @Nullable StateReader reader;
+
+  /** The rows of a span that gets no state. */
+  private @Nullable Operator rowSource;
+
+  private @Nullable RunningTask running;
+
+  private record RunningTask(Missing task, PendingState claim, StateComputation computation) {}
+
+  TaskRunner(
+      Fragment fragment,
+      StateCache cache,
+      OperatorContext context,
+      MergingAggregation aggregation) {
+    this.aggregation = aggregation;
+    this.fragment = fragment;
+    this.cache = cache;
+    this.context = context;
+    this.query = context.getQuery();
+    this.inputs = query.getService(ScanInputs.class);
+    this.scan = fragment.getFactScan(query);
+    this.queue = query.getSharedState(fragment, TaskQueue.class, TaskQueue::new);
+    this.cursor = scan.openCursor(context.getWaker());
+  }
+
+  /** Does a bounded step while the aggregation needs input. Never returns HAS_OUTPUT. */
+  OperatorStatus advance() {
+    if (reader == null) {
+      List<StateTask> ownTasks = queue.planTasks(fragment, query, cache, scan);
+      reader = createReader();
+      for (StateTask task : ownTasks) {
+        switch (task) {
+          case Cached(PartialState state) -> reuseState(state);
+          case Missing missing -> startTask(missing);
+        }
+      }
+    }
+    if (reader.readBatch() instanceof StateBatch state) {
+      aggregation.addState(state);
+    } else if (running != null) {
+      return advanceTask(running);
+    } else if (rowSource != null) {
+      return passRows(rowSource);
+    } else if (queue.pollTask() instanceof FromRows task) {
+      startTask(task);
+    } else {
+      return deferredTasks.isEmpty() ? OperatorStatus.FINISHED : resumeDeferredTask();
+    }
+    return OperatorStatus.IN_PROGRESS;
+  }
+
+  /** Lets the queries that wait for the running computation compute its state themselves. */
+  void releaseClaim() {
+    if (running != null) {
+      cache.releaseClaim(running.task().key(), running.claim());
+    }
+  }
+
+  void close() {
+    endRunningTask();
+    if (rowSource != null) {
+      rowSource.close();
+    }
+    scan.closeCursor(cursor);
+  }
+
+  /** Starts {@code task}, or defers it and returns the computation of another query. */
+  private @Nullable PendingState startTask(Missing task) {
+    PartialState state = cache.findState(task.key());
+    if (state != null) {
+      if (state.isRejected()) {
+        skipTask(task);
+      } else {
+        reuseState(state);
+      }
+      return null;
+    }
+    PendingState claim = new PendingState(query.getTaskGroup(), new CompletableFuture<>());
+    running = new RunningTask(task, claim, createComputation(task));
+    PendingState other = cache.claimState(task.key(), claim);
+    if (other != null) {
+      endRunningTask();
+      deferredTasks.add(task);
+    }
+    return other;
+  }
+
+  private OperatorStatus resumeDeferredTask() {
+    PendingState other = startTask(deferredTasks.remove());
+    if (other == null) {
+      return OperatorStatus.IN_PROGRESS;
+    }
+    if (other.owner().getPriority() > query.getTaskGroup().getPriority()) {
+      // Waiting would give this query the other's lower priority.
+      skipTask(deferredTasks.removeLast());
+      return OperatorStatus.IN_PROGRESS;
+    }
+    var _ = other.completion().thenRun(context.getWaker()::wake);
+    return context.blockOn(WaitReason.PARTIAL_RESULT);
+  }
+
+  private StateComputation createComputation(Missing task) {
+    StateReader parts = createReader();
+    Operator rows =
+        switch (task) {
+          case FromRows span -> createRowSource(span);
+          case FromStates core -> {
+            core.parts().forEach(parts::addState);
+            yield new BatchListSource(List.of());
+          }
+        };
+    return new StateComputation(
+        fragment.getAggregation(),
+        context,
+        parts,
+        rows,
+        task.getSourceRowCount(),
+        cache.getMaxStateBytes());
+  }
+
+  private OperatorStatus advanceTask(RunningTask current) {
+    OperatorStatus status = current.computation().advance();
+    if (status != OperatorStatus.FINISHED) {
+      return status;
+    }
+    PartialState state = current.computation().getState();
+    cache.addState(current.task().key(), state);
+    endRunningTask();
+    if (state.isRejected()) {
+      skipTask(current.task());
+    } else if (current.task() instanceof FromStates) {
+      reuseState(state);
+    } else {
+      getReader().addState(state);
+    }
+    return OperatorStatus.IN_PROGRESS;
+  }
+
+  /** Passes the input of {@code task} to the aggregation without computing its state. */
+  private void skipTask(Missing task) {
+    switch (task) {
+      case FromRows span -> rowSource = createRowSource(span);
+      case FromStates core -> core.parts().forEach(this::reuseState);
+    }
+  }
+
+  private Operator createRowSource(FromRows span) {
+    return fragment.createSource(
+        context, scan.createRangeScan(span.run(), span.startRow(), span.endRow()));
+  }
+
+  private OperatorStatus passRows(Operator source) {
+    OperatorStatus status = source.advance();
+    if (status == OperatorStatus.HAS_OUTPUT) {
+      aggregation.addInput(source.getOutput());
+    } else if (status == OperatorStatus.FINISHED) {
+      rowSource = null;
+      source.close();
+    }
+    return status == OperatorStatus.BLOCKED ? status : OperatorStatus.IN_PROGRESS;
+  }
+
+  private void reuseState(PartialState state) {
+    getReader().addState(state);
+    inputs.addReusedRows(state.getSourceRowCount());
+    cache.addReusedRows(state.getSourceRowCount());
+  }
+
+  private void endRunningTask() {
+    if (running != null) {
+      releaseClaim();
+      running.computation().close();
+      running = null;
+    }
+  }
+
+  private StateReader createReader() {
+    return new StateReader(queue.getDomains(), inputs.getDictionaryVersions());
+  }
+
+  private StateReader getReader() {
+    return requireNonNull(reader);
+  }
+}

@@ -1,0 +1,89 @@
+package io.sluice.storage.segment;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Layout;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.function.LongConsumer;
+
+/**
+ * An immutable, packed copy of a vector. It keeps the codes of a {@link DictionaryDomain} without
+ * retaining that domain, so it may outlive the segments from which it was computed.
+ */
+public sealed interface CompactVector {
+  /**
+   * Decodes the rows. The result is valid until {@code buffer} is used again.
+   *
+   * @param domains by id; they include the one of the vector's codes, if it has any
+   */
+  ColumnVector readRows(Map<Long, DictionaryDomain> domains, ColumnBuffer buffer);
+
+  static ColumnBuffer createBuffer(DictionaryVersions versions) {
+    return new ColumnBuffer(Layout.INT64, versions);
+  }
+
+  /** Copies the non-empty {@code vector}, as codes if they belong to one of {@code domains}. */
+  static CompactVector copyVector(
+      ColumnVector vector,
+      DataType type,
+      Map<Long, DictionaryDomain> domains,
+      LongConsumer reserver) {
+    int rowCount = vector.getRowCount();
+    if (vector instanceof DictionaryVector encoded
+        && domains.get(encoded.getDictionary().getDomainId()) instanceof DictionaryDomain domain) {
+      DictionaryColumn column =
+          DictionaryColumn.packCodes(Arrays.copyOf(encoded.getCodes(), rowCount), domain, 0);
+      reserver.accept(column.getRetainedBytes());
+      return new Codes(column.getCodes(), column.getFirstCode(), domain.getId(), rowCount);
+    }
+    FlatVector values = type.createVector();
+    values.appendRange(vector, 0, rowCount);
+    if (values instanceof Int64Vector integers
+        && !type.isFloatingPoint()
+        && new NumberPacker(integers, 0, rowCount, new int[rowCount]).packIntegers()
+            instanceof PackedColumn column) {
+      reserver.accept(column.getRetainedBytes());
+      return new Packed(column, rowCount);
+    }
+    reserver.accept(EncodedColumn.OVERHEAD_BYTES + values.getRetainedBytes());
+    return new Plain(values);
+  }
+
+  private static ColumnVector readColumn(EncodedColumn column, int rowCount, ColumnBuffer buffer) {
+    RowSelection allRows = new RowSelection();
+    allRows.resetToRange(0, rowCount);
+    return column.readRows(allRows, buffer);
+  }
+
+  /** Offsets from {@code firstCode} in a domain. */
+  record Codes(CodeArray codes, int firstCode, long domainId, int rowCount)
+      implements CompactVector {
+    @Override
+    public ColumnVector readRows(Map<Long, DictionaryDomain> domains, ColumnBuffer buffer) {
+      DictionaryDomain domain = requireNonNull(domains.get(domainId), "domain");
+      return readColumn(new DictionaryColumn(codes, firstCode, domain, 0), rowCount, buffer);
+    }
+  }
+
+  /** Integers of a narrow range. */
+  record Packed(EncodedColumn column, int rowCount) implements CompactVector {
+    @Override
+    public ColumnVector readRows(Map<Long, DictionaryDomain> domains, ColumnBuffer buffer) {
+      return readColumn(column, rowCount, buffer);
+    }
+  }
+
+  /** Any other values. */
+  record Plain(FlatVector values) implements CompactVector {
+    @Override
+    public ColumnVector readRows(Map<Long, DictionaryDomain> domains, ColumnBuffer buffer) {
+      return values;
+    }
+  }
+}
