@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One version of a file that belongs to a table. An unchanged file keeps its instance. */
 sealed interface TableFile {
-  int CONCURRENT_FOOTER_READS = 32;
+  int CONCURRENT_FOOTER_READS = 96;
 
   /** For this long, a read error fails the table's refresh. Then it affects only its file. */
   Duration READ_ERROR_TIMEOUT = Duration.ofSeconds(10);

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The stored rows of Parquet row groups, including those that delete files remove. */
 final class ParquetSource implements SourceData {
-  private static final int CONCURRENT_FOOTER_READS = 16;
+  private static final int CONCURRENT_FOOTER_READS = 64;
 
   private final ObjectStore store;
   private final boolean isRemote;
@@ -136,7 +136,7 @@ final class ParquetSource implements SourceData {
     public void announceReads(BitSet expectedRowGroups, int... columnIndexes) {
       if (isRemote) {
         expectedRowGroups.stream().forEach(rowGroup -> announceChunks(rowGroup, columnIndexes));
-        readAhead.advanceTo(0);
+        
       }
     }
 

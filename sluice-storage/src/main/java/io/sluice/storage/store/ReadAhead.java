@@ -1,5 +1,7 @@
 package io.sluice.storage.store;
 
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.runtime.error.QueryException;
@@ -26,11 +28,11 @@ public final class ReadAhead {
 
   private final ObjectStore store;
   private final MemoryBudget budget;
-  private final Deque<Range> announcedRanges = new ArrayDeque<>();
+  private final NavigableMap<Integer, Deque<Range>> rangesByStep = new TreeMap<>();
   private final List<Request> window = new ArrayList<>();
   private long windowBytes;
 
-  /** Bytes that {@code readCount} calls will read during {@code step}. Steps do not decrease. */
+  /** Bytes that {@code readCount} calls will read during {@code step}.  */
   private record Range(int step, StoredObject object, long position, int length, int readCount) {
     long getEnd() {
       return position + length;
@@ -60,7 +62,8 @@ public final class ReadAhead {
       Range range =
           new Range(
               step, object, position, (int) Math.min(length, input.getPreferredReadBytes()), 1);
-      while (!announcedRanges.isEmpty()
+      Deque<Range> announcedRanges = rangesByStep.computeIfAbsent(step, _ -> new ArrayDeque<>(1));
+while (!announcedRanges.isEmpty()
           && announcedRanges.getLast().tryJoinRange(range) instanceof Range joined) {
         announcedRanges.removeLast();
         range = joined;
@@ -74,10 +77,11 @@ public final class ReadAhead {
     while (!window.isEmpty() && window.getFirst().range().step() < step) {
       removeRequest(0).content().cancel(false);
     }
-    while (!announcedRanges.isEmpty()
-        && window.size() < MAX_REQUEST_COUNT
+    while (!rangesByStep.isEmpty() && window.size() < MAX_REQUEST_COUNT
         && windowBytes < MAX_WINDOW_BYTES) {
-      Range range = announcedRanges.remove();
+      Deque<Range> ranges = rangesByStep.firstEntry().getValue();
+Range range = ranges.remove();
+if (ranges.isEmpty()) { rangesByStep.pollFirstEntry(); }
       if (range.step() >= step) {
         budget.reserve(range.length());
         windowBytes += range.length();

@@ -34,7 +34,7 @@ import software.amazon.awssdk.services.s3.model.S3Object;
  */
 final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final int PREFERRED_READ_BYTES = 2 << 20;
-  private static final int MAX_CONNECTION_COUNT = 128;
+  private static final int MAX_CONNECTION_COUNT = 256;
   private static final int MAX_ATTEMPT_COUNT = 4;
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(25);
