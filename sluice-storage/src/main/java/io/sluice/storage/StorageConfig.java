@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 public record StorageConfig(
     String dataLocation, S3Config s3, @Nullable Path diskCacheDirectory, long diskCacheBytes) {
 
-  /** Returns the configuration of a local directory that is cached only in memory. */
+  public boolean isRemote() { return dataLocation.contains("://") && !dataLocation.startsWith("file:"); }
+
+/** Returns the configuration of a local directory that is cached only in memory. */
   public static StorageConfig forDirectory(String directory) {
     return new StorageConfig(directory, new S3Config(null, null, false, null), null, 0);
   }
