@@ -238,6 +238,7 @@ final class AttemptSupervisor {
       return;
     }
     if (error.getSqlState() == SqlState.UNDEFINED_FILE && deliveredForm == null) {
+      retryPolicy.recordChangedFile(attempt.getPlacement());
       execution.retryOnNewSnapshot(query.pruned().statement(), error);
       return;
     }
@@ -333,7 +334,8 @@ final class AttemptSupervisor {
             query.pruned(), context.membership().getView(), attempt.getPlacement());
   }
 
-  private Placement placeAttempt(ClusterView view) {
+  private Placement placeAttempt(ClusterView fullView) {
+    ClusterView view = fullView.excludeWorkers(retryPolicy.getAvoidedWorkers());
     long randomBits = VectorHasher.hashLong(record.getSequenceId() + hedgePolicy.getHedgeCount());
     // Only one instance repeats the order of an unsorted result.
     return deliveredForm == query.pruned().statement().getSingleStageForm()

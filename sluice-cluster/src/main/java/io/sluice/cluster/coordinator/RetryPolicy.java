@@ -1,8 +1,11 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.runtime.error.QueryException;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** Decides whether one query gets another attempt after a failure. Confined to its mailbox. */
 final class RetryPolicy {
@@ -21,6 +24,7 @@ final class RetryPolicy {
   private final RetryBudget budget;
   private final long maxMemoryBytes;
   private final WorkerLosses workerLosses = new WorkerLosses();
+  private Set<Member> avoidedWorkers = Set.of();
   private int failureCount;
   private int plannedFailureCount;
   private boolean hasRetriedDamage;
@@ -47,6 +51,21 @@ final class RetryPolicy {
   /** Returns the attempts that have run out of memory, which raise the next one's minimum. */
   int getMemoryFailureCount() {
     return memoryFailureCount;
+  }
+
+  Set<Member> getAvoidedWorkers() {
+    return avoidedWorkers;
+  }
+
+  /**
+   * Records that an attempt on {@code placement} has found a changed file. Every second time, a
+   * light query moves to other workers: one behind a slow link can find each snapshot outdated.
+   */
+  void recordChangedFile(Placement placement) {
+    if (refreshCount % 2 == 1 && placement.isInteractive()) {
+      avoidedWorkers =
+          placement.shares().stream().map(Placement.Share::worker).collect(Collectors.toSet());
+    }
   }
 
   /** Records that a file has changed, and returns whether to retry on a new snapshot. */

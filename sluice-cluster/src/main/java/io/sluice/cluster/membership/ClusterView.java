@@ -4,6 +4,8 @@ import io.sluice.cluster.protocol.OwnedBuckets;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * The members at one moment. Immutable.
@@ -18,6 +20,22 @@ public record ClusterView(
   /** Returns whether {@link #workers} are active rather than suspected. */
   public boolean hasActiveWorker() {
     return workers.getWorkerCount() > 0 && workers.getWorker(0).state == Member.State.ACTIVE;
+  }
+
+  /** Returns the view without {@code excluded} among its workers, unless none would remain. */
+  public ClusterView excludeWorkers(Set<Member> excluded) {
+    if (excluded.isEmpty()) {
+      return this;
+    }
+    WorkerRing ring =
+        new WorkerRing(
+            IntStream.range(0, connectedWorkers.getWorkerCount())
+                .mapToObj(connectedWorkers::getWorker)
+                .filter(worker -> !excluded.contains(worker))
+                .toList());
+    return ring.getWorkerCount() == 0
+        ? this
+        : new ClusterView(members, ring, ring, coordinatorCount);
   }
 
   /** Returns the coordinators other than the local one. */

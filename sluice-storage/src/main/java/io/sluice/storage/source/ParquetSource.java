@@ -136,7 +136,6 @@ final class ParquetSource implements SourceData {
     public void announceReads(BitSet expectedRowGroups, int... columnIndexes) {
       if (isRemote) {
         expectedRowGroups.stream().forEach(rowGroup -> announceChunks(rowGroup, columnIndexes));
-        
       }
     }
 

@@ -1,7 +1,5 @@
 package io.sluice.storage.store;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.runtime.error.QueryException;
@@ -9,6 +7,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ public final class ReadAhead {
   private final List<Request> window = new ArrayList<>();
   private long windowBytes;
 
-  /** Bytes that {@code readCount} calls will read during {@code step}.  */
+  /** Bytes that {@code readCount} calls will read during {@code step}. */
   private record Range(int step, StoredObject object, long position, int length, int readCount) {
     long getEnd() {
       return position + length;
@@ -63,7 +63,7 @@ public final class ReadAhead {
           new Range(
               step, object, position, (int) Math.min(length, input.getPreferredReadBytes()), 1);
       Deque<Range> announcedRanges = rangesByStep.computeIfAbsent(step, _ -> new ArrayDeque<>(1));
-while (!announcedRanges.isEmpty()
+      while (!announcedRanges.isEmpty()
           && announcedRanges.getLast().tryJoinRange(range) instanceof Range joined) {
         announcedRanges.removeLast();
         range = joined;
@@ -77,11 +77,14 @@ while (!announcedRanges.isEmpty()
     while (!window.isEmpty() && window.getFirst().range().step() < step) {
       removeRequest(0).content().cancel(false);
     }
-    while (!rangesByStep.isEmpty() && window.size() < MAX_REQUEST_COUNT
+    while (!rangesByStep.isEmpty()
+        && window.size() < MAX_REQUEST_COUNT
         && windowBytes < MAX_WINDOW_BYTES) {
       Deque<Range> ranges = rangesByStep.firstEntry().getValue();
-Range range = ranges.remove();
-if (ranges.isEmpty()) { rangesByStep.pollFirstEntry(); }
+      Range range = ranges.remove();
+      if (ranges.isEmpty()) {
+        rangesByStep.pollFirstEntry();
+      }
       if (range.step() >= step) {
         budget.reserve(range.length());
         windowBytes += range.length();
