@@ -107,7 +107,7 @@ final class ScanOperator implements Operator {
       QueryContext query = context.getQuery();
       this.context = context;
       this.inputs = inputs;
-      this.gate = ownScan != null ? new ReaderGate(1) : inputs.getGate(node.scanId());
+      this.gate = ownScan != null ? new ReaderGate(1, 1) : inputs.getGate(node.scanId());
       this.decoder = new ColumnDecoder(node.columns(), inputs.getDictionaryVersions());
 
       for (RuntimeFilter link : node.runtimeFilters()) {
