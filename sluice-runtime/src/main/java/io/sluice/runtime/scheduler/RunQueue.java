@@ -65,7 +65,7 @@ final class RunQueue {
       levels.add(new PriorityQueue<>());
     }
     floor = new StarvationFloor(threadCount, quantumNanos);
-    maxBacklogCount = 12 + threadCount;
+    maxBacklogCount = 12 + 3 * threadCount;
  backlogHoldNanos = BACKLOG_HOLD_QUANTA * quantumNanos * threadCount;
   }
 
