@@ -28,7 +28,10 @@ final class ExecutionSlots {
   /** A class has the slots of this many tenants of weight 1. No tenant gets more than half. */
   private static final int TENANTS_PER_CLASS = 4;
 
-  /** These slots cover a dashboard's burst of queries, and the round trip of a grant. A tenant that fills its slots must exceed the scheduler's backlog threshold. */
+  /**
+   * These slots cover a dashboard's burst of queries, and the round trip of a grant. A tenant that
+   * fills its slots must exceed the scheduler's backlog threshold.
+   */
   private static final int BASE_SLOT_COUNT = 20;
 
   private static final int SLOTS_PER_THREAD = 4;

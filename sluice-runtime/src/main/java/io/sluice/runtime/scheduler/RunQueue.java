@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class RunQueue {
   private static final int BACKLOG_LEVEL = PriorityLevels.LOWEST - 1;
   private static final int BACKLOG_HOLD_QUANTA = 50;
- private static final int DEADLINE_STRETCH = 8;
+  private static final int DEADLINE_STRETCH = 8;
 
   /** A dequeued task and what is needed to charge its run. Each thread reuses one instance. */
   static final class Turn {
@@ -49,14 +49,14 @@ final class RunQueue {
   private Map<String, Double> tenantWeights = Map.of();
   private final StarvationFloor floor;
   private final int maxBacklogCount;
- private final long backlogHoldNanos;
+  private final long backlogHoldNanos;
   private int waitingMask;
   private long sequence;
 
   /** The CPU time of all turns, which is the clock of the deadlines. */
   private long totalRunNanos;
 
- private long backlogEndNanos;
+  private long backlogEndNanos;
 
   private volatile int publishedMask;
 
@@ -66,7 +66,7 @@ final class RunQueue {
     }
     floor = new StarvationFloor(threadCount, quantumNanos);
     maxBacklogCount = 12 + 3 * threadCount;
- backlogHoldNanos = BACKLOG_HOLD_QUANTA * quantumNanos * threadCount;
+    backlogHoldNanos = BACKLOG_HOLD_QUANTA * quantumNanos * threadCount;
   }
 
   /** Returns whether a task waits at a higher level than that of {@code turn}. */
@@ -177,7 +177,7 @@ final class RunQueue {
     if (tenant.backlogCount > maxBacklogCount * Math.max(1, tenant.weight)
         && !group.isExpedited()) {
       level = Math.max(level, BACKLOG_LEVEL);
- backlogEndNanos = totalRunNanos + backlogHoldNanos;
+      backlogEndNanos = totalRunNanos + backlogHoldNanos;
     }
     if (group.arrivalNanos < 0) {
       group.arrivalNanos = totalRunNanos++;

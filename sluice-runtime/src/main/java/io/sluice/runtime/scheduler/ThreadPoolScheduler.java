@@ -153,14 +153,20 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     }
   }
 
-  /** Moves the background levels between the two sets, and wakes the set that receives them. */
+  /**
+   * Moves the background levels between the two sets, and wakes the set that receives them. A
+   * backlog runs in the foreground, because a switch between the sets for each short query costs
+   * throughput just when the node is overloaded (journal/admission.md).
+   */
   @GuardedBy("runQueue")
   private void updateForegroundMask() {
     if (suspendedPeriodIndex != NOT_SUSPENDED && suspendedPeriodIndex != getPeriodIndex()) {
       suspendedPeriodIndex = NOT_SUSPENDED;
     }
     int mask =
-        suspendedPeriodIndex != NOT_SUSPENDED || contention.isContended() || runQueue.hasRecentBacklog()
+        suspendedPeriodIndex != NOT_SUSPENDED
+                || contention.isContended()
+                || runQueue.hasRecentBacklog()
             ? PriorityLevels.ALL_LEVELS_MASK
             : SHORT_QUERY_MASK;
     if (mask != foregroundMask) {
