@@ -78,3 +78,41 @@ Four workers with 200 million rows ran the mix twice in a row in each of three r
 
 The two runs with a query of 12.1 s are unexplained; their logs were not kept. A low median in a closed loop means that most clients were waiting. Queries above 34 ms of CPU
 run on idle-priority threads, which the other three workers can starve ([isolation.md](isolation.md)); that is a guess.
+
+## Keeping joins on codes, and paying only for partitions with rows
+
+The aim was 4 times DuckDB. These are single runs of 32 clients on a virtual machine with 8 cores: four workers of two threads, 200 million rows, and the client on the same cores.
+The machine's speed varied by 1.7 times, so each row also has the unforced mix from the same minute.
+
+**Bound.** A mean query exchanges about 8,400 groups and 7,400 DISTINCT values. At 20 ns each that is 0.3 ms. Eleven messages at 30 µs and 64 instances at 5 µs add 0.65 ms,
+so 1.35 times the unforced query's 2.7 ms is possible.
+
+| Build | CPU per query, ms | Unforced | Ratio |
+|---|---|---|---|
+| Before | 15.1 | 3.1 | 4.9 |
+| A | 10.1 | 3.1 | 3.3 |
+| B | 5.4 | 2.1 | 2.5 |
+| C | 6.3 | 2.8 | 2.2 |
+
+Changes were timed in these groups, so each is shown by the query that it concerns, in milliseconds of compute threads. The machine was a quarter faster for B than for A.
+
+| Build | Change | Query |
+|---|---|---|
+| A | A tenant's scans stay on one worker unless its rows need more. Only workers with splits run a scan's stage and have streams for it. | `recent_errors` 0.74 to 0.32, and 0.93 to 0.35 on the network threads |
+| A | A broadcast then goes to that one worker, and keeps its codes. The planner counts its copies by scanning workers. | `segment_activity` 53 to 7.1, `channel_revenue` 9.6 to 3.2 |
+| B | An aggregate's result is broadcast to a wider scan, instead of partitioning that scan. | `company_value` 61 to 26 |
+| B | A partial step collects DISTINCT codes in bitmaps. | `summary` 6.1 to 2.7, `daily_active_users` 6.7 to 3.5 |
+| B | Frames hold integers as differences of 0 to 4 bytes. | `session_depth` 4.2 to 2.3 on the network threads |
+| B | An instance first runs when its input is ready, and few groups are sorted once instead of in each partition. | `country_by_device` 3.8 to 2.5 |
+| C | One pooled table deduplicates lists, and the ends of idle workers share packets with later messages. | Deduplication went from 2.5% to 1.8% of the profile. The messages showed no gain. |
+| Later | Time buckets have estimates, so they count as few groups. | `hourly_events` 1.33 to 0.84, `cumulative_revenue` 0.76 to 0.46 |
+| Later | If one instance emitted every group once, the final step does not hash. | Hashing went from 8.5% to 6.5% of the profile. I expected nearly all of it to go; presumably the largest queries emit early or get a second reader. |
+
+Every aggregation with keys still sends its groups through a hash exchange to all 64 partitions on all four workers. A join of two scans of one tenant no longer repartitions its inputs: the broadcast is the cheaper plan for one scanning worker.
+
+What failed:
+
+- **Probing four join slots at once** took 4.5% of the profile instead of 3.4%. The probe waits for cache misses, not for branches. A later commit removed it.
+- **Codes between nodes** were not built. A receiver would need the dictionary, which for one query is larger than the values that it replaces.
+
+What remains, of about 6 ms: the unforced work is 2.7, `company_value` 1.0, fixed costs about 1.0, and exchanged groups and values the rest, at about 100 ns each instead of 20. No frame of the profile exceeds 4%.

@@ -57,3 +57,19 @@ All have 20 clients for each worker, except the first of each size, which has 6.
 
 The ratio is 107% on the final build, 67% in the disturbed run, and 97% against the mean of all 18 runs with 20 clients for each worker.
 I did not determine whether the fall of the 8-worker mean comes from the hosts or from the code.
+
+## Light queries of a fifth of a core-second on 200 workers
+
+Sixteen machines of 8 cores ran 200 workers of one thread and 1.9 GB, and the coordinator's machine one more. Eighty clients ran the large-tenant workload with 64 partitions.
+
+| Run of 30 s | Queries/s | p50, ms | p99, ms |
+|---|---|---|---|
+| The first four, on cold workers | 2, 26, 125, 268 | | 29,400 to 1,690 |
+| The next five | 340 to 374 | 158 to 165 | 1,230 to 1,040 |
+| Beside two heavy queries, which got 9 cores each | 364 | 156 | 1,240 |
+
+The aim of 1 s is missed. `company_value` is 4% of the mix, and its mean was 940 ms; without it, only `funnel` and `session_depth` have a p99 above 1 s.
+In an earlier build's run the machines were 80% busy, of which the workers were 49%; I take the rest for the tunnel. Each machine sent 126 MB/s through it and 134 MB/s over loopback.
+That is 12 MB for each query, which a network of 10 Gbit/s would carry for 100 queries a second on each machine. A worker of 32 cores could compute 180, so it needs 25 Gbit/s.
+
+A wrong lead: all 14 queries once had the same maximum of 3.3 s, which looked like a stall of the cluster. It went away when the first seconds, in which 80 clients connect, were left untimed.
