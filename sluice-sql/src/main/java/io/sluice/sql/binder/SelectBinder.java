@@ -94,7 +94,7 @@ final class SelectBinder {
     if (having != null) {
       builder.addFilter(having);
     }
-    block.windowCalls().addNodes();
+    block.windowCalls().addNodes(order.stream().map(BoundSortItem::expression).toList());
     SetReturningCalls functions = block.setReturningCalls();
     boolean sortsBeforeFunctions =
         !order.isEmpty()

@@ -109,14 +109,10 @@ final class WindowCalls {
         .computeIfAbsent(bound, _ -> context.allocateColumn(bound.type()));
   }
 
-  /**
-   * Adds the windows. As in PostgreSQL, {@code OVER ()} comes last and sees the order of the
-   * others.
-   */
-  void addNodes() {
-    Partitioning wholeInput = new Partitioning(List.of(), List.of(), List.of(), 0);
-    if (calls.remove(wholeInput) instanceof Map<BoundCall, ColumnReference> columns) {
-      calls.put(wholeInput, columns);
+  /** Adds the windows. {@code queryKeys} are the keys of the query's ORDER BY. */
+  void addNodes(List<Expression> queryKeys) {
+    for (Partitioning window : WindowSequence.sortWindows(calls.keySet(), queryKeys)) {
+      calls.put(window, Objects.requireNonNull(calls.remove(window)));
     }
     calls.keySet().stream()
         .mapToInt(Partitioning::level)

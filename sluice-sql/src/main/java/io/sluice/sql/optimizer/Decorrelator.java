@@ -5,6 +5,7 @@ import static io.sluice.plan.Expressions.createBigint;
 import static io.sluice.plan.Expressions.createNull;
 import static io.sluice.plan.Expressions.createPredicate;
 import static io.sluice.plan.Expressions.splitConjuncts;
+import static io.sluice.sql.optimizer.OuterValues.getOuterColumns;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
@@ -29,10 +30,8 @@ import io.sluice.sql.logical.LogicalPlan.Sort;
 import io.sluice.sql.logical.LogicalPlan.TableFunction;
 import io.sluice.sql.logical.LogicalPlan.ValuesList;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -92,39 +91,12 @@ final class Decorrelator {
   }
 
   private LogicalPlan decorrelateJoin(DependentJoin original) {
-    DependentJoin join = correlateByBits(original);
+    DependentJoin join = OuterValues.distinguishRows(original, allocator);
     LogicalPlan left = decorrelatePlan(join.left());
     return Plans.countNodes(join.right(), DependentJoin.class) > MAX_INNER_FIRST_SUBQUERY_COUNT
             && !getOuterColumns(left, join.right()).isEmpty()
         ? decorrelatePlan(replaceJoin(join.withInputs(left, join.right())))
         : replaceJoin(join.withInputs(left, decorrelatePlan(join.right())));
-  }
-
-  /**
-   * Makes the subquery read outer values through their bits where equal ones can differ, such as
-   * {@code '1 mon'} and {@code '30 days'}. A domain would otherwise merge them.
-   */
-  private DependentJoin correlateByBits(DependentJoin join) {
-    List<Assignment<Expression>> encodings = new ArrayList<>();
-    Map<ColumnReference, Expression> decodings = new HashMap<>();
-    for (ColumnReference column : getOuterColumns(join.left(), join.right())) {
-      if (!column.type().hasBitwiseEquality()) {
-        ColumnReference bits = allocator.allocateColumn(DataType.BYTEA);
-        encodings.add(
-            new Assignment<>(
-                bits, Expressions.createCall(FunctionNames.ENCODE_BITS, DataType.BYTEA, column)));
-        decodings.put(
-            column,
-            Expressions.createCall(
-                FunctionNames.DECODE_BITS, column.type(), bits, createNull(column.type())));
-      }
-    }
-    return encodings.isEmpty()
-        ? join
-        : join.withInputs(
-            new Project(join.left(), encodings),
-            PlanRewriter.mapAllExpressions(
-                join.right(), expression -> Plans.substituteColumns(expression, decodings)));
   }
 
   private LogicalPlan replaceJoin(DependentJoin join) {
@@ -387,12 +359,5 @@ final class Decorrelator {
           createPredicate(FunctionNames.EQUAL, call.getArgument(0), call.getArgument(1));
       default -> condition;
     };
-  }
-
-  /** Returns the columns of {@code left} that {@code right} reads. */
-  private static List<ColumnReference> getOuterColumns(LogicalPlan left, LogicalPlan right) {
-    Set<ColumnReference> columns = Plans.collectReadColumns(right);
-    columns.retainAll(Plans.getOutputSet(left));
-    return List.copyOf(columns);
   }
 }

@@ -58,6 +58,9 @@ final class DomainPushdown {
   private final Expression guard;
   private LogicalPlan outer;
 
+  /** Whether the nodes above the current one could fail for values that no outer row has. */
+  private boolean needsExactDomain;
+
   /** A subquery without correlation, and its column for each outer column. */
   record Result(LogicalPlan plan, Map<ColumnReference, ColumnReference> domain, boolean hasNulls) {
     /** Returns the conjuncts that select the rows for the current outer row. */
@@ -94,6 +97,7 @@ final class DomainPushdown {
     this.outer = outer;
     this.outerColumns = outerColumns;
     this.guard = guard;
+    this.needsExactDomain = !guard.equals(Expressions.TRUE);
     this.allocator = allocator;
     this.reevaluation = reevaluation;
   }
@@ -115,6 +119,12 @@ final class DomainPushdown {
     if (!isCorrelated(plan)) {
       Result domain = createDomain();
       return domain.withPlan(new Join(JoinType.INNER, plan, domain.plan(), Expressions.TRUE));
+    }
+    if (plan instanceof Project project) {
+      needsExactDomain |=
+          project.assignments().stream()
+              .map(Assignment::value)
+              .anyMatch(Predicates::failsOnOrdinaryValues);
     }
     return switch (plan) {
       case ValuesList values -> {
@@ -188,9 +198,7 @@ final class DomainPushdown {
 
   private Result pushThroughFilter(Filter filter) {
     Result bound =
-        !guard.equals(Expressions.TRUE) || isCorrelated(filter.input())
-            ? null
-            : bindByEqualities(filter);
+        needsExactDomain || isCorrelated(filter.input()) ? null : bindByEqualities(filter);
     return bound != null ? bound : rebuildOver(filter, pushDomain(filter.input()));
   }
 
@@ -279,7 +287,7 @@ final class DomainPushdown {
     Window window =
         Window.createRanking(
             input.plan(), input.getDomainColumns(), order, "row_number", rowNumber);
-    Expression offset = replaceNull(limit.offset(), 0);
+    Expression offset = checkRowCount("offset", limit.offset());
     Expression position = createCall("-", DataType.BIGINT, rowNumber, offset);
     return input.withPlan(
         Plans.addFilter(
@@ -289,13 +297,14 @@ final class DomainPushdown {
                 createPredicate(
                     FunctionNames.LESS_OR_EQUAL,
                     position,
-                    replaceNull(limit.limit(), Long.MAX_VALUE)))));
+                    checkRowCount("limit", limit.limit())))));
   }
 
-  private static Expression replaceNull(@Nullable Expression count, long defaultCount) {
-    return count == null
-        ? createBigint(defaultCount)
-        : createCall(FunctionNames.COALESCE, DataType.BIGINT, count, createBigint(defaultCount));
+  private static Expression checkRowCount(String clause, @Nullable Expression count) {
+    return createCall(
+        "check." + clause,
+        DataType.BIGINT,
+        Objects.requireNonNullElse(count, Expressions.createNull(DataType.BIGINT)));
   }
 
   private Result pushThroughUnion(Union union) {

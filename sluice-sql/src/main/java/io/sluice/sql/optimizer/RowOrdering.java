@@ -125,17 +125,29 @@ final class RowOrdering {
     List<AggregateCall> collections =
         aggregate.calls().stream()
             .map(Assignment::value)
-            .filter(RowOrdering::observesOrder)
+            .filter(call -> observesOrder(call) || isAnyValue(call))
             .toList();
     if (collections.isEmpty()) {
       return aggregate;
     }
-    boolean hasUnorderedCall = collections.stream().anyMatch(call -> call.orderKeys().isEmpty());
+    boolean hasUnorderedCall =
+        collections.stream()
+            .anyMatch(call -> call.orderKeys().isEmpty() && !AggregateCatalog.isDecomposable(call));
     InputOrder input = deriveOrder(aggregate.input(), hasUnorderedCall ? aggregate.keys() : null);
     Set<ColumnReference> earlierArguments = new LinkedHashSet<>();
     List<Assignment<AggregateCall>> calls = new ArrayList<>();
     for (Assignment<AggregateCall> assignment : aggregate.calls()) {
       AggregateCall call = assignment.value();
+      if (isAnyValue(call) && !input.keys().isEmpty()) {
+        call =
+            new AggregateCall(
+                AggregateCatalog.FIRST_NON_NULL,
+                call.arguments(),
+                false,
+                call.filter(),
+                List.of(),
+                call.type());
+      }
       if (observesOrder(call)) {
         call =
             call.withOrderKeys(
@@ -149,6 +161,10 @@ final class RowOrdering {
       calls.add(new Assignment<>(assignment.column(), call));
     }
     return new Aggregate(input.plan(), aggregate.keys(), calls);
+  }
+
+  private static boolean isAnyValue(AggregateCall call) {
+    return call.name().equals("any_value") && !call.distinct();
   }
 
   private static boolean observesOrder(AggregateCall call) {

@@ -1,0 +1,110 @@
+package io.sluice.sql.optimizer;
+
+import io.sluice.columnar.DataType;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.Call;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import io.sluice.sql.logical.Assignment;
+import io.sluice.sql.logical.ColumnAllocator;
+import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.logical.LogicalPlan.DependentJoin;
+import io.sluice.sql.logical.LogicalPlan.Project;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Decorrelation evaluates a subquery once for all outer rows with equal values. This keeps apart
+ * those whose results can differ.
+ */
+final class OuterValues {
+  private OuterValues() {}
+
+  /** Returns the columns of {@code left} that {@code right} reads. */
+  static List<ColumnReference> getOuterColumns(LogicalPlan left, LogicalPlan right) {
+    Set<ColumnReference> columns = Plans.collectReadColumns(right);
+    columns.removeAll(Plans.collectDefinedColumns(right));
+    if (!columns.isEmpty()) {
+      columns.retainAll(Plans.getOutputSet(left));
+    }
+    return List.copyOf(columns);
+  }
+
+  static DependentJoin distinguishRows(DependentJoin join, ColumnAllocator allocator) {
+    return correlateByBits(correlateVolatileCalls(join, allocator), allocator);
+  }
+
+  /**
+   * Makes the volatile calls of a correlated subquery read a unique value of the outer row, so that
+   * each row draws its own.
+   */
+  private static DependentJoin correlateVolatileCalls(
+      DependentJoin join, ColumnAllocator allocator) {
+    if (!Plans.isVolatile(join.right()) || getOuterColumns(join.left(), join.right()).isEmpty()) {
+      return join;
+    }
+    ColumnReference rowId = allocator.allocateColumn(DataType.UUID);
+    return join.withInputs(
+        Plans.addColumn(
+            join.left(), rowId, Expressions.createCall("gen_random_uuid", DataType.UUID)),
+        addRowDependency(join.right(), join.left(), rowId));
+  }
+
+  private static LogicalPlan addRowDependency(
+      LogicalPlan plan, LogicalPlan outer, ColumnReference rowId) {
+    if (getOuterColumns(outer, plan).isEmpty()) {
+      return plan;
+    }
+    Expression hasRowId = Expressions.createPredicate(FunctionNames.IS_NOT_NULL, rowId);
+    return PlanRewriter.mapExpressions(
+        PlanRewriter.mapInputs(plan, input -> addRowDependency(input, outer, rowId)),
+        expression ->
+            Expressions.rewriteBottomUp(
+                expression,
+                node ->
+                    node instanceof Call call
+                            && Expressions.isVolatile(call)
+                            && call.arguments().stream().noneMatch(Expressions::isVolatile)
+                        ? Expressions.createCall(
+                            FunctionNames.CASE,
+                            call.type(),
+                            hasRowId,
+                            call,
+                            Expressions.createNull(call.type()))
+                        : node));
+  }
+
+  /**
+   * Makes the subquery read outer values through their bits where equal ones can differ, such as
+   * {@code '1 mon'} and {@code '30 days'}. A domain would otherwise merge them.
+   */
+  private static DependentJoin correlateByBits(DependentJoin join, ColumnAllocator allocator) {
+    List<Assignment<Expression>> encodings = new ArrayList<>();
+    Map<ColumnReference, Expression> decodings = new HashMap<>();
+    for (ColumnReference column : getOuterColumns(join.left(), join.right())) {
+      if (!column.type().hasBitwiseEquality()) {
+        ColumnReference bits = allocator.allocateColumn(DataType.BYTEA);
+        encodings.add(
+            new Assignment<>(
+                bits, Expressions.createCall(FunctionNames.ENCODE_BITS, DataType.BYTEA, column)));
+        decodings.put(
+            column,
+            Expressions.createCall(
+                FunctionNames.DECODE_BITS,
+                column.type(),
+                bits,
+                Expressions.createNull(column.type())));
+      }
+    }
+    return encodings.isEmpty()
+        ? join
+        : join.withInputs(
+            new Project(join.left(), encodings),
+            PlanRewriter.mapAllExpressions(
+                join.right(), expression -> Plans.substituteColumns(expression, decodings)));
+  }
+}
