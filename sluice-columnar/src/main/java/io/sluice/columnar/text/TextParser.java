@@ -26,7 +26,6 @@ public final class TextParser {
   private static final Pattern RADIX_NUMBER =
       Pattern.compile("(?i)([+-]?)0(?:x((?:_?\\p{XDigit})++)|o((?:_?[0-7])++)|b((?:_?[01])++))");
   private static final Pattern DIGIT_SEPARATOR = Pattern.compile("(?<=\\d)_(?=\\d)");
-  private static final Pattern UUID_TEXT = Pattern.compile("(?:\\p{XDigit}{4}-?){7}\\p{XDigit}{4}");
 
   private TextParser() {}
 
@@ -193,13 +192,27 @@ public final class TextParser {
   private static Value parseUuid(String text) {
     String groups =
         text.startsWith("{") && text.endsWith("}") ? text.substring(1, text.length() - 1) : text;
-    if (!UUID_TEXT.matcher(groups).matches()) {
+    long high = 0;
+    long low = 0;
+    int digitCount = 0;
+    for (int index = 0; index < groups.length(); index++) {
+      char character = groups.charAt(index);
+      if (HexFormat.isHexDigit(character)) {
+        high = (high << 4) | (low >>> 60);
+        low = (low << 4) | HexFormat.fromHexDigit(character);
+        digitCount++;
+      } else if (character != '-'
+          || digitCount % 4 != 0
+          || digitCount % 32 == 0
+          || groups.charAt(index - 1) == '-') {
+        // One hyphen may separate any two groups of four digits.
+        throw createSyntaxError(DataType.UUID, text);
+      }
+    }
+    if (digitCount != 32) {
       throw createSyntaxError(DataType.UUID, text);
     }
-    String digits = groups.replace("-", "");
-    return new Value.Int128(
-        HexFormat.fromHexDigitsToLong(digits, 0, 16),
-        HexFormat.fromHexDigitsToLong(digits, 16, 32));
+    return new Value.Int128(high, low);
   }
 
   private static byte[] parseBytea(String text) {

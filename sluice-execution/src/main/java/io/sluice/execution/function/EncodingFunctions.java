@@ -2,7 +2,9 @@ package io.sluice.execution.function;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.text.TextBuffer;
 import io.sluice.columnar.text.TextParser;
+import io.sluice.columnar.text.Utf8;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.nio.ByteBuffer;
@@ -90,16 +92,18 @@ final class EncodingFunctions {
   }
 
   private static void capitalizeWords(Row row) {
-    String text = row.getText(0);
-    StringBuilder converted = new StringBuilder(text.length());
+    byte[] data = row.getData(0);
+    TextBuffer converted = row.startBuffer();
     boolean inWord = false;
-    for (int index = 0; index < text.length(); index = text.offsetByCodePoints(index, 1)) {
-      int character = text.codePointAt(index);
-      converted.appendCodePoint(
-          inWord ? Character.toLowerCase(character) : Character.toUpperCase(character));
+    for (int index = row.getStart(0), end = row.getEnd(0);
+        index < end;
+        index = Utf8.skipCharacters(data, index, end, 1)) {
+      int character = Utf8.decodeCharacter(data, index, end);
+      Utf8.appendCharacter(
+          inWord ? Character.toLowerCase(character) : Character.toUpperCase(character), converted);
       inWord = Character.isLetterOrDigit(character);
     }
-    row.returnText(converted.toString());
+    row.returnBuffer();
   }
 
   private static void translateCharacters(Row row) {
@@ -114,21 +118,23 @@ final class EncodingFunctions {
                   current.getText(1).codePoints().toArray(),
                   current.getText(2).codePoints().toArray()
                 });
-    String text = row.getText(0);
-    StringBuilder translated = new StringBuilder(text.length());
-    for (int index = 0; index < text.length(); index = text.offsetByCodePoints(index, 1)) {
-      int character = text.codePointAt(index);
+    byte[] data = row.getData(0);
+    TextBuffer translated = row.startBuffer();
+    for (int index = row.getStart(0), end = row.getEnd(0);
+        index < end;
+        index = Utf8.skipCharacters(data, index, end, 1)) {
+      int character = Utf8.decodeCharacter(data, index, end);
       int position = 0;
       while (position < mapping[0].length && mapping[0][position] != character) {
         position++;
       }
       if (position == mapping[0].length) {
-        translated.appendCodePoint(character);
+        Utf8.appendCharacter(character, translated);
       } else if (position < mapping[1].length) {
-        translated.appendCodePoint(mapping[1][position]);
+        Utf8.appendCharacter(mapping[1][position], translated);
       }
     }
-    row.returnText(translated.toString());
+    row.returnBuffer();
   }
 
   private static Normalizer.Form getForm(Row row) {

@@ -4,6 +4,7 @@ import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.text.JsonScanner;
 import io.sluice.columnar.text.JsonTree;
+import io.sluice.columnar.text.JsonbWriter;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.util.HashSet;
@@ -18,6 +19,9 @@ import java.util.stream.Stream;
 final class JsonFunctions {
   /** Names the form of a jsonb operator whose left operand is JSON text in any form. */
   static final String TEXT_PREFIX = "text.";
+
+  /** Scanning an object for each of more keys costs more than parsing it. */
+  private static final int MAX_SCANNED_KEY_COUNT = 8;
 
   private JsonFunctions() {}
 
@@ -51,12 +55,8 @@ final class JsonFunctions {
         row -> row.returnBoolean(JsonContainment.containsArgument(row, 0, 1)));
     registry.addRowFunction(TEXT_PREFIX + "?(text, text) bool", JsonFunctions::testKey);
     registry.addRowFunction(
-        "?|; jsonb_exists_any(jsonb, text[]) bool",
-        row ->
-            row.returnBoolean(getNames(row).stream().anyMatch(getKeys(getTree(row, 0))::contains)));
-    registry.addRowFunction(
-        "?&; jsonb_exists_all(jsonb, text[]) bool",
-        row -> row.returnBoolean(getKeys(getTree(row, 0)).containsAll(getNames(row))));
+        "?|; jsonb_exists_any(jsonb, text[]) bool", row -> testKeys(row, false));
+    registry.addRowFunction("?&; jsonb_exists_all(jsonb, text[]) bool", row -> testKeys(row, true));
     registry.addRowFunction(
         "||(jsonb, jsonb) jsonb",
         row -> returnTree(row, concatenateTrees(getTree(row, 0), getTree(row, 1))));
@@ -84,30 +84,17 @@ final class JsonFunctions {
 
   private static void convertDocument(Row row, JsonScanner scanner, boolean canonicalizes) {
     byte[] data = row.getData(0);
-    scanner.validateDocument(data, row.getStart(0), row.getEnd(0));
-    int start = scanner.getValueStart();
-    int end = scanner.getValueEnd();
-    if (!canonicalizes) {
-      row.returnArgument(0);
-    } else if (isCanonicalScalar(data, start, end)) {
-      row.returnBytes(data, start, end);
-    } else {
-      returnTree(row, row.parseJson(data, start, end));
+    if (canonicalizes && JsonbWriter.canWrite(data, row.getStart(0), row.getEnd(0))) {
+      JsonbWriter.appendDocument(data, row.getStart(0), row.getEnd(0), row.startBuffer());
+      row.returnBuffer();
+      return;
     }
-  }
-
-  private static boolean isCanonicalScalar(byte[] data, int start, int end) {
-    return switch (data[start]) {
-      case '{', '[' -> false;
-      case '"', 't', 'f', 'n' -> !JsonScanner.hasEscape(data, start, end);
-      default -> {
-        boolean plain = data[start] != '-' || data[start + 1] != '0';
-        for (int index = start; index < end; index++) {
-          plain &= data[index] <= '9';
-        }
-        yield plain;
-      }
-    };
+    scanner.validateDocument(data, row.getStart(0), row.getEnd(0));
+    if (canonicalizes) {
+      returnTree(row, row.parseJson(data, scanner.getValueStart(), scanner.getValueEnd()));
+    } else {
+      row.returnArgument(0);
+    }
   }
 
   static Object getTree(Row row, int index) {
@@ -197,6 +184,28 @@ final class JsonFunctions {
             ? scanner.findMember(
                 row.getData(0), row.getStart(0), row.getEnd(0), row.getValue(1).toBytes())
             : getElements(getTree(row, 0)).contains(row.getText(1)));
+  }
+
+  private static void testKeys(Row row, boolean needsAll) {
+    BytesVector names = (BytesVector) row.getElements(1);
+    byte[] data = row.getData(0);
+    if (names.getRowCount() > MAX_SCANNED_KEY_COUNT || data[row.getStart(0)] != '{') {
+      Set<?> keys = getKeys(getTree(row, 0));
+      row.returnBoolean(
+          needsAll
+              ? keys.containsAll(getNames(row))
+              : getNames(row).stream().anyMatch(keys::contains));
+      return;
+    }
+    JsonScanner scanner = new JsonScanner();
+    boolean result = needsAll;
+    for (int index = 0; index < names.getRowCount() && result == needsAll; index++) {
+      if (!names.isNull(index)) {
+        result =
+            scanner.findMember(data, row.getStart(0), row.getEnd(0), row.copyBytes(names, index));
+      }
+    }
+    row.returnBoolean(result);
   }
 
   /** Returns the keys of an object, the elements of an array, or a scalar itself. */

@@ -41,6 +41,9 @@ final class Backtracker {
   private int textEnd;
   private int searchStart;
 
+  /** Whether two paths from the current start have met, or have ended at the same position. */
+  private boolean pathsHaveMet;
+
   Backtracker(
       RegexProgram program,
       int groupCount,
@@ -88,6 +91,14 @@ final class Backtracker {
     }
   }
 
+  /** Follows the remaining paths, and returns true only if just one gives the last match. */
+  boolean isMatchUnambiguous() {
+    while (stackSize > 0 && !pathsHaveMet) {
+      resumePath();
+    }
+    return !pathsHaveMet;
+  }
+
   private void prepareVisited() {
     long wordCount = (textEnd - searchStart + 1L) * program.getSplitCount() / Long.SIZE + 1;
     if (wordCount > visited.length) {
@@ -102,15 +113,20 @@ final class Backtracker {
 
   private void explorePaths(int start) {
     stackSize = 0;
+    pathsHaveMet = false;
     followPath(program.getStart(), start);
     while (stackSize > 0 && matchBounds[1] != (prefersLongest ? textEnd : start)) {
-      int value = stack[--stackSize];
-      int target = stack[--stackSize];
-      if (target < 0) {
-        bounds[~target] = value;
-      } else {
-        followPath(program.getInstruction(target), value);
-      }
+      resumePath();
+    }
+  }
+
+  private void resumePath() {
+    int value = stack[--stackSize];
+    int target = stack[--stackSize];
+    if (target < 0) {
+      bounds[~target] = value;
+    } else {
+      followPath(program.getInstruction(target), value);
     }
   }
 
@@ -131,7 +147,14 @@ final class Backtracker {
               character < 128 ? position + 1 : Utf8.skipCharacters(data, position, textEnd, 1);
         }
         case SPLIT -> {
+          if (instruction.next.next == instruction
+              && instruction.next.operation == RegexProgram.Operation.CHARACTER) {
+            int loopStart = position;
+            position = repeatAsciiCharacter(instruction, position);
+            iterationCount += position - loopStart;
+          }
           alive = markVisited(instruction.number, position);
+          pathsHaveMet |= !alive;
           if (alive) {
             pushPair(instruction.alternative.index, position);
           }
@@ -148,6 +171,32 @@ final class Backtracker {
       }
     }
     workMeter.accept(iterationCount / ITERATIONS_PER_STEP);
+  }
+
+  /**
+   * Runs the greedy loop at {@code split} over ASCII characters, and returns the position after
+   * them. It pushes no exit that would fail at its first character.
+   */
+  private int repeatAsciiCharacter(Instruction split, int start) {
+    Instruction exit = split.alternative;
+    while (exit.operation == RegexProgram.Operation.SAVE) {
+      exit = exit.next;
+    }
+    boolean exitReadsCharacter = exit.operation == RegexProgram.Operation.CHARACTER;
+    boolean exitNeedsEnd =
+        exit.operation == RegexProgram.Operation.ASSERT && exit.assertion == Assertion.TEXT_END;
+    int position = start;
+    for (;
+        position < textEnd
+            && data[position] >= 0
+            && split.next.accepts(data[position])
+            && markVisited(split.number, position);
+        position++) {
+      if (exitReadsCharacter ? exit.accepts(data[position]) : !exitNeedsEnd) {
+        pushPair(split.alternative.index, position);
+      }
+    }
+    return position;
   }
 
   /** Returns false if the pair was visited, or if a shorter match than any from here is known. */
@@ -177,6 +226,7 @@ final class Backtracker {
   }
 
   private void recordMatch(int end) {
+    pathsHaveMet |= end == matchBounds[1];
     if (matchBounds[1] < 0 || (prefersLongest ? end > matchBounds[1] : end < matchBounds[1])) {
       System.arraycopy(bounds, 0, matchBounds, 0, bounds.length);
       matchBounds[1] = end;

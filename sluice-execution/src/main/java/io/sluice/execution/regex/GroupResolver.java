@@ -43,6 +43,12 @@ final class GroupResolver {
     this.root = compileNode(new Group(0, pattern));
   }
 
+  /** Returns whether a group can keep an earlier iteration's bounds in backtracking. */
+  static boolean hasRepeatedGroup(RegexNode pattern) {
+    return pattern.anyMatch(node ->
+        node instanceof Repetition repetition && repetition.maximum() != 1 && hasGroup(node));
+  }
+
   void resolveMatch(byte[] data, int textStart, int textEnd, int matchStart, int matchEnd) {
     this.data = data;
     this.textStart = textStart;

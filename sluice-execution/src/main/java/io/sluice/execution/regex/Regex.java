@@ -14,6 +14,7 @@ public final class Regex {
   private final LazyDfa dfa;
   private final Backtracker backtracker;
   private final @Nullable GroupResolver groupResolver;
+  private final boolean hasRepeatedGroup;
   private final int groupCount;
   private final boolean global;
   private boolean groupsResolved;
@@ -36,6 +37,7 @@ public final class Regex {
     RegexProgram program = new RegexProgram(root);
     workMeter.accept(50L * program.getInstructionCount());
     groupCount = parser.getGroupCount();
+    hasRepeatedGroup = GroupResolver.hasRepeatedGroup(root);
     global = flags.contains("g");
 
     growthMeter.accept((long) INSTRUCTION_BYTES * program.getInstructionCount());
@@ -134,7 +136,9 @@ public final class Regex {
   }
 
   private int getBound(int slot) {
-    if (groupResolver == null || slot < 2) {
+    if (groupResolver == null
+        || slot < 2
+        || (!hasRepeatedGroup && backtracker.isMatchUnambiguous())) {
       return backtracker.getBound(slot);
     }
     if (!groupsResolved) {

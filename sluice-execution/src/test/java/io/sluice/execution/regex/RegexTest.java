@@ -28,16 +28,42 @@ class RegexTest {
       var reference =
           com.google.re2j.Pattern.compile(pattern, com.google.re2j.Pattern.LONGEST_MATCH);
       for (int textIndex = 0; textIndex < 10; textIndex++) {
-        String text =
-            random
-                .ints(random.nextInt(9), 0, 6)
-                .mapToObj(index -> "aabcé1".substring(index, index + 1))
-                .collect(Collectors.joining());
+        String text = createText(random);
         List<String> expected = new ArrayList<>();
         for (var matcher = reference.matcher(text); matcher.find(); ) {
           expected.add(matcher.group());
         }
         assertThat(listMatches(regex, text)).as("%s in %s", pattern, text).isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
+  void skipsTheGroupResolverOnlyWhereItAgrees() {
+    Random random = new Random(3);
+    List<String> prefixes = List.of("", "", "(?:ab)?", "a?(?:ab)?", "a*b(?:aa)?", "a*?");
+    for (int patternIndex = 0; patternIndex < 10_000; patternIndex++) {
+      String pattern =
+          "%s(%s)%s"
+              .formatted(
+                  prefixes.get(random.nextInt(prefixes.size())),
+                  createPattern(random, 0),
+                  createPattern(random, 1));
+      Regex regex = new Regex(pattern, "", _ -> {}, _ -> {});
+      GroupResolver resolver =
+          new GroupResolver(
+              new RegexParser(pattern, "").parsePattern(), regex.getGroupCount(), _ -> {});
+      for (int textIndex = 0; textIndex < 10; textIndex++) {
+        String text = createText(random);
+        byte[] data = text.getBytes(StandardCharsets.UTF_8);
+        if (regex.findFirst(data, 0, data.length)) {
+          resolver.resolveMatch(data, 0, data.length, regex.getStart(0), regex.getEnd(0));
+          for (int group = 1; group <= regex.getGroupCount(); group++) {
+            assertThat(List.of(regex.getStart(group), regex.getEnd(group)))
+                .as("group %d of %s in %s", group, pattern, text)
+                .containsExactly(resolver.getBound(2 * group), resolver.getBound(2 * group + 1));
+          }
+        }
       }
     }
   }
@@ -87,6 +113,13 @@ class RegexTest {
     }
     assertThat(regex.matches(data, 1, data.length - 1)).isEqualTo(!matches.isEmpty());
     return matches;
+  }
+
+  private static String createText(Random random) {
+    return random
+        .ints(random.nextInt(9), 0, 6)
+        .mapToObj(index -> "aabcé1".substring(index, index + 1))
+        .collect(Collectors.joining());
   }
 
   private static String createPattern(Random random, int depth) {

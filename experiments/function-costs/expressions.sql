@@ -1,0 +1,61 @@
+id * 3 + category
+amount * amount / 7
+round(score::numeric, 2)
+round(amount / 3, 1)
+ln(score)
+power(score, 0.3)
+ln(amount + 1)
+sqrt(amount)
+power(amount, 2)
+exp(amount / 10000)
+score::text
+amount::text
+event_time::text
+digits::bigint
+digits::numeric
+width_bucket(amount, 0, 10000, 20)
+width_bucket(score, 0, 10000, 20)
+gcd(id, 360)
+date_trunc('month', update_time)
+extract(dow FROM event_time)
+to_char(event_time, 'YYYY-MM-DD')
+to_char(event_time, 'Mon DD HH24:MI')
+to_char(amount, 'FM999G999D00')
+to_timestamp(id)
+age(event_time, TIMESTAMP '2020-01-01')
+update_time AT TIME ZONE 'Europe/Berlin'
+to_date(left(event_time::text, 10), 'YYYY-MM-DD')
+lower(url)
+initcap(url)
+translate(url, 'abc', 'x')
+replace(url, 'page', 'p')
+split_part(url, '/', 3)
+url || '-' || id
+format('%s:%s', label, id)
+lpad(digits, 12, '0')
+md5(url)
+md5(url)::uuid
+encode(sha256(url::bytea), 'hex')
+ascii(url)
+url ILIKE '%site12%'
+url ~ 'Site1[0-9]+\.'
+substring(url FROM 'ref=(\d+)')
+substring(url FROM '^(https?|ftp)://')
+regexp_replace(url, '^https?://(?:www\.)?([^/]+)/.*$', '\1')
+regexp_replace(url, '^(https?://)?(www\.)?([^/]+).*', '\3')
+regexp_replace(url, '[0-9]+', 'N', 'g')
+(string_to_array(url, '/'))[3]
+document::json ->> 'plan'
+document::jsonb -> 'user' ->> 'age'
+document::jsonb @> '{"plan": "plan 1"}'
+document::jsonb -> 'tags' ? 'a'
+document::jsonb ?| ARRAY['a', 'plan']
+jsonb_array_length(document::jsonb -> 'tags')
+jsonb_typeof(document::jsonb -> 'id')
+document::jsonb
+json_build_object('id', id, 'label', label)
+jsonb_build_object('id', id, 'label', label)
+7 = ANY (numbers)
+numbers @> ARRAY[7::bigint]
+numbers && ARRAY[7::bigint, 8]
+array_to_string(numbers, ',')
