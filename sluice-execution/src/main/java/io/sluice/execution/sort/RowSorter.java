@@ -19,7 +19,7 @@ import java.util.Arrays;
  */
 public final class RowSorter {
   /** The memory that sorting a large input needs for each row. */
-  public static final int BYTES_PER_ROW = 2 * Integer.BYTES + Long.BYTES;
+  public static final int BYTES_PER_ROW = 2 * (Integer.BYTES + Long.BYTES);
 
   private static final int POSITION_BITS = 12;
   private static final int STEP_ROW_COUNT = 1 << POSITION_BITS;
@@ -28,7 +28,7 @@ public final class RowSorter {
   /** The cost of taking a range from the stack, in rows. */
   private static final int RANGE_COST = 4;
 
-  private static final int RANGE_FIELD_COUNT = 4;
+  private static final int RANGE_FIELD_COUNT = 5;
   private static final int[] NO_BUCKETS = {};
 
   /** The passes of a radix step over a large range. */
@@ -48,6 +48,10 @@ public final class RowSorter {
   private final PagedInts sortedRows;
   private final PagedInts scatteredRows;
   private final PagedLongs rangeWords;
+
+  /** By position, the words that a radix pass has moved with their rows. */
+  private final PagedLongs scatteredWords;
+
   private final int[] rows;
   private final int[] permutedRows;
   private final long[] words;
@@ -60,6 +64,7 @@ public final class RowSorter {
   private int end;
   private int wordIndex;
   private int depth;
+  private boolean hasScatteredWords;
   private Pass pass = Pass.NUMBER_ROWS;
   private int position;
   private long minWord;
@@ -76,6 +81,7 @@ public final class RowSorter {
     this.sortedRows = new PagedInts(arena, 0);
     this.scatteredRows = new PagedInts(arena, 0);
     this.rangeWords = new PagedLongs(arena, 0);
+    this.scatteredWords = new PagedLongs(arena, 0);
     this.end = store.getRowCount();
     int bufferLength = Math.min(end, STEP_ROW_COUNT);
     arena.reserveBytes(2L * (Integer.BYTES + Long.BYTES) * bufferLength);
@@ -110,6 +116,7 @@ public final class RowSorter {
       end = stack[stackSize + 1];
       wordIndex = stack[stackSize + 2];
       depth = stack[stackSize + 3];
+      hasScatteredWords = stack[stackSize + 4] != 0;
       if (end - start <= STEP_ROW_COUNT) {
         sortSmallRange();
         cost += end - start + RANGE_COST;
@@ -189,6 +196,7 @@ public final class RowSorter {
         rangeWords.writeRange(position - start, count, words);
       }
       case COUNT_BUCKETS -> {
+        scatteredWords.ensureLength(shift > 0 ? position + count : 0);
         rangeWords.copyRange(position - start, count, words, 0);
         for (int index = 0; index < count; index++) {
           bucketOffsets[getBucket(words[index])]++;
@@ -198,7 +206,11 @@ public final class RowSorter {
         rangeWords.copyRange(position - start, count, words, 0);
         sortedRows.copyRange(position, count, rows, 0);
         for (int index = 0; index < count; index++) {
-          scatteredRows.setInt(bucketOffsets[getBucket(words[index])]++, rows[index]);
+          int offset = bucketOffsets[getBucket(words[index])]++;
+          scatteredRows.setInt(offset, rows[index]);
+          if (shift > 0) {
+            scatteredWords.setLong(start + offset, words[index]);
+          }
         }
       }
       case COPY_ROWS -> {
@@ -263,7 +275,7 @@ public final class RowSorter {
       if (shift == 0) {
         pushTies(bucketStart, bucketEnd, minWord + bucket);
       } else {
-        pushRange(bucketStart, bucketEnd, wordIndex, depth);
+        pushRange(bucketStart, bucketEnd, wordIndex, depth, true);
       }
     }
   }
@@ -280,8 +292,12 @@ public final class RowSorter {
   private void loadWords(int firstPosition, int count) {
     SortWord sortWord = sortWords[wordIndex];
     sortedRows.copyRange(firstPosition, count, rows, 0);
-    StoredColumn column = store.getColumn(sortWord.columnIndex());
-    sortWord.loadWords(column, rows, count, depth, sortedRows.getInt((start + end) >>> 1), words);
+    if (hasScatteredWords) {
+      scatteredWords.copyRange(firstPosition, count, words, 0);
+    } else {
+      StoredColumn column = store.getColumn(sortWord.columnIndex());
+      sortWord.loadWords(column, rows, count, depth, sortedRows.getInt((start + end) >>> 1), words);
+    }
     long min = minWord;
     long max = maxWord;
     for (int index = 0; index < count; index++) {
@@ -302,6 +318,11 @@ public final class RowSorter {
   }
 
   private void pushRange(int rangeStart, int rangeEnd, int firstWordIndex, int rangeDepth) {
+    pushRange(rangeStart, rangeEnd, firstWordIndex, rangeDepth, false);
+  }
+
+  private void pushRange(
+      int rangeStart, int rangeEnd, int firstWordIndex, int rangeDepth, boolean isScattered) {
     if (rangeEnd - rangeStart < 2 || rangeStart >= limit) {
       return;
     }
@@ -322,5 +343,6 @@ public final class RowSorter {
     stack[stackSize++] = rangeEnd;
     stack[stackSize++] = index;
     stack[stackSize++] = rangeDepth;
+    stack[stackSize++] = isScattered ? 1 : 0;
   }
 }

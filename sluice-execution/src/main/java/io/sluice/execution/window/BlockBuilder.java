@@ -98,12 +98,11 @@ final class BlockBuilder {
         for (int offset = 1; offset < changes.length; offset++) {
           changes[offset] |= rows[offset] != rows[offset - 1];
         }
-      } else if (column instanceof Int64Vector longs
-          && !longs.mayHaveNulls()
-          && type.hasBitwiseEquality()) {
+      } else if (column instanceof Int64Vector longs && !longs.mayHaveNulls()) {
         long[] values = longs.getValues();
         for (int offset = 1; offset < changes.length; offset++) {
-          changes[offset] |= values[offset] != values[offset - 1];
+          changes[offset] |=
+              ValueOrder.compareInt64(type, values[rows[offset]], values[rows[offset - 1]]) != 0;
         }
       } else {
         for (int offset = 1; offset < changes.length; offset++) {

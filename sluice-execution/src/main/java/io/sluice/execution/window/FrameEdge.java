@@ -121,18 +121,24 @@ final class FrameEdge {
   }
 
   private long searchEdge(WindowBlock block, int offset, long partitionStart) {
-    for (; !buffer.isBeyondEnd(position); position++) {
+    while (!buffer.isBeyondEnd(position)) {
       WindowBlock candidates = cursor.moveTo(position);
       if (candidates == null) {
         return SUSPENDED;
       }
-      int candidate = candidates.getOffset(position);
-      if (candidates.getPosition(Position.PARTITION_START, candidate) != partitionStart
-          || isAtOrAfterEdge(candidates, candidate, block, offset)) {
+      int first = candidates.getOffset(position);
+      int candidate = first;
+      while (candidate < candidates.getRowCount()
+          && candidates.getPosition(Position.PARTITION_START, candidate) == partitionStart
+          && !isAtOrAfterEdge(candidates, candidate, block, offset)) {
+        candidate++;
+      }
+      position += candidate - first;
+      boolean hasTime = buffer.chargeCost(candidate - first);
+      if (position < candidates.endRow) {
         break;
       }
-      if (!buffer.chargeCost(1)) {
-        position++;
+      if (!hasTime) {
         return SUSPENDED;
       }
     }
@@ -146,7 +152,7 @@ final class FrameEdge {
       return false;
     }
     if (unit == FrameUnit.ROWS) {
-      return position >= block.startRow + offset + distance;
+      return candidates.startRow + candidate >= block.startRow + offset + distance;
     }
     if (rangeKey != null) {
       return compareWithBound(rangeKey, candidates, candidate, block, offset) >= (isEnd ? 1 : 0);
