@@ -178,6 +178,20 @@ class AdmissionTest {
   }
 
   @Test
+  void partitionedQueriesKeepTheirSlotsWhileTheyWaitForAThread() {
+    cluster.setResources(1L << 30, 1, 8 << 10).startNodes(1, 2);
+    cluster.runQuery(WIDE_QUERY, 4);
+    List<RecordedQuery> queries =
+        IntStream.range(0, 150).mapToObj(_ -> cluster.startQuery(WIDE_QUERY, 4)).toList();
+
+    cluster.runUntil(queries.get(60)::hasEnded);
+
+    assertThat(queries)
+        .filteredOn(query -> query.getHandle().takeSnapshot().state().equals("running"))
+        .hasSizeBetween(1, 2 * 24);
+  }
+
+  @Test
   void stalledQueriesGiveUpTheirExecutionSlots() {
     cluster.setResources(1L << 30, 1, 8 << 10).startNodes(1, 1);
     List<RecordedQuery> queries =

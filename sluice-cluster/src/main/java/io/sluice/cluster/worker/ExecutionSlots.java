@@ -133,11 +133,12 @@ final class ExecutionSlots {
       }
     }
 
-    /** Moves the slot to the class that its attempt has now, and returns that class. */
-    private CostClass reclassifySlot() {
+    /** Moves the slot to the class that its attempt has now, and returns false if it is stalled. */
+    private boolean reclassifySlot() {
       Progress attempt = progress;
       CostClass costClass = demand.costClass();
-      if (attempt == null ? !isNew : attempt.checkStalled()) {
+      boolean isStalled = attempt == null ? !isNew : attempt.checkStalled();
+      if (isStalled) {
         costClass = CostClass.UNBOUNDED;
       } else if (attempt != null) {
         costClass = costClass.raiseToCover(attempt.getTotalCpuNanos());
@@ -149,7 +150,7 @@ final class ExecutionSlots {
         next.forceAcquire();
         (currentRequest.compareAndSet(previous, next) ? previous : next).releaseResources();
       }
-      return costClass;
+      return !isStalled;
     }
   }
 
@@ -200,7 +201,7 @@ final class ExecutionSlots {
     }
     boolean isAnySlotInUse = false;
     for (Slot slot : slots) {
-      isAnySlotInUse |= slot.reclassifySlot() != CostClass.UNBOUNDED;
+      isAnySlotInUse |= slot.reclassifySlot();
     }
     if (isAnySlotInUse) {
       scheduleReclassification();

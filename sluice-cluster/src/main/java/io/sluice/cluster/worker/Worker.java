@@ -139,7 +139,7 @@ public final class Worker {
       return;
     }
     WorkerAttempt attempt = new WorkerAttempt(this, session, assignment, reservation);
-    reservation.trackProgress(attempt);
+
     session.addAttempt(attemptId, attempt);
     attempt.startInstances();
   }

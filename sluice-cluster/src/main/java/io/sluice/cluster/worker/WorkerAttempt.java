@@ -47,12 +47,9 @@ import org.slf4j.LoggerFactory;
  * instances. The setup and each instance count in {@code openCount}; whichever ends last releases
  * the attempt's resources and sends its only end message.
  */
-final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
+final class WorkerAttempt implements InstanceListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerAttempt.class);
   private static final EndMessage.Outcome STOPPED = new EndMessage.Stopped();
-
-  /** An attempt that uses less between two checks, such as that of a slow client, is stalled. */
-  private static final long MAX_STALLED_CPU_NANOS = 200_000;
 
   /** An attempt that was expected to be short is measured once it has used this much CPU time. */
   private static final long PROFILING_THRESHOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -72,6 +69,7 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
   private final QueryMemory memory;
   private final MemoryAccount planMemory;
   private final TaskGroup taskGroup;
+  private final StallDetector stallDetector;
   private final ScanInputs scanInputs;
   private final @Nullable ResultSender resultSender;
 
@@ -80,12 +78,6 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
 
   /** Confined to the thread that handles the session's probes. */
   private long reportedCpuNanos;
-
-  /** The CPU time at the last {@link #checkStalled}. */
-  private volatile long checkedCpuNanos = -1;
-
-  private volatile boolean isStalled;
-  private volatile long stallStartNanos;
 
   @GuardedBy("this")
   private List<Driver> drivers = List.of();
@@ -110,6 +102,8 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
     this.planMemory = memory.createAccount();
     this.taskGroup = worker.getServices().scheduler().createGroup(attempt.tenant());
     taskGroup.setRemoteCpuNanos(attempt.initialCpuNanos());
+    this.stallDetector =
+        new StallDetector(taskGroup, worker.getClock(), this::waitsOnlyForOtherNodes);
     this.scanInputs =
         new ScanInputs(
             worker.getServices().segmentCache(),
@@ -122,6 +116,7 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
 
   /** Creates the instances: at once if there are few, and otherwise on a compute thread. */
   void startInstances() {
+    reservation.trackProgress(stallDetector);
     CompiledPlan plan = attempt.plan().findCompiledPlan();
     if (plan != null
         && plan.operatorTrees().size()
@@ -174,7 +169,7 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
    */
   void reportProgress(List<AttemptUsage> progress) {
     long cpuNanos = taskGroup.getCpuNanos();
-    if (cpuNanos != reportedCpuNanos || !isStalled) {
+    if (cpuNanos != reportedCpuNanos || !stallDetector.isStalled()) {
       if (reportedCpuNanos < PROFILING_THRESHOLD_NANOS && cpuNanos >= PROFILING_THRESHOLD_NANOS) {
         startProfiles();
       }
@@ -182,27 +177,6 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
 
       progress.add(measureUsage(memory.getReservedBytes()));
     }
-  }
-
-  @Override
-  public long getTotalCpuNanos() {
-    return taskGroup.getTotalCpuNanos();
-  }
-
-  @Override
-  public boolean checkStalled() {
-    long cpuNanos = taskGroup.getCpuNanos();
-    boolean wasStalled = isStalled;
-    if (!wasStalled) {
-      stallStartNanos = worker.getClock().getNanos();
-    }
-    isStalled =
-        (wasStalled && cpuNanos == checkedCpuNanos)
-            || (checkedCpuNanos >= 0
-                && cpuNanos - checkedCpuNanos < MAX_STALLED_CPU_NANOS
-                && waitsOnlyForOtherNodes());
-    checkedCpuNanos = cpuNanos;
-    return isStalled;
   }
 
   /** Returns the measurements so far. An attempt that was not measured is from now on. */
@@ -220,9 +194,7 @@ final class WorkerAttempt implements InstanceListener, ExecutionSlots.Progress {
 
   /** Spills the state of an attempt that has been stalled for long, if memory is short. */
   void spillIfIdle() {
-    if (isStalled
-        && taskGroup.getCpuNanos() == checkedCpuNanos
-        && worker.getClock().getNanos() - stallStartNanos > IDLE_SPILL_DELAY_NANOS
+    if (stallDetector.getStalledNanos() > IDLE_SPILL_DELAY_NANOS
         && memory.getReservedBytes() >= MIN_IDLE_SPILL_BYTES
         && waitsForConsumer()) {
       memory.requestIdleSpill();

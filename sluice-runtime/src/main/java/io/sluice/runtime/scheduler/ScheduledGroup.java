@@ -9,7 +9,7 @@ final class ScheduledGroup implements TaskGroup {
   final AbstractScheduler scheduler;
 
   /** The queue that holds this group; null exactly when the group has no queued task. */
-  @Nullable TenantQueue queue;
+  volatile @Nullable TenantQueue queue;
 
   /** The position in {@link #queue}. */
   long sortKey;
@@ -58,6 +58,11 @@ final class ScheduledGroup implements TaskGroup {
   @Override
   public long getTotalCpuNanos() {
     return cpuNanos.get() + remoteCpuNanos;
+  }
+
+  @Override
+  public boolean hasQueuedTasks() {
+    return queue != null;
   }
 
   @Override

@@ -18,6 +18,9 @@ public interface TaskGroup {
   /** Returns the CPU time of the query's completed runs on all nodes, which sets its priority. */
   long getTotalCpuNanos();
 
+  /** Returns whether a task waits for a thread. */
+  boolean hasQueuedTasks();
+
   /** Charges CPU time that a thread outside the scheduler has used for the query. */
   void addCpuNanos(long addedNanos);
 
