@@ -16,8 +16,16 @@ Medians of 60 requests to two coordinators at 400 queries/s, with 2,100 recent t
 | The same with a search that matches nothing | 19 ms | 7 kB |
 | `/metrics`, with seven series for each tenant | 13 ms | 778 kB |
 
-That is too long for a network thread, so the first two run on the planning threads and the last on its own. The queries are the smaller part; the peers send every
+That is too long for a network thread, so reports and metrics each have a thread. The queries are the smaller part; the peers send every
 tenant, because a top 20 of each could miss a tenant that is 21st everywhere.
+
+Reports first ran on the planning threads, past their fair queues. That was a mistake: one tenant with 300 connections that read `system.queries` (statements of 6 kB) delayed
+everyone's planning. Now each tenant's inspections run one at a time, and waiting rows count toward its queue. Single runs on shared cores, with 60 new statements of another user:
+
+| | Their median, idle | During the flood | Their maximum | `/v1/status`, 5 requests | The flood's queries/s |
+|---|---|---|---|---|---|
+| On the planning threads | 5.0 ms | 193 ms | 1,052 ms | 75 to 1,284 ms | 68 |
+| Own thread, one at a time | 6.4 ms | 6.4 ms | 34 ms | 11 to 99 ms | 70 |
 
 An error for a missing coordinator would fit "complete or an error", but would take the tables away when they are needed most. They have a row that names it, and a warning
 for statements whose filter drops that row. Lost nodes have a table of their own, because programs count the rows of `system.nodes` to wait for a worker.

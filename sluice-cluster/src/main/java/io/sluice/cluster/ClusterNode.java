@@ -90,6 +90,9 @@ public final class ClusterNode implements AutoCloseable {
             transport,
             pool,
             config.role().isCoordinator() ? startPlanners() : backgroundExecutor,
+            config.role().isCoordinator()
+                ? startThreads(Thread.ofPlatform().name("sluice-monitor"), 1)
+                : backgroundExecutor,
             new CoordinatorResolver(config.coordinatorAddresses(), backgroundExecutor)
                 ::getAddresses,
             this::measureProcess,

@@ -8,6 +8,7 @@ import io.sluice.cluster.api.AccessScope;
 import io.sluice.cluster.api.Inspection;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.QueryFilter;
+import io.sluice.cluster.api.QueryService;
 import io.sluice.cluster.api.QuerySnapshot;
 import io.sluice.cluster.api.SessionState;
 import io.sluice.cluster.config.NodeRole;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -88,6 +90,20 @@ class MonitoringTest {
     assertThat(stage.outputRowCount()).isPositive();
     assertThat(stage.instanceCounts()).isEqualTo(Map.of("result_credit", 1));
     assertThat(stage.waitMillis().get("result_credit")).isBetween(3000.0, 5100.0);
+  }
+
+  @Test
+  void answersOperatorBeforeBacklogOfTenant() {
+    QueryService service = cluster.getService("c0");
+    Inspection ofTenant = new Inspection(new AccessScope("3", true), QueryFilter.ALL, false, false);
+    var backlog =
+        Stream.generate(() -> service.inspectCluster(ofTenant, false)).limit(1000).toList();
+    waitForFuture(
+            service.inspectCluster(
+                new Inspection(AccessScope.UNRESTRICTED, QueryFilter.ALL, false, false), false))
+        .join();
+    assertThat(backlog).filteredOn(CompletableFuture::isDone).hasSizeLessThan(10);
+    assertThat(waitForFuture(backlog.getLast()).join().reports()).hasSize(2);
   }
 
   @Test

@@ -125,6 +125,7 @@ public final class SimulatedCluster {
             host.getTransport(),
             pool,
             action -> host.getIoExecutor().execute(null, action),
+            action -> host.getIoExecutor().execute(null, action),
             () -> coordinatorAddresses,
             () -> new ProcessUsage((simulation.getNanos() - startNanos) / 1_000_000, 0, 0, 0, 0),
             simulation.getRandom().nextLong());

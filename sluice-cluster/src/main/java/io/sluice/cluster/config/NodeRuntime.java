@@ -16,6 +16,7 @@ import java.util.function.Supplier;
  *
  * @param eventLoop runs timers and membership
  * @param planningExecutor plans statements that miss the plan cache
+ * @param monitoringExecutor builds and decodes the reports for system tables and the console
  * @param coordinatorAddresses returns the coordinators to join, without blocking
  * @param seed determines the node's incarnation and all ids; it differs at each start
  */
@@ -25,6 +26,7 @@ public record NodeRuntime(
     Transport transport,
     MemoryPool pool,
     Executor planningExecutor,
+    Executor monitoringExecutor,
     Supplier<List<NodeAddress>> coordinatorAddresses,
     Supplier<ProcessUsage> processUsage,
     long seed) {}

@@ -37,17 +37,22 @@ final class ClusterInspector {
   private static final Duration WORKER_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration SUSPECTED_NODE_TIMEOUT = Duration.ofMillis(300);
 
+  /** The inspections that wait for each other. A filtered one never waits for a whole table. */
+  private record Requester(AccessScope scope, boolean isLocal, boolean isFiltered) {}
+
   private final CoordinatorContext context;
   private final RemoteCalls calls;
   private final LostNodes lostNodes;
   private final Executor executor;
+  private final KeyedSequencer<Requester> inspections;
   private final QueryStatistics statistics = new QueryStatistics();
 
   ClusterInspector(CoordinatorContext context, RemoteCalls calls, LostNodes lostNodes) {
     this.context = context;
     this.calls = calls;
     this.lostNodes = lostNodes;
-    this.executor = context.runtime().planningExecutor();
+    this.executor = context.runtime().monitoringExecutor();
+    this.inspections = new KeyedSequencer<>(executor);
   }
 
   void registerProcedures() {
@@ -84,7 +89,19 @@ final class ClusterInspector {
         .toList();
   }
 
+  /**
+   * Returns the coordinators' reports. One tenant's many requests neither delay another's nor hold
+   * many reports in memory, because they run one at a time.
+   */
   CompletableFuture<ClusterReport> inspectCluster(Inspection inspection, boolean isLocal) {
+    boolean isFiltered =
+        inspection.queries() != null && !inspection.queries().equals(QueryFilter.ALL);
+    return inspections.submitTask(
+        new Requester(inspection.requester(), isLocal, isFiltered),
+        () -> collectReports(inspection, isLocal));
+  }
+
+  private CompletableFuture<ClusterReport> collectReports(Inspection inspection, boolean isLocal) {
     Map<String, CompletableFuture<Optional<CoordinatorReport>>> replies = new TreeMap<>();
     if (!isLocal) {
       lostNodes

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class QueryRegistry {
   private static final int QUERY_BYTES = 2 << 10;
   private static final int SPLIT_BYTES = 64;
+  private static final int MAX_VIRTUAL_ROWS_DIVISOR = 8;
   private static final double TENANT_SHARE = 0.85;
 
   /** Monitoring data is outside the pool, so it grows only with the node's memory. */
@@ -62,7 +63,15 @@ final class QueryRegistry {
 
   /** Charges a planned query to its tenant, or throws a retryable error. */
   void chargeTenant(QueryRecord record, PreparedQuery query) {
-    chargeBytes(record, (long) SPLIT_BYTES * query.pruned().countSplits());
+    long rowBytes = 0;
+    for (List<byte[]> batches : query.virtualRows().values()) {
+      rowBytes += batches.stream().mapToLong(batch -> batch.length).sum();
+    }
+    // One large system table must not exclude all other queries.
+    chargeBytes(
+        record,
+        (long) SPLIT_BYTES * query.pruned().countSplits()
+            + Math.min(rowBytes, budgetBytes / MAX_VIRTUAL_ROWS_DIVISOR));
     record.recordPlan(query.tenant(), query.pruned().estimatedRowCount());
     long bytes = tenantBytes.merge(query.tenant(), record.chargedBytes, Long::sum);
     long limitBytes = (long) (budgetBytes * TENANT_SHARE);

@@ -42,6 +42,7 @@ class SessionManagerTest {
             host.getTransport(),
             new MemoryPool(1 << 20),
             host,
+            host,
             () -> List.of(resolvedAddress),
             () -> ProcessUsage.NONE,
             1);

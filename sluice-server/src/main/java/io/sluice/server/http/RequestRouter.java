@@ -17,7 +17,9 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.server.monitoring.PrometheusExporter;
 import io.sluice.server.security.User;
 import io.sluice.server.session.QueryGateway;
+import io.sluice.server.session.Setting;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +64,10 @@ final class RequestRouter {
       requireMethod(request, HttpMethod.POST);
       if (isOverLimit) {
         throw context.limits().createConnectionLimitError();
+      }
+      if (request.uri().toLowerCase(Locale.ROOT).contains(Setting.TENANT)) {
+        throw HttpException.createBadRequest(
+            Setting.TENANT + " belongs in the body's \"settings\", not in the URL");
       }
       getQueryEndpoint().handleQuery(user, content, response);
       return;

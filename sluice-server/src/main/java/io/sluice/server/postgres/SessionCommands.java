@@ -59,13 +59,11 @@ record SessionCommands(Session session) {
     if (isLocal && key.equals(Setting.TENANT) && !session.transaction.acceptsLocalTenant()) {
       session.transaction.requireBlock("SET LOCAL " + key);
     }
-    if (key.equals(Setting.TRANSACTION_ISOLATION)
-        && !session.transaction.keepsIsolation(settings)) {
-      throw new QueryException(
-          SqlState.ACTIVE_SQL_TRANSACTION,
-          "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+    if (key.equals(Setting.TRANSACTION_ISOLATION)) {
+      session.transaction.changeIsolation(settings);
+    } else {
+      session.transaction.setSettings(settings);
     }
-    session.transaction.setSettings(settings);
   }
 
   private String resetSetting(@Nullable String key) {

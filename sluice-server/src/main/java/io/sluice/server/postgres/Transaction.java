@@ -48,8 +48,8 @@ final class Transaction {
   private TransactionSnapshot snapshot = new TransactionSnapshot();
   private @Nullable Future<?> expiryTimer;
 
-  /** The isolation level of the transaction's first query, or null before it. */
-  private @Nullable String usedIsolation;
+  /** Whether a query has used the isolation level. */
+  private boolean hasQuery;
 
   /** Other threads read it for {@code pg_stat_activity} and tenant checks. */
   private volatile SessionSettings settings;
@@ -68,26 +68,36 @@ final class Transaction {
     return settings;
   }
 
-  /** Replaces the settings, except for an isolation level that a query has already used. */
-  void setSettings(SessionSettings settings) {
-    this.settings =
-        keepsIsolation(settings)
-            ? settings
-            : settings.withValue(Setting.TRANSACTION_ISOLATION, usedIsolation, true);
+  /** Replaces the settings, except for the isolation level of a transaction that has begun. */
+  void setSettings(SessionSettings changed) {
+    String level = settings.getValue(Setting.TRANSACTION_ISOLATION);
+    boolean restoresLevel =
+        (status != Status.IDLE || hasQuery)
+            && !level.equals(changed.getValue(Setting.TRANSACTION_ISOLATION));
+    settings =
+        restoresLevel ? changed.withValue(Setting.TRANSACTION_ISOLATION, level, true) : changed;
   }
 
-  boolean keepsIsolation(SessionSettings changed) {
-    return usedIsolation == null
-        || usedIsolation.equals(changed.getValue(Setting.TRANSACTION_ISOLATION));
+  /**
+   * Replaces the settings with {@code changed}, in which the client has set the isolation level.
+   */
+  void changeIsolation(SessionSettings changed) {
+    String level = settings.getValue(Setting.TRANSACTION_ISOLATION);
+    if (hasQuery && !level.equals(changed.getValue(Setting.TRANSACTION_ISOLATION))) {
+      throw new QueryException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "SET TRANSACTION ISOLATION LEVEL must be called before any query");
+    }
+    settings = changed;
   }
 
   /** Creates the context in which {@code statement} is described or runs. */
   PortalContext createContext(@Nullable Statement statement) {
     PortalContext context = new PortalContext(settings, snapshot);
-    if (usedIsolation == null
+    if (!hasQuery
         && PreparedStatement.findQuery(statement) != null
         && (status != Status.IDLE || context.pinsSnapshot())) {
-      usedIsolation = settings.getValue(Setting.TRANSACTION_ISOLATION);
+      hasQuery = true;
       if (context.pinsSnapshot()) {
         expiryTimer =
             eventLoop.schedule(
@@ -128,7 +138,7 @@ final class Transaction {
     status = Status.IDLE;
     savepoints.clear();
     snapshot = new TransactionSnapshot();
-    usedIsolation = null;
+    hasQuery = false;
     if (expiryTimer != null) {
       expiryTimer.cancel(false);
       expiryTimer = null;

@@ -43,9 +43,10 @@ class ChangingTableTest {
   void pinsSnapshotUnderRepeatableRead() throws Exception {
     connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
     connection.setAutoCommit(false);
+    runStatement(connection, "RESET ALL");
     String startTime = runStatement(connection, "SELECT now()");
     appendRow(2, "SELECT 2 AS id, 'a' AS label");
-    runStatement(connection, "RESET ALL");
+
     assertThat(runStatement(connection, ROW_COUNT)).isEqualTo("1");
     assertThat(runStatement(connection, "SELECT * FROM events")).isEqualTo("1");
     assertThat(runStatement(connection, "SELECT now() WHERE statement_timestamp() > now()"))

@@ -226,6 +226,22 @@ class WireProtocolTest {
     assertThat(client.readUntil('Z')).containsExactly("E 22021", "Z I");
   }
 
+  @Test
+  void runsNoPipelinedQueryWithoutItsTenant() throws IOException {
+    client.bindPortal("", "SET LOCAL sluice.tenant = 7");
+    client.sendMessage('E', "", 0);
+    client.bindPortal("", "SELECT rows(1)");
+    client.sendMessage('E', "", 0);
+    assertThat(client.synchronize()).endsWith("E 25P01", "Z I");
+
+    client.bindPortal("early", "SELECT rows(1)");
+    client.bindPortal("", "SET sluice.tenant = 7");
+    client.sendMessage('E', "", 0);
+    client.sendMessage('E', "early", 0);
+    assertThat(client.synchronize()).endsWith("E 42501", "Z I");
+    assertThat(server.service.getStartedCount()).isZero();
+  }
+
   /** Mutated message sequences may fail in any way except with an internal error or a leak. */
   @Test
   void survivesMutatedMessages() throws Exception {

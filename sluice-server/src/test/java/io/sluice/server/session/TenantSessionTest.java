@@ -134,13 +134,21 @@ class TenantSessionTest {
           "sluice.tenant": 7, "SLUICE.TENANT": 8 | 22023
           """)
   void returnsOwnRowsOrErrorOverHttp(String settings, String expected) throws Exception {
+    assertThat(postQuery("/v1/query", settings)).contains(expected);
+  }
+
+  @Test
+  void refusesTenantInUrl() throws Exception {
+    assertThat(postQuery("/v1/query?sluice.tenant=7", "")).contains("not in the URL");
+  }
+
+  private static String postQuery(String path, String settings) throws Exception {
     String body = "{\"sql\": \"%s\", \"settings\": {%s}}".formatted(VISIBLE_TENANTS, settings);
-    URI uri = URI.create("http://127.0.0.1:" + node.getPorts().getHttpPort() + "/v1/query");
+    URI uri = URI.create("http://127.0.0.1:" + node.getPorts().getHttpPort() + path);
     try (HttpClient client = HttpClient.newHttpClient()) {
       HttpRequest request =
           HttpRequest.newBuilder(uri).POST(HttpRequest.BodyPublishers.ofString(body)).build();
-      assertThat(client.send(request, HttpResponse.BodyHandlers.ofString()).body())
-          .contains(expected);
+      return client.send(request, HttpResponse.BodyHandlers.ofString()).body();
     }
   }
 }
