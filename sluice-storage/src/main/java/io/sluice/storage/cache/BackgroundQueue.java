@@ -52,7 +52,17 @@ final class BackgroundQueue {
     /** Loads the tenants whose queries it gets if another worker fails. */
     STANDBY,
     /** Writes the owned tenants to the disk tier, also those that do not fit in memory. */
-    OVERFLOW
+    OVERFLOW,
+    /** Does the same for the standby tenants. */
+    STANDBY_OVERFLOW;
+
+    boolean isStandby() {
+      return this == STANDBY || this == STANDBY_OVERFLOW;
+    }
+
+    boolean isOverflow() {
+      return this == OVERFLOW || this == STANDBY_OVERFLOW;
+    }
   }
 
   /** A blocking action that returns the future of the steps which it has submitted. */
@@ -198,17 +208,14 @@ final class BackgroundQueue {
       case ARRIVAL -> getLane(urgency).runningCount < ioExecutor.getThreadCount();
       case MERGE -> getLane(urgency).runningCount < Math.ceilDiv(ioExecutor.getThreadCount(), 2);
       case REQUESTED, OWNED, OVERFLOW -> countRunningLoads() < loadLimit;
-      case STANDBY ->
+      case STANDBY, STANDBY_OVERFLOW ->
           countRunningLoads() < (isUnrestricted ? loadLimit : Math.min(1, loadLimit)) && !isPausing;
     };
   }
 
   @GuardedBy("this")
   private int countRunningLoads() {
-    return getLane(Urgency.REQUESTED).runningCount
-        + getLane(Urgency.OWNED).runningCount
-        + getLane(Urgency.STANDBY).runningCount
-        + getLane(Urgency.OVERFLOW).runningCount;
+    return lanes.values().stream().mapToInt(lane -> lane.runningCount).sum() - getLane(Urgency.ARRIVAL).runningCount - getLane(Urgency.MERGE).runningCount;
   }
 
   private void runStep(Step step) {
@@ -226,7 +233,7 @@ final class BackgroundQueue {
       long elapsedNanos = clock.getNanos() - startNanos;
       boolean isPauseDue;
       synchronized (this) {
-        isPauseDue = step.urgency() == Urgency.STANDBY && elapsedNanos > 0 && !isUnrestricted;
+        isPauseDue = step.urgency().isStandby() && elapsedNanos > 0 && !isUnrestricted;
         getLane(step.urgency()).runningCount--;
         isPausing |= isPauseDue;
       }

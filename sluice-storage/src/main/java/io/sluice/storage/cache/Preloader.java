@@ -208,6 +208,7 @@ public final class Preloader {
         passEnd.thenCompose(
             _ -> steps.submitLast(Urgency.STANDBY, () -> releaseForMerge(target, passNumber)));
     var _ = submitter.apply(Urgency.STANDBY);
+    var _ = submitter.apply(Urgency.STANDBY_OVERFLOW);
   }
 
   private CompletableFuture<Void> planPass(Target target, int passNumber, Urgency urgency) {
@@ -222,11 +223,11 @@ public final class Preloader {
       return BackgroundQueue.DONE;
     }
     BitSet buckets =
-        urgency == Urgency.STANDBY ? ownership.getStandbyBuckets() : ownership.getOwnedBuckets();
+        urgency.isStandby() ? ownership.getStandbyBuckets() : ownership.getOwnedBuckets();
     CachedTable table = cache.getTable(manifest.table());
     List<CachedColumn> columns = table.listColumns(columnIndexes);
 
-    boolean isOverflow = urgency == Urgency.OVERFLOW;
+    boolean isOverflow = urgency.isOverflow();
     LoadCause cause = isOverflow ? LoadCause.OVERFLOW : LoadCause.SPECULATION;
     List<SegmentLoad> loads =
         table.openCover(manifest).views().reversed().stream()
@@ -267,7 +268,7 @@ public final class Preloader {
   private boolean hasRoom(Urgency urgency, long bytes) {
     return switch (urgency) {
       case STANDBY -> ownership.hasStandbyRoom(bytes);
-      case OVERFLOW -> cache.hasFreeDiskSpace();
+      case OVERFLOW, STANDBY_OVERFLOW -> cache.hasFreeDiskSpace();
       default -> cache.hasFreeBytes(bytes);
     };
   }
