@@ -215,7 +215,9 @@ final class BackgroundQueue {
 
   @GuardedBy("this")
   private int countRunningLoads() {
-    return lanes.values().stream().mapToInt(lane -> lane.runningCount).sum() - getLane(Urgency.ARRIVAL).runningCount - getLane(Urgency.MERGE).runningCount;
+    return lanes.values().stream().mapToInt(lane -> lane.runningCount).sum()
+        - getLane(Urgency.ARRIVAL).runningCount
+        - getLane(Urgency.MERGE).runningCount;
   }
 
   private void runStep(Step step) {
