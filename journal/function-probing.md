@@ -47,6 +47,12 @@ for most practical patterns that backtracking already has PostgreSQL's order: 0.
 - `varchar` and `name` are `text` after the cast, so they do not trim or truncate the other side of a comparison.
 - `-2147483648` is a `bigint`.
 
+## JSON paths
+
+40,000 random paths differed from PostgreSQL's 58 times, for two reasons: it ignores a suppressed error
+at the top level of `.**`, and `exists` skips what a sign cannot negate. We first dismissed both as its
+bugs. Then a random query hit the first, and both now follow PostgreSQL.
+
 ## Ties in the random queries
 
 A query with ties has no oracle, so three checks stand in: equal bytes at all partition counts, equal

@@ -85,14 +85,18 @@ final class JsonPathFunctions {
   }
 
   private static boolean selectItems(Row row, boolean silent, Predicate<Object> sink) {
-    JsonPath path = getPath(row);
+    return getPath(row)
+        .selectItems(
+            JsonFunctions.getTree(row, 0), getVariables(row), silent, new RowBudget(row), sink);
+  }
+
+  private static Map<?, ?> getVariables(Row row) {
     if (!((row.getArgumentCount() > 2 ? JsonFunctions.getTree(row, 2) : Map.of())
         instanceof Map<?, ?> variables)) {
       throw new QueryException(
           SqlState.INVALID_PARAMETER_VALUE, "\"vars\" argument is not an object");
     }
-    return path.selectItems(
-        JsonFunctions.getTree(row, 0), variables, silent, new RowBudget(row), sink);
+    return variables;
   }
 
   private static JsonPath getPath(Row row) {
@@ -111,8 +115,8 @@ final class JsonPathFunctions {
   }
 
   private static @Nullable Boolean hasItem(Row row, boolean silent) {
-    FirstItem first = new FirstItem(getPath(row).isStrict() ? Integer.MAX_VALUE : 1);
-    return selectItems(row, silent, first) ? first.count > 0 : null;
+    return getPath(row)
+        .hasItem(JsonFunctions.getTree(row, 0), getVariables(row), silent, new RowBudget(row));
   }
 
   private static void testCondition(Row row, boolean silent) {

@@ -4,6 +4,8 @@ import io.sluice.execution.regex.Regex;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A compiled path. Not thread-safe. */
 public final class JsonPath {
@@ -26,9 +28,12 @@ public final class JsonPath {
     root = parser.parsePath();
   }
 
-  /** Returns whether the mode is strict, in which an error counts even after an item was found. */
-  public boolean isStrict() {
-    return strict;
+  /** Returns whether the path gives an item, or null if {@code silent} has suppressed an error. */
+  public @Nullable Boolean hasItem(
+      Object document, Map<?, ?> variables, boolean silent, Budget budget) {
+    return runEvaluation(
+        silent,
+        () -> new PathEvaluator(strict, document, variables, budget).testRoot(root, silent));
   }
 
   /**
@@ -38,14 +43,24 @@ public final class JsonPath {
    */
   public boolean selectItems(
       Object document, Map<?, ?> variables, boolean silent, Budget budget, Predicate<Object> sink) {
+    return runEvaluation(
+            silent,
+            () -> {
+              new PathEvaluator(strict, document, variables, budget)
+                  .evaluateRoot(root, silent, sink);
+              return true;
+            })
+        != null;
+  }
+
+  private static @Nullable Boolean runEvaluation(boolean silent, Supplier<Boolean> evaluation) {
     try {
-      new PathEvaluator(strict, document, variables, budget).evaluateRoot(root, sink);
-      return true;
+      return evaluation.get();
     } catch (ItemException exception) {
       if (!silent) {
         throw exception.createQueryException();
       }
-      return false;
+      return null;
     }
   }
 }

@@ -54,8 +54,9 @@ final class PathEvaluator {
    * The values of {@code @} and {@code last}.
    *
    * @param lenient whether a missing member or element gives no item rather than an error
+   * @param silent whether errors are suppressed
    */
-  private record Scope(Object current, int lastIndex, boolean lenient) {}
+  private record Scope(Object current, int lastIndex, boolean lenient, boolean silent) {}
 
   private static final int STEPS_PER_ITEM = 4;
   private static final int BYTES_PER_ITEM = 48;
@@ -78,8 +79,22 @@ final class PathEvaluator {
     this.budget = budget;
   }
 
-  void evaluateRoot(PathNode root, Predicate<Object> sink) {
-    evaluateNode(root, new Scope(document, -1, !strict), sink);
+  void evaluateRoot(PathNode root, boolean silent, Predicate<Object> sink) {
+    evaluateNode(root, new Scope(document, -1, !strict, silent), sink);
+  }
+
+  boolean testRoot(PathNode root, boolean silent) {
+    return hasItem(root, new Scope(document, -1, !strict, silent));
+  }
+
+  /** The lax mode stops at the first item, and there a sign skips what is not a number. */
+  private boolean hasItem(PathNode node, Scope scope) {
+    if (strict) {
+      return !listItems(node, scope, false).isEmpty();
+    }
+    return node instanceof Sign sign
+        ? listItems(sign.operand(), scope, true).stream().anyMatch(BigDecimal.class::isInstance)
+        : evaluateNode(node, scope, _ -> true);
   }
 
   private boolean evaluateNode(PathNode node, Scope scope, Predicate<Object> sink) {
@@ -114,7 +129,7 @@ final class PathEvaluator {
       case Access(PathNode input, Accessor accessor) -> {
         Scope inner =
             !scope.lenient() && hasDescendants(input)
-                ? new Scope(scope.current(), scope.lastIndex(), true)
+                ? new Scope(scope.current(), scope.lastIndex(), true, scope.silent())
                 : scope;
         yield evaluateNode(
             input,
@@ -125,7 +140,9 @@ final class PathEvaluator {
                     : applyAccessor(accessor, item, inner, sink));
       }
       case Condition condition -> {
-        Truth truth = testCondition(condition, scope);
+        Truth truth =
+            testCondition(
+                condition, new Scope(scope.current(), scope.lastIndex(), scope.lenient(), true));
         yield sink.test(truth == Truth.UNKNOWN ? JsonTree.NULL : (truth == Truth.TRUE));
       }
     };
@@ -174,9 +191,9 @@ final class PathEvaluator {
       case Elements(List<Range> ranges) ->
           selectElements(
               ranges, item instanceof List<?> elements ? elements : List.of(item), scope, sink);
-      case Descendants levels -> selectDescendants(levels, item, 0, sink);
+      case Descendants levels -> selectDescendants(levels, item, 0, scope.silent(), sink);
       case Filter(Condition condition) ->
-          testCondition(condition, new Scope(item, scope.lastIndex(), scope.lenient()))
+          testCondition(condition, new Scope(item, scope.lastIndex(), scope.lenient(), true))
                   == Truth.TRUE
               && sink.test(item);
       case Method(ItemMethod method) -> sink.test(method.convertItem(item));
@@ -193,7 +210,7 @@ final class PathEvaluator {
 
   private boolean selectElements(
       List<Range> ranges, List<?> elements, Scope scope, Predicate<Object> sink) {
-    Scope inner = new Scope(scope.current(), elements.size() - 1, scope.lenient());
+    Scope inner = new Scope(scope.current(), elements.size() - 1, scope.lenient(), scope.silent());
     for (Range range : ranges) {
       int first = computeIndex(range.first(), inner);
       int last = range.last() == null ? first : computeIndex(range.last(), inner);
@@ -222,9 +239,12 @@ final class PathEvaluator {
     return index.intValue();
   }
 
-  /** The levels {@code last to last} select the scalars in containers. */
+  /**
+   * The levels {@code last to last} select the scalars in containers. As in PostgreSQL, a
+   * suppressed error of the outermost container does not end the descent.
+   */
   private boolean selectDescendants(
-      Descendants levels, Object item, int level, Predicate<Object> sink) {
+      Descendants levels, Object item, int level, boolean ignoresError, Predicate<Object> sink) {
     Collection<?> children =
         item instanceof Map<?, ?> members
             ? members.values()
@@ -233,12 +253,18 @@ final class PathEvaluator {
         children == null
             && level > 0
             && Math.min(levels.minLevel(), levels.maxLevel()) == Integer.MAX_VALUE;
-    if ((level >= levels.minLevel() || selectsLeaf) && sink.test(item)) {
-      return true;
+    try {
+      if ((level >= levels.minLevel() || selectsLeaf) && sink.test(item)) {
+        return true;
+      }
+    } catch (ItemException exception) {
+      if (!ignoresError || children == null) {
+        throw exception;
+      }
     }
     return children != null
         && level < levels.maxLevel()
-        && emitItems(children, child -> selectDescendants(levels, child, level + 1, sink));
+        && emitItems(children, child -> selectDescendants(levels, child, level + 1, false, sink));
   }
 
   private Truth testCondition(Condition condition, Scope scope) {
@@ -256,11 +282,7 @@ final class PathEvaluator {
         }
         case IsUnknown(Condition operand) ->
             Truth.fromBoolean(testCondition(operand, scope) == Truth.UNKNOWN);
-        case Exists(PathNode operand) ->
-            Truth.fromBoolean(
-                strict
-                    ? !listItems(operand, scope, false).isEmpty()
-                    : evaluateNode(operand, scope, _ -> true));
+        case Exists(PathNode operand) -> Truth.fromBoolean(hasItem(operand, scope));
         case RegexMatch(PathNode operand, Regex regex) ->
             testAny(listItems(operand, scope, !strict), item -> matchRegex(regex, item));
         case Comparison(String operator, PathNode left, PathNode right) -> {

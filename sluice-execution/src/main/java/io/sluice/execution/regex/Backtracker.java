@@ -163,7 +163,7 @@ final class Backtracker {
           pushPair(~instruction.number, bounds[instruction.number]);
           bounds[instruction.number] = position;
         }
-        case ASSERT -> alive = testAssertion(instruction.assertion, position);
+        case ASSERT -> alive = instruction.assertion.holdsAt(data, textStart, textEnd, position);
         case MATCH -> {
           recordMatch(position);
           alive = false;
@@ -210,19 +210,6 @@ final class Backtracker {
     visited[word] |= 1L << bit;
     dirtyWordCount = Math.max(dirtyWordCount, word + 1);
     return true;
-  }
-
-  private boolean testAssertion(Assertion assertion, int position) {
-    int previous =
-        position == textStart
-            ? Assertion.NO_CHARACTER
-            : Utf8.decodeCharacter(
-                data, Utf8.skipCharactersBackward(data, textStart, position, 1), textEnd);
-    return assertion.holdsBetween(
-        previous,
-        position == textEnd
-            ? Assertion.NO_CHARACTER
-            : Utf8.decodeCharacter(data, position, textEnd));
   }
 
   private void recordMatch(int end) {

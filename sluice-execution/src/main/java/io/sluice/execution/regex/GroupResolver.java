@@ -284,18 +284,7 @@ final class GroupResolver {
   private int advanceLeaf(RegexNode leaf, int position, int limit, boolean forward) {
     int offset = origin + position;
     if (leaf instanceof Assertion assertion) {
-      int previous =
-          offset == textStart
-              ? Assertion.NO_CHARACTER
-              : Utf8.decodeCharacter(
-                  data, Utf8.skipCharactersBackward(data, textStart, offset, 1), textEnd);
-      return assertion.holdsBetween(
-              previous,
-              offset == textEnd
-                  ? Assertion.NO_CHARACTER
-                  : Utf8.decodeCharacter(data, offset, textEnd))
-          ? position
-          : -1;
+      return assertion.holdsAt(data, textStart, textEnd, offset) ? position : -1;
     }
     if (forward ? position >= limit : position <= limit) {
       return -1;

@@ -1,5 +1,6 @@
 package io.sluice.execution.regex;
 
+import io.sluice.columnar.text.Utf8;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -82,6 +83,17 @@ sealed interface RegexNode {
 
     static boolean isWordCharacter(int character) {
       return character == '_' || Character.isLetterOrDigit(character);
+    }
+
+    /** Tests the byte {@code offset} within the UTF-8 text {@code data[start, end)}. */
+    boolean holdsAt(byte[] data, int start, int end, int offset) {
+      int previous =
+          offset == start
+              ? NO_CHARACTER
+              : Utf8.decodeCharacter(
+                  data, Utf8.skipCharactersBackward(data, start, offset, 1), end);
+      return holdsBetween(
+          previous, offset == end ? NO_CHARACTER : Utf8.decodeCharacter(data, offset, end));
     }
 
     boolean holdsBetween(int previous, int next) {
