@@ -44,6 +44,7 @@ final class WindowSequence {
       {SELECT <calls> FROM facts f <condition>\
       |SELECT <key>, <calls> FROM facts f <condition> GROUP BY 1{| ORDER BY 2 DESC LIMIT [3;20]}\
       |SELECT <key>, <key>, <calls> FROM facts f <condition> GROUP BY {1, 2|ROLLUP (1, 2)}\
+      |SELECT kind, <calls> FROM facts f <condition> AND kind NOT LIKE '%[1;2;3]' GROUP BY 1\
       |SELECT DISTINCT <key> FROM facts f <condition>{| ORDER BY 1 DESC LIMIT 5}\
       |SELECT plan, <key>, <calls> FROM facts f {|LEFT |FULL }JOIN <members> ON m.member_id = f.member_id <condition> GROUP BY 1, 2\
       |SELECT plan, a.* FROM (SELECT member_id, <call> AS value FROM facts f <condition> GROUP BY 1) a\

@@ -174,6 +174,11 @@ final class CompleteTable extends AggregationTable {
     return createOutput(count, columns);
   }
 
+  /** Returns the group of each row of the last result of {@link #readDistinctPairs}. */
+  int[] getPairGroupIds() {
+    return pairGroupIds;
+  }
+
   private DistinctSet createDistinctSet(int inputIndex) {
     Layout[] layouts = plan.distinctInputs[inputIndex].layouts();
     DistinctSet.Sink sink = (values, groups) -> addDistinctValues(inputIndex, values, groups);

@@ -3,13 +3,18 @@ package io.sluice.execution.aggregate;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.Layout;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.execution.state.StateArena;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryAccount;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +31,11 @@ public final class StateBuilder implements MergingAggregation {
   private @Nullable Batch input;
   private @Nullable StateBatch inputState;
   private @Nullable Batch output;
+
+  /** A computed string key of each group, so that DISTINCT values need not repeat it. */
+  private @Nullable BytesVector keyValues;
+
+  private @Nullable Dictionary keyDictionary;
   private boolean isInputFinished;
   private int emittedGroupCount;
   private int distinctIndex = StateBatch.CALL_STATES;
@@ -78,6 +88,11 @@ public final class StateBuilder implements MergingAggregation {
     return distinctIndex;
   }
 
+  /** Returns the dictionary that this builder has created for its output, if any. */
+  public @Nullable Dictionary getKeyDictionary() {
+    return keyDictionary;
+  }
+
   public List<DataType> getOutputTypes() {
     return distinctIndex == StateBatch.CALL_STATES
         ? plan.stateRowTypes
@@ -90,17 +105,47 @@ public final class StateBuilder implements MergingAggregation {
     memory.releaseAll();
   }
 
+  private void collectKeys(Batch states) {
+    if (emittedGroupCount == 0
+        && plan.distinctInputs.length > 0
+        && Arrays.equals(plan.keyLayouts, new Layout[] {Layout.BYTES})
+        && !(states.getColumn(0) instanceof DictionaryVector encoded
+            && encoded.getDictionary().getDomainId() != Dictionary.NO_DOMAIN)) {
+      keyValues = new BytesVector();
+      arena.reserveBytes((long) Long.BYTES * table.getGroupCount());
+      keyValues.setGrowthListener((_, addedBytes) -> arena.reserveBytes(addedBytes));
+    }
+    if (keyValues != null) {
+      keyValues.appendRange(states.getColumn(0), 0, states.getRowCount());
+    }
+  }
+
+  private void encodeKeys(Batch pairs) {
+    if (keyDictionary != null) {
+      DictionaryVector keys = new DictionaryVector();
+      int rowCount = pairs.getRowCount();
+      System.arraycopy(
+          table.getPairGroupIds(), 0, keys.resetRows(keyDictionary, rowCount), 0, rowCount);
+      pairs.setColumn(0, keys);
+    }
+  }
+
   private OperatorStatus emitState() {
     if (emittedGroupCount < table.getGroupCount()) {
       output = table.readStates(emittedGroupCount, true);
+      collectKeys(output);
       emittedGroupCount += output.getRowCount();
       return OperatorStatus.HAS_OUTPUT;
+    }
+    if (keyValues != null && keyDictionary == null) {
+      keyDictionary = new Dictionary(keyValues, true);
     }
     for (distinctIndex = Math.max(distinctIndex, 0);
         distinctIndex < plan.distinctInputs.length;
         distinctIndex++) {
       output = table.readDistinctPairs(distinctIndex);
       if (output != null) {
+        encodeKeys(output);
         return OperatorStatus.HAS_OUTPUT;
       }
     }

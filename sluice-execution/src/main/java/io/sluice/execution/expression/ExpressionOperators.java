@@ -1,12 +1,15 @@
 package io.sluice.execution.expression;
 
 import io.sluice.columnar.DataType;
+import io.sluice.execution.operator.Operator;
+import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorFactory;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Compiles the plan nodes that only evaluate expressions. */
 public final class ExpressionOperators {
@@ -16,6 +19,12 @@ public final class ExpressionOperators {
     CompiledExpression predicate = ExpressionCompiler.compile(filter.predicate());
     int[] outputIndexes = filter.outputIndexes().stream().mapToInt(Integer::intValue).toArray();
     return context -> new FilterOperator(context, predicate, outputIndexes);
+  }
+
+  /** Creates a filter of batches with {@code columnCount} columns, all of which it keeps. */
+  public static Operator createFilter(
+      OperatorContext context, CompiledExpression predicate, int columnCount) {
+    return new FilterOperator(context, predicate, IntStream.range(0, columnCount).toArray());
   }
 
   public static OperatorFactory compileProject(PlanNode.Project project) {

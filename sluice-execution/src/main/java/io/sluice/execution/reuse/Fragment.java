@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.Value;
 import io.sluice.execution.aggregate.AggregationPlan;
+import io.sluice.execution.expression.CompiledExpression;
+import io.sluice.execution.expression.ExpressionCompiler;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorFactory;
@@ -31,6 +33,11 @@ public final class Fragment implements OperatorFactory {
   private final FragmentDefinition definition;
   private final AggregationPlan aggregation;
   private final PlanNode input;
+
+  /** The input without the {@link #groupFilter}. */
+  private final PlanNode stateInput;
+
+  private final @Nullable CompiledExpression groupFilter;
   private final PlanNode.Scan factScan;
   private final List<PlanNode.Scan> joinedScans = new ArrayList<>();
   private final IdentityHashMap<PlanNode, OperatorFactory> factories = new IdentityHashMap<>();
@@ -39,12 +46,15 @@ public final class Fragment implements OperatorFactory {
   private Fragment(
       FragmentDefinition definition,
       PlanNode.Aggregate node,
+      @Nullable GroupFilter filter,
       PlanNode.Scan factScan,
       Function<PlanNode, OperatorFactory> compiler) {
     this.definition = definition;
     this.aggregation = AggregationPlan.compileAggregate(node);
     this.input = node.input();
     this.factScan = factScan;
+    this.stateInput = filter == null ? input : filter.unfiltered().input();
+    this.groupFilter = filter == null ? null : ExpressionCompiler.compile(filter.predicate());
     for (PlanNode part : OperatorTree.listNodes(input)) {
       factories.put(
           part,
@@ -55,6 +65,7 @@ public final class Fragment implements OperatorFactory {
         joinedScans.add(scan);
       }
     }
+    factories.computeIfAbsent(stateInput, compiler);
   }
 
   /** Compiles {@code node} as a fragment if it is one, and otherwise as a plain aggregation. */
@@ -62,9 +73,11 @@ public final class Fragment implements OperatorFactory {
       PlanNode.Aggregate node, Function<PlanNode, OperatorFactory> compiler) {
     PlanNode.Scan factScan = FragmentShapes.findFactScan(node);
     if (factScan != null) {
-      FragmentDefinition definition = FragmentDefinition.internDefinition(node);
+      GroupFilter filter = GroupFilter.extractFilter(node);
+      FragmentDefinition definition =
+          FragmentDefinition.internDefinition(filter == null ? node : filter.unfiltered());
       if (!definition.isVolatile() && definition.estimateRetainedBytes() <= MAX_DEFINITION_BYTES) {
-        return new Fragment(definition, node, factScan, compiler);
+        return new Fragment(definition, node, filter, factScan, compiler);
       }
     }
     return AggregationPlan.compileAggregate(node);
@@ -79,12 +92,17 @@ public final class Fragment implements OperatorFactory {
         : new ReusingAggregateOperator(this, cache, context);
   }
 
+  ReuseBenefit getBenefit() {
+    return definition.getBenefit();
+  }
+
   AggregationPlan getAggregation() {
     return aggregation;
   }
 
-  int getFactScanId() {
-    return factScan.scanId();
+  /** Returns the condition that the rows of states have yet to pass. */
+  @Nullable CompiledExpression getGroupFilter() {
+    return groupFilter;
   }
 
   /** Returns the scan from which the plan's own operators read the facts. */
@@ -117,10 +135,15 @@ public final class Fragment implements OperatorFactory {
 
   /** Creates a source of the aggregation's input for the fact rows that {@code facts} returns. */
   Operator createSource(OperatorContext context, TableScan facts) {
-    return createSource(input, new IsolatedContext(context), facts);
+    return createSubtree(input, new IsolatedContext(context), facts);
   }
 
-  private Operator createSource(PlanNode node, OperatorContext context, TableScan facts) {
+  /** Like {@link #createSource}, for the computation of a state. */
+  Operator createStateSource(OperatorContext context, TableScan facts) {
+    return createSubtree(stateInput, new IsolatedContext(context), facts);
+  }
+
+  private Operator createSubtree(PlanNode node, OperatorContext context, TableScan facts) {
     if (node instanceof PlanNode.Scan scan) {
       ScanOperatorFactory factory = getScanFactory(scan);
       return factory.createReader(
@@ -131,7 +154,7 @@ public final class Fragment implements OperatorFactory {
     }
     @Nullable Operator[] sources = new Operator[node.getInputs().size()];
     for (int index = 0; index < sources.length; index++) {
-      sources[index] = createSource(node.getInputs().get(index), context, facts);
+      sources[index] = createSubtree(node.getInputs().get(index), context, facts);
     }
     return new SubtreeSource(requireNonNull(factories.get(node)).createOperator(context), sources);
   }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a fragment computes. It is equal for the SINGLE and the PARTIAL step of a statement, and in
- * all plans that have the fragment. Immutable once created.
+ * all plans that have the fragment. Thread-safe.
  */
 final class FragmentDefinition {
   private static final Interner<FragmentDefinition> INTERNER = Interner.newWeakInterner();
@@ -33,6 +33,8 @@ final class FragmentDefinition {
   /** One element for each use of a parameter. */
   private final List<Integer> parameterUses = new ArrayList<>();
 
+  private final ReuseBenefit benefit = new ReuseBenefit();
+
   private long retainedBytes;
   private boolean isVolatile;
 
@@ -45,6 +47,10 @@ final class FragmentDefinition {
   /** Equal definitions are one instance, so that comparing keys does not compare plans. */
   static FragmentDefinition internDefinition(PlanNode.Aggregate node) {
     return INTERNER.intern(new FragmentDefinition(node));
+  }
+
+  ReuseBenefit getBenefit() {
+    return benefit;
   }
 
   boolean isVolatile() {

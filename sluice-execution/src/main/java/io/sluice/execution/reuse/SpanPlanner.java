@@ -22,9 +22,8 @@ final class SpanPlanner {
   /** Spans with less than this fraction of a window's rows are not part of its core. */
   private static final int CORE_SHARE_DIVISOR = 32;
 
-  // The requests from which a state is computed.
-  private static final int MIN_SPAN_REQUEST_COUNT = 2;
-  private static final int MIN_CORE_REQUEST_COUNT = 3;
+  /** A scan discards a row much faster than a state's row is decoded and discarded. */
+  private static final int FILTERED_SPAN_RATIO = LEVEL_RATIO * LEVEL_RATIO;
 
   /** Each computation builds the join tables, so a span has this fraction of their rows or more. */
   private static final int JOINED_SHARE_DIVISOR = 4;
@@ -39,12 +38,14 @@ final class SpanPlanner {
   private final TableScan scan;
   private final FragmentKey fragmentKey;
   private final int fragmentHashCode;
+  private final int minRequestCount;
   private final List<StateTask> tasks = new ArrayList<>();
 
   private SpanPlanner(StateCache cache, TableScan scan, FragmentKey fragmentKey) {
     this.cache = cache;
     this.scan = scan;
     this.fragmentKey = fragmentKey;
+    this.minRequestCount = fragmentKey.definition().getBenefit().getMinRequestCount();
     this.fragmentHashCode = fragmentKey.hashCode();
   }
 
@@ -56,7 +57,9 @@ final class SpanPlanner {
     int timePosition =
         Collections.max(runs, Comparator.comparingInt(RowRun::getRowCount)).getSortColumnPosition();
     SpanPlanner planner = new SpanPlanner(cache, scan, fragment.createKey(query, timePosition));
-    long minRowCount = cache.getMinSpanRowCount();
+    long minRowCount =
+        (long) cache.getMinSpanRowCount()
+            * (fragment.getGroupFilter() == null ? 1 : FILTERED_SPAN_RATIO);
     while (minRowCount < fragment.estimateJoinedRowCount(query) / JOINED_SHARE_DIVISOR) {
       minRowCount *= LEVEL_RATIO;
     }
@@ -132,7 +135,7 @@ final class SpanPlanner {
     }
     core.forEach(this::planSpan);
     if (state == null
-        && cache.countRequest(key.hashCode()) >= MIN_CORE_REQUEST_COUNT
+        && cache.countRequest(key.hashCode()) > minRequestCount
         && tasks.size() == core.size()
         && tasks.stream().allMatch(Cached.class::isInstance)) {
       List<PartialState> parts = tasks.stream().map(task -> ((Cached) task).state()).toList();
@@ -147,7 +150,7 @@ final class SpanPlanner {
     PartialState state = cache.findState(key);
     if (state != null && !state.isRejected()) {
       tasks.add(new Cached(state));
-    } else if (state == null && cache.countRequest(key.hashCode()) >= MIN_SPAN_REQUEST_COUNT) {
+    } else if (state == null && cache.countRequest(key.hashCode()) >= minRequestCount) {
       tasks.add(new FromRows(key, span.run(), rows.startRow(), rows.endRow()));
     } else {
       scan.returnRows(span.run(), rows.startRow(), rows.endRow());

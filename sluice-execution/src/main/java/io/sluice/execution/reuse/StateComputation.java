@@ -2,6 +2,8 @@ package io.sluice.execution.reuse;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
 import io.sluice.execution.aggregate.AggregationPlan;
 import io.sluice.execution.aggregate.StateBatch;
 import io.sluice.execution.aggregate.StateBuilder;
@@ -117,10 +119,17 @@ final class StateComputation {
     Batch batch = builder.getOutput();
     List<DataType> types = builder.getOutputTypes();
     List<CompactVector> columns = new ArrayList<>(types.size());
+    Dictionary keys = builder.getKeyDictionary();
+    if (keys != null && distinctParts.isEmpty()) {
+      memory.reserve(keys.getValues().getRetainedBytes());
+    }
     for (int index = 0; index < types.size(); index++) {
       columns.add(
-          CompactVector.copyVector(
-              batch.getColumn(index), types.get(index), domains, memory::reserve));
+          batch.getColumn(index) instanceof DictionaryVector encoded
+                  && encoded.getDictionary() == keys
+              ? CompactVector.copyCodes(encoded, memory::reserve)
+              : CompactVector.copyVector(
+                  batch.getColumn(index), types.get(index), domains, memory::reserve));
     }
     (builder.getDistinctIndex() == StateBatch.CALL_STATES ? callParts : distinctParts)
         .add(new PartialState.Part(builder.getDistinctIndex(), batch.getRowCount(), columns));

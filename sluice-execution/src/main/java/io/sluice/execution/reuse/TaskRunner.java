@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sluice.execution.aggregate.MergingAggregation;
 import io.sluice.execution.aggregate.StateBatch;
+import io.sluice.execution.expression.CompiledExpression;
 import io.sluice.execution.operator.BatchListSource;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
@@ -40,6 +41,7 @@ final class TaskRunner {
   private final ScanInputs inputs;
   private final TableScan scan;
   private final TaskQueue queue;
+  private final @Nullable StateFilter filter;
   private final Deque<Missing> deferredTasks = new ArrayDeque<>(0);
 
   /** Keeps the scan open, and with it the rows of the tasks. */
@@ -67,6 +69,8 @@ final class TaskRunner {
     this.inputs = query.getService(ScanInputs.class);
     this.scan = fragment.getFactScan(query);
     this.queue = query.getSharedState(fragment, TaskQueue.class, TaskQueue::new);
+    CompiledExpression predicate = fragment.getGroupFilter();
+    this.filter = predicate == null ? null : new StateFilter(context, predicate);
     this.cursor = scan.openCursor(context.getWaker());
   }
 
@@ -82,8 +86,14 @@ final class TaskRunner {
         }
       }
     }
-    if (reader.readBatch() instanceof StateBatch state) {
-      aggregation.addState(state);
+    if (filter != null && filter.hasInput()) {
+      filter.passRows(aggregation);
+    } else if (reader.readBatch() instanceof StateBatch state) {
+      if (filter != null) {
+        filter.addInput(state);
+      } else {
+        aggregation.addState(state);
+      }
     } else if (running != null) {
       return advanceTask(running);
     } else if (rowSource != null) {
@@ -107,6 +117,9 @@ final class TaskRunner {
     endRunningTask();
     if (rowSource != null) {
       rowSource.close();
+    }
+    if (filter != null) {
+      filter.close();
     }
     scan.closeCursor(cursor);
   }
@@ -150,7 +163,7 @@ final class TaskRunner {
     StateReader parts = createReader();
     Operator rows =
         switch (task) {
-          case FromRows span -> createRowSource(span);
+          case FromRows span -> fragment.createStateSource(context, createRangeScan(span));
           case FromStates core -> {
             core.parts().forEach(parts::addState);
             yield new BatchListSource(List.of());
@@ -171,6 +184,7 @@ final class TaskRunner {
       return status;
     }
     PartialState state = current.computation().getState();
+    fragment.getBenefit().recordComputation();
     cache.addState(current.task().key(), state);
     endRunningTask();
     if (state.isRejected()) {
@@ -186,14 +200,13 @@ final class TaskRunner {
   /** Passes the input of {@code task} to the aggregation without computing its state. */
   private void skipTask(Missing task) {
     switch (task) {
-      case FromRows span -> rowSource = createRowSource(span);
+      case FromRows span -> rowSource = fragment.createSource(context, createRangeScan(span));
       case FromStates core -> core.parts().forEach(this::reuseState);
     }
   }
 
-  private Operator createRowSource(FromRows span) {
-    return fragment.createSource(
-        context, scan.createRangeScan(span.run(), span.startRow(), span.endRow()));
+  private TableScan createRangeScan(FromRows span) {
+    return scan.createRangeScan(span.run(), span.startRow(), span.endRow());
   }
 
   private OperatorStatus passRows(Operator source) {
@@ -210,6 +223,7 @@ final class TaskRunner {
   private void reuseState(PartialState state) {
     getReader().addState(state);
     inputs.addReusedRows(state.getSourceRowCount());
+    fragment.getBenefit().recordReuse();
     cache.addReusedRows(state.getSourceRowCount());
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
@@ -55,6 +56,17 @@ public sealed interface CompactVector {
     return new Plain(values);
   }
 
+  /** Copies the codes of {@code vector} and retains its dictionary, which the caller reserves. */
+  static CompactVector copyCodes(DictionaryVector vector, LongConsumer reserver) {
+    Dictionary dictionary = vector.getDictionary();
+    var column =
+        new DictionaryColumn(
+            new CodeArray(vector.getCodes(), vector.getRowCount(), dictionary.getEntryCount() - 1),
+            dictionary);
+    reserver.accept(column.getRetainedBytes() - dictionary.getValues().getRetainedBytes());
+    return new Packed(column, vector.getRowCount());
+  }
+
   private static ColumnVector readColumn(EncodedColumn column, int rowCount, ColumnBuffer buffer) {
     RowSelection allRows = new RowSelection();
     allRows.resetToRange(0, rowCount);
@@ -71,7 +83,7 @@ public sealed interface CompactVector {
     }
   }
 
-  /** Integers of a narrow range. */
+  /** Integers of a narrow range, or codes with their own dictionary. */
   record Packed(EncodedColumn column, int rowCount) implements CompactVector {
     @Override
     public ColumnVector readRows(Map<Long, DictionaryDomain> domains, ColumnBuffer buffer) {
