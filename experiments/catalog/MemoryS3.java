@@ -14,12 +14,15 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 
 // An in-memory S3 server on loopback, which needs far less CPU than a real one.
-// Usage: java -Dsun.net.httpserver.nodelay=true MemoryS3.java PORT READ_DELAY_MILLIS
+// Usage: java MemoryS3.java PORT READ_DELAY_MILLIS
 
 static final int PAGE_SIZE = 1000;
 final ConcurrentSkipListMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
 
 void main(String[] arguments) throws IOException {
+  System.setProperty("sun.net.httpserver.nodelay", "true");
+  System.setProperty("sun.net.httpserver.maxIdleConnections", "10000");
+  System.setProperty("sun.net.httpserver.idleInterval", "600");
   var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), Integer.parseInt(arguments[0]));
   HttpServer server = HttpServer.create(address, 1024);
   server.setExecutor(Executors.newCachedThreadPool());
