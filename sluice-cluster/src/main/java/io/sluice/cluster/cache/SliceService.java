@@ -1,5 +1,7 @@
 package io.sluice.cluster.cache;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.protocol.SliceReplyMessage;
 import io.sluice.cluster.protocol.SliceRequestMessage;
@@ -48,6 +50,7 @@ public final class SliceService implements AutoCloseable {
       NodeAddress peer,
       SliceRequest request,
       boolean isRetry,
+      ByteBuf receivedBytes,
       CompletableFuture<Optional<byte[]>> content) {}
 
   private final Transport transport;
@@ -89,7 +92,8 @@ public final class SliceService implements AutoCloseable {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     long requestId = lastRequestId.incrementAndGet();
-    PendingRequest pending = new PendingRequest(peer, request, isRetry, new CompletableFuture<>());
+    PendingRequest pending =
+        new PendingRequest(peer, request, isRetry, Unpooled.buffer(0), new CompletableFuture<>());
     pendingRequests.put(requestId, pending);
     Timer.Timeout timeout =
         timer.scheduleAction(
@@ -111,26 +115,42 @@ public final class SliceService implements AutoCloseable {
   }
 
   private void handleRequest(NodeAddress sender, SliceRequestMessage message) {
-    serverExecutor.execute(() -> transport.send(sender, PRIORITY, createReply(message)));
+    serverExecutor.execute(
+        () -> createReply(message).forEach(fragment -> transport.send(sender, PRIORITY, fragment)));
   }
 
-  private SliceReplyMessage createReply(SliceRequestMessage message) {
+  private List<SliceReplyMessage> createReply(SliceRequestMessage message) {
     try {
       SliceServer.Slice slice = cache.getSliceServer().createSlice(message.request());
-      return new SliceReplyMessage(message.requestId(), slice.content(), slice.releaseAction());
+      return SliceReplyMessage.divideSlice(
+          message.requestId(), slice.content(), slice.releaseAction());
     } catch (QueryException failure) {
       // The requesting worker reads the files itself, and reports their errors to its query.
       LOGGER.debug("cannot supply a slice: {}", failure.getMessage());
-      return new SliceReplyMessage(message.requestId(), new byte[0], () -> {});
+      return SliceReplyMessage.divideSlice(message.requestId(), new byte[0], () -> {});
     }
   }
 
   private void handleReply(SliceReplyMessage reply) {
-    PendingRequest pending = pendingRequests.remove(reply.requestId());
-    if (pending != null) {
-      pending
-          .content()
-          .complete(Optional.of(reply.content()).filter(content -> content.length > 0));
+    PendingRequest pending = pendingRequests.get(reply.requestId());
+    if (pending == null) {
+      return;
+    }
+    ByteBuf received = pending.receivedBytes();
+    boolean isInSequence;
+    synchronized (received) {
+      // A link that was replaced may have lost a fragment.
+      isInSequence = received.writerIndex() == reply.offset() && reply.sliceBytes() > 0;
+      if (isInSequence
+          && received
+              .capacity(reply.sliceBytes())
+              .writeBytes(reply.content().duplicate())
+              .isWritable()) {
+        return;
+      }
+    }
+    if (pendingRequests.remove(reply.requestId()) != null) {
+      pending.content().complete(isInSequence ? Optional.of(received.array()) : Optional.empty());
     }
   }
 
