@@ -40,6 +40,16 @@ class MemoryCapTest {
   }
 
   @Test
+  void windowPartitionsOfStringsSpill() {
+    assertSameResultWithoutCap(
+        """
+        SELECT sum(n * step) FROM (
+          SELECT n::bigint, row_number() OVER (PARTITION BY nullif(left(md5(n::text), n % 5), 'a') ORDER BY n) AS step
+          FROM generate_series(1, 400000) AS s (n)) AS t\
+        """);
+  }
+
+  @Test
   void collectionThatExceedsThePoolFailsExplicitly() {
     RecordedQuery query =
         cluster.runQuery("SELECT length(string_agg(repeat(label, 50), ',')) FROM events", 0);

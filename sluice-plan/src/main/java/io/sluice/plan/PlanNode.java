@@ -210,10 +210,24 @@ public sealed interface PlanNode {
    * @param offset with {@code limit}, a row-independent bigint that is added to it
    * @param limit a row-independent bigint; unless it is NULL, only the first {@code offset + limit}
    *     rows are returned. The {@link Limit} above applies the offset and validates both
+   * @param partitionKeyCount the leading keys, which compare bitwise, whose equal values need only
+   *     be adjacent
    */
   record Sort(
-      PlanNode input, List<SortKey> keys, @Nullable Expression offset, @Nullable Expression limit)
+      PlanNode input,
+      List<SortKey> keys,
+      @Nullable Expression offset,
+      @Nullable Expression limit,
+      int partitionKeyCount)
       implements Unary {
+    public Sort(
+        PlanNode input,
+        List<SortKey> keys,
+        @Nullable Expression offset,
+        @Nullable Expression limit) {
+      this(input, keys, offset, limit, 0);
+    }
+
     @Override
     public List<DataType> getOutputTypes() {
       return input.getOutputTypes();

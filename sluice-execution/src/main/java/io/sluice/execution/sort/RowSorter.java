@@ -74,7 +74,11 @@ public final class RowSorter {
 
   /** Prepares to sort the first {@code limit} positions, at most the row count of {@code store}. */
   public RowSorter(SortOrder order, RowStore store, int limit, StateArena arena) {
-    this.sortWords = order.getWords();
+    this(order.getWords(), store, limit, arena);
+  }
+
+  RowSorter(SortWord[] sortWords, RowStore store, int limit, StateArena arena) {
+    this.sortWords = sortWords;
     this.store = store;
     this.arena = arena;
     this.limit = limit;

@@ -64,13 +64,21 @@ final class SortBuffer {
     return readCount == getOutputRowCount();
   }
 
-  /** Does a bounded amount of work, and returns the next rows if they are in order by then. */
-  @Nullable Batch pollBatch() {
+  /**
+   * Does a bounded amount of work, and returns the next rows if they are in order by then.
+   *
+   * @param isOnlyRun at the first call, whether the rows will not be merged with any others
+   */
+  @Nullable Batch pollBatch(boolean isOnlyRun) {
     if (reader == null) {
       arena.reserveBytes((long) -RowSorter.BYTES_PER_ROW * store.getRowCount());
       reader =
           new Reader(
-              new RowSorter(order, store, getOutputRowCount(), arena),
+              new RowSorter(
+                  isOnlyRun ? order.listPartitioningWords(store) : order.getWords(),
+                  store,
+                  getOutputRowCount(),
+                  arena),
               new int[Math.min(getOutputRowCount(), Batch.MAX_ROW_COUNT)],
               store.createOutputBatch());
     }

@@ -16,7 +16,7 @@ public final class SortFactory implements OperatorFactory {
   private final @Nullable ScanColumn keySource;
 
   public SortFactory(PlanNode.Sort node) {
-    order = new SortOrder(node.getOutputTypes(), node.keys());
+    order = new SortOrder(node.getOutputTypes(), node.keys(), node.partitionKeyCount());
     rowLimit = new RowLimit(node.offset(), node.limit());
     firstKey = node.keys().isEmpty() ? null : node.keys().getFirst();
     keySource =

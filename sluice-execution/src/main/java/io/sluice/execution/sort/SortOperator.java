@@ -200,7 +200,7 @@ final class SortOperator implements Operator {
     if (state == State.SPILLING && !Objects.requireNonNull(runs).isWritable()) {
       return context.blockOn(WaitReason.SPILL);
     }
-    Batch batch = source.pollBatch();
+    Batch batch = source.pollBatch(state == State.EMITTING);
     if (batch == null) {
       return OperatorStatus.IN_PROGRESS;
     }

@@ -11,7 +11,12 @@ import io.sluice.columnar.Intervals;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.ValueOrder;
 import io.sluice.execution.hash.VectorRows;
+import io.sluice.execution.rows.BytesColumn;
+import io.sluice.execution.rows.CodedColumn;
+import io.sluice.execution.rows.RowStore;
+import io.sluice.execution.rows.StoredColumn;
 import io.sluice.plan.SortKey;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -23,9 +28,15 @@ public final class SortOrder {
   private final List<DataType> types;
   private final SortKey[] keys;
   private final SortWord[] words;
+  private final int partitionKeyCount;
 
   /** Creates the order of rows with columns of {@code types}. */
   public SortOrder(List<DataType> types, List<SortKey> keys) {
+    this(types, keys, 0);
+  }
+
+  SortOrder(List<DataType> types, List<SortKey> keys, int partitionKeyCount) {
+    this.partitionKeyCount = partitionKeyCount;
     this.types = types;
     this.keys = keys.toArray(SortKey[]::new);
     this.words = SortWord.listWords(keys).toArray(SortWord[]::new);
@@ -41,6 +52,29 @@ public final class SortOrder {
 
   SortWord[] getWords() {
     return words;
+  }
+
+  /**
+   * Returns words for the rows of {@code store} that order partitions by code or hash, which one
+   * word holds whatever the value. Such rows cannot be merged with others.
+   */
+  SortWord[] listPartitioningWords(RowStore store) {
+    if (partitionKeyCount == 0) {
+      return words;
+    }
+    List<SortWord> chosen = new ArrayList<>();
+    for (SortKey key : listKeys().subList(0, partitionKeyCount)) {
+      StoredColumn column = store.getColumn(key.column().index());
+      if (column instanceof CodedColumn || column instanceof BytesColumn) {
+        chosen.add(
+            new SortWord(SortWord.Kind.PARTITION, key.column().index(), key.column().type(), 0));
+      }
+      if (!(column instanceof CodedColumn)) {
+        chosen.addAll(SortWord.listWords(List.of(key)));
+      }
+    }
+    chosen.addAll(SortWord.listWords(listKeys().subList(partitionKeyCount, keys.length)));
+    return chosen.toArray(SortWord[]::new);
   }
 
   /** Compares row {@code leftRow} of {@code left} with row {@code rightRow} of {@code right}. */

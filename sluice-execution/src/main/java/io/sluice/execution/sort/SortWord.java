@@ -9,6 +9,7 @@ import io.sluice.columnar.Intervals;
 import io.sluice.columnar.LittleEndian;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.ValueOrder;
+import io.sluice.columnar.VectorHasher;
 import io.sluice.execution.rows.BytesColumn;
 import io.sluice.execution.rows.CodedColumn;
 import io.sluice.execution.rows.Int128Column;
@@ -32,6 +33,8 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
   private static final int STRING_BYTES_PER_WORD = 7;
 
   enum Kind {
+    /** A dictionary code, or else the hash of a string. */
+    PARTITION,
     NULL_FLAG,
     INTEGER,
     FLOATING_POINT,
@@ -119,6 +122,9 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
     for (int index = 0; index < count; index++) {
       words[index] = column.getCode(rows[index]);
     }
+    if (kind == Kind.PARTITION) {
+      return;
+    }
     FlatVector entries = column.getDictionary().getValues();
     int pivotCode = column.getCode(pivotRow);
     long nullWord = kind == Kind.NULL_FLAG ? 1 : 0;
@@ -131,6 +137,7 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
 
   private long getEntryWord(FlatVector entries, int code, int depth, int pivotCode) {
     return switch (kind) {
+      case PARTITION -> code;
       case NULL_FLAG -> 0;
       case INTEGER -> ((Int64Vector) entries).getLong(code);
       case FLOATING_POINT -> ValueOrder.getDoubleSortKey(((Int64Vector) entries).getLong(code));
@@ -171,6 +178,7 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
       case HIGH_WORD -> ((Int128Column) column).getHighWords().gatherElements(rows, count, words);
       case LOW_WORD -> ((Int128Column) column).getLowWords().gatherElements(rows, count, words);
       case SPAN_DAYS, SPAN_MICROS -> loadSpans((Int128Column) column, rows, count, words);
+      case PARTITION -> hashStrings((BytesColumn) column, rows, count, words);
       case STRING -> loadStrings((BytesColumn) column, rows, count, depth, words);
       case PIVOT -> compareWithPivot((BytesColumn) column, rows, count, pivotRow, words);
     }
@@ -216,6 +224,19 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
               column.getStrings().getPage(address),
               PagedStrings.getOffset(address) + skippedBytes,
               column.getStrings().getLength(address) - skippedBytes);
+    }
+  }
+
+  private static void hashStrings(BytesColumn column, int[] rows, int count, long[] words) {
+    column.getAddresses().gatherElements(rows, count, words);
+    PagedStrings strings = column.getStrings();
+    for (int index = 0; index < count; index++) {
+      long address = words[index];
+      words[index] =
+          VectorHasher.hashBytes(
+              strings.getPage(address),
+              PagedStrings.getOffset(address),
+              strings.getLength(address));
     }
   }
 

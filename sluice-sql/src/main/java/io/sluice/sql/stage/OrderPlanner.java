@@ -109,7 +109,7 @@ final class OrderPlanner {
     Fragment sorted =
         partitionKeys.isEmpty() && !keys.isEmpty()
             ? stages.mergeRows(addSort(gatherFewGroups(input, window.input()), keys, null), keys)
-            : addSort(stages.colocateRows(input, partitionKeys), keys, null);
+            : sortPartitions(stages.colocateRows(input, partitionKeys), keys, partitionKeys);
     PlanNode node =
         new PlanNode.Window(
             sorted.node(),
@@ -154,6 +154,15 @@ final class OrderPlanner {
             && planner.getEstimator().estimateRowCount(aggregate) <= MAX_GATHERED_GROUP_COUNT
         ? stages.gatherRows(input)
         : input;
+  }
+
+  private static Fragment sortPartitions(
+      Fragment input, List<SortKey> keys, List<ColumnReference> partitionKeys) {
+    int keyCount = Set.copyOf(partitionKeys).size();
+    return keys.isEmpty()
+        ? input
+        : input.withNode(
+            new PlanNode.Sort(input.node(), input.resolveSortKeys(keys), null, null, keyCount));
   }
 
   private static Fragment addSort(Fragment input, List<SortKey> keys, @Nullable Limit limit) {
