@@ -44,3 +44,14 @@ The per-query times of the first two rows, and the mixes of the last two, overla
 - **Broadcasting an aggregate to a scan** helps when one worker scans. With four, that scan had one split, and the join ran on two threads: 203 to 225 ms instead of 98 to 118.
 - **Four plan forms became five plans.** One plan for all topologies would need joins that choose their distribution while they run. Instead the planner takes two worker counts, and equal plans are kept once.
   A query that starts as one instance still cannot take threads that become idle later.
+
+## Result and price
+
+In three alternating runs, one node took 21.6, 20.2 and 21.0 ms against DuckDB's 90.8, 97.3 and 89.7. Four workers took 29.2, 20.0 and 22.4 ms against 86.5, 70.7 and 61.4.
+
+Idle threads are spent on latency, so a lightly loaded node uses more CPU for each query of the default mix:
+
+| Clients | 1 | 4 | 8 | 16 | 32 |
+|---|---|---|---|---|---|
+| CPU per query, ms | 4.7 | 4.0 | 2.8 | 2.4 | 2.1 |
+| Queries/s | 469 | 1,456 | 2,206 | 2,678 | 3,057 |
