@@ -1,17 +1,3 @@
-package experiments.catalog;
-
-import java.io.File;
-import java.net.URI;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.List;
-import java.util.UUID;
-import java.util.concurrent.Callable;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.locks.LockSupport;
 import io.sluice.bench.duckdb.DuckDb;
 import io.sluice.bench.live.IcebergWriter;
 import io.sluice.bench.live.UploadingFileIo;
