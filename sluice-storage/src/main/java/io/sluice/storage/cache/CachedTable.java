@@ -62,6 +62,7 @@ public final class CachedTable {
   private final AtomicInteger scanCount = new AtomicInteger();
   private final MissHistory smallGroupMisses = new MissHistory();
   private final RecentUses usedBuckets;
+  private final RecentUses tenantBuckets;
   private final RecentUses usedColumns;
 
   /** Creates a table that reports each manifest for which it makes a cover. */
@@ -75,6 +76,7 @@ public final class CachedTable {
     this.families = families;
     this.coverListener = coverListener;
     this.usedBuckets = new RecentUses(resources.clock().getNanos());
+    this.tenantBuckets = new RecentUses(resources.clock().getNanos());
     this.usedColumns = new RecentUses(resources.clock().getNanos());
     for (Column column : definition.getLayout().columns()) {
       columns.add(new CachedColumn(definition.getLayout(), columns.size(), families.apply(column)));
@@ -97,7 +99,10 @@ public final class CachedTable {
   }
 
   /** Records that a scan reads {@code bucket}, so that its new rows are loaded when they arrive. */
-  public void recordBucketUse(int bucket, long nanos) {
+  public void recordBucketUse(int bucket, boolean listsTenant, long nanos) {
+    if (listsTenant) {
+      tenantBuckets.recordUse(bucket, nanos);
+    }
     usedBuckets.recordUse(bucket, nanos);
   }
 
@@ -178,8 +183,8 @@ public final class CachedTable {
     return smallGroupMisses;
   }
 
-  BitSet listUsedBuckets() {
-    return usedBuckets.listIndexes();
+  BitSet listUsedBuckets(boolean includesWideScans) {
+    return (includesWideScans ? usedBuckets : tenantBuckets).listIndexes();
   }
 
   BitSet listUsedColumns() {

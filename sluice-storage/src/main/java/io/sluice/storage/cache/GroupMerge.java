@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,8 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One merge of file groups. It works on their cached segments, one tenant bucket at a time, and
- * never reads their files. A bucket or column that an input does not have in memory is left out,
- * and is loaded like any other if a scan needs it. Different buckets may be merged concurrently.
+ * never reads their files. A bucket or column that an input has neither in memory nor on disk is
+ * left out, and is loaded like any other if a scan needs it. Different buckets may be merged
+ * concurrently.
  */
 final class GroupMerge {
   private final List<Input> inputs = new ArrayList<>();
@@ -100,6 +102,7 @@ final class GroupMerge {
   void mergeBucket(int bucket) {
     List<Segment> pinned = new ArrayList<>();
     try {
+      inputs.forEach(input -> restoreBucket(input.group(), bucket, pinned));
       loader.writeGroup(
           merged,
           LoadCause.DEMAND,
@@ -118,6 +121,25 @@ final class GroupMerge {
           });
     } finally {
       pinned.forEach(Segment::releasePin);
+    }
+  }
+
+  /** Pins what has been evicted to disk. Loaded any earlier, it would be evicted again. */
+  private void restoreBucket(FileGroup group, int bucket, List<Segment> pinned) {
+    BucketDirectory directory =
+        Objects.requireNonNullElse(group.findDirectory(bucket), BucketDirectory.EMPTY);
+    SegmentLoad load =
+        SegmentLoad.forKeys(
+            group,
+            directory.entries().stream().map(BucketDirectory.Entry::key).toList(),
+            columns,
+            0);
+    if (!group.isSmall()
+        && !load.findMissingColumns().isEmpty()
+        && loader.isOnDisk(group, load.keys(), new BitSet(), columns)
+        && loader.loadSegments(load, LoadCause.DEMAND)
+            instanceof LoadOutcome.Loaded(var segments)) {
+      pinned.addAll(segments);
     }
   }
 

@@ -115,7 +115,7 @@ final class MergeScheduler {
       return BackgroundQueue.DONE;
     }
     BitSet buckets = merge.listLoadedBuckets();
-    buckets.and(ownership.listActiveBuckets(merged.getTable()));
+    buckets.and(ownership.listActiveBuckets(merged.getTable(), true));
     int bucketsPerStep =
         Math.clamp(
             (long) ROWS_PER_STEP * TenantBuckets.COUNT / merged.getRowCount(),
@@ -143,6 +143,9 @@ final class MergeScheduler {
   /** Loads what an input lacks, so that the merge does not lose what the largest input has. */
   private CompletableFuture<Void> completeInput(
       FileGroup input, BitSet buckets, List<CachedColumn> columns) {
+    if (cache.getLoader().isOnDisk(input, List.of(), buckets, columns)) {
+      return BackgroundQueue.DONE;
+    }
     List<SegmentLoad> loads =
         cache.getLoader().planMissingLoads(input, buckets, columns, LoadCause.DEMAND);
     return cache.getPreloader().submitLoads(Urgency.MERGE, loads, LoadCause.DEMAND, _ -> true);

@@ -42,9 +42,12 @@ final class Ownership {
    * Returns a new set of the buckets whose new rows of {@code table} this worker keeps. Standby
    * buckets are among them even when memory is short, since many small files are slow to load
    * later.
+   *
+   * @param includesWideScans whether to add the buckets that scans of all tenants have read here.
+   *     Those change with the workers, and are soon a large share of all
    */
-  BitSet listActiveBuckets(CachedTable table) {
-    BitSet buckets = table.listUsedBuckets();
+  BitSet listActiveBuckets(CachedTable table, boolean includesWideScans) {
+    BitSet buckets = table.listUsedBuckets(includesWideScans);
     if (table.getDefinition().getLayout().tenantColumnIndex() >= 0) {
       buckets.or(ownedBuckets);
       buckets.or(standbyBuckets);

@@ -90,6 +90,9 @@ public final class Preloader {
         Urgency.ARRIVAL,
         List.of(manifest),
         _ -> {
+          if (!isTarget(target)) {
+            return BackgroundQueue.DONE;
+          }
           CachedTable table = cache.getTable(manifest.table());
           List<FileGroup> newGroups =
               table.openCover(manifest).views().stream()
@@ -100,6 +103,7 @@ public final class Preloader {
           if (newGroups.stream().anyMatch(group -> group.getRowCount() > MAX_ARRIVAL_ROW_COUNT)) {
             startPass(target);
           }
+
           BitSet columnIndexes = table.listUsedColumns();
           columnIndexes.or(columns);
           return BackgroundQueue.joinFutures(
@@ -108,7 +112,7 @@ public final class Preloader {
                           group.getRowCount() <= MAX_ARRIVAL_ROW_COUNT
                               && group.isBusy.compareAndSet(false, true))
                       .map(group ->
-                          loadArrival(group, table.listColumns(columnIndexes))
+                          loadArrival(target, group, table.listColumns(columnIndexes))
                               .thenRun(() -> group.isBusy.set(false))))
               .thenRun(() -> cache.scheduleMerge(manifest));
         });
@@ -157,17 +161,18 @@ public final class Preloader {
         });
   }
 
-  private CompletableFuture<Void> loadArrival(FileGroup group, List<CachedColumn> columns) {
+  private CompletableFuture<Void> loadArrival(
+      Target target, FileGroup group, List<CachedColumn> columns) {
     return steps.submitFirst(
         Urgency.ARRIVAL,
         List.of(group),
         _ -> {
-          BitSet buckets = ownership.listActiveBuckets(group.getTable());
+          BitSet buckets = ownership.listActiveBuckets(group.getTable(), group.isSmall());
           return submitLoads(
               Urgency.ARRIVAL,
               loader.planMissingLoads(group, buckets, columns, LoadCause.ARRIVAL),
               LoadCause.ARRIVAL,
-              _ -> true);
+              _ -> isTarget(target));
         });
   }
 
@@ -271,6 +276,11 @@ public final class Preloader {
       case OVERFLOW, STANDBY_OVERFLOW -> cache.hasFreeDiskSpace();
       default -> cache.hasFreeBytes(bytes);
     };
+  }
+
+  /** Files may be replaced faster than they are loaded. */
+  private synchronized boolean isTarget(Target target) {
+    return targets.get(target.manifest.key()) == target;
   }
 
   private synchronized boolean isCurrent(Target target, int passNumber) {

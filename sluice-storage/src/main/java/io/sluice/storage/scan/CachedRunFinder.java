@@ -157,12 +157,12 @@ final class CachedRunFinder {
         tenant == null
             ? SegmentRequest.WHOLE
             : new SegmentRequest(new SegmentKey.Tenant(tenant), tenant);
-    table.recordBucketUse(request.key().getBucket(), pinner.nanos());
+    table.recordBucketUse(request.key().getBucket(), tenant != null, pinner.nanos());
     views.forEach(view -> visits.add(new Visit(view, request)));
   }
 
   private void queueBucket(int bucket, List<GroupView> views) {
-    table.recordBucketUse(bucket, pinner.nanos());
+    table.recordBucketUse(bucket, false, pinner.nanos());
     Map<SegmentKey, List<Visit>> visitsByKey = new LinkedHashMap<>();
     for (GroupView view : views) {
       BucketDirectory directory = view.getGroup().findDirectory(bucket);

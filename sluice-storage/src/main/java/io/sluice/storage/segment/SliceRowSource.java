@@ -7,6 +7,7 @@ import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.source.TenantBuckets;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -32,6 +34,12 @@ public final class SliceRowSource extends RowSource {
   private static final long MAX_KEPT_BYTES = 32 << 20;
 
   private static final long MAX_WINDOW_BYTES = 4 << 20;
+
+  /**
+   * After waiting this long in all, a load decodes the rest itself: queries may be waiting for it.
+   */
+  private static final Duration MAX_WAIT_TIME = Duration.ofSeconds(5);
+
   private static final int MAX_REQUEST_COUNT = 32;
   private static final int ESTIMATED_VALUE_BYTES = 16;
 
@@ -46,6 +54,8 @@ public final class SliceRowSource extends RowSource {
   private final List<Integer> keptColumns;
 
   private final List<Slice> keptSlices = new ArrayList<>();
+
+  private long remainingWaitNanos = MAX_WAIT_TIME.toNanos();
 
   private record Slice(int[] sourceRows, List<Integer> columnIndexes, Batch batch) {
     FlatVector getColumn(int columnIndex) {
@@ -170,16 +180,31 @@ public final class SliceRowSource extends RowSource {
           // The slice in use exists in encoded and in decoded form.
           windowBudget.reserveAtLeast((window.size() + 2) * sliceBytes);
           SliceRequest request = new SliceRequest(unrequested.next(), buckets, columnIndexes);
-          window.add(new PendingSlice(request, peers.requestSlice(request)));
+          window.add(
+              new PendingSlice(
+                  request,
+                  (remainingWaitNanos > 0 ? peers : SliceSource.NONE).requestSlice(request)));
         }
         PendingSlice next = window.remove();
-        byte[] content = next.content().join().orElseGet(() -> localDecoder.apply(next.request()));
+        byte[] content = awaitContent(next).orElseGet(() -> localDecoder.apply(next.request()));
         sliceBytes = Math.max(sliceBytes, content.length);
         windowBudget.reserveAtLeast((window.size() + 2) * sliceBytes);
         visitor.accept(createSlice(next.request().decodeSlice(content), columnIndexes, firstRow));
         firstRow += chunk.getRowCount();
       }
     }
+  }
+
+  private Optional<byte[]> awaitContent(PendingSlice slice) {
+    long startNanos = System.nanoTime();
+    Optional<byte[]> content =
+        slice
+            .content()
+            .copy()
+            .completeOnTimeout(Optional.empty(), remainingWaitNanos, TimeUnit.NANOSECONDS)
+            .join();
+    remainingWaitNanos -= System.nanoTime() - startNanos;
+    return content;
   }
 
   private static Slice createSlice(Batch batch, List<Integer> columnIndexes, int firstRow) {
