@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  * forgets its oldest record, so the table's size is fixed. Thread-safe.
  */
 final class RecordIndex {
-  private static final int WAY_COUNT = 8;
+  /** With fewer ways, many sets overflow while the table is half empty. */
+  private static final int WAY_COUNT = 64;
 
   /** A range of the log. */
   record Extent(long position, int length) {}
@@ -57,11 +58,13 @@ final class RecordIndex {
   @GuardedBy("this")
   private int findSlot(long hash) {
     int firstSlot = WAY_COUNT * (int) Math.unsignedMultiplyHigh(hash, setCount);
-    int oldestSlot = firstSlot;
     for (int slot = firstSlot; slot < firstSlot + WAY_COUNT; slot++) {
       if (hashes[slot] == hash) {
         return slot;
       }
+    }
+    int oldestSlot = firstSlot;
+    for (int slot = firstSlot; slot < firstSlot + WAY_COUNT; slot++) {
       oldestSlot = endPositions[slot] < endPositions[oldestSlot] ? slot : oldestSlot;
     }
     return oldestSlot;
