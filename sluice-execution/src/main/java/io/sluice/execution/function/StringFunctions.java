@@ -297,11 +297,17 @@ final class StringFunctions {
   private static void repeatText(Row row) {
     long count = row.getLength(0) == 0 ? 0 : row.getLong(1);
     row.checkResultSize(count * row.getLength(0));
-    TextBuffer buffer = row.startBuffer();
-    for (long index = 0; index < count; index++) {
-      row.appendArgument(0, buffer);
+    BytesVector result = (BytesVector) row.getResult();
+    int length = (int) (Math.max(count, 0) * row.getLength(0));
+    byte[] data = result.reserveData(length);
+    int start = result.getDataLength();
+    System.arraycopy(
+        row.getData(0), row.getStart(0), data, start, Math.min(length, row.getLength(0)));
+    for (int filledLength = row.getLength(0); filledLength < length; filledLength *= 2) {
+      System.arraycopy(
+          data, start, data, start + filledLength, Math.min(filledLength, length - filledLength));
     }
-    row.returnBuffer();
+    result.appendReserved(length);
   }
 
   private static void reverseText(Row row) {
