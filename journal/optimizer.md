@@ -68,3 +68,19 @@ Estimating the pair as an anti join: 651 to 132 ms.
 
 `heavy_attribution` joins groups by (session, user) with groups by user. Partitioning the former by user alone leaves each instance its own join table: the join's CPU time went
 from 325 to 269 ms at 50 million rows on four threads, which is within that machine's noise. The reason to keep it is what it removes: the serial copy into a shared table, and on several workers a broadcast.
+
+## Aggregation by the join key, and late materialization
+
+Candidates were first written by hand in SQL. Median milliseconds on a tenant with 4.3 million events, two threads, loaded machine:
+
+| Query | As written | By hand | Decision |
+|---|---|---|---|
+| Events joined to users, grouped by a user attribute | 24 | 27 | No rule: the join already runs on codes. |
+| The same, grouped by user and name | 97 | 23 | `JoinKeyAggregation`, which gives 24. |
+| Users left-joined to events, grouped by user | 85 | 36 | The same rule: 34. |
+| Top 50 events by duration, left-joined to users | 23 | 23 | No rule: the top-N filter already reaches the scan. |
+| The latest 50, left-joined to users | 15 | 16 | The same. |
+
+A top 50 of all 14 columns took 8.8 ms against 5.1 for one, so fetching columns after the sort was not built either.
+
+The first version of the rule returned NULL for the count of a user without events: a sum of no lower counts. The comparison with PostgreSQL caught it.

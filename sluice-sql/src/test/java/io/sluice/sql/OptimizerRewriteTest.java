@@ -61,26 +61,28 @@ class OptimizerRewriteTest {
       quoteCharacter = '"',
       textBlock =
           """
-          push-down across a join key | SELECT v FROM facts JOIN dims USING (k) WHERE dims.k < 5 | INNER(facts[1], dims[1])
-          push-down below a window | SELECT r FROM (SELECT k, rank() OVER (PARTITION BY k ORDER BY v) r FROM facts) s WHERE k = 1 | Window(Sort(facts[1]))
-          push-down into a union | SELECT k FROM (SELECT k FROM facts UNION ALL SELECT k FROM dims) s WHERE k = 1 | Union(facts[1], dims[1])
-          push-down below row positions | SELECT array_agg(n) FROM facts, generate_series(1, v) n WHERE k = 1 | Aggregate(TableFunction(Window(Sort(facts[1]))))
-          outer join narrowing | SELECT v FROM facts LEFT JOIN dims USING (k) WHERE a = 'x' | INNER(facts[0], dims[1])
-          cast unwrapping | SELECT v FROM facts WHERE t::date = '2026-01-01' | facts[2]
-          costly constants stay in the filter | SELECT k FROM dims WHERE a = repeat('x', 9) AND b = lower('X') | dims[1]
-          join order | SELECT v FROM dims JOIN facts USING (k) | INNER(facts[0], dims[0])
-          build input of an outer join | SELECT v FROM dims LEFT JOIN facts USING (k) | RIGHT(facts[0], dims[0])
-          semi join | SELECT v FROM facts WHERE k IN (SELECT k FROM dims) | SEMI(facts[0], dims[0])
-          anti join | SELECT v FROM facts f WHERE NOT EXISTS (SELECT FROM dims WHERE k = f.k) | ANTI(facts[0], dims[0])
-          decorrelation by equality | SELECT (SELECT max(a) FROM dims WHERE k = f.k) FROM facts f | LEFT(facts[0], Aggregate(dims[1]))
-          decorrelation by a filtered domain | SELECT (SELECT max(v) FROM facts WHERE k < d.k) FROM dims d WHERE a = 'x' | RIGHT(Aggregate(INNER(facts[0], Aggregate(dims[1]))), dims[1])
-          semi-join reduction | SELECT n FROM dims LEFT JOIN (SELECT k, count(*) n FROM facts GROUP BY k) s USING (k) WHERE a = 'x' | RIGHT(Aggregate(SEMI(facts[0], dims[1])), dims[1])
-          eager aggregation | SELECT a, b, sum(v) FROM facts JOIN dims USING (k) GROUP BY a, b | Aggregate(INNER(dims[0], Aggregate(facts[0])))
+              push-down across a join key | SELECT v FROM facts JOIN dims USING (k) WHERE dims.k < 5 | INNER(facts[1], dims[1])
+              push-down below a window | SELECT r FROM (SELECT k, rank() OVER (PARTITION BY k ORDER BY v) r FROM facts) s WHERE k = 1 | Window(Sort(facts[1]))
+              push-down into a union | SELECT k FROM (SELECT k FROM facts UNION ALL SELECT k FROM dims) s WHERE k = 1 | Union(facts[1], dims[1])
+              push-down below row positions | SELECT array_agg(n) FROM facts, generate_series(1, v) n WHERE k = 1 | Aggregate(TableFunction(Window(Sort(facts[1]))))
+              outer join narrowing | SELECT v FROM facts LEFT JOIN dims USING (k) WHERE a = 'x' | INNER(facts[0], dims[1])
+              cast unwrapping | SELECT v FROM facts WHERE t::date = '2026-01-01' | facts[2]
+              costly constants stay in the filter | SELECT k FROM dims WHERE a = repeat('x', 9) AND b = lower('X') | dims[1]
+              join order | SELECT v FROM dims JOIN facts USING (k) | INNER(facts[0], dims[0])
+              build input of an outer join | SELECT v FROM dims LEFT JOIN facts USING (k) | RIGHT(facts[0], dims[0])
+              semi join | SELECT v FROM facts WHERE k IN (SELECT k FROM dims) | SEMI(facts[0], dims[0])
+              anti join | SELECT v FROM facts f WHERE NOT EXISTS (SELECT FROM dims WHERE k = f.k) | ANTI(facts[0], dims[0])
+              decorrelation by equality | SELECT (SELECT max(a) FROM dims WHERE k = f.k) FROM facts f | LEFT(facts[0], Aggregate(dims[1]))
+              decorrelation by a filtered domain | SELECT (SELECT max(v) FROM facts WHERE k < d.k) FROM dims d WHERE a = 'x' | RIGHT(Aggregate(INNER(facts[0], Aggregate(dims[1]))), dims[1])
+              semi-join reduction | SELECT n FROM dims LEFT JOIN (SELECT k, count(*) n FROM facts GROUP BY k) s USING (k) WHERE a = 'x' | RIGHT(Aggregate(SEMI(facts[0], dims[1])), dims[1])
+              eager aggregation | SELECT a, b, sum(v) FROM facts JOIN dims USING (k) GROUP BY a, b | Aggregate(INNER(dims[0], Aggregate(facts[0])))
+              aggregation by the join key | SELECT k, a, count(v) FROM dims LEFT JOIN facts USING (k) GROUP BY k, a | Aggregate(LEFT(dims[0], Aggregate(facts[0])))
+          no aggregation below extended rows that count | SELECT k, count(*) FROM dims LEFT JOIN facts USING (k) GROUP BY k | Aggregate(RIGHT(facts[0], dims[0]))
           grouping set reduction | SELECT sum(v) FROM facts GROUP BY GROUPING SETS ((k, t), (k)) | Aggregate(Expand(Aggregate(facts[0])))
-          subplan sharing | WITH s AS (SELECT max(v) m FROM facts) SELECT a.m + b.m FROM s a, s b | Union(SpoolWrite(Aggregate(facts[0])), INNER(SpoolRead(), SpoolRead()))
-          top-N | SELECT v FROM facts ORDER BY v LIMIT 5 | Limit(Sort(facts[0]))
-          rank filter | SELECT DISTINCT ON (k) v FROM facts ORDER BY k, t | Sort(Filter(Window(Sort(RankFilter(facts[0])))))
-          no sort of generated rows | SELECT n FROM generate_series(1, 9) n WHERE n > 2 LIMIT 5 | Limit(Filter(TableFunction(ValuesList())))
+              subplan sharing | WITH s AS (SELECT max(v) m FROM facts) SELECT a.m + b.m FROM s a, s b | Union(SpoolWrite(Aggregate(facts[0])), INNER(SpoolRead(), SpoolRead()))
+              top-N | SELECT v FROM facts ORDER BY v LIMIT 5 | Limit(Sort(facts[0]))
+              rank filter | SELECT DISTINCT ON (k) v FROM facts ORDER BY k, t | Sort(Filter(Window(Sort(RankFilter(facts[0])))))
+              no sort of generated rows | SELECT n FROM generate_series(1, 9) n WHERE n > 2 LIMIT 5 | Limit(Filter(TableFunction(ValuesList())))
           """)
   void producesTheExpectedPlan(String rewrite, String sql, String expectedOutline) {
     assertThat(outlineNode(planQuery(sql).getFinalStage().root()))

@@ -13,6 +13,7 @@ import io.sluice.sql.logical.ColumnAllocator;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Aggregate;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,17 @@ final class AggregateSplit {
 
   static boolean canSplit(Aggregate aggregate) {
     return aggregate.calls().stream().map(Assignment::value).allMatch(AggregateSplit::canSplitCall);
+  }
+
+  static Set<ColumnReference> listOperands(Aggregate aggregate) {
+    Set<ColumnReference> operands = new LinkedHashSet<>();
+    for (Assignment<AggregateCall> call : aggregate.calls()) {
+      call.value().arguments().forEach(argument -> Expressions.collectColumns(argument, operands));
+      if (call.value().filter() != null) {
+        operands.add(call.value().filter());
+      }
+    }
+    return operands;
   }
 
   /** Returns the lower aggregate. {@code input} has the columns that the calls read. */
@@ -67,10 +79,16 @@ final class AggregateSplit {
     if (call.name().equals("sum")) {
       return convertType(addSums(call), call.type());
     }
+    if (call.name().equals("count")) {
+      // An outer join between the two aggregates may leave a group without any lower count.
+      return Expressions.createCall(
+          FunctionNames.COALESCE,
+          call.type(),
+          convertType(addCalls(call, "count", "sum"), call.type()),
+          Expressions.createBigint(0));
+    }
     if (!call.name().equals("avg")) {
-      return convertType(
-          addCalls(call, call.name(), call.name().equals("count") ? "sum" : call.name()),
-          call.type());
+      return addCalls(call, call.name(), call.name());
     }
     Expression sum = addSums(call);
     Expression count = addCalls(call, "count", "sum");

@@ -5,18 +5,15 @@ import static io.sluice.plan.Expressions.combineConjuncts;
 
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.TypeKind;
-import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.JoinType;
-import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.ColumnAllocator;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Aggregate;
 import io.sluice.sql.logical.LogicalPlan.Join;
-import io.sluice.sql.logical.LogicalPlan.Project;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -25,6 +22,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -58,32 +56,30 @@ final class EagerAggregation {
   private EagerAggregation(Aggregate aggregate, CardinalityEstimator estimator) {
     this.aggregate = aggregate;
     this.estimator = estimator;
-    collectInputs(aggregate.input());
+    Plans.flattenJoins(
+        Plans.collectDefinitions(aggregate.input(), definitions),
+        JoinGraph.MAX_RELATION_COUNT,
+        relations,
+        conditions);
   }
 
   static LogicalPlan aggregateEagerly(
       LogicalPlan plan, ColumnAllocator allocator, CardinalityEstimator estimator) {
     LogicalPlan rewritten =
         PlanRewriter.mapInputs(plan, input -> aggregateEagerly(input, allocator, estimator));
-    return rewritten instanceof Aggregate aggregate
-            && aggregate.keys().size() >= MIN_STRING_KEY_COUNT
-            && AggregateSplit.canSplit(aggregate)
-            && !Plans.isVolatile(aggregate)
-            && new EagerAggregation(aggregate, estimator).splitAggregate(allocator)
-                instanceof LogicalPlan split
-        ? split
-        : rewritten;
-  }
-
-  private void collectInputs(LogicalPlan plan) {
-    if (plan instanceof Project project) {
-      collectInputs(project.input());
-      project
-          .assignments()
-          .forEach(each -> definitions.put(each.column(), resolveColumns(each.value())));
-    } else {
-      Plans.flattenJoins(plan, JoinGraph.MAX_RELATION_COUNT, relations, conditions);
+    if (!(rewritten instanceof Aggregate aggregate)
+        || !AggregateSplit.canSplit(aggregate)
+        || Plans.isVolatile(aggregate)) {
+      return rewritten;
     }
+    LogicalPlan split =
+        aggregate.keys().size() < MIN_STRING_KEY_COUNT
+            ? null
+            : new EagerAggregation(aggregate, estimator).splitAggregate(allocator);
+    return split != null
+        ? split
+        : Objects.requireNonNullElse(
+            JoinKeyAggregation.trySplit(aggregate, allocator, estimator), aggregate);
   }
 
   /** Returns null if the rewrite does not apply or does not pay. */
@@ -117,7 +113,7 @@ final class EagerAggregation {
       collectColumns(value, lowerKeys);
     }
     lowerKeys.retainAll(factColumns);
-    Set<ColumnReference> operands = listOperands();
+    Set<ColumnReference> operands = AggregateSplit.listOperands(aggregate);
     double factCount = estimateJoinedRowCount(facts, lowerConditions);
     if (!lowerKeys.stream().allMatch(key -> key.type().hasBitwiseEquality())
         || !operands.stream()
@@ -132,11 +128,13 @@ final class EagerAggregation {
     facts.forEach(upperRelations::remove);
     upperRelations.add(
         split.addLowerAggregate(
-            defineColumns(joinRelations(facts, lowerConditions), operands),
+            Plans.defineColumns(joinRelations(facts, lowerConditions), operands, definitions),
             List.copyOf(lowerKeys)));
     return split.addUpperAggregate(
-        defineColumns(
-            joinRelations(upperRelations, upperConditions), new LinkedHashSet<>(aggregate.keys())));
+        Plans.defineColumns(
+            joinRelations(upperRelations, upperConditions),
+            new LinkedHashSet<>(aggregate.keys()),
+            definitions));
   }
 
   private double estimateJoinedRowCount(List<LogicalPlan> inputs, List<Expression> conjuncts) {
@@ -181,17 +179,6 @@ final class EagerAggregation {
     return connected;
   }
 
-  private Set<ColumnReference> listOperands() {
-    Set<ColumnReference> operands = new LinkedHashSet<>();
-    for (Assignment<AggregateCall> call : aggregate.calls()) {
-      call.value().arguments().forEach(argument -> collectColumns(argument, operands));
-      if (call.value().filter() != null) {
-        operands.add(call.value().filter());
-      }
-    }
-    return operands;
-  }
-
   /**
    * Returns whether {@code value} may be evaluated for rows that the join would drop, and be summed
    * in two steps. A sum of floating-point sums would be rounded twice.
@@ -208,15 +195,6 @@ final class EagerAggregation {
 
   private Expression resolveColumns(Expression expression) {
     return Plans.substituteColumns(expression, definitions);
-  }
-
-  private LogicalPlan defineColumns(LogicalPlan input, Set<ColumnReference> columns) {
-    return Plans.addProject(
-        input,
-        columns.stream()
-            .filter(definitions::containsKey)
-            .map(column -> new Assignment<>(column, resolveColumns(column)))
-            .toList());
   }
 
   /** Returns a join with all conditions at the top, which {@link JoinOrderer} then orders. */

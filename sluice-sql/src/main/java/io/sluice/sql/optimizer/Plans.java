@@ -35,6 +35,9 @@ import java.util.function.Predicate;
 
 /** Constructors and structural properties of logical plans. */
 public final class Plans {
+  /** Nested projections can define an exponentially large expression. */
+  private static final int MAX_DEFINITION_NODE_COUNT = 500;
+
   private Plans() {}
 
   /** Returns the elements of {@code first} followed by those of {@code second}. */
@@ -90,6 +93,40 @@ public final class Plans {
     Map<ColumnReference, Expression> definitions = new HashMap<>();
     project.assignments().forEach(each -> definitions.put(each.column(), each.value()));
     return definitions;
+  }
+
+  /**
+   * Returns the node below the projections at the top of {@code plan}, and defines their columns in
+   * terms of its outputs.
+   */
+  static LogicalPlan collectDefinitions(
+      LogicalPlan plan, Map<ColumnReference, Expression> definitions) {
+    if (!(plan instanceof Project project)) {
+      return plan;
+    }
+    LogicalPlan source = collectDefinitions(project.input(), definitions);
+    for (Assignment<Expression> assignment : project.assignments()) {
+      Expression value = substituteColumns(assignment.value(), definitions);
+      if (Expressions.countNodes(value) > MAX_DEFINITION_NODE_COUNT) {
+        definitions.clear();
+        return plan;
+      }
+      definitions.put(assignment.column(), value);
+    }
+    return source;
+  }
+
+  /** Adds those of {@code columns} that have {@code definitions} to {@code input}. */
+  static LogicalPlan defineColumns(
+      LogicalPlan input,
+      Set<ColumnReference> columns,
+      Map<ColumnReference, Expression> definitions) {
+    return addProject(
+        input,
+        columns.stream()
+            .filter(definitions::containsKey)
+            .map(column -> new Assignment<>(column, substituteColumns(column, definitions)))
+            .toList());
   }
 
   public static Expression substituteColumns(

@@ -1,0 +1,47 @@
+# Nested fields, join keys and the time column
+
+## Problem
+
+Reading one field built the JSON text of the whole struct or map, cached that, and parsed it in every query. Dictionaries were shared by column name, so `users.id` had other codes than
+`events.user_id`. Rows were sorted by the first timestamp, whatever queries restricted.
+
+## Derived columns
+
+A scan column may name a path into another column. A worker numbers such columns after the table's own, and everything else (segments, merges, disk tier, dictionaries, slices) treats them alike.
+
+| Option | Verdict |
+|---|---|
+| Flatten all struct leaves into the schema | Nothing for maps and JSON, whose keys are unknown. |
+| Add used paths to the table's definition | Each new path would change the definition and reload the table. |
+| Cache arbitrary expressions | Storage would need the evaluator, and a failing cast in one row would fail the load for all. |
+| Paths only, numbered by each worker | Built. |
+
+An invalid document must fail only a query that reaches its row. The derived column of a JSON path therefore holds the JSON text at the path, with an invalid fragment for an invalid
+document, and the query still applies the operator with an empty path, once for each dictionary code. That also keeps the normalization of `jsonb` exact.
+
+The rewrite runs after tie-breakers are chosen. In the binder it would have been simpler, but then results with ties would depend on whether a path was pushed.
+
+Milliseconds for a tenant with 3 million of 6 million rows in one file; one node with 2 threads on a loaded machine. Cached is the median of 30 runs. Cold is one first run, after the tenant column was loaded,
+which favors Sluice; DuckDB has 2 threads.
+
+| Source | Filter | Group-by | Sum | Cold, three queries | DuckDB |
+|---|---|---|---|---|---|
+| Flat column | 4.7 | 9.7 | 2.7 | | |
+| Struct field | 4.0 | 8.2 | 2.7 | 110, 163, 58 | 44, 55, 37 |
+| Map key | 4.2 | 9.1 | 5.8 (casts text) | 752, 432, 474 | 490, 504, 505 |
+| JSON path | 8.8 | 8.1 | 6.7 (casts text) | 2,476, 1,954, 1,857 | 706, 716, 669 |
+
+- A JSON filter costs 1.4 ns a row more than a flat one: it is a residual filter that decodes the codes and looks each up, where a scan predicate compares packed codes.
+- Cold JSON first took 9.3 s. I expected the parser; 90% of the profile was the Snappy stream of Commons Compress, used for pages above 4 MB. A streaming decoder of our own brought it to 1.9 s.
+  That is one thread against DuckDB's two, 1.4 times its CPU time; the rest of the gap is that one load does not use several threads.
+
+## Join keys
+
+Learning key pairs in the workers would need state that changes a column's dictionary while segments use it. Each query already says what it joins, so the smaller table's key is read
+as a derived column with an empty path and the other side's name. Nothing is stored or declared. A join of the dashboard's largest tenant at 2 million rows took 1.70 ms on `users.user_id` and 1.61 ms on `users.id`.
+An integer key with a range between 2^16 and 2^26 still gets a dictionary only if the larger table's column is named like an identifier.
+
+## Time column
+
+Coordinators count the scans that restrict each timestamp or date. A switch reloads the table, so it needs a lead of eight times. The counts are not stored, and
+coordinators may disagree for a while, during which workers cache both orders. `--time-columns` avoids both. The gain was not timed.
