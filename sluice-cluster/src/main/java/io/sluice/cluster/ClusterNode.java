@@ -36,7 +36,6 @@ import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.BitSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -242,8 +241,8 @@ public final class ClusterNode implements AutoCloseable {
             cache,
             startThreads(Thread.ofPlatform().name("sluice-slice-", 0), threadCount));
     closeActions.push(slices::close);
-    cache.setOwnership(new BitSet(), new BitSet());
-    cache.getWarmUp().startLoading();
+    
+    cache.startWarmUp(ManagementFactory.getCompilationMXBean()::getTotalCompilationTime);
     new CacheAgent(runtime, cache, slices).registerHandlers();
   }
 

@@ -86,7 +86,7 @@ final class BackgroundQueue {
   private int coldScanCount;
 
   @GuardedBy("this")
-  private boolean isPausing;
+  private int pauseCount;
 
   @GuardedBy("this")
   private boolean isUnrestricted;
@@ -149,6 +149,14 @@ final class BackgroundQueue {
     return getLane(urgency).runningCount + countSteps(urgency) > 0;
   }
 
+  /** Starts no standby step for about {@code duration}, unless the queue is unrestricted. */
+  synchronized void pauseStandby(Duration duration) {
+    if (!isUnrestricted) {
+      pauseCount++;
+      timer.scheduleAction(duration.toNanos(), this::endPause);
+    }
+  }
+
   synchronized int countSteps(Urgency urgency) {
     return getLane(urgency).steps.size();
   }
@@ -209,7 +217,7 @@ final class BackgroundQueue {
       case MERGE -> getLane(urgency).runningCount < Math.ceilDiv(ioExecutor.getThreadCount(), 2);
       case REQUESTED, OWNED, OVERFLOW -> countRunningLoads() < loadLimit;
       case STANDBY, STANDBY_OVERFLOW ->
-          countRunningLoads() < (isUnrestricted ? loadLimit : Math.min(1, loadLimit)) && !isPausing;
+          countRunningLoads() < (isUnrestricted ? loadLimit : Math.min(1, loadLimit)) && pauseCount == 0;
     };
   }
 
@@ -233,14 +241,11 @@ final class BackgroundQueue {
       }
     } finally {
       long elapsedNanos = clock.getNanos() - startNanos;
-      boolean isPauseDue;
-      synchronized (this) {
-        isPauseDue = step.urgency().isStandby() && elapsedNanos > 0 && !isUnrestricted;
-        getLane(step.urgency()).runningCount--;
-        isPausing |= isPauseDue;
+      if (step.urgency().isStandby() && elapsedNanos > 0) {
+        pauseStandby(Duration.ofNanos(STANDBY_PAUSE_FACTOR * elapsedNanos));
       }
-      if (isPauseDue) {
-        timer.scheduleAction(STANDBY_PAUSE_FACTOR * elapsedNanos, this::endPause);
+      synchronized (this) {
+        getLane(step.urgency()).runningCount--;
       }
       var _ = successors.whenComplete((_, _) -> step.end().complete(null));
       startSteps();
@@ -249,7 +254,7 @@ final class BackgroundQueue {
 
   private void endPause() {
     synchronized (this) {
-      isPausing = false;
+      pauseCount--;
     }
     startSteps();
   }

@@ -1,5 +1,7 @@
 package io.sluice.storage.cache;
 
+import java.time.Duration;
+import java.util.function.LongSupplier;
 import io.sluice.columnar.Column;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
@@ -26,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** The segments in one worker's memory and on its disk. Thread-safe. Methods that block say so. */
 public final class SegmentCache {
   private static final int MAX_STREAMING_SCAN_COUNT = 4;
+
+  /** A worker that has only restarted is back by then, and its buckets need no new standby. */
+  private static final Duration STANDBY_DELAY = Duration.ofSeconds(30);
 
   private final CacheResources resources;
   private final Ownership ownership;
@@ -82,6 +87,12 @@ public final class SegmentCache {
     return preloader;
   }
 
+  /** Gives up all buckets until coordinators assign some; see {@link WarmUp#startLoading}. */
+  public void startWarmUp(LongSupplier compilationMillis) {
+    ownership.setBuckets(new BitSet(), new BitSet());
+    warmUp.startLoading(compilationMillis);
+  }
+
   public WarmUp getWarmUp() {
     return warmUp;
   }
@@ -105,6 +116,7 @@ public final class SegmentCache {
    */
   public void setOwnership(BitSet owned, BitSet standby) {
     if (ownership.setBuckets(owned, standby)) {
+      steps.pauseStandby(STANDBY_DELAY);
       preloader.repeatPasses();
     }
     warmUp.recordBuckets();

@@ -1,5 +1,6 @@
 package io.sluice.storage.cache;
 
+import java.util.function.LongSupplier;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.io.Clock;
 import java.util.concurrent.TimeUnit;
@@ -12,14 +13,16 @@ public final class WarmUp {
   /** A worker that is still loading gets queries after this long. */
   private static final long LOAD_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(2);
 
-  /**
-   * Only queries compile the operators' code, so a worker runs them this long before it is ready.
-   */
-  private static final long COMPILATION_NANOS = TimeUnit.SECONDS.toNanos(15);
+  /** A worker is ready once its compilers have worked for less than this share of an interval. */
+  private static final double MAX_COMPILATION_SHARE = 0.2;
+
+  private static final long COMPILATION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int MAX_COMPILATION_INTERVAL_COUNT = 9;
 
   private enum State {
     /** Waits for the worker's buckets and a coordinator's advice, and then for their loads. */
     LOADING,
+    /** Runs queries, since only they make the JVM compile the operators. */
     COMPILING,
     READY
   }
@@ -42,15 +45,26 @@ public final class WarmUp {
   @GuardedBy("this")
   private boolean hasHotColumns;
 
+  @GuardedBy("this")
+  private LongSupplier compilationMillis = () -> 0;
+
+  @GuardedBy("this")
+  private long previousCompilationMillis;
+
+  @GuardedBy("this")
+  private int intervalCount;
+
   WarmUp(BackgroundQueue steps, Clock clock) {
     this.steps = steps;
     this.clock = clock;
   }
 
-  public synchronized void startLoading() {
+  /** Starts the warm-up. {@code compilationMillis} returns the JVM's total compilation time. */
+  synchronized void startLoading(LongSupplier compilationMillis) {
+    this.compilationMillis = compilationMillis;
     state = State.LOADING;
     stateStartNanos = clock.getNanos();
-    hasBuckets = false;
+    
     steps.setUnrestricted(true);
   }
 
@@ -85,9 +99,14 @@ public final class WarmUp {
     if (state == State.LOADING && (isLoaded || elapsedNanos > LOAD_TIMEOUT_NANOS)) {
       state = hasHotColumns ? State.COMPILING : State.READY;
       stateStartNanos += elapsedNanos;
+      previousCompilationMillis = compilationMillis.getAsLong();
       steps.setUnrestricted(false);
-    } else if (state == State.COMPILING && elapsedNanos > COMPILATION_NANOS) {
-      state = State.READY;
+    } else if (state == State.COMPILING && elapsedNanos > COMPILATION_INTERVAL_NANOS) {
+      long addedMillis = compilationMillis.getAsLong() - previousCompilationMillis;
+      boolean isCompiled = TimeUnit.MILLISECONDS.toNanos(addedMillis) < MAX_COMPILATION_SHARE * elapsedNanos;
+      state = isCompiled || ++intervalCount == MAX_COMPILATION_INTERVAL_COUNT ? State.READY : state;
+      stateStartNanos += elapsedNanos;
+      previousCompilationMillis += addedMillis;
     }
     return state;
   }

@@ -16,10 +16,11 @@ import org.junit.jupiter.api.Test;
 class WarmUpTest {
   private final TestWorker worker = new TestWorker("unused", 1 << 26);
   private final WarmUp warmUp = worker.getCache().getWarmUp();
+  private long compilationMillis;
 
   @Test
   void isReadyAtOnceIfNoColumnIsHot() {
-    warmUp.startLoading();
+    worker.getCache().startWarmUp(() -> compilationMillis);
     assertThat(warmUp.isLoading()).isTrue();
 
     warmUp.recordAdvice(false);
@@ -35,7 +36,7 @@ class WarmUpTest {
         List.of(new Column("tenant_id", DataType.INTEGER)),
         List.of(List.of(Value.fromLong(1))),
         1);
-    warmUp.startLoading();
+    worker.getCache().startWarmUp(() -> compilationMillis);
     worker
         .getCache()
         .getPreloader()
@@ -50,7 +51,11 @@ class WarmUpTest {
     assertThat(warmUp.isLoading()).isFalse();
     assertThat(warmUp.isReady()).isFalse();
 
-    worker.advanceTime(Duration.ofMinutes(1));
+    compilationMillis += 15_000;
+    worker.advanceTime(Duration.ofSeconds(20));
+    assertThat(warmUp.isReady()).isFalse();
+
+    worker.advanceTime(Duration.ofSeconds(20));
     assertThat(warmUp.isReady()).isTrue();
   }
 }
