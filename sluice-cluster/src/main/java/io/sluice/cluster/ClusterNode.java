@@ -241,7 +241,7 @@ public final class ClusterNode implements AutoCloseable {
             cache,
             startThreads(Thread.ofPlatform().name("sluice-slice-", 0), threadCount));
     closeActions.push(slices::close);
-    
+
     cache.startWarmUp(ManagementFactory.getCompilationMXBean()::getTotalCompilationTime);
     new CacheAgent(runtime, cache, slices).registerHandlers();
   }

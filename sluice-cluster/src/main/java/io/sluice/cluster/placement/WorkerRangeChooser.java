@@ -35,7 +35,6 @@ final class WorkerRangeChooser {
 
   private final boolean isInteractive;
   private final IntSupplier attemptCount;
-  private final AffinityKeys affinityKeys = new AffinityKeys();
   private final KeyLoad keyLoad = new KeyLoad();
 
   /** Creates a chooser. {@code attemptCount} returns this coordinator's unfinished attempts. */
@@ -51,7 +50,7 @@ final class WorkerRangeChooser {
     if (query.anchorSplit() == null || workerCount == ringSize) {
       return Math.floorMod(randomBits, ringSize);
     }
-    long key = affinityKeys.chooseKey(query.anchorSplit(), ring.getWorker(0).getDescription().poolBytes());
+    long key = query.anchorSplit().placementKey();
     double share =
         keyLoad.recordWork(
             key, workerCount * Placement.ATTEMPT_COST_ROWS + query.estimatedRowCount());

@@ -217,7 +217,8 @@ final class BackgroundQueue {
       case MERGE -> getLane(urgency).runningCount < Math.ceilDiv(ioExecutor.getThreadCount(), 2);
       case REQUESTED, OWNED, OVERFLOW -> countRunningLoads() < loadLimit;
       case STANDBY, STANDBY_OVERFLOW ->
-          countRunningLoads() < (isUnrestricted ? loadLimit : Math.min(1, loadLimit)) && pauseCount == 0;
+          countRunningLoads() < (isUnrestricted ? loadLimit : Math.min(1, loadLimit))
+              && pauseCount == 0;
     };
   }
 

@@ -1,7 +1,5 @@
 package io.sluice.storage.cache;
 
-import java.time.Duration;
-import java.util.function.LongSupplier;
 import io.sluice.columnar.Column;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
@@ -13,6 +11,7 @@ import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.TableDefinition;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +21,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package io.sluice.storage.cache;
 
-import java.util.function.LongSupplier;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.io.Clock;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Tells when a starting worker should get queries, and when it is ready. Thread-safe. A cache
@@ -64,7 +64,7 @@ public final class WarmUp {
     this.compilationMillis = compilationMillis;
     state = State.LOADING;
     stateStartNanos = clock.getNanos();
-    
+
     steps.setUnrestricted(true);
   }
 
@@ -103,7 +103,8 @@ public final class WarmUp {
       steps.setUnrestricted(false);
     } else if (state == State.COMPILING && elapsedNanos > COMPILATION_INTERVAL_NANOS) {
       long addedMillis = compilationMillis.getAsLong() - previousCompilationMillis;
-      boolean isCompiled = TimeUnit.MILLISECONDS.toNanos(addedMillis) < MAX_COMPILATION_SHARE * elapsedNanos;
+      boolean isCompiled =
+          TimeUnit.MILLISECONDS.toNanos(addedMillis) < MAX_COMPILATION_SHARE * elapsedNanos;
       state = isCompiled || ++intervalCount == MAX_COMPILATION_INTERVAL_COUNT ? State.READY : state;
       stateStartNanos += elapsedNanos;
       previousCompilationMillis += addedMillis;
