@@ -6,6 +6,7 @@ import io.sluice.columnar.Value;
 import io.sluice.execution.aggregate.AggregationPlan;
 import io.sluice.execution.expression.CompiledExpression;
 import io.sluice.execution.expression.ExpressionCompiler;
+import io.sluice.execution.operator.BatchListSource;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorFactory;
@@ -145,6 +146,9 @@ public final class Fragment implements OperatorFactory {
 
   private Operator createSubtree(PlanNode node, OperatorContext context, TableScan facts) {
     if (node instanceof PlanNode.Scan scan) {
+      if (getSplits(context.getQuery(), scan).isEmpty()) {
+        return new BatchListSource(List.of());
+      }
       ScanOperatorFactory factory = getScanFactory(scan);
       return factory.createReader(
           context,
