@@ -136,16 +136,17 @@ final class DirectoryTable {
           file.state == null ? !isFirstListing : !file.state.listed().equals(listed);
       boolean isIncomplete =
           mayHaveWriter && !wasReadable && (hasChanged || (hasVanished && file.state == null));
-      if (isIncomplete
-          ? hasVanished && !(file.state instanceof Incomplete)
-          : mayHaveWriter
-              && (wasObserved
-                  || !(previous instanceof TableFile.Unreadable
-                      || file.state instanceof Incomplete))) {
-        observedFiles.add(file);
-      }
+      boolean wasIncomplete = file.state instanceof Incomplete;
       if (isIncomplete) {
+        // A new file that has vanished may have been compacted into one that is not listed yet.
+        if (hasVanished && !wasIncomplete) {
+          observedFiles.add(file);
+        }
         return new Incomplete(listed, context.clock().getNanos() + WRITE_TIMEOUT.toNanos());
+      }
+      boolean isFirstFailure = !wasIncomplete && !(previous instanceof TableFile.Unreadable);
+      if (mayHaveWriter && (isFirstFailure || wasObserved)) {
+        observedFiles.add(file);
       }
       long failureNanos = TableFile.Unreadable.getFirstFailureNanos(previous, context.clock());
       return new Included(

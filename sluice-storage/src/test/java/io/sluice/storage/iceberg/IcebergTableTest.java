@@ -102,6 +102,21 @@ class IcebergTableTest extends CatalogFixture {
   }
 
   @Test
+  void refusesEqualityDeletesThatExceedPool() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    appendFile("a", ROWS, "", FIELD_IDS);
+    Path keys =
+        files.writeFile(
+            "t/data/keys.parquet",
+            "SELECT i::INTEGER AS id FROM range(1, 1000000) t(i)",
+            "FIELD_IDS {id: 1}");
+    table.newRowDelta().addDeletes(describeDeletes(keys).ofEqualityDeletes(1).build()).commit();
+    assertThat(refreshAndScan(openCatalog(), "id")).containsExactly("0");
+    worker = new TestWorker(directory.toString(), 1 << 24);
+    assertFailure(() -> refreshAndScan(openCatalog(), "id"), SqlState.OUT_OF_MEMORY, "memory");
+  }
+
+  @Test
   void appliesDeletionVectors() throws Exception {
     createTable(3, PartitionSpec.unpartitioned());
     Path first = appendFile("a", ROWS, "", FIELD_IDS);
