@@ -37,6 +37,7 @@ record CoordinatorContext(
     RetryBudget retryBudget,
     TenantSlots tenantSlots,
     Backlogs backlogs,
+ FloodDetector floods,
     Counters counters,
     Map<Long, Attempt> attempts,
     Map<Long, AttemptSupervisor> workerWaiters,
