@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the attempts that compete for a worker's threads, for each {@link CostClass} and tenant.
  * Further attempts would add no throughput, and their state would evict the cache
- * (journal/admission.md). Thread-safe.
+ * (journal/overload.md). Thread-safe.
  *
  * <p>While any slot is in use, a timer reclassifies the attempts. One that exceeds the CPU time of
  * its class moves to a costlier one, and one that waits for its client or for another node does not

@@ -14,7 +14,7 @@ final class StarvationFloor {
 
   /**
    * A query passes through any other level in bounded CPU time, so this ratio decides its latency
-   * under saturation rather than its share (journal/admission.md).
+   * under saturation rather than its share (journal/overload.md).
    */
   private static final double OTHER_LEVEL_RATIO = 0.25;
 

@@ -156,7 +156,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
   /**
    * Moves the background levels between the two sets, and wakes the set that receives them. A
    * backlog runs in the foreground, because a switch between the sets for each short query costs
-   * throughput just when the node is overloaded (journal/admission.md).
+   * throughput just when the node is overloaded (journal/overload.md).
    */
   @GuardedBy("runQueue")
   private void updateForegroundMask() {

@@ -1,0 +1,65 @@
+# Overload
+
+## Problem
+
+With 1,024 clients on 16 cores, throughput fell from 7,800 to 3,100 queries/s, and the largest light queries lasted as long as the run. There were two separate causes.
+
+All figures here are single runs with 50 million rows and the engine on 4 cores of an 8-core virtual machine; four workers and their coordinator share those cores. The hosts were busy: one process
+served between 4,100 and 6,200 queries/s from 64 clients at different times, so only neighboring runs compare.
+
+## Memory: execution slots
+
+Admission counted only memory, about 4 MB for a large light query, so hundreds ran at once, evicted the cache and spilled.
+
+| Option | Verdict |
+|---|---|
+| A default for `--tenant-concurrency` | Not built. It costs every query a round trip, and a tenant's heavy or stalled queries would block its light ones. |
+| Admit while the run queue is short | Not built. The queue is also short while queries wait for a cold cache, which is when further ones do most harm. |
+| Slots for each fourfold range of cost | Not built. In a closed loop the whole backlog gathers in one range. If that has 1% of the queries, 1,024 clients wait 15 s there. |
+| Slots for each tenant in three wide classes, with all light queries in one, oldest first | Chosen. |
+
+Attempts that wait for a client or a peer give up their slots, or a few stalled clients would block a worker. The first version took an instance's wait reason for proof of that. A woken instance keeps its reason
+until it runs, so a long run queue released the slots of partitioned queries: with 1,024 clients a worker had 5,000 live instances.
+
+## The run queue: deadlines and a floor for each level
+
+A tenant's backlog ran in strict order of each query's own level, so new queries overtook an old one for ever. Between the levels, all but the lowest shared a floor of 2%.
+Now a query is overtaken for at most 8 times its own CPU time, and each level earns a quarter of the time of those above it.
+
+| Queries/s, and the slowest query | 64 clients | 1,024 | 4,000 |
+|---|---|---|---|
+| Before | 5,293; 1.2 s | 3,637; 21 s | 633; 35 s |
+| Execution slots | 4,579; 1.7 s | 3,645; 14 s | 2,984; 21 s |
+| And the new run queue, on another host | 6,154; 0.5 s | 5,498; 3.0 s | 3,781; 14 s |
+
+These rates understate the later columns, because the load generator divides by a time that includes draining its backlog. The rates below are from the coordinator's counters.
+
+On one thread beside 24 clients of 25 ms queries, a query of 200 ms had not finished after 30 s. It now takes 1.5 to 2.0 s.
+
+**This was also the 12 s stall with 64 partitions.** Twelve seconds was the length of the run. With costlier queries, 64 clients are enough to give the largest tenant a backlog. Its large queries then starve and hold their clients,
+so the median of the remaining queries falls. On one-thread workers the old build shows it in 6 of 6 runs (slowest query 12.2 to 13.2 s).
+
+## Where the backlog runs
+
+The backlog is demoted to level 6, and so ran on the background threads. Each query of another tenant then woke a foreground thread and preempted one of those. Three variants alternated in one process:
+
+| Backlog of 1,024 clients, four rounds | Queries/s | Million rows/s | Median latency |
+|---|---|---|---|
+| 64 clients, for comparison | 3,232, 3,621, 4,359, 4,792 | 251, 281, 333, 355 | |
+| On the background threads | 2,210, 3,113, 3,369, 4,711 | 165, 242, 210, 348 | 1 to 3 ms |
+| **On the foreground threads** | 3,748, 4,426, 4,360, 3,973 | 309, 337, 280, 288 | 3 to 8 ms |
+| Not demoted | 4,371, 4,171, 4,958, 4,570 | 309, 329, 364, 293 | 5 to 57 ms |
+
+Without demotion, one tenant's short queries would delay all longer ones of the others.
+
+## Other programs on the cores
+
+A background thread that loses its core holds its task for up to a second, and nothing can raise its priority again. Starvation must therefore be known before it takes a task. A probing thread at idle priority would
+block safepoints in the same way. Instead, foreground threads run at nice 1, so that Linux accounts all compute threads of all nodes as nice time, and plain user time in `/proc/stat` shows other programs.
+
+Beside a busy loop on each core, a query of 0.63 s took 2.6 to 5.7 s, and now takes 1.5 to 1.8 s. Programs with a positive nice value are still detected only after a step.
+
+## Stalled clients
+
+Aggregations could not spill under a blocked consumer, and the pool asked the largest query to spill, which was the one that still ran. They now spill once stalled for 0.5 s, if queries hold a quarter of the pool.
+Beside 40 of them on a 4 GB node, a query of 0.2 s took 0.40 to 0.64 s, and now takes 0.18 to 0.26 s. The price is one copy of the output of tables above 1 MB, because a spill reuses the table's vectors; I did not time it.
