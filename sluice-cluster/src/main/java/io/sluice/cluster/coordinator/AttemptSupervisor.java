@@ -353,7 +353,7 @@ final class AttemptSupervisor {
   private void addAttempt(Placement placement) {
     Attempt attempt = new Attempt(context, this, placement, deliveredTotals);
     liveAttempts.add(attempt);
-    if (mustQueue || context.backlogs().hasBacklog(getQueueKey(placement)) || context.floods().recordStart(query.tenant())) {
+    if (mustQueue || context.backlogs().hasBacklog(getQueueKey(placement))) {
       attempt.beginAttempt(
           new ReservationSequence(
               attempt.getAttemptId(),

@@ -96,7 +96,6 @@ public final class Coordinator implements QueryService {
             new RetryBudget(),
             new TenantSlots(runtime.eventLoop(), settings.tenants()),
             new Backlogs(runtime.clock()),
- new FloodDetector(runtime.eventLoop()),
             new CoordinatorContext.Counters(new LongAdder(), new LongAdder()),
             attempts,
             new ConcurrentHashMap<>(),

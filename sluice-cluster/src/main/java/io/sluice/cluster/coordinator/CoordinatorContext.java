@@ -37,7 +37,6 @@ record CoordinatorContext(
     RetryBudget retryBudget,
     TenantSlots tenantSlots,
     Backlogs backlogs,
- FloodDetector floods,
     Counters counters,
     Map<Long, Attempt> attempts,
     Map<Long, AttemptSupervisor> workerWaiters,

@@ -77,7 +77,11 @@ final class AdmissionControl {
       return Objects.requireNonNull(memoryRequest.memory, "the reservation is not granted");
     }
 
-    void trackProgress(ExecutionSlots.Progress progress) {
+    boolean hasBacklog() {
+ return slot.hasBacklog();
+ }
+
+ void trackProgress(ExecutionSlots.Progress progress) {
       slot.trackProgress(progress);
     }
 

@@ -29,8 +29,7 @@ final class ExecutionSlots {
   private static final int TENANTS_PER_CLASS = 4;
 
   /**
-   * These slots cover a dashboard's burst of queries, and the round trip of a grant. A tenant that
-   * fills its slots must exceed the scheduler's backlog threshold.
+   * These slots cover a dashboard's burst of queries, and the round trip of a grant.
    */
   private static final int BASE_SLOT_COUNT = 20;
 
@@ -115,6 +114,12 @@ final class ExecutionSlots {
           scheduleReclassification();
         }
       }
+    }
+
+    /** Returns whether more short attempts of the tenant wait than it has slots. */
+    boolean hasBacklog() {
+      return demand.costClass() == CostClass.SHORT
+          && semaphores.get(CostClass.SHORT.ordinal()).countWaitingRequests(tenant) > countTenantSlots(CostClass.SHORT, threadCount);
     }
 
     void trackProgress(Progress attemptProgress) {

@@ -132,6 +132,11 @@ final class FairSemaphore {
     }
   }
 
+  synchronized int countWaitingRequests(String tenant) {
+    LinkedHashSet<Request> queue = queues.get(tenant);
+    return queue == null ? 0 : queue.size();
+  }
+
   synchronized int getWaitingCount() {
     return waitingCount;
   }

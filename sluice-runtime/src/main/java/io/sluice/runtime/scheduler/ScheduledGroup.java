@@ -29,6 +29,7 @@ final class ScheduledGroup implements TaskGroup {
   private final AtomicLong cpuNanos = new AtomicLong();
   private volatile long remoteCpuNanos;
   private volatile boolean expedited;
+ private volatile boolean backlogged;
 
   ScheduledGroup(AbstractScheduler scheduler, String tenant) {
     this.scheduler = scheduler;
@@ -86,7 +87,16 @@ final class ScheduledGroup implements TaskGroup {
     scheduler.requeueGroup(this);
   }
 
-  boolean isExpedited() {
+  @Override
+ public void markBacklogged() {
+ backlogged = true;
+ }
+
+ boolean isBacklogged() {
+ return backlogged;
+ }
+
+ boolean isExpedited() {
     return expedited;
   }
 

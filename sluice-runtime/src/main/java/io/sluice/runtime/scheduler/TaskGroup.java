@@ -18,7 +18,10 @@ public interface TaskGroup {
   /** Returns the CPU time of the query's completed runs on all nodes, which sets its priority. */
   long getTotalCpuNanos();
 
-  /** Returns whether a task waits for a thread. */
+  /** Schedules the group as part of a backlog of its tenant, most of which waits for admission. */
+ void markBacklogged();
+
+ /** Returns whether a task waits for a thread. */
   boolean hasQueuedTasks();
 
   /** Charges CPU time that a thread outside the scheduler has used for the query. */
