@@ -105,9 +105,9 @@ Not adopted:
 | A 300 µs kernel slice for the foreground threads | 94.9% and 93.7% on four workers, against 96.4% and 94.7% |
 | `sched_yield` every 100 µs on the background threads, for a foreground thread that lost its core | One node: 99.5% and 98.7%, then 98.9% and 98.6%. Four workers: 96.9% and 94.7%, then 98.1% and 97.4%. Inconclusive: the idle median moved between 0.53 and 0.81 ms from run to run, and one node's heap may still have been growing in the run without it. |
 
-## Open
+## What was left on 16 cores
 
-The aim is still missed on 16 cores. No single cause is left; on four workers, each of these is 0.1 to 0.4% of the requests:
+The aim was still missed. No single cause was left; on four workers, each of these was 0.1 to 0.4% of the requests:
 
 - A network or compute thread waits behind a ZGC worker or a compiler thread. A lower priority for those risks allocation stalls and a slow warm-up under saturation, and is untested.
 - The query runs 2 ms longer with no wait in the kernel. Samples are in Java code; deoptimization, relocation in load barriers and the host are not told apart.
@@ -116,13 +116,53 @@ The aim is still missed on 16 cores. No single cause is left; on four workers, e
 
 Beside heavy queries the median is 1.15 to 1.3 times the idle one, probably from shared caches and hyperthreads, which leaves less room under the limit.
 
-The final checks point to three further causes, none of them fixed:
+## Headroom, and lower priorities for the JVM's threads
 
-- With heavy queries charged to the light queries' own tenant, 93% and 74% were within 3x. Heavy queries at levels 5 and 6 count in the tenant's backlog, so 32 of them can demote its light
-  queries to level 6. That was not traced. The backlog should count only the foreground levels for a short query.
-- A tenant's backlog waits at a low level but is admitted at once, and its queries advance in turns. With 1,000 queries of the largest tenant they held 3.4 GB, the pool
-  reached its cap and ZGC stalled allocations; in one run the other tenants' p99 was 5.7 s. The backlog should run oldest first, or wait in admission.
-- A cold cache loads at nice 10, now below the foreground threads. Open-loop runs in which heavy queries filled the pool had single light queries of 2 to 10 s. Eviction followed by such loads is the suspect.
+The variants were applied in turn to running nodes with `chrt`, `renice` and `taskset`, on 8-core virtual machines with 50 million rows. Each cell has two runs of 10 s: the share within 3x beside 4 heavy clients, and beside 32.
+
+| Variant | One node, 6 cores | Four workers, 4 cores |
+|---|---|---|
+| None | 98.4, 96.0; 95.8, 96.1 | 99.1, 98.7; 99.7, 99.6 |
+| ZGC's workers at `SCHED_IDLE` | 98.6, 96.9; 97.1, 97.0 | 98.4, 99.4; 99.5, 99.8 |
+| And C2 | 97.3, 94.4; 98.6, 95.9 | 99.2, 98.5; 99.7, 99.3 |
+| ZGC's workers and the compilers at `SCHED_BATCH`, nice 10 | 97.7, 98.5; 95.8, 97.8 | 98.9, 99.0; 99.6, 99.5 |
+| Headroom: those, the background and the I/O threads kept off one core | 85.8, 99.6; 97.8, 98.9 | 99.3, 98.3; 99.7, 99.2 |
+
+None differs by more than a variant differs from itself, so none was built. `experiments/isolation/waits.py` shows why: on one node, all waits of the engine's threads behind other threads made up 0.1 to 0.3% of the requests,
+and the collector and the compilers were not among the largest. Another 0.5% was the client's thread waking on an idle core, which is the host's delay, and 0.9 to 1.8% had no wait in the guest's kernel at all.
+Without heavy clients, that machine later reached only 97.6%. Headroom may still pay on 16 quiet cores, where it was not tried.
+
+On four workers the largest cause in the guest, about 0.4%, is two threads of light queries on one core while other cores run background threads.
+
+Safepoints have a priority inversion: a background thread that has lost its core delays every other thread. A warm node took 40 ms to reach one safepoint in about a minute of heavy load, and under 2 ms for the others. That is one request
+of a closed loop, but it shows in the p99 of an open one. It is not fixed.
+
+## Heavy queries in the light queries' tenant
+
+Beside 4 and 32 such clients, 93% and 74% had been within 3x. Starting heavy queries counted in the tenant's backlog, which then demoted its light ones. Counting only the foreground levels gave 99.0% and 98.0% on a machine whose noise was 99.4%.
+
+## Predicting heavy queries
+
+Every heavy query started at level 5 or above and in the medium class of admission, so 32 of them ran at once and competed with the larger light queries. A statement that is not interactive now starts at half of the CPU time per row of its
+earlier executions. Known heavy queries then go straight to level 6 or 7, and four of a tenant run at a time. This was measured only together with faster multistage plans, and on other hosts:
+
+| Within 3x, 4 cores | One node | Four workers |
+|---|---|---|
+| No heavy clients, two runs | 99.7, 97.1 | 99.9, 99.6 |
+| 4 heavy clients | 98.8, 99.9 | 99.7, 99.3 |
+| 32 heavy clients | 99.8, 98.9 | 99.5, 99.6 |
+| 32 heavy clients of 32 tenants | 99.8 | 99.1 |
+| 4 and 32 in the light queries' tenant | 99.9, 99.9 | 99.8, 99.8 |
+| 4 that do not end within the run | 99.9 | 99.7 |
+| Light queries of 0.2 core-seconds, beside 4 and 32 | 157 of 157, 137 of 137 | 32 of 32, 25 of 25 |
+| 64 partitions forced, beside 4 and 32 | 99.6, 99.4 | 99.0, 98.6 |
+| Dashboard loads beside 0, 4 and 32: p50; p99 in ms | 2.4, 1.8, 1.9; 28, 27, 27 | 3.0, 3.2, 2.5; 25, 43, 29 |
+
+Busy cores wake faster than halted virtual ones, so the median slowdown on these machines is 0.5 to 1.05. That flatters the shares.
+
+At half of peak light throughput on one node, four heavy clients raised p50 from 0.83 ms to 0.86, 1.29 and 0.94 ms and p99 from 9.4 ms to 137, 14.9 and 13.6 ms, and kept 39, 32 and 33% of their throughput. On four workers, p50 went from 1.32 to 1.41 ms and
+p99 from 16 to 35 ms, with 33% kept. Those runs precede the prediction. With it they kept 37 and 38%; p99 was 12.6 ms on one node, and 349 ms on four workers that were probably still loading their caches.
+At saturation the prediction raised light throughput from 62% of that without heavy clients to 85 and 94%, and the heavy queries kept 14 to 17%.
 
 ## Tenant policy on real processes
 

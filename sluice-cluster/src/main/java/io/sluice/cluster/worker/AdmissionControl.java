@@ -78,10 +78,10 @@ final class AdmissionControl {
     }
 
     boolean hasBacklog() {
- return slot.hasBacklog();
- }
+      return slot.hasBacklog();
+    }
 
- void trackProgress(ExecutionSlots.Progress progress) {
+    void trackProgress(ExecutionSlots.Progress progress) {
       slot.trackProgress(progress);
     }
 

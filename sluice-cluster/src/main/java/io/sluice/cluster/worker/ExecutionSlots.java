@@ -28,9 +28,7 @@ final class ExecutionSlots {
   /** A class has the slots of this many tenants of weight 1. No tenant gets more than half. */
   private static final int TENANTS_PER_CLASS = 4;
 
-  /**
-   * These slots cover a dashboard's burst of queries, and the round trip of a grant.
-   */
+  /** These slots cover a dashboard's burst of queries, and the round trip of a grant. */
   private static final int BASE_SLOT_COUNT = 20;
 
   private static final int SLOTS_PER_THREAD = 4;
@@ -119,7 +117,8 @@ final class ExecutionSlots {
     /** Returns whether more short attempts of the tenant wait than it has slots. */
     boolean hasBacklog() {
       return demand.costClass() == CostClass.SHORT
-          && semaphores.get(CostClass.SHORT.ordinal()).countWaitingRequests(tenant) > countTenantSlots(CostClass.SHORT, threadCount);
+          && semaphores.get(CostClass.SHORT.ordinal()).countWaitingRequests(tenant)
+              > countTenantSlots(CostClass.SHORT, threadCount);
     }
 
     void trackProgress(Progress attemptProgress) {

@@ -117,9 +117,9 @@ final class WorkerAttempt implements InstanceListener {
   /** Creates the instances: at once if there are few, and otherwise on a compute thread. */
   void startInstances() {
     reservation.trackProgress(stallDetector);
- if (reservation.hasBacklog()) {
- taskGroup.markBacklogged();
- }
+    if (reservation.hasBacklog()) {
+      taskGroup.markBacklogged();
+    }
     CompiledPlan plan = attempt.plan().findCompiledPlan();
     if (plan != null
         && plan.operatorTrees().size()

@@ -174,9 +174,9 @@ final class RunQueue {
     int level = group.isExpedited() ? 0 : group.getPriority();
     group.countsInBacklog = level < PriorityLevels.FIRST_BACKGROUND && !group.isExpedited();
     tenant.backlogCount += group.countsInBacklog ? 1 : 0;
-    boolean hasBacklog = group.isBacklogged() || tenant.backlogCount > maxBacklogCount * Math.max(1, tenant.weight);
- if (hasBacklog
-        && !group.isExpedited()) {
+    boolean hasBacklog =
+        group.isBacklogged() || tenant.backlogCount > maxBacklogCount * Math.max(1, tenant.weight);
+    if (hasBacklog && !group.isExpedited()) {
       level = Math.max(level, BACKLOG_LEVEL);
       backlogEndNanos = totalRunNanos + backlogHoldNanos;
     }

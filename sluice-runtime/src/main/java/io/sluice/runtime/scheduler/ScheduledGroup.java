@@ -29,7 +29,7 @@ final class ScheduledGroup implements TaskGroup {
   private final AtomicLong cpuNanos = new AtomicLong();
   private volatile long remoteCpuNanos;
   private volatile boolean expedited;
- private volatile boolean backlogged;
+  private volatile boolean backlogged;
 
   ScheduledGroup(AbstractScheduler scheduler, String tenant) {
     this.scheduler = scheduler;
@@ -88,15 +88,15 @@ final class ScheduledGroup implements TaskGroup {
   }
 
   @Override
- public void markBacklogged() {
- backlogged = true;
- }
+  public void markBacklogged() {
+    backlogged = true;
+  }
 
- boolean isBacklogged() {
- return backlogged;
- }
+  boolean isBacklogged() {
+    return backlogged;
+  }
 
- boolean isExpedited() {
+  boolean isExpedited() {
     return expedited;
   }
 

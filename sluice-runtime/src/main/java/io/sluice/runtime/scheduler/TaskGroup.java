@@ -19,9 +19,9 @@ public interface TaskGroup {
   long getTotalCpuNanos();
 
   /** Schedules the group as part of a backlog of its tenant, most of which waits for admission. */
- void markBacklogged();
+  void markBacklogged();
 
- /** Returns whether a task waits for a thread. */
+  /** Returns whether a task waits for a thread. */
   boolean hasQueuedTasks();
 
   /** Charges CPU time that a thread outside the scheduler has used for the query. */
