@@ -53,5 +53,5 @@ ties: the second window broke them by the first one's results. It now orders pee
 About 125 statements were compared with PostgreSQL 18, on one and three partitions and with rewrites off; most are now logic tests. These still differ:
 
 - The rows of one iteration of a recursion are ordered by their values, not by the anchor's order.
-- The value that represents a group of equal but different values is the least (for floats, the greatest), not the first. `array_agg(DISTINCT f)` turns -0 into 0.
+- The value that represents a group of equal but different values is the least (for floats, the greatest), not the first.
 - A subquery behind `OR`, and an `IN` or uncorrelated subquery in an untaken `CASE` branch, can raise an error that PostgreSQL avoids.

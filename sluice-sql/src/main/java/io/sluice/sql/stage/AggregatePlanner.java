@@ -215,8 +215,7 @@ final class AggregatePlanner {
     if (!call.distinct()) {
       return call;
     }
-    if (AggregateCatalog.isOrderSensitive(call.name())
-        && !call.arguments().getFirst().type().isFloatingPoint()) {
+    if (AggregateCatalog.isOrderSensitive(call.name())) {
       // A collection keeps its values as written, and drops equal ones after it has sorted them.
       return call;
     }
