@@ -22,6 +22,7 @@ The simulator now draws weights, concurrency limits, memory limits and bursts of
 | Consensus among coordinators | Not built. It would be the only such state, and a minority side would have to refuse queries. |
 
 The first delay was 0.5 s for every change. Seed 65579 exceeded the limit after a silent crash: coordinators probe an idle worker up to a second apart, and so evict it as far apart. The delay is now 1.5 s while a worker is suspected.
+Seed 1010558 then lost all workers. The first to return was treated as the first of a new cluster, which needs no delay.
 
 ## A query that was running on two workers when they died
 

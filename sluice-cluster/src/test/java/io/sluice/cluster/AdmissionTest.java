@@ -158,6 +158,26 @@ class AdmissionTest {
   }
 
   @Test
+  void keepsATenantsLimitWhenItsOnlyWorkerRestarts() {
+    cluster.setTenants(new TenantPolicy(Map.of(), Map.of("1", 1L), Map.of())).startNodes(2, 1);
+    for (List<String> coordinatorIds : List.of(List.of("c0", "c1"), List.of("c1", "c0"))) {
+      RecordedQuery holder = startStalledQuery(coordinatorIds.getFirst(), "1");
+      cluster.runUntil(() -> holder.getChunkCount() > 0);
+      RecordedQuery waiter = startStalledQuery(coordinatorIds.getLast(), "1");
+
+      cluster.getProcess("w0").host().crash();
+      cluster.getSimulation().runFor(Duration.ofSeconds(1));
+      cluster.startNode("w0", NodeRole.WORKER);
+      cluster.getSimulation().runFor(Duration.ofSeconds(3));
+
+      assertThat(waiter.getChunkCount()).isZero();
+      holder.setReading(true);
+      waiter.setReading(true);
+      cluster.runUntil(waiter::hasEnded);
+    }
+  }
+
+  @Test
   void keepsABacklogWithoutMemoryAndAdmitsOtherTenantsAtOnce() {
     cluster.setResources(1L << 30, 1, 8 << 10).startNodes(1, 1);
     cluster.runQuery(LIGHT_QUERY + 2, 0);

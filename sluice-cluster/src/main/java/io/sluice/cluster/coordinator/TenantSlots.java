@@ -53,6 +53,9 @@ final class TenantSlots {
   @GuardedBy("this")
   private long lastReservationId;
 
+  @GuardedBy("this")
+  private boolean hasSeenWorker;
+
   /** The delay for the next change of {@link #workers}. */
   @GuardedBy("this")
   private long transferDelayNanos = TRANSFER_DELAY_NANOS;
@@ -127,10 +130,11 @@ final class TenantSlots {
             .toList();
     if (!newWorkers.equals(workers)) {
       List<Member> previousWorkers = workers;
-      if (!previousWorkers.isEmpty()) {
+      if (hasSeenWorker) {
         recentWorkerLists.add(previousWorkers);
         timer.scheduleAction(transferDelayNanos, () -> endTransferDelay(previousWorkers));
       }
+      hasSeenWorker = true;
       workers = newWorkers;
       updateOwners();
     }
