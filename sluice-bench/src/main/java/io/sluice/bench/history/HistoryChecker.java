@@ -167,7 +167,9 @@ public record HistoryChecker(
     } else if (ledger != null && state.equals(SqlState.UNDEFINED_FILE.getCode())) {
       boolean isLight =
           entry.requestClass() == RequestClass.LIGHT || entry.requestClass() == RequestClass.LEDGER;
-      return isLight ? "light query failed because of a file change" : null;
+      if (isLight) {
+        return "light query failed because of a file change";
+      }
     } else if (faults != null && state.equals(SqlState.SNAPSHOT_TOO_OLD.getCode())) {
       return "expired snapshot of a readable table";
     } else if (!hasFault(entry.startNanos(), entry.endNanos(), _ -> true)) {

@@ -9,6 +9,7 @@ import io.sluice.bench.result.ResultBuilder;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.server.launcher.NodeDefinition;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +24,8 @@ class HistoryCheckerTest {
   private final List<FaultEvent> faults = new ArrayList<>();
   private final List<QuerySample> samples = new ArrayList<>();
   private final Map<Long, Long> cancelNanos = new HashMap<>();
+  private Set<RequestClass> reliableClasses = Set.of();
+  private LedgerHistory ledger;
 
   @Test
   void catchesDroppedDuplicatedAndReorderedBatches() throws SQLException {
@@ -42,6 +45,15 @@ class HistoryCheckerTest {
     assertThat(checkError(1, "XX000")).startsWith("error that is not retryable");
     assertThat(checkError(1, "XX001")).startsWith("corrupt result");
     assertThat(checkError(1, "57014")).startsWith("error that is not retryable");
+  }
+
+  @Test
+  void acceptsAChangedFileErrorOnlyIfFilesChangeAndTheClassMayFail() throws SQLException {
+    assertThat(checkError(1, "58P01")).startsWith("error without a fault");
+    ledger = new LedgerHistory(Duration.ofSeconds(7));
+    assertThat(checkError(1, "58P01")).isEmpty();
+    reliableClasses = Set.of(RequestClass.HEAVY);
+    assertThat(checkError(1, "58P01")).startsWith("error of a reliable class");
   }
 
   @Test
@@ -116,7 +128,8 @@ class HistoryCheckerTest {
             result,
             error);
     var history = new History(0, List.of(entry), Map.of(REQUEST_ID, samples), cancelNanos);
-    return String.join("\n", new HistoryChecker(history, faults, Set.of(), null).listViolations());
+    return String.join(
+        "\n", new HistoryChecker(history, faults, reliableClasses, ledger).listViolations());
   }
 
   private static QueryResult createResult(int... batchNumbers) throws SQLException {
