@@ -134,11 +134,17 @@ final class GroupMerge {
             directory.entries().stream().map(BucketDirectory.Entry::key).toList(),
             columns,
             0);
-    if (!group.isSmall()
-        && !load.findMissingColumns().isEmpty()
-        && loader.isOnDisk(group, load.keys(), new BitSet(), columns)
-        && loader.loadSegments(load, LoadCause.DEMAND)
-            instanceof LoadOutcome.Loaded(var segments)) {
+    if (group.isSmall()
+        || load.findMissingColumns().isEmpty()
+        || !loader.isOnDisk(group, load.keys(), new BitSet(), columns)) {
+      return;
+    }
+    LoadOutcome outcome = loader.loadSegments(load, LoadCause.DEMAND);
+    while (outcome instanceof LoadOutcome.Deferred(var end)) {
+      end.join();
+      outcome = loader.loadSegments(load, LoadCause.DEMAND);
+    }
+    if (outcome instanceof LoadOutcome.Loaded(var segments)) {
       pinned.addAll(segments);
     }
   }

@@ -153,7 +153,9 @@ public final class Preloader {
           } else if (outcome instanceof LoadOutcome.Loaded(var segments)) {
             for (Segment segment : segments) {
               segment.isProtected |=
-                  cause == LoadCause.ARRIVAL || (cause == LoadCause.DEMAND && segments.size() == 1);
+                  urgency == Urgency.ARRIVAL
+                      || urgency == Urgency.MERGE
+                      || (cause == LoadCause.DEMAND && segments.size() == 1);
               segment.releasePin();
             }
           }

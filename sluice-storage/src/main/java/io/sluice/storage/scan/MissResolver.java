@@ -163,7 +163,7 @@ final class MissResolver {
   private @Nullable Plan planTenantLoads(GroupMiss miss, CachePolicy.Miss facts, long rowCount) {
     boolean keepsOnDisk = !facts.isClustered() && !group.isSmall() && cache.hasDiskTier();
     if (CachePolicy.includesNeighbors(facts) && (keepsOnDisk || cache.hasFreeBytes(0))) {
-      Plan plan = planNeighborLoads(miss);
+      Plan plan = planNeighborLoads(miss, facts.isClustered());
       if (plan != null
           && (keepsOnDisk || cache.hasFreeBytes(SegmentLoad.estimateResultBytes(plan.loads())))) {
         return plan;
@@ -185,8 +185,11 @@ final class MissResolver {
         loader.planLoads(group, miss.listBuckets(), keys::contains, columns, cause), cause);
   }
 
-  /** Plans those loads of all owned tenants that hold the missing ones. */
-  private @Nullable Plan planNeighborLoads(GroupMiss miss) {
+  /**
+   * Plans those loads of all owned tenants that hold the missing ones. A load of unsorted files is
+   * slow, so it does not claim the tenants whose queries could read from disk meanwhile.
+   */
+  private @Nullable Plan planNeighborLoads(GroupMiss miss, boolean isClustered) {
     BitSet owned = cache.getOwnedBuckets();
     BitSet buckets = miss.listBuckets();
     buckets.or(owned);
@@ -198,7 +201,11 @@ final class MissResolver {
         loader.planLoads(
             group,
             buckets,
-            key -> keys.contains(key) || owned.get(key.getBucket()),
+            key ->
+                keys.contains(key)
+                    || (owned.get(key.getBucket())
+                        && (isClustered
+                            || !loader.isOnDisk(group, List.of(key), new BitSet(), columns))),
             columns,
             LoadCause.DEMAND);
     return new Plan(
