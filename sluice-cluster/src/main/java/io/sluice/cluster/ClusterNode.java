@@ -73,7 +73,7 @@ public final class ClusterNode implements AutoCloseable {
             countNetworkThreads(config.role(), threadCount),
             config.role().isCoordinator() ? 0 : Math.ceilDiv(threadCount, 8));
     closeActions.push(eventLoops::close);
-    ioExecutor = new ThreadPoolIoExecutor(config.getIoThreadCount());
+    ioExecutor = new ThreadPoolIoExecutor(config.role().isWorker() ? Math.max(2, threadCount) : 2);
     closeActions.push(ioExecutor::close);
     transport = new NettyTransport(eventLoops, config.transport());
     closeActions.push(transport::close);

@@ -30,18 +30,4 @@ public record ClusterNodeConfig(
     Path stateDirectory,
     long spillLimitBytes,
     TransportConfig transport,
-    List<String> coordinatorAddresses) {
-  private static final int REMOTE_IO_THREADS_PER_CORE = 4;
-  private static final long POOL_BYTES_PER_REMOTE_IO_THREAD = 256 << 20;
-
-  /** A thread that reads remote files mostly waits, so more run if the pool has room for them. */
-  int getIoThreadCount() {
-    long remoteCount =
-        storage.isRemote()
-            ? Math.min(
-                (long) REMOTE_IO_THREADS_PER_CORE * threadCount,
-                poolBytes / POOL_BYTES_PER_REMOTE_IO_THREAD)
-            : 0;
-    return role.isWorker() ? Math.max(Math.max(2, threadCount), (int) remoteCount) : 2;
-  }
-}
+    List<String> coordinatorAddresses) {}

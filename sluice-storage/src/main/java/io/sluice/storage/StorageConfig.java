@@ -13,9 +13,7 @@ import org.jspecify.annotations.Nullable;
 public record StorageConfig(
     String dataLocation, S3Config s3, @Nullable Path diskCacheDirectory, long diskCacheBytes) {
 
-  public boolean isRemote() {
-    return dataLocation.contains("://") && !dataLocation.startsWith("file:");
-  }
+  
 
   /** Returns the configuration of a local directory that is cached only in memory. */
   public static StorageConfig forDirectory(String directory) {
