@@ -41,3 +41,14 @@ S3 gives no usable change time, so there a file can appear one refresh before an
 `bench faults` needs an answer that identifies the state that it read. Each file of the table `ledger` has its own batch number and two equal columns, and a probe
 sums both for each batch. Replacements keep the size and the footer, and half of them the modification time. The workload's own files are rewritten with the same rows in another order,
 so their references stay valid while any mix of versions changes the result.
+
+Runs with the same seed: 2 million rows, 6 workers, 2 coordinators and 20 faults on one machine of 8 cores, about 1,300 changes each.
+
+| Build | Violations | Cause |
+|---|---|---|
+| Source sets, 8 retries after a refresh | 2 light queries failed with 58P01 | Behind a link delayed by up to 500 ms, every attempt took longer than the time between two changes. |
+| File groups | 22 logged `OutOfMemoryError`s that closed links | A rewritten file arrives as slices of all hot columns, of up to 16 MB each, and a worker of 512 MB has 58 MB of direct memory. |
+| A light query moves to other workers after every second changed file; slices travel in fragments of 128 KB | None among 42,869 light queries | |
+
+No run had a wrong or stale answer. A query that computes for 20 s on a table whose files are replaced every few seconds still fails with 58P01 after its retries.
+Only a format that keeps old files, such as Iceberg, avoids that.

@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 public record StorageConfig(
     String dataLocation, S3Config s3, @Nullable Path diskCacheDirectory, long diskCacheBytes) {
 
-  
-
   /** Returns the configuration of a local directory that is cached only in memory. */
   public static StorageConfig forDirectory(String directory) {
     return new StorageConfig(directory, new S3Config(null, null, false, null), null, 0);
