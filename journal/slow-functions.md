@@ -1,0 +1,64 @@
+# The slowest functions and operators
+
+`experiments/function-costs/run.sh` times 61 expressions on 100,000 rows of `workloads/families`. The cores were shared, and unchanged functions varied by up to twice between runs.
+
+| Expression | Before, ns a row | After | Change |
+|---|---|---|---|
+| `document::jsonb ?\| ARRAY[...]` | 3,688 | 1,424 | Scans for a few keys instead of building a tree |
+| `substring(url FROM '^(https?\|ftp)://')` | 2,531 | under 200 | If only one path gives the match, its groups are PostgreSQL's too, and the resolver is skipped |
+| `document::jsonb` | 2,161 | 552 | Short documents are written by copying their tokens |
+| `md5(url)::uuid` | 1,234 | 451 | No regular expression in the parser |
+| `regexp_replace` that extracts a host | 1,052 | 577 | A greedy loop over one class pushes no exit that fails at once |
+| `translate`, `initcap` | 638, 440 | 422, 308 | They read UTF-8 in place |
+
+Before that table's first run, the host pattern took 6,900 ns, because its `(?:www\.)?` sent every match to the group resolver. An optional literal is safe only as the pattern's first choice:
+in `a?(?:ab)?(b?)`, PostgreSQL makes the first two items together as long as possible, and backtracking does not.
+
+`format`, `to_date`, `to_char` of numbers and `jsonb_build_object` remain at 600 to 1,100 ns.
+
+## Operators
+
+`workloads/families`, 2 million rows, four cores of a virtual machine, best of five or six. Each figure includes the other changes of the same hour.
+
+| Query | Before, ms | After | DuckDB | Change |
+|---|---|---|---|---|
+| `window_frames` | 447 | 255 | 276 | Exact sums and counts subtract the rows that leave, and extrema keep a monotonic queue |
+| `window_totals` | 925 | 575 | 442 | The same |
+| `window_values` | 860 | 592 | 226 | Positions are arrays of the block, and a partition's end is found once |
+| `math` | 389 | 86 | 48 | Binary functions are kernels |
+| `join_cross` | 64 | 33 | 18 | A product copies row numbers instead of following chains |
+| `unnest` | 60 | 45 | 15 | No generator for each row |
+
+Five queries remained above twice DuckDB's time:
+
+| Query | Ratio | Limit |
+|---|---|---|
+| `aggregate_distinct_rows` | 12.7 | Two row-valued DISTINCT lists double the rows, and hash strings that arrived as codes. |
+| `aggregate_statistics` | 3.2 | Half of the time adds exact two-limb sums, of which `corr` alone needs several. DuckDB adds doubles. |
+| `unnest` | 3.0 | An array is a byte string with a length before each element, so it is copied twice and decoded. DuckDB hands on its child vector. |
+| `window_values` | 2.6 | Without PARTITION BY, one thread spends 137 ns on each row. |
+| `arithmetic_division` | 2.4 | An exact quotient with 16 digits takes two integer divisions. DuckDB divides doubles. |
+
+`array_agg` sorted row numbers and followed each to its prefix, a cache miss for every comparison. The prefixes now move with the rows, and ordered input is not sorted:
+2 million rows take 96 ms and 20 million 979 ms, with 5 GB. With 2 GB the 240 MB result fails with 53200, but only after it has spilled and been retried.
+
+## Approximate counts
+
+| One tenant of 50 million rows; `user_id`, ms | No groups | By country | By hour | By user |
+|---|---|---|---|---|
+| Sketch | 61 | 94 | 109 | 102 |
+| Exact | 7 | 27 | 48 | 17 |
+
+The exact count sets one bit for each code, and no sketch can beat that.
+
+| Option | Verdict |
+|---|---|
+| Always exact | Across tenants, strings share no codes, and the sketch is 2 to 7 times faster. |
+| Choose by estimated rows | The result would depend on the plan. |
+| Exact if the statement selects one tenant | Chosen. It depends on the statement alone. |
+
+Across all tenants of 2 million rows, the sketch of an integer still takes 1.4 to 3 times as long as the exact count.
+
+## Hash tables
+
+`StringCodes` looks like a copy of `KeyTable`, but threads read it without a lock while another adds to it, which a table that splits its pages cannot allow. It stays.
