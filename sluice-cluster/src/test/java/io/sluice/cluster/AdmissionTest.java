@@ -159,6 +159,8 @@ class AdmissionTest {
 
   @Test
   void keepsATenantsLimitWhenItsOnlyWorkerRestarts() {
+    // Only the result of a single instance resumes, and so keeps its slot.
+    cluster.setResources(256 << 20, 1, 64 << 10);
     cluster.setTenants(new TenantPolicy(Map.of(), Map.of("1", 1L), Map.of())).startNodes(2, 1);
     for (List<String> coordinatorIds : List.of(List.of("c0", "c1"), List.of("c1", "c0"))) {
       RecordedQuery holder = startStalledQuery(coordinatorIds.getFirst(), "1");
@@ -170,6 +172,7 @@ class AdmissionTest {
       cluster.startNode("w0", NodeRole.WORKER);
       cluster.getSimulation().runFor(Duration.ofSeconds(3));
 
+      assertThat(holder.getError()).isNull();
       assertThat(waiter.getChunkCount()).isZero();
       holder.setReading(true);
       waiter.setReading(true);
