@@ -117,7 +117,10 @@ public final class NettyTransport implements Transport, AutoCloseable {
     return sentMessageCount.sum();
   }
 
-  /** Closes the port and every link. Later messages to peers are dropped. */
+  /**
+   * Closes the port and every link. Later messages to peers are dropped. Link listeners are not
+   * called, because their event loop may terminate before the links have closed.
+   */
   @Override
   public void close() {
     closed = true;
@@ -167,7 +170,9 @@ public final class NettyTransport implements Transport, AutoCloseable {
         peerLink.requestFailure(reason);
       }
     }
-    router.reportLinkFailure(peer, reason);
+    if (!closed) {
+      router.reportLinkFailure(peer, reason);
+    }
   }
 
   private synchronized Link openLink(NodeAddress peer, Message firstMessage) {

@@ -89,7 +89,7 @@ class NettyTransportTest {
   }
 
   @Test
-  void closedPeerIsReported() throws Exception {
+  void closedPeerIsReportedOnlyToOtherNodes() throws Exception {
     Peer sender = startPeer(TransportConfig.createLoopback());
     Peer receiver = startPeer(TransportConfig.createLoopback());
     sender.transport().send(receiver.getAddress(), new Numbered(1, 0));
@@ -97,6 +97,7 @@ class NettyTransportTest {
     receiver.transport().close();
     assertThat(sender.failures().take()).isNotEmpty();
     assertThat(sender.transport().getPeerCount()).isZero();
+    assertThat(receiver.failures()).isEmpty();
   }
 
   @Test
