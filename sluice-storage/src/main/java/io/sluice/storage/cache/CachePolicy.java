@@ -92,11 +92,13 @@ public final class CachePolicy {
   /**
    * Divides parts that have no group yet into groups. One thread loads a group of unsorted files,
    * all tenants at once, so those groups start small and are merged once they are loaded.
+   *
+   * @param formsOneGroup whether the files are sorted by tenant, and are expected to stay
    */
   static List<List<FilePart>> divideNewParts(
-      List<FilePart> parts, boolean isClustered, long poolBytes) {
+      List<FilePart> parts, boolean formsOneGroup, long poolBytes) {
     long targetRowCount =
-        isClustered
+        formsOneGroup
             ? Long.MAX_VALUE
             : Math.min(UNSORTED_GROUP_ROW_COUNT, poolBytes / POOL_BYTES_PER_UNSORTED_ROW);
     List<List<FilePart>> groups = new ArrayList<>();

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -38,6 +39,7 @@ public final class CachedTable {
   private static final int COVERS_PER_MANIFEST = 4;
 
   private static final int SCANS_PER_SAMPLE = 11;
+  private static final long CHURN_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final TableDefinition definition;
   private final CacheResources resources;
@@ -64,6 +66,7 @@ public final class CachedTable {
   private final RecentUses usedBuckets;
   private final RecentUses tenantBuckets;
   private final RecentUses usedColumns;
+  private volatile long churnEndNanos;
 
   /** Creates a table that reports each manifest for which it makes a cover. */
   CachedTable(
@@ -77,6 +80,7 @@ public final class CachedTable {
     this.coverListener = coverListener;
     this.usedBuckets = new RecentUses(resources.clock().getNanos());
     this.tenantBuckets = new RecentUses(resources.clock().getNanos());
+    this.churnEndNanos = resources.clock().getNanos();
     this.usedColumns = new RecentUses(resources.clock().getNanos());
     for (Column column : definition.getLayout().columns()) {
       columns.add(new CachedColumn(definition.getLayout(), columns.size(), families.apply(column)));
@@ -213,7 +217,19 @@ public final class CachedTable {
         groups.add(group);
       }
     });
+    if (groups.stream().anyMatch(FileGroup::hasLargeParts)) {
+      churnEndNanos = resources.clock().getNanos() + CHURN_NANOS;
+    }
     return groups;
+  }
+
+  /**
+   * Returns whether a large file has recently left the table. Large files then stay in groups of
+   * their own, because each further one that leaves would force a rewrite of all others in its
+   * group.
+   */
+  boolean isLosingLargeFiles() {
+    return resources.clock().getNanos() - churnEndNanos < 0;
   }
 
   boolean isObsolete(FilePart part) {
@@ -326,7 +342,9 @@ public final class CachedTable {
     List<List<FilePart>> partLists = resources.storedGroups().extractGroups(newParts);
     partLists.addAll(
         CachePolicy.divideNewParts(
-            newParts, manifest.isClustered(), resources.queue().getCapacityBytes()));
+            newParts,
+            manifest.isClustered() && !isLosingLargeFiles(),
+            resources.queue().getCapacityBytes()));
     for (List<FilePart> parts : partLists) {
       FileGroup group = new FileGroup(this, parts, manifest.key());
       group.isDivided = partLists.size() > 1;

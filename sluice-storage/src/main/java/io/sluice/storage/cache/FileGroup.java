@@ -208,6 +208,10 @@ public final class FileGroup extends CacheItem {
     return isSmall() ? null : getResources().diskTier();
   }
 
+  boolean hasLargeParts() {
+    return getRowCount() / parts.size() > SourceChunk.MAX_ROW_COUNT;
+  }
+
   boolean isRetired() {
     return isRetired;
   }

@@ -78,6 +78,7 @@ final class MergeScheduler {
                     && view.listParts(true).stream().allMatch(table::isObsolete))
             .map(GroupView::getGroup)
             .filter(group -> group.isPreloaded || !group.isDivided)
+            .filter(group -> !(group.hasLargeParts() && table.isLosingLargeFiles()))
             .toList();
     List<FileGroup> bySize =
         candidates.stream().sorted(Comparator.comparingInt(FileGroup::getRowCount)).toList();
