@@ -5,7 +5,7 @@
 | Expression | Before, ns a row | After | Change |
 |---|---|---|---|
 | `document::jsonb ?\| ARRAY[...]` | 3,688 | 1,424 | Scans for a few keys instead of building a tree |
-| `substring(url FROM '^(https?\|ftp)://')` | 2,531 | under 200 | If only one path gives the match, its groups are PostgreSQL's too, and the resolver is skipped |
+| `substring(url FROM '^(https?\|ftp)://')` | 2,531 | 184 | If only one path gives the match, its groups are PostgreSQL's too, and the resolver is skipped |
 | `document::jsonb` | 2,161 | 552 | Short documents are written by copying their tokens |
 | `md5(url)::uuid` | 1,234 | 451 | No regular expression in the parser |
 | `regexp_replace` that extracts a host | 1,052 | 577 | A greedy loop over one class pushes no exit that fails at once |
@@ -18,26 +18,24 @@ in `a?(?:ab)?(b?)`, PostgreSQL makes the first two items together as long as pos
 
 ## Operators
 
-`workloads/families`, 2 million rows, four cores of a virtual machine, best of five or six. Each figure includes the other changes of the same hour.
+`workloads/families`, 2 million rows, four cores of a virtual machine, best of five or six. Each figure includes the other changes of the same hour,
+and the first run's node had 14 GB, whose heap was probably still being touched, where the last had 5 GB.
 
 | Query | Before, ms | After | DuckDB | Change |
 |---|---|---|---|---|
-| `window_frames` | 447 | 255 | 276 | Exact sums and counts subtract the rows that leave, and extrema keep a monotonic queue |
-| `window_totals` | 925 | 575 | 442 | The same |
-| `window_values` | 860 | 592 | 226 | Positions are arrays of the block, and a partition's end is found once |
-| `math` | 389 | 86 | 48 | Binary functions are kernels |
-| `join_cross` | 64 | 33 | 18 | A product copies row numbers instead of following chains |
-| `unnest` | 60 | 45 | 15 | No generator for each row |
+| `window_frames` | 447 | 211 | 276 | Exact sums and counts subtract the rows that leave, and extrema keep a monotonic queue |
+| `window_totals` | 925 | 567 | 442 | The same |
+| `window_values` | 860 | 401 | 226 | Positions are arrays of the block, and a partition's end is found once |
+| `math` | 389 | 44 | 48 | Binary functions are kernels |
+| `join_cross` | 64 | 22 | 18 | A product copies row numbers instead of following chains |
+| `unnest` | 60 | 35 | 15 | No generator for each row |
 
-Five queries remained above twice DuckDB's time:
+The geometric mean of the 58 queries fell from 1.08 to 0.60 of DuckDB's time. Two remain above twice DuckDB's time:
 
 | Query | Ratio | Limit |
 |---|---|---|
-| `aggregate_distinct_rows` | 12.7 | Two row-valued DISTINCT lists double the rows, and hash strings that arrived as codes. |
-| `aggregate_statistics` | 3.2 | Half of the time adds exact two-limb sums, of which `corr` alone needs several. DuckDB adds doubles. |
-| `unnest` | 3.0 | An array is a byte string with a length before each element, so it is copied twice and decoded. DuckDB hands on its child vector. |
-| `window_values` | 2.6 | Without PARTITION BY, one thread spends 137 ns on each row. |
-| `arithmetic_division` | 2.4 | An exact quotient with 16 digits takes two integer divisions. DuckDB divides doubles. |
+| `aggregate_distinct_rows` | 3.1 | Two row-valued DISTINCT lists double the rows, and hash strings that arrived as codes. |
+| `unnest` | 2.3 | An array is a byte string with a length before each element, so it is copied twice and decoded. DuckDB hands on its child vector. |
 
 `array_agg` sorted row numbers and followed each to its prefix, a cache miss for every comparison. The prefixes now move with the rows, and ordered input is not sorted:
 2 million rows take 96 ms and 20 million 979 ms, with 5 GB. With 2 GB the 240 MB result fails with 53200, but only after it has spilled and been retried.
