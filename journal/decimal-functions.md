@@ -11,8 +11,8 @@ arithmetic around them into floating point. `sqrt`, `ln` and `log` returned 15 d
 |---|---|
 | A correctly rounded double | Rejected: the power above was already exactly 100, and the product was wrong. |
 | `numeric` only for integer exponents | Rejected: `power(10.0, 2.0)` has the same fault. |
-| `numeric(38,16)`, with zero for smaller results | Rejected: `exp(-40.0) > 0` would be false. |
-| `numeric(38,16)`, with an error that names the cast to use | Chosen. A decay score over more than 54 half-lives now needs a double argument. |
+| `numeric(38,16)`, with zero for smaller results | Chosen, after we first rejected it because `exp(-40.0) > 0` is false. Quotients already round so, and the error is below 10^-16. |
+| `numeric(38,16)`, with an error that names the cast to use | Built first, and replaced. One row older than 54 half-lives failed a whole decay score such as `sum(power(0.5, age / 7.0))`, which the first release answered, and the failure would appear only as the data aged. |
 
 ## Computation
 

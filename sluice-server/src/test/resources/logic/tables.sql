@@ -58,4 +58,5 @@ INSERT INTO shipments VALUES
 
 CREATE TABLE tariffs AS SELECT
   MAP {1.50::DECIMAL(4, 2): 'low', 2.00::DECIMAL(4, 2): 'high'} AS by_price,
-  MAP {TIMESTAMPTZ '2026-01-01 00:00:00+00': 7} AS by_time;
+  MAP {TIMESTAMPTZ '2026-01-01 00:00:00+00': 7} AS by_time,
+  [[1, 2], [3]] AS zone_groups;

@@ -5,6 +5,7 @@ import static io.sluice.columnar.LittleEndian.readLong;
 import static io.sluice.columnar.LittleEndian.writeInt;
 import static io.sluice.columnar.LittleEndian.writeLong;
 
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -103,8 +104,52 @@ public final class ArrayCodec {
     return elements;
   }
 
-  /** Compares two encoded arrays in place, in the order of {@link ValueOrder}. */
+  /**
+   * Compares two encoded arrays in the order of {@link ValueOrder}. As in PostgreSQL, the elements
+   * of all dimensions decide first, and then the lengths of the dimensions.
+   */
   static int compareArrays(
+      DataType elementType, byte[] left, int leftOffset, byte[] right, int rightOffset) {
+    int order = 0;
+    if (elementType.element() instanceof DataType innerType) {
+      order =
+          compareFlattened(
+              innerType, flattenArray(left, leftOffset), flattenArray(right, rightOffset));
+      order =
+          order != 0
+              ? order
+              : Integer.compare(readInt(left, leftOffset), readInt(right, rightOffset));
+    }
+    return order != 0 ? order : compareSequences(elementType, left, leftOffset, right, rightOffset);
+  }
+
+  private static int compareFlattened(DataType elementType, byte[] left, byte[] right) {
+    return elementType.element() instanceof DataType innerType
+        ? compareFlattened(innerType, flattenArray(left, 0), flattenArray(right, 0))
+        : compareSequences(elementType, left, 0, right, 0);
+  }
+
+  /** Returns the concatenation of the non-NULL arrays in the array at {@code offset}. */
+  private static byte[] flattenArray(byte[] data, int offset) {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    output.write(data, offset, Integer.BYTES);
+    int elementCount = 0;
+    int position = offset + Integer.BYTES;
+    for (int remaining = readInt(data, offset); remaining > 0; remaining--) {
+      int length = readInt(data, position);
+      position += Integer.BYTES;
+      if (length != NULL_LENGTH) {
+        elementCount += readInt(data, position);
+        output.write(data, position + Integer.BYTES, length - Integer.BYTES);
+        position += length;
+      }
+    }
+    byte[] flattened = output.toByteArray();
+    writeInt(flattened, 0, elementCount);
+    return flattened;
+  }
+
+  private static int compareSequences(
       DataType elementType, byte[] left, int leftOffset, byte[] right, int rightOffset) {
     int leftCount = readInt(left, leftOffset);
     int rightCount = readInt(right, rightOffset);

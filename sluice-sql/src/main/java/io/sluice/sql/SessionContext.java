@@ -22,7 +22,8 @@ public interface SessionContext {
 
   default FormatSettings formatSettings() {
     int extraFloatDigits = Integer.parseInt(settings().getOrDefault("extra_float_digits", "1"));
-    return new FormatSettings(timeZone(), Math.min(extraFloatDigits, 1));
+    return new FormatSettings(
+        timeZone(), settings().getOrDefault("timezone", "UTC"), Math.min(extraFloatDigits, 1));
   }
 
   /** Returns the value of {@code pg_backend_pid()}. */

@@ -45,7 +45,10 @@ public final class StartDecoder {
             input,
             FormatSettings.class,
             content ->
-                new FormatSettings(ZoneId.of(WireFormat.readText(content)), content.readByte())),
+                new FormatSettings(
+                    ZoneId.of(WireFormat.readText(content)),
+                    WireFormat.readText(content),
+                    content.readByte())),
         WireFormat.readText(input),
         WireFormat.readList(input, () -> readEntry(input, NodeAddress.class, NodeAddress::decode)),
         input.readInt(),

@@ -69,6 +69,7 @@ public final class StartEncoder {
         output, attempt.parameters(), value -> WireFormat.writeValue(output, value));
     if (writeReference(output, attempt.formatSettings(), 0)) {
       WireFormat.writeText(output, attempt.formatSettings().timeZone().getId());
+      WireFormat.writeText(output, attempt.formatSettings().timeZoneName());
       output.writeByte(attempt.formatSettings().extraFloatDigits());
     }
     WireFormat.writeText(output, attempt.tenant());

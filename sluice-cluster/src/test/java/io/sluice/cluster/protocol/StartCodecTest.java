@@ -62,7 +62,7 @@ class StartCodecTest {
             2,
             plan,
             List.of(Value.fromLong(3)),
-            new FormatSettings(ZoneId.of("Asia/Tokyo"), -2),
+            new FormatSettings(ZoneId.of("Asia/Tokyo"), "Asia/Tokyo", -2),
             "tenant",
             workers,
             4,

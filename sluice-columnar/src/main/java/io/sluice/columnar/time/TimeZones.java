@@ -82,6 +82,18 @@ public final class TimeZones {
         : ZoneOffset.ofTotalSeconds(matcher.group(1).equals("-") ? seconds : -seconds);
   }
 
+  /** Returns the abbreviation in the {@code name} of a fixed zone, such as EST for {@code EST5}. */
+  public static String extractAbbreviation(String name) {
+    if (name.startsWith("<")) {
+      return name.substring(1, name.indexOf('>'));
+    }
+    int end = 0;
+    while (end < name.length() && Character.isLetter(name.charAt(end))) {
+      end++;
+    }
+    return name.substring(0, end);
+  }
+
   /** Resolves a zone in a value or an argument, where an abbreviation precedes a region. */
   public static ZoneConverter parseConverter(String name, ZoneId sessionZone) {
     ZoneConverter abbreviated = ZoneAbbreviations.findConverter(name, sessionZone);

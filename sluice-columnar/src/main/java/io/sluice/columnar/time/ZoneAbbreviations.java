@@ -1,5 +1,6 @@
 package io.sluice.columnar.time;
 
+import io.sluice.runtime.error.QueryException;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.joda.time.DateTimeZone;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,9 @@ public final class ZoneAbbreviations {
   private static final Map<String, String> DEFAULT_REGIONS =
       Map.of("msk", "Europe/Moscow", "sgt", "Asia/Singapore");
 
+  /** Every region has its local mean time at this instant. */
+  private static final Instant HISTORY_START = Instant.parse("1800-01-01T00:00:00Z");
+
   /** No zone introduces an abbreviation after this instant. */
   private static final long HISTORY_END_MILLIS =
       Instant.parse("2050-01-01T00:00:00Z").toEpochMilli();
@@ -48,6 +53,8 @@ public final class ZoneAbbreviations {
 
   /** By region, the rules of each of its abbreviations. */
   private static final Map<String, Map<String, ZoneRules>> HISTORIES = new ConcurrentHashMap<>();
+
+  private static final Map<ZoneId, DateTimeZone> MERGED_HISTORIES = new ConcurrentHashMap<>();
 
   static {
     for (String entry : DEFAULT_OFFSETS.split(",", -1)) {
@@ -59,19 +66,53 @@ public final class ZoneAbbreviations {
 
   private ZoneAbbreviations() {}
 
-  /** Returns the abbreviation that {@code zone} uses at {@code instant}, or else its offset. */
+  /**
+   * Returns the abbreviation that the region {@code zone} uses at {@code instant}. If none is
+   * known, that is its offset from 1970 on, and error 0A000 before.
+   */
   public static String getAbbreviation(ZoneId zone, Instant instant) {
     ZoneOffset offset = zone.getRules().getOffset(instant);
-    if (zone.equals(ZoneOffset.UTC)) {
-      return "UTC";
-    }
+    boolean isHistorical = instant.isBefore(Instant.EPOCH);
     if (hasHistory(zone)) {
-      DateTimeZone history = DateTimeZone.forID(zone.getId());
-      if (history.getOffset(instant.toEpochMilli()) == 1_000 * offset.getTotalSeconds()) {
+      DateTimeZone history =
+          isHistorical
+              ? MERGED_HISTORIES.computeIfAbsent(zone, ZoneAbbreviations::findMergedHistory)
+              : DateTimeZone.forID(zone.getId());
+      if (hasOffset(history, instant, offset)) {
         return history.getNameKey(instant.toEpochMilli());
       }
     }
+    if (isHistorical) {
+      throw QueryException.createUnsupported(
+          "the abbreviation of time zone %s at %s".formatted(zone, instant));
+    }
     return offset.getId().replace(":00", "").replace(":", "").replace("Z", "+00");
+  }
+
+  /**
+   * The JDK and PostgreSQL merge the regions that agree since 1970, and Joda-Time does not. Returns
+   * the history of the region whose rules {@code zone} has.
+   */
+  private static DateTimeZone findMergedHistory(ZoneId zone) {
+    ZoneRules rules = zone.getRules();
+    return Stream.concat(
+            Stream.of(zone), ZoneId.getAvailableZoneIds().stream().sorted().map(ZoneId::of))
+        .filter(region -> hasHistory(region) && region.getRules().equals(rules))
+        .map(region -> DateTimeZone.forID(region.getId()))
+        .filter(history -> hasOffset(history, HISTORY_START, rules.getOffset(HISTORY_START)))
+        .filter(history ->
+            rules.getTransitions().stream()
+                .allMatch(transition ->
+                    hasOffset(
+                        history,
+                        transition.getInstant().minusSeconds(1),
+                        transition.getOffsetBefore())))
+        .findFirst()
+        .orElseGet(() -> DateTimeZone.forID(zone.getId()));
+  }
+
+  private static boolean hasOffset(DateTimeZone history, Instant instant, ZoneOffset offset) {
+    return history.getOffset(instant.toEpochMilli()) == 1_000 * offset.getTotalSeconds();
   }
 
   /** Returns the meaning of an abbreviation in {@code sessionZone}, or else its default one. */

@@ -38,12 +38,16 @@ public final class AggregateCatalog {
   /** {@code any_value} with ORDER BY. */
   public static final String FIRST_NON_NULL = "first_non_null";
 
+  /** {@code json_agg} of whole rows, which it receives as JSON objects. */
+  public static final String JSON_ROW_AGG = "json_row_agg";
+
   private AggregateCatalog() {}
 
   public static boolean isAggregate(String name) {
     AggregateFunction function = AggregateFunction.findFunction(name);
     return function != null
         && function.getFamily() != Family.SPLIT_SUM
+        && !name.equals(JSON_ROW_AGG)
         && !name.equals(FIRST_ELEMENT)
         && !name.equals(FIRST_NON_NULL);
   }
@@ -207,7 +211,7 @@ public final class AggregateCatalog {
       case COLLECTION ->
           switch (function) {
             case ARRAY_AGG -> createSignature(DataType.createArray(type), type);
-            case JSON_AGG -> createSignature(DataType.JSON, type);
+            case JSON_AGG, JSON_ROW_AGG -> createSignature(DataType.JSON, type);
             case JSONB_AGG -> createSignature(DataType.JSONB, type);
             default -> null;
           };

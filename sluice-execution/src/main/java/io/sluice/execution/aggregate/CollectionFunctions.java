@@ -86,6 +86,7 @@ final class CollectionFunctions {
         new JsonBuilder(
             call.arguments().size() == 2,
             call.type().equals(DataType.JSONB),
+            call.name().equals(AggregateCatalog.JSON_ROW_AGG),
             valueType,
             conversion.createEvaluator(query, arena));
   }
@@ -218,8 +219,13 @@ final class CollectionFunctions {
     /** Whether each element after the first is on its own line. */
     private final boolean startsLines;
 
-    JsonBuilder(boolean object, boolean canonical, DataType valueType, Evaluator conversion) {
-      this.startsLines = !object && valueType.kind() == TypeKind.ARRAY;
+    JsonBuilder(
+        boolean object,
+        boolean canonical,
+        boolean wholeRows,
+        DataType valueType,
+        Evaluator conversion) {
+      this.startsLines = wholeRows || (!object && valueType.kind() == TypeKind.ARRAY);
       this.object = object;
       this.canonical = canonical;
       this.values = valueType.createVector();

@@ -106,29 +106,32 @@ final class MomentAccumulator extends FloatAccumulator {
   }
 
   private void appendRegression(int group, Int64Vector target) {
-    if (!isFinite(group, X) || !isFinite(group, Y)) {
-      target.appendDouble(Double.NaN);
-      return;
-    }
-    Dyadic xx = computeScaledComoment(group, X, X);
-    Dyadic yy = computeScaledComoment(group, Y, Y);
-    Dyadic xy = computeScaledComoment(group, X, Y);
-    if (xx.getSign() == 0 || (function == AggregateFunction.CORR && yy.getSign() == 0)) {
+    Dyadic xx = isFinite(group, X) ? computeScaledComoment(group, X, X) : null;
+    Dyadic yy = isFinite(group, Y) ? computeScaledComoment(group, Y, Y) : null;
+    // A constant variable decides the result even if the other is not finite.
+    boolean isConstantY = yy != null && yy.getSign() == 0;
+    if ((xx != null && xx.getSign() == 0) || (isConstantY && function == AggregateFunction.CORR)) {
       target.appendNull();
-      return;
+    } else if (isConstantY && function == AggregateFunction.REGR_R2) {
+      target.appendDouble(1);
+    } else if (xx == null || yy == null) {
+      target.appendDouble(Double.NaN);
+    } else {
+      target.appendDouble(checkFinite(computeRegression(group, xx, yy)));
     }
-    double determination = yy.getSign() == 0 ? 1 : xy.multiply(xy).divideToDouble(xx.multiply(yy));
-    double result =
-        switch (function) {
-          case CORR -> xy.getSign() * Math.sqrt(determination);
-          case REGR_R2 -> determination;
-          case REGR_SLOPE -> xy.divideToDouble(xx);
-          default ->
-              xx.multiply(sums[Y].getFiniteSum(group))
-                  .subtract(xy.multiply(sums[X].getFiniteSum(group)))
-                  .divideToDouble(xx.multiply(Dyadic.fromLong(counts.getCount(group), 0)));
-        };
-    target.appendDouble(checkFinite(result));
+  }
+
+  private double computeRegression(int group, Dyadic xx, Dyadic yy) {
+    Dyadic xy = computeScaledComoment(group, X, Y);
+    return switch (function) {
+      case CORR -> xy.getSign() * Math.sqrt(xy.multiply(xy).divideToDouble(xx.multiply(yy)));
+      case REGR_R2 -> xy.multiply(xy).divideToDouble(xx.multiply(yy));
+      case REGR_SLOPE -> xy.divideToDouble(xx);
+      default ->
+          xx.multiply(sums[Y].getFiniteSum(group))
+              .subtract(xy.multiply(sums[X].getFiniteSum(group)))
+              .divideToDouble(xx.multiply(Dyadic.fromLong(counts.getCount(group), 0)));
+    };
   }
 
   private boolean isFinite(int group, int variable) {

@@ -2,7 +2,6 @@ package io.sluice.execution.function;
 
 import ch.obermuhlner.math.big.BigDecimalMath;
 import io.sluice.columnar.decimal.DecimalTypes;
-import io.sluice.columnar.decimal.Decimals;
 import io.sluice.columnar.decimal.MutableInt128;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
@@ -121,15 +120,18 @@ final class DecimalMath {
       double errorFactor,
       boolean negative,
       Supplier<BigDecimal> exactMagnitude) {
-    DoubleDouble magnitude = exponent.computeExponential();
-    if (Math.abs(exponent.high()) > MAX_LOGARITHM
-        || magnitude.high() * Decimals.getPowerOfTen(DecimalTypes.QUOTIENT_SCALE) < 0.5) {
+    if (exponent.high() < -MAX_LOGARITHM) {
+      row.returnUnscaled(row.startNumber(0));
+      return;
+    }
+    if (exponent.high() > MAX_LOGARITHM) {
       throw new QueryException(
           SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
           "a result of about 1e%d does not fit type %s; cast the argument to double precision"
               .formatted(
                   Math.round(exponent.high() / LN_10.high()), row.getCall().getResultType()));
     }
+    DoubleDouble magnitude = exponent.computeExponential();
     returnRounded(
         row,
         negative ? magnitude.multiply(-1) : magnitude,

@@ -6,6 +6,7 @@ import io.sluice.columnar.decimal.Decimals;
 import io.sluice.columnar.text.TextBuffer;
 import io.sluice.columnar.time.Dates;
 import io.sluice.columnar.time.TimeField;
+import io.sluice.columnar.time.TimeZones;
 import io.sluice.columnar.time.ZoneAbbreviations;
 import io.sluice.execution.function.TimeTemplate.Item;
 import io.sluice.execution.function.TimeTemplate.Keyword;
@@ -13,6 +14,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
@@ -199,7 +201,11 @@ final class TimeTemplateFormatter implements RowFunction {
           default -> getZoneName(row);
         };
     boolean abbreviated = keyword == Keyword.MON || keyword == Keyword.DY;
-    target.appendText(applyCase(abbreviated ? name.substring(0, 3) : name, item.text()));
+    // TZ keeps the mixed case of an abbreviation such as ChST.
+    target.appendText(
+        item.text().equals("TZ")
+            ? name
+            : applyCase(abbreviated ? name.substring(0, 3) : name, item.text()));
     int width =
         keyword == Keyword.MONTH || keyword == Keyword.DAY
             ? NAME_WIDTH
@@ -215,6 +221,9 @@ final class TimeTemplateFormatter implements RowFunction {
       return "";
     }
     ZoneId zone = row.getCall().getZone();
+    if (zone instanceof ZoneOffset) {
+      return TimeZones.extractAbbreviation(row.getCall().getFormatSettings().timeZoneName());
+    }
     Instant instant = Instant.ofEpochSecond(Math.floorDiv(row.getLong(0), Dates.MICROS_PER_SECOND));
     return ZoneAbbreviations.getAbbreviation(zone, instant);
   }

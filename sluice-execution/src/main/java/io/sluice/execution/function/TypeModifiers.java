@@ -29,6 +29,9 @@ public final class TypeModifiers {
   /** The text of a value within a map or struct, which no session setting affects. */
   public static final String FORMAT_STORED = "stored.text";
 
+  /** Returns a string that is combined with {@code character(n)}, unless it ends in a space. */
+  public static final String REQUIRE_UNPADDED = "text.unpadded";
+
   private static final int MAX_NAME_BYTES = 63;
 
   private TypeModifiers() {}
@@ -65,6 +68,17 @@ public final class TypeModifiers {
         PARSE_SCALE + "(text) int4",
         row -> row.returnLong(Math.max(TextParser.parseDecimal(row.getText(0)).scale(), 0)));
     registry.addRowFunction(FORMAT_DECIMAL + "(numeric, int4) text", TypeModifiers::formatDecimal);
+    registry.addRowFunction(REQUIRE_UNPADDED + "(text) text", TypeModifiers::requireUnpadded);
+  }
+
+  private static void requireUnpadded(Row row) {
+    if (row.getLength(0) > 0 && row.getData(0)[row.getEnd(0) - 1] == ' ') {
+      throw new QueryException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "trailing spaces are not supported where character(n) is combined with another string"
+              + " type or length; cast the operands to one type");
+    }
+    row.returnBytes(row.getData(0), row.getStart(0), row.getEnd(0));
   }
 
   private static void formatDecimal(Row row) {

@@ -7,6 +7,7 @@ import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 
 /** Converts the arguments of which a function sees another form than the stored one. */
@@ -18,6 +19,22 @@ final class ArgumentAdapter {
   /** The functions that see the padding of a first argument of type {@code character(n)}. */
   private static final Set<String> PADDING_FUNCTIONS =
       Set.of(FunctionNames.LIKE, "ilike", "similar_to", "~", "~*", "!~", "!~*", "octet_length");
+
+  private static final Set<String> COMPARISONS =
+      Set.of(
+          FunctionNames.EQUAL,
+          FunctionNames.NOT_EQUAL,
+          FunctionNames.LESS,
+          FunctionNames.LESS_OR_EQUAL,
+          FunctionNames.GREATER,
+          FunctionNames.GREATER_OR_EQUAL,
+          FunctionNames.IS_NOT_DISTINCT_FROM,
+          FunctionNames.IN,
+          "nullif");
+
+  /** The functions that return one of their arguments, in the common type of all. */
+  private static final Set<String> SELECTING_FUNCTIONS =
+      Set.of(FunctionNames.COALESCE, "greatest", "least");
 
   private static final Set<String> TEXT_FUNCTIONS =
       Set.of("||", "concat", "concat_ws", "format", "quote_literal", "quote_nullable");
@@ -47,6 +64,9 @@ final class ArgumentAdapter {
         TEXT_FUNCTIONS.contains(name)
             && arguments.stream().noneMatch(argument -> argument.type().kind() == TypeKind.ARRAY);
     List<Expression> adapted = new ArrayList<>(arguments);
+    if (formats || JSON_FUNCTIONS.contains(name)) {
+      adapted.replaceAll(types.getDisplayForms()::formatValue);
+    }
     if (formats) {
       adapted.replaceAll(types.getDecimalScales()::formatValue);
     }
@@ -71,7 +91,14 @@ final class ArgumentAdapter {
     if (PADDING_FUNCTIONS.contains(operator)
         && !arguments.isEmpty()
         && arguments.getFirst().type().isBlankPadded()) {
-      adapted.set(0, types.resolveCall("concat", arguments.getFirst()));
+      adapted.set(0, types.getPaddedText().restorePadding(arguments.getFirst()));
+    }
+    if (arguments.stream().anyMatch(argument -> argument.type().isBlankPadded())) {
+      if (COMPARISONS.contains(name)) {
+        adapted.replaceAll(types.getPaddedText()::guardOperand);
+      } else if (SELECTING_FUNCTIONS.contains(name)) {
+        return types.unifyTypes(name.toUpperCase(Locale.ROOT), adapted);
+      }
     }
     return adapted;
   }

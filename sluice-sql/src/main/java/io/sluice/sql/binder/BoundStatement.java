@@ -1,6 +1,7 @@
 package io.sluice.sql.binder;
 
 import io.sluice.columnar.DataType;
+import io.sluice.plan.Expression;
 import io.sluice.sql.ast.ExpressionNode.Literal;
 import io.sluice.sql.ast.QueryNode;
 import io.sluice.sql.catalog.AttributeOrder;
@@ -38,12 +39,15 @@ public record BoundStatement(
       VisibleCatalog catalog) {
     ParameterTable parameters = new ParameterTable(literals, declaredTypes);
     BindContext context = new BindContext(catalog, parameters);
+    if (declaredTypes.contains(DataType.TEXT)) {
+      context.getTypes().getPaddedText().declareVarchar();
+    }
     Environment environment = new Environment(context, null, null);
     SignalStatement signal = SignalStatement.bindSignal(query, environment);
     Relation relation =
         signal != null
             ? SignalStatement.createResult(query, context)
-            : new QueryBinder(environment).bindQuery(query);
+            : formatColumns(new QueryBinder(environment).bindQuery(query), context);
     SessionFunctions.checkSettingChanges(
         query, relation.plan(), parameters.getSettingChangeCount());
     SelectList.checkColumnCount(relation.columns().size());
@@ -58,5 +62,16 @@ public record BoundStatement(
         parameters::listPinnedLiterals,
         parameters.listPlaceholderTypes(),
         signal);
+  }
+
+  /** Converts the result columns that {@link DisplayForms} tracks to their text. */
+  private static Relation formatColumns(Relation relation, BindContext context) {
+    PlanBuilder builder = new PlanBuilder(context, relation.plan());
+    List<Expression.ColumnReference> columns =
+        builder.projectExpressions(
+            relation.columns().stream()
+                .map(context.getTypes().getDisplayForms()::formatValue)
+                .toList());
+    return new Relation(builder.buildPlan(), columns, relation.names());
   }
 }

@@ -72,12 +72,12 @@ final class CastBinder {
                 && cast.operand() instanceof ExpressionNode.Literal literal
             ? binder.getContext().getParameters().bindLiteral(literal)
             : binder.bindExpression(cast.operand());
-    if (baseType.getDataType().kind() == TypeKind.TEXT
-        && cast.operand() instanceof Cast inner
-        && CatalogFunctions.isObjectIdentifierType(inner.type().name())
-        && operand.type().isInteger()) {
-      return new CatalogFunctions(binder.getContext())
-          .castObjectIdentifier(operand, inner.type().name());
+    operand =
+        baseType.getDataType().kind() == TypeKind.TEXT
+            ? types.getDisplayForms().formatValue(operand)
+            : types.getDisplayForms().detachFormatter(operand);
+    if (baseType == PostgresType.VARCHAR) {
+      types.getPaddedText().declareVarchar();
     }
     if (baseType == PostgresType.NUMERIC
         && name.modifiers().isEmpty()

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * one schema and one visibility, so each is a constant or a lookup in constant arrays.
  *
  * <p>Object identifier types have no representation of their own: a cast of a name to {@code
- * regclass} gives the OID, and a cast of an OID gives the name.
+ * regclass} gives the OID, which is displayed as the name, and a cast of an OID gives the name.
  */
 final class CatalogFunctions {
   private static final Set<String> OBJECT_IDENTIFIER_TYPES =
@@ -60,8 +60,11 @@ final class CatalogFunctions {
       case "format_type" -> formatType(first, arguments.getLast());
       case "pg_typeof" ->
           TypeResolver.createText(first.type().toString().replaceAll("\\(.*\\)|(?<=])\\[]", ""));
-      case "to_regclass", "to_regtype", "to_regnamespace" ->
-          findOid(types.requireType(first, DataType.TEXT, name), name.substring("to_".length()));
+      case "to_regclass", "to_regtype", "to_regnamespace" -> {
+        String typeName = name.substring("to_".length());
+        yield displayAsName(
+            findOid(types.requireType(first, DataType.TEXT, name), typeName), typeName);
+      }
       case "pg_get_viewdef" -> findViewDefinition(first);
       case "pg_get_userbyid" ->
           context.getParameters().addParameter(SessionValue.USER, DataType.TEXT);
@@ -140,6 +143,17 @@ final class CatalogFunctions {
     if (typeName.equals("regproc") || typeName.equals("regrole")) {
       return name;
     }
+    return displayAsName(requireOid(name, typeName), typeName);
+  }
+
+  private Expression displayAsName(Expression oid, String typeName) {
+    return types
+        .getDisplayForms()
+        .attachFormatter(oid, value -> castObjectIdentifier(value, typeName));
+  }
+
+  /** Returns the OID of {@code name}, which must exist if it is a constant. */
+  private Expression requireOid(Expression name, String typeName) {
     Expression oid = findOid(name, typeName);
     Value constantName = context.getParameters().readConstant(name);
     if (constantName == null || constantName.isNull()) {

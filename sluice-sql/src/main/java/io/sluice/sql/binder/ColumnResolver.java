@@ -93,6 +93,10 @@ final class ColumnResolver {
         : row.fields().stream().map(field -> resolveColumn(field, node.position())).toList();
   }
 
+  boolean isWholeRow(ExpressionNode node) {
+    return findWholeRow(node) != null;
+  }
+
   private @Nullable WholeRow findWholeRow(ExpressionNode node) {
     String tableName =
         switch (node) {

@@ -41,6 +41,7 @@ import io.sluice.sql.ast.ExpressionNode.Subscript;
 import io.sluice.sql.ast.ExpressionNode.WhenClause;
 import io.sluice.sql.ast.SortItem;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -190,7 +191,7 @@ final class ExpressionBinder {
       case Subquery subquery -> new SubqueryBinder(this).bindSubquery(subquery);
       case Case caseNode -> bindCase(caseNode);
       case ArrayConstructor array -> bindArray(array);
-      case Subscript subscript -> bindSubscript(subscript);
+      case Subscript subscript -> bindLastSubscript(subscript);
       case Slice slice ->
           types.resolveCall(
               "slice",
@@ -206,11 +207,28 @@ final class ExpressionBinder {
     };
   }
 
+  /** Binds the last subscript of a chain, which must select an element of the last dimension. */
+  private Expression bindLastSubscript(Subscript subscript) {
+    Expression result = bindSubscript(subscript);
+    if (result instanceof Call call
+        && call.name().equals("subscript")
+        && context.getNestedValues().isMultidimensional(call.getArgument(0))) {
+      // Index 0 gives NULL, and the operand remains subject to the checks of grouping.
+      while (result.type().kind() == TypeKind.ARRAY) {
+        result = types.resolveCall("subscript", result, TypeResolver.createInteger(0));
+      }
+    }
+    return result;
+  }
+
   private Expression bindSubscript(Subscript subscript) {
     if (new FunctionBinder(this).bindFirstElement(subscript) instanceof Expression element) {
       return element;
     }
-    Expression operand = bindExpression(subscript.operand());
+    Expression operand =
+        subscript.operand() instanceof Subscript inner
+            ? bindSubscript(inner)
+            : bindExpression(subscript.operand());
     Expression index = bindExpression(subscript.index());
     return context.getNestedValues().isObject(operand)
         ? context.getNestedValues().selectEntry(operand, index, context.getParameters())
@@ -257,7 +275,12 @@ final class ExpressionBinder {
         node.otherwise() == null
             ? Expressions.createNull(DataType.UNKNOWN)
             : remainder.bindExpression(node.otherwise()));
-    List<Expression> unified = types.unifyTypes("CASE", results);
+    // ELSE is the first candidate for the common type.
+    List<Expression> candidates = new ArrayList<>(results);
+    Collections.rotate(candidates, 1);
+    List<Expression> unified =
+        types.convertAll(
+            results, Collections.nCopies(results.size(), types.findCommonType("CASE", candidates)));
 
     Call call =
         new Call(

@@ -121,7 +121,7 @@ final class FromBinder {
     for (int index = 0; index < columns.size(); index++) {
       context
           .getNestedValues()
-          .declareType(columns.get(index), table.columns().get(index).nestedType());
+          .declareTableColumn(columns.get(index), table.columns().get(index).nestedType());
     }
     LogicalPlan plan =
         table.isVirtual()

@@ -214,10 +214,7 @@ final class FunctionBinder {
                     : List.of());
 
     arguments = types.convertAll(arguments, signature.argumentTypes());
-    String name =
-        call.name().equals("any_value") && !order.isEmpty()
-            ? AggregateCatalog.FIRST_NON_NULL
-            : call.name();
+    String name = selectAggregateName(call);
     if (modifiers.withinGroup()) {
       if (!arguments.stream().allMatch(Expressions::isRowIndependent)) {
         throw QueryException.createUnsupported(
@@ -253,9 +250,20 @@ final class FunctionBinder {
             .addCall(
                 new Grouping.BoundCall(
                     name, arguments, modifiers.distinct() && !isSelection, filter, order, type));
+    types.getDisplayForms().deriveFormatter(name, arguments, result);
     return context
         .getNestedValues()
         .deriveType(isSelection ? "any_value" : name, arguments, result);
+  }
+
+  private String selectAggregateName(FunctionCall call) {
+    if (call.name().equals("any_value") && !call.modifiers().orderBy().isEmpty()) {
+      return AggregateCatalog.FIRST_NON_NULL;
+    }
+    return call.name().equals("json_agg")
+            && new ColumnResolver(binder).isWholeRow(call.arguments().getFirst())
+        ? AggregateCatalog.JSON_ROW_AGG
+        : call.name();
   }
 
   /** Returns the fields of a row in {@code count}, or nothing if the call has other arguments. */
@@ -288,7 +296,10 @@ final class FunctionBinder {
   /** Binds the arguments of a function that converts them to JSON, which may be whole rows. */
   private static List<Expression> bindJsonArguments(ExpressionBinder binder, FunctionCall call) {
     List<Expression> arguments =
-        call.arguments().stream().map(new ColumnResolver(binder)::resolveJsonArgument).toList();
+        call.arguments().stream()
+            .map(new ColumnResolver(binder)::resolveJsonArgument)
+            .map(binder.getContext().getTypes().getDisplayForms()::formatValue)
+            .toList();
     if (!call.name().endsWith("_object_agg")
         || arguments.size() != 2
         || !arguments.getFirst().type().isDateOrTimestamp()) {

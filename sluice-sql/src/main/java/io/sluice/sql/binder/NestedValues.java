@@ -13,9 +13,11 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.parser.Identifiers;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,11 +30,42 @@ final class NestedValues {
   private final TypeResolver types;
   private final Map<Expression, NestedType> knownTypes = new HashMap<>();
 
+  /** The arrays of arrays that the statement builds, as opposed to a table's lists of lists. */
+  private final Set<Expression> constructedArrays = new HashSet<>();
+
+  private boolean readsNestedLists;
+
   NestedValues(TypeResolver types) {
     this.types = types;
   }
 
-  void declareType(Expression value, @Nullable NestedType type) {
+  void declareTableColumn(ColumnReference column, @Nullable NestedType type) {
+    readsNestedLists |= hasArrayElements(column);
+    declareType(column, type);
+  }
+
+  /**
+   * Returns whether {@code value} is an array of several dimensions, which has no value at fewer
+   * subscripts. A table's list of lists has an inner list there.
+   */
+  boolean isMultidimensional(Expression value) {
+    if (!hasArrayElements(value)) {
+      return false;
+    }
+    return !readsNestedLists
+        || constructedArrays.contains(value)
+        || (value instanceof Expression.Call call
+            && (call.name().equals("array")
+                || call.arguments().stream()
+                    .filter(NestedValues::hasArrayElements)
+                    .allMatch(this::isMultidimensional)));
+  }
+
+  private static boolean hasArrayElements(Expression value) {
+    return value.type().element() instanceof DataType element && element.kind() == TypeKind.ARRAY;
+  }
+
+  private void declareType(Expression value, @Nullable NestedType type) {
     if (type != null && type.containsObjects()) {
       knownTypes.put(value, type);
     }
@@ -41,11 +74,15 @@ final class NestedValues {
   /** Notes that {@code column} has the values of {@code source}. */
   void copyType(Expression source, ColumnReference column) {
     declareType(column, findType(source));
+    if (isMultidimensional(source)) {
+      constructedArrays.add(column);
+    }
   }
 
   /** Notes the type of the {@code result} of an aggregate or window function, and returns it. */
   Expression deriveType(String function, List<Expression> arguments, Expression result) {
     if (function.equals("array_agg")) {
+      constructedArrays.add(result);
       declareType(
           result,
           findType(arguments.getFirst()) instanceof NestedType element

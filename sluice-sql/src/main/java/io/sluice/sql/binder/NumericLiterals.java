@@ -2,10 +2,12 @@ package io.sluice.sql.binder;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.text.TextParser;
+import io.sluice.plan.Expression;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.ExpressionNode;
 import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 
 /** The types of numbers written in SQL text. */
 public final class NumericLiterals {
@@ -43,6 +45,33 @@ public final class NumericLiterals {
     return precision <= DataType.MAX_DECIMAL_PRECISION
         ? DataType.createDecimal((int) precision, scale)
         : DataType.DOUBLE;
+  }
+
+  /** Returns whether {@code text} has a narrower type after a minus sign than without one. */
+  public static boolean isMinimumMagnitude(String text) {
+    return text.equals("2147483648") || text.equals("9223372036854775808");
+  }
+
+  /** Binds a literal of {@link #isMinimumMagnitude} with its minus signs, or else returns null. */
+  static @Nullable Expression bindMinimum(ExpressionNode node) {
+    ExpressionNode operand = node;
+    boolean negative = false;
+    while (operand instanceof ExpressionNode.OperatorCall call
+        && call.symbol().equals("-")
+        && call.operands().size() == 1) {
+      operand = call.operands().getFirst();
+      negative = !negative;
+    }
+    if (!(operand instanceof ExpressionNode.Literal literal
+        && literal.numeric()
+        && isMinimumMagnitude(literal.text()))) {
+      return null;
+    }
+    DataType type = inferType(literal.text());
+    return negative
+        ? ParameterTable.parseConstant(
+            "-" + literal.text(), type.isInteger() ? DataType.INTEGER : DataType.BIGINT)
+        : ParameterTable.parseConstant(literal.text(), type);
   }
 
   /** Throws 22003 for a number with more significant digits than any type keeps. */

@@ -253,7 +253,7 @@ final class ParameterTable {
     return null;
   }
 
-  private static Expression parseConstant(String text, DataType type) {
+  static Expression parseConstant(String text, DataType type) {
     return new Constant(TextParser.parseValue(type, text, ZoneOffset.UTC), type);
   }
 }

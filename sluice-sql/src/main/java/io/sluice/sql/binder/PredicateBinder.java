@@ -48,6 +48,9 @@ final class PredicateBinder {
 
   Expression bindOperator(OperatorCall call) {
     List<ExpressionNode> operands = call.operands();
+    if (NumericLiterals.bindMinimum(call) instanceof Expression minimum) {
+      return minimum;
+    }
     if (call.symbol().equals("overlaps")) {
       return bindOverlaps(bindFields(operands.getFirst()), bindFields(operands.getLast()));
     }

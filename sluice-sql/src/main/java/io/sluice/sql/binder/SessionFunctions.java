@@ -37,7 +37,11 @@ final class SessionFunctions {
           parameters.addParameter(SessionValue.STATEMENT_START, DataType.TIMESTAMPTZ);
       case "localtimestamp/0" -> bindNow(DataType.TIMESTAMP);
       case "current_date/0" -> bindNow(DataType.DATE);
-      case "localtime/0", "current_time/0" -> bindNow(DataType.TIME);
+      case "localtime/0" -> bindNow(DataType.TIME);
+      case "localtime/1" -> bindRoundedNow(DataType.TIME, arguments.getFirst());
+      case "current_time/0" -> displayWithOffset(bindNow(DataType.TIME));
+      case "current_time/1" ->
+          displayWithOffset(bindRoundedNow(DataType.TIME, arguments.getFirst()));
       case "current_timestamp/1" -> bindRoundedNow(DataType.TIMESTAMPTZ, arguments.getFirst());
       case "localtimestamp/1" -> bindRoundedNow(DataType.TIMESTAMP, arguments.getFirst());
       case "age/1" ->
@@ -111,6 +115,16 @@ final class SessionFunctions {
     return plan instanceof LogicalPlan.Scan
         || plan instanceof LogicalPlan.VirtualScan
         || plan.getInputs().stream().anyMatch(SessionFunctions::readsTable);
+  }
+
+  private Expression displayWithOffset(Expression time) {
+    Expression offset =
+        types.resolveCall("to_char", bindNow(DataType.TIMESTAMPTZ), TypeResolver.createText("OF"));
+    return types
+        .getDisplayForms()
+        .attachFormatter(
+            time,
+            value -> types.resolveCall("||", types.convertType(value, DataType.TEXT), offset));
   }
 
   private Expression bindNow(DataType type) {

@@ -25,6 +25,8 @@ final class TypeResolver {
 
   private final UnaryOperator<Expression> copier;
   private final DecimalScales decimalScales;
+  private final PaddedText paddedText = new PaddedText(this);
+  private final DisplayForms displayForms = new DisplayForms(this);
 
   TypeResolver(ParameterTable parameters, UnaryOperator<Expression> copier) {
     this.parameters = parameters;
@@ -34,6 +36,14 @@ final class TypeResolver {
 
   DecimalScales getDecimalScales() {
     return decimalScales;
+  }
+
+  PaddedText getPaddedText() {
+    return paddedText;
+  }
+
+  DisplayForms getDisplayForms() {
+    return displayForms;
   }
 
   static boolean isUntyped(Expression expression) {
@@ -105,6 +115,7 @@ final class TypeResolver {
     boolean keepsType =
         type.isFloatingPoint()
             || type.isDateOrTimestamp()
+            || (type.isBlankPadded() && other.isBlankPadded())
             || (type.isInteger() && other.isInteger())
             || (type.kind() == TypeKind.DECIMAL && !other.isFloatingPoint());
     return keepsType ? convertType(call, type) : call;
@@ -117,6 +128,14 @@ final class TypeResolver {
         assignDecimalTypes(branches, Collections.nCopies(branches.size(), type));
     if (!typed.equals(branches)) {
       return findCommonType(construct, typed);
+    }
+    // All string types convert to each other implicitly, so the first one decides.
+    if (type.equals(DataType.TEXT)
+        && branches.stream()
+            .filter(branch -> !isUntyped(branch))
+            .limit(1)
+            .anyMatch(branch -> branch.type().isBlankPadded())) {
+      return PaddedText.UNBOUNDED;
     }
     // Constants such as 1.5 and 2.25 keep their own digits in text, unless those end in a zero.
     return type.kind() == TypeKind.DECIMAL
@@ -139,7 +158,14 @@ final class TypeResolver {
   List<Expression> convertAll(List<Expression> expressions, List<DataType> types) {
     List<Expression> converted = new ArrayList<>(expressions.size());
     for (int index = 0; index < expressions.size(); index++) {
-      converted.add(convertType(expressions.get(index), types.get(index)));
+      Expression expression = expressions.get(index);
+      DataType type = types.get(index);
+      boolean losesPadding =
+          type.equals(PaddedText.UNBOUNDED)
+              && expression.type().kind() == TypeKind.TEXT
+              && !expression.type().equals(type);
+      converted.add(
+          losesPadding ? paddedText.convertBranch(expression) : convertType(expression, type));
     }
     return converted;
   }

@@ -47,7 +47,8 @@ public record StatementShape(String key, List<Literal> literals) {
           .append(LITERAL_MARKER)
           .append((char) type.kind().ordinal())
           .append((char) type.precision())
-          .append((char) type.scale());
+          .append((char) type.scale())
+          .append(numeric && NumericLiterals.isMinimumMagnitude(text) ? '1' : '0');
     }
     return new StatementShape(
         key.append(sql, copiedEnd, sql.length()).toString(), literals.entries);

@@ -1,0 +1,50 @@
+package io.sluice.sql.binder;
+
+import io.sluice.columnar.DataType;
+import io.sluice.execution.function.TypeModifiers;
+import io.sluice.plan.Expression;
+
+/**
+ * Combines {@code character(n)} with other strings. Its values are stored without padding, and
+ * {@code varchar} is text, so a trailing space that would need either distinction is an error.
+ */
+final class PaddedText {
+  /** The type of {@code character} values that have no common length. */
+  static final DataType UNBOUNDED = DataType.TEXT.withPadding(-1);
+
+  private final TypeResolver types;
+  private boolean hasVarchar;
+
+  PaddedText(TypeResolver types) {
+    this.types = types;
+  }
+
+  /** Notes that from here on, a text value of the statement may be {@code varchar}. */
+  void declareVarchar() {
+    hasVarchar = true;
+  }
+
+  /** Returns the string {@code value} as text, with its padding. */
+  Expression restorePadding(Expression value) {
+    int length = value.type().padding();
+    return length > 0
+        ? types.resolveCall("rpad", value, TypeResolver.createInteger(length))
+        : types.convertType(value, DataType.TEXT);
+  }
+
+  /** Converts the string {@code branch} of a construct such as CASE to {@link #UNBOUNDED}. */
+  Expression convertBranch(Expression branch) {
+    return types.convertType(
+        types.resolveCall(TypeModifiers.REQUIRE_UNPADDED, restorePadding(branch)), UNBOUNDED);
+  }
+
+  /**
+   * Guards an operand that is compared with {@code character(n)}, where PostgreSQL ignores the
+   * trailing spaces of {@code varchar} but not those of text.
+   */
+  Expression guardOperand(Expression operand) {
+    return hasVarchar && operand.type().equals(DataType.TEXT)
+        ? types.resolveCall(TypeModifiers.REQUIRE_UNPADDED, operand)
+        : operand;
+  }
+}
