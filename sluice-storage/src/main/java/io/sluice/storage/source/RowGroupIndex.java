@@ -23,6 +23,7 @@ public final class RowGroupIndex {
   private static final double CLUSTERED_READ_SHARE = 0.25;
 
   private static final int CLUSTERING_PROBE_COUNT = 16;
+  private static final int ROW_GROUPS_PER_BLOCK = 32;
 
   private final TableLayout layout;
   private final int[] firstRows;
@@ -30,6 +31,9 @@ public final class RowGroupIndex {
   private final ColumnSummary[] summaries;
   private final boolean isSortedByTenant;
   private final double tenantReadShare;
+
+  /** The tenant bounds of each block of row groups; null if those are few or sorted. */
+  private final @Nullable ColumnBounds tenantBlocks;
 
   /** Null in an index that was built from others, which no scan reads. */
   private final @Nullable StatisticsProvider provider;
@@ -59,6 +63,7 @@ public final class RowGroupIndex {
       summaries[column] = collectColumn(column, rowCounts, provider, columnBounds);
     }
     this.isSortedByTenant = hasAscendingTenants();
+    this.tenantBlocks = coverTenantBlocks();
     this.tenantReadShare = measureTenantReadShare();
   }
 
@@ -73,6 +78,7 @@ public final class RowGroupIndex {
     this.bounds = bounds;
     this.summaries = summaries;
     this.isSortedByTenant = hasAscendingTenants();
+    this.tenantBlocks = coverTenantBlocks();
     this.tenantReadShare = measureTenantReadShare();
   }
 
@@ -206,6 +212,11 @@ public final class RowGroupIndex {
         consumer.accept(rowGroup);
       } else if (isSearchable) {
         return;
+      } else if (!isNull
+          && tenantBlocks != null
+          && rowGroup % ROW_GROUPS_PER_BLOCK == 0
+          && !tenantBlocks.mayContain(rowGroup / ROW_GROUPS_PER_BLOCK, tenants, row)) {
+        rowGroup += ROW_GROUPS_PER_BLOCK - 1;
       }
     }
   }
@@ -227,6 +238,14 @@ public final class RowGroupIndex {
           return new DerivedStatistics(
               runs, collectColumn(columnIndex, rowCounts, requireNonNull(provider), runs));
         });
+  }
+
+  private @Nullable ColumnBounds coverTenantBlocks() {
+    return layout.tenantColumnIndex() < 0
+            || isSortedByTenant
+            || getRowGroupCount() <= ROW_GROUPS_PER_BLOCK
+        ? null
+        : getTenantBounds().coverGroups(ROW_GROUPS_PER_BLOCK);
   }
 
   private boolean hasAscendingTenants() {

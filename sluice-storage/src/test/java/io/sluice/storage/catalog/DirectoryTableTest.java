@@ -45,6 +45,21 @@ class DirectoryTableTest extends CatalogFixture {
   }
 
   @Test
+  void findsEachTenantAmongDirectoriesInTextOrder() throws Exception {
+    Path original = files.writeFile(".original.parquet", "FROM range(50) t(id)");
+    for (int index = 0; index < 600; index++) {
+      Files.copy(
+          original,
+          Files.createDirectories(directory.resolve("t/tenant_id=" + index % 120))
+              .resolve(index + ".parquet"));
+    }
+    CatalogSnapshot snapshot = openCatalog().getSnapshot();
+    for (int tenant = 0; tenant < 120; tenant++) {
+      assertThat(scanTable(snapshot, "id", "tenant_id=" + tenant)).hasSize(250);
+    }
+  }
+
+  @Test
   void keepsSchemaOfEmptyTable() throws Exception {
     Path path = files.writeFile("t/a.parquet", "SELECT 1 AS id WHERE false");
     RefreshingCatalog catalog = openCatalog();
