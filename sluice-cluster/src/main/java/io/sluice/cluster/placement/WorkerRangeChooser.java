@@ -56,11 +56,8 @@ final class WorkerRangeChooser {
             key, workerCount * Placement.ATTEMPT_COST_ROWS + query.estimatedRowCount());
     WorkerRing.Owners owners = ring.findOwners(key);
     int chosenIndex = owners.firstIndex();
-    Member firstOwner = ring.getWorker(chosenIndex);
-    if (isInteractive
-        && !firstOwner.hasFreeThread()
-        && firstOwner.isColderThan(ring.getWorker(owners.secondIndex()))) {
-      return owners.secondIndex();
+    if (isColdAndBusy(ring.getWorker(chosenIndex), ring.getWorker(owners.secondIndex()))) {
+      chosenIndex = owners.secondIndex();
     }
     if (share * ringSize < MIN_REPLICATED_LOAD * workerCount
         || hasCapacity(ring, chosenIndex, workerCount)) {
@@ -77,12 +74,16 @@ final class WorkerRangeChooser {
         index = owners.firstIndex() + 1 + Math.floorMod(offset, successorCount);
       }
       long load = sumLoad(ring, index, workerCount);
-      if (load < chosenLoad) {
+      if (load < chosenLoad && !isColdAndBusy(ring.getWorker(index), ring.getWorker(chosenIndex))) {
         chosenIndex = index % ringSize;
         chosenLoad = load;
       }
     }
     return chosenIndex;
+  }
+
+  private boolean isColdAndBusy(Member worker, Member alternative) {
+    return isInteractive && !worker.hasFreeThread() && worker.isColderThan(alternative);
   }
 
   /** Assumes one worker for each attempt, and as many attempts on each other coordinator. */
