@@ -38,7 +38,7 @@ final class BackgroundQueue {
   private static final Duration BURST_TIMEOUT = Duration.ofSeconds(2);
 
   /** A standby step is followed by a pause of this many times its duration. */
-  private static final int STANDBY_PAUSE_FACTOR = 7;
+  private static final int STANDBY_PAUSE_FACTOR = 1;
 
   /** The kinds of steps, from the most urgent. */
   enum Urgency {
