@@ -84,12 +84,14 @@ record Parallelism(
       long usefulCount =
           IDLE_PARTITION_FACTOR
               * Math.ceilDiv(estimateWeightedRowCount() / workerCount, rowsPerPartition);
-      // The last quarter of the threads is left to further queries.
       int freeCount = ring.getWorker(startIndex).countFreeThreads();
-      localCount =
-          4 * freeCount > getThreadsPerWorker()
-              ? Math.max(localCount, Math.min(usefulCount, freeCount))
-              : localCount;
+      // The last quarter of the threads is left to further queries.
+      if (4 * freeCount > getThreadsPerWorker()) {
+        localCount = Math.max(localCount, Math.min(usefulCount, freeCount));
+      } else if (isInteractive()) {
+        // A partition without a free thread adds CPU time and does not reduce latency.
+        localCount = Math.min(localCount, freeCount);
+      }
     }
     return workerCount
         * Math.clamp(

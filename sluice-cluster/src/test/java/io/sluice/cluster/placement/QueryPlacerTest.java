@@ -77,6 +77,20 @@ class QueryPlacerTest {
   }
 
   @Test
+  void partitionsOnlyNonInteractiveQueriesOnASaturatedWorker() {
+    List<Member> workers = TestMembers.createWorkers(1, 8);
+    ClusterView view = TestMembers.createView(workers);
+    PrunedQuery interactive = createTenantQuery(1, 100_000_000);
+    assertThat(placeQuery(interactive, 0, view).partitionCount()).isEqualTo(8);
+
+    workers.getFirst().addInteractiveLoad(8, 1);
+
+    assertThat(placeQuery(interactive, 0, view).form()).isSameAs(statement.getSingleStageForm());
+    assertThat(placeQuery(createTenantQuery(1, 200_000_000), 0, view).partitionCount())
+        .isEqualTo(8);
+  }
+
+  @Test
   void followsTheMeasuredCostOfAStatementsRows() {
     ClusterView view = TestMembers.createView(TestMembers.createWorkers(1, 8));
     PrunedQuery small = createTenantQuery(1, 200_000);
