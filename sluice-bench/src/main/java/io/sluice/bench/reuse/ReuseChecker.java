@@ -74,8 +74,8 @@ public final class ReuseChecker {
       throws IOException, SQLException, InterruptedException, ExecutionException {
     try (ExecutorService executor = Executors.newFixedThreadPool(threadCount)) {
       for (int count = 0; count < sequenceCount; count += SEQUENCES_PER_ROUND) {
-        List<WindowSequence> sequences =
-            Stream.generate(() -> new WindowSequence(random))
+        List<QuerySequence> sequences =
+            Stream.generate(() -> new QuerySequence(random))
                 .limit(Math.min(SEQUENCES_PER_ROUND, sequenceCount - count))
                 .toList();
         awaitCurrentTables();
@@ -96,7 +96,7 @@ public final class ReuseChecker {
     return mismatches;
   }
 
-  private void checkSteps(List<WindowSequence> sequences, ExecutorService executor)
+  private void checkSteps(List<QuerySequence> sequences, ExecutorService executor)
       throws InterruptedException, ExecutionException {
     List<Execution> executions = new ArrayList<>();
     for (int step = 0; step < STEPS_PER_STATE * sequences.size(); step++) {

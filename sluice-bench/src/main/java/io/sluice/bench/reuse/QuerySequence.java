@@ -6,7 +6,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A random aggregation of {@link ChangingTables} over a window that slides. */
-final class WindowSequence {
+final class QuerySequence {
   /** An innermost choice among alternatives, {@code {a|b}}. */
   private static final Pattern CHOICE = Pattern.compile("\\{([^{}]*)}");
 
@@ -29,7 +29,7 @@ final class WindowSequence {
       {||| FILTER (WHERE amount > [100;200])| FILTER (WHERE kind = 'kind-[1;2]')}\
       """;
 
-  private static final String MEMBERS = "(SELECT * FROM members WHERE tenant_id = <tenant>) m";
+  private static final String MEMBERS = "(SELECT * FROM members WHERE tenant_id = [<tenant>;<tenant>;<tenant>;9]) m";
 
   private static final String CONDITION =
       """
@@ -57,7 +57,7 @@ final class WindowSequence {
   private final int stepMinutes;
   private LocalDateTime startTime;
 
-  WindowSequence(RandomGenerator random) {
+  QuerySequence(RandomGenerator random) {
     this.random = random;
     template =
         resolveChoices(
