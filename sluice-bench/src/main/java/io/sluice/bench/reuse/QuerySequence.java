@@ -29,7 +29,8 @@ final class QuerySequence {
       {||| FILTER (WHERE amount > [100;200])| FILTER (WHERE kind = 'kind-[1;2]')}\
       """;
 
-  private static final String MEMBERS = "(SELECT * FROM members WHERE tenant_id = [<tenant>;<tenant>;<tenant>;9]) m";
+  private static final String MEMBERS =
+      "(SELECT * FROM members WHERE tenant_id = [<tenant>;<tenant>;<tenant>;9]) m";
 
   private static final String CONDITION =
       """

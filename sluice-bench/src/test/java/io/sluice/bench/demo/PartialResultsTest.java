@@ -56,6 +56,15 @@ class PartialResultsTest {
           .isZero();
       assertThat(measureReusedRows(statement, "SELECT DISTINCT price, page FROM facts f" + WINDOW))
           .isZero();
+      // Each execution joins other rows, as if the joined table had changed.
+      String changingJoin =
+          "SELECT plan, sum(amount) FROM facts f JOIN members m USING (tenant_id, member_id)"
+              + WINDOW
+              + " AND m.write_id %s -<execution> GROUP BY 1";
+      assertThat(measureReusedRows(statement, changingJoin.replace("%s", ">")))
+          .isGreaterThan(100_000);
+      assertThat(measureReusedRows(statement, changingJoin.replace("%s", "+ 1 <")))
+          .isGreaterThan(100_000);
       statement.execute("SET sluice.reuse_partial_results = off");
       assertThat(measureReusedRows(statement, grouped)).isZero();
     }
@@ -65,7 +74,9 @@ class PartialResultsTest {
   private static long measureReusedRows(Statement statement, String sql) throws SQLException {
     long rowCount = -1;
     for (int execution = 0; execution < 20; execution++) {
-      try (ResultSet lines = statement.executeQuery("EXPLAIN ANALYZE " + sql)) {
+      try (ResultSet lines =
+          statement.executeQuery(
+              "EXPLAIN ANALYZE " + sql.replace("<execution>", Integer.toString(execution + 100)))) {
         while (lines.next()) {
           Matcher matcher = REUSED_ROWS.matcher(lines.getString(1));
           if (matcher.find()) {

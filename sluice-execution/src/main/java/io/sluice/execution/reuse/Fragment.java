@@ -31,6 +31,13 @@ public final class Fragment implements OperatorFactory {
   /** Each state retains its fragment's definition. */
   private static final long MAX_DEFINITION_BYTES = 64 << 10;
 
+  private static final int MIN_JOINED_VERSION_REQUEST_COUNT = 8;
+
+  /** Creates the operator for the node at which facts or their states enter a subtree. */
+  private interface FactSource {
+    Operator createOperator(PlanNode node, OperatorContext context);
+  }
+
   private final FragmentDefinition definition;
   private final AggregationPlan aggregation;
   private final PlanNode input;
@@ -40,6 +47,8 @@ public final class Fragment implements OperatorFactory {
 
   private final @Nullable CompiledExpression groupFilter;
   private final PlanNode.Scan factScan;
+  private final @Nullable JoinSplit split;
+  private final @Nullable Fragment lowerFragment;
   private final List<PlanNode.Scan> joinedScans = new ArrayList<>();
   private final IdentityHashMap<PlanNode, OperatorFactory> factories = new IdentityHashMap<>();
   private final Map<Integer, int[]> keyParametersByTimePosition = new ConcurrentHashMap<>();
@@ -67,6 +76,20 @@ public final class Fragment implements OperatorFactory {
       }
     }
     factories.computeIfAbsent(stateInput, compiler);
+    this.split = JoinSplit.splitAggregate(node, factScan);
+    this.lowerFragment =
+        split == null
+            ? null
+            : new Fragment(
+                FragmentDefinition.internDefinition(split.lower()),
+                split.lower(),
+                null,
+                factScan,
+                compiler);
+    if (split != null) {
+      OperatorTree.listNodes(split.joinedStates())
+          .forEach(part -> factories.computeIfAbsent(part, compiler));
+    }
   }
 
   /** Compiles {@code node} as a fragment if it is one, and otherwise as a plain aggregation. */
@@ -120,6 +143,28 @@ public final class Fragment implements OperatorFactory {
     return rowCount;
   }
 
+  /**
+   * Returns the fragment whose states an execution uses. States above a join are smaller, but are
+   * worth computing only for a version of the joined table that many queries read.
+   */
+  Fragment chooseStateFragment(QueryContext query, int timePosition, StateCache cache) {
+    return lowerFragment == null
+            || cache.countRequest(createKey(query, timePosition).hashCode())
+                >= MIN_JOINED_VERSION_REQUEST_COUNT
+        ? this
+        : lowerFragment.chooseStateFragment(query, timePosition, cache);
+  }
+
+  /** Turns the {@code states} of a result of {@link #chooseStateFragment} into this fragment's. */
+  Operator joinStates(OperatorContext context, Fragment stateFragment, Operator states) {
+    if (stateFragment == this) {
+      return states;
+    }
+    Operator lowerStates = requireNonNull(lowerFragment).joinStates(context, stateFragment, states);
+    return createSubtree(
+        requireNonNull(split).joinedStates(), new IsolatedContext(context), (_, _) -> lowerStates);
+  }
+
   FragmentKey createKey(QueryContext query, int timePosition) {
     List<Value> parameters = new ArrayList<>();
     for (int index :
@@ -136,25 +181,29 @@ public final class Fragment implements OperatorFactory {
 
   /** Creates a source of the aggregation's input for the fact rows that {@code facts} returns. */
   Operator createSource(OperatorContext context, TableScan facts) {
-    return createSubtree(input, new IsolatedContext(context), facts);
+    return createSubtree(input, new IsolatedContext(context), readFacts(facts));
   }
 
   /** Like {@link #createSource}, for the computation of a state. */
   Operator createStateSource(OperatorContext context, TableScan facts) {
-    return createSubtree(stateInput, new IsolatedContext(context), facts);
+    return createSubtree(stateInput, new IsolatedContext(context), readFacts(facts));
   }
 
-  private Operator createSubtree(PlanNode node, OperatorContext context, TableScan facts) {
+  private FactSource readFacts(TableScan facts) {
+    return (node, context) -> getScanFactory((PlanNode.Scan) node).createReader(context, facts);
+  }
+
+  private Operator createSubtree(PlanNode node, OperatorContext context, FactSource facts) {
+    if (node instanceof PlanNode.ValuesList
+        || (node instanceof PlanNode.Scan scan && scan.scanId() == factScan.scanId())) {
+      return facts.createOperator(node, context);
+    }
     if (node instanceof PlanNode.Scan scan) {
       if (getSplits(context.getQuery(), scan).isEmpty()) {
         return new BatchListSource(List.of());
       }
       ScanOperatorFactory factory = getScanFactory(scan);
-      return factory.createReader(
-          context,
-          scan.scanId() == factScan.scanId()
-              ? facts
-              : factory.createTableScan(context.getQuery(), false));
+      return factory.createReader(context, factory.createTableScan(context.getQuery(), false));
     }
     @Nullable Operator[] sources = new Operator[node.getInputs().size()];
     for (int index = 0; index < sources.length; index++) {

@@ -7,8 +7,6 @@ import io.sluice.execution.reuse.StateTask.FromStates;
 import io.sluice.storage.scan.RowRun;
 import io.sluice.storage.scan.TableScan;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -53,9 +51,12 @@ final class SpanPlanner {
    * Returns tasks for some rows of the {@code runs} taken from {@code scan}, which gets the rest.
    */
   static List<StateTask> planTasks(
-      Fragment fragment, QueryContext query, StateCache cache, TableScan scan, List<RowRun> runs) {
-    int timePosition =
-        Collections.max(runs, Comparator.comparingInt(RowRun::getRowCount)).getSortColumnPosition();
+      Fragment fragment,
+      QueryContext query,
+      StateCache cache,
+      TableScan scan,
+      List<RowRun> runs,
+      int timePosition) {
     SpanPlanner planner = new SpanPlanner(cache, scan, fragment.createKey(query, timePosition));
     long minRowCount =
         (long) cache.getMinSpanRowCount()

@@ -1,7 +1,11 @@
 package io.sluice.execution.reuse;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sluice.columnar.Batch;
 import io.sluice.execution.aggregate.StateBatch;
+import io.sluice.execution.operator.Operator;
+import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.storage.segment.ColumnBuffer;
 import io.sluice.storage.segment.CompactVector;
 import io.sluice.storage.segment.DictionaryDomain;
@@ -32,6 +36,28 @@ final class StateReader {
 
   void addState(PartialState state) {
     states.add(state.getParts().iterator());
+  }
+
+  boolean isEmpty() {
+    return states.isEmpty();
+  }
+
+  /** Returns a source of the rows of the states, which have no DISTINCT values. */
+  Operator createSource() {
+    return new Operator() {
+      private @Nullable StateBatch output;
+
+      @Override
+      public OperatorStatus advance() {
+        output = readBatch();
+        return output == null ? OperatorStatus.FINISHED : OperatorStatus.HAS_OUTPUT;
+      }
+
+      @Override
+      public Batch getOutput() {
+        return requireNonNull(output).rows();
+      }
+    };
   }
 
   /** Returns the next batch, which is valid until the next call, or null at the end. */

@@ -11,6 +11,7 @@ import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +26,9 @@ final class TaskQueue {
   @GuardedBy("this")
   private @Nullable Map<Long, DictionaryDomain> domains;
 
+  @GuardedBy("this")
+  private @Nullable Fragment stateFragment;
+
   /**
    * Plans the tasks if the caller is the first, which precedes any read of {@code scan}. Returns
    * those that only merge states: dividing them would only add partial results to merge.
@@ -36,8 +40,14 @@ final class TaskQueue {
     }
     domains = new HashMap<>();
     List<RowRun> runs = scan.takeCachedRuns();
+    int timePosition =
+        runs.stream()
+            .max(Comparator.comparingInt(RowRun::getRowCount))
+            .map(RowRun::getSortColumnPosition)
+            .orElse(-1);
+    stateFragment = fragment.chooseStateFragment(query, timePosition, cache);
     List<StateTask> tasks =
-        runs.isEmpty() ? List.of() : SpanPlanner.planTasks(fragment, query, cache, scan, runs);
+        SpanPlanner.planTasks(stateFragment, query, cache, scan, runs, timePosition);
     if (tasks.isEmpty()) {
       scan.releaseTakenRuns();
       return tasks;
@@ -63,6 +73,11 @@ final class TaskQueue {
   /** Returns the dictionaries to which the states of the planned tasks refer, by id. */
   synchronized Map<Long, DictionaryDomain> getDomains() {
     return requireNonNull(domains);
+  }
+
+  /** Returns the fragment whose states the planned tasks give. */
+  synchronized Fragment getStateFragment() {
+    return requireNonNull(stateFragment);
   }
 
   synchronized @Nullable FromRows pollTask() {

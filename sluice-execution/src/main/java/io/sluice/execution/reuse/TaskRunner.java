@@ -52,6 +52,11 @@ final class TaskRunner {
   /** The rows of a span that gets no state. */
   private @Nullable Operator rowSource;
 
+  /** The join of all states, if they are those of a fragment below it. */
+  private @Nullable Operator stateJoin;
+
+  private Fragment stateFragment;
+
   private @Nullable RunningTask running;
 
   private record RunningTask(Missing task, PendingState claim, StateComputation computation) {}
@@ -63,6 +68,7 @@ final class TaskRunner {
       MergingAggregation aggregation) {
     this.aggregation = aggregation;
     this.fragment = fragment;
+    this.stateFragment = fragment;
     this.cache = cache;
     this.context = context;
     this.query = context.getQuery();
@@ -79,6 +85,7 @@ final class TaskRunner {
     if (reader == null) {
       List<StateTask> ownTasks = queue.planTasks(fragment, query, cache, scan);
       reader = createReader();
+      stateFragment = queue.getStateFragment();
       for (StateTask task : ownTasks) {
         switch (task) {
           case Cached(PartialState state) -> reuseState(state);
@@ -86,9 +93,11 @@ final class TaskRunner {
         }
       }
     }
-    if (filter != null && filter.hasInput()) {
+    if (stateJoin != null) {
+      return passJoinedStates(stateJoin);
+    } else if (filter != null && filter.hasInput()) {
       filter.passRows(aggregation);
-    } else if (reader.readBatch() instanceof StateBatch state) {
+    } else if (stateFragment == fragment && reader.readBatch() instanceof StateBatch state) {
       if (filter != null) {
         filter.addInput(state);
       } else {
@@ -100,8 +109,12 @@ final class TaskRunner {
       return passRows(rowSource);
     } else if (queue.pollTask() instanceof FromRows task) {
       startTask(task);
+    } else if (!deferredTasks.isEmpty()) {
+      return resumeDeferredTask();
+    } else if (reader.isEmpty()) {
+      return OperatorStatus.FINISHED;
     } else {
-      return deferredTasks.isEmpty() ? OperatorStatus.FINISHED : resumeDeferredTask();
+      stateJoin = fragment.joinStates(context, stateFragment, reader.createSource());
     }
     return OperatorStatus.IN_PROGRESS;
   }
@@ -121,6 +134,7 @@ final class TaskRunner {
     if (filter != null) {
       filter.close();
     }
+    closeStateJoin();
     scan.closeCursor(cursor);
   }
 
@@ -163,14 +177,14 @@ final class TaskRunner {
     StateReader parts = createReader();
     Operator rows =
         switch (task) {
-          case FromRows span -> fragment.createStateSource(context, createRangeScan(span));
+          case FromRows span -> stateFragment.createStateSource(context, createRangeScan(span));
           case FromStates core -> {
             core.parts().forEach(parts::addState);
             yield new BatchListSource(List.of());
           }
         };
     return new StateComputation(
-        fragment.getAggregation(),
+        stateFragment.getAggregation(),
         context,
         parts,
         rows,
@@ -184,7 +198,7 @@ final class TaskRunner {
       return status;
     }
     PartialState state = current.computation().getState();
-    fragment.getBenefit().recordComputation();
+    stateFragment.getBenefit().recordComputation();
     cache.addState(current.task().key(), state);
     endRunningTask();
     if (state.isRejected()) {
@@ -220,10 +234,31 @@ final class TaskRunner {
     return status == OperatorStatus.BLOCKED ? status : OperatorStatus.IN_PROGRESS;
   }
 
+  private OperatorStatus passJoinedStates(Operator join) {
+    OperatorStatus status = join.advance();
+    if (status == OperatorStatus.HAS_OUTPUT) {
+      aggregation.addState(new StateBatch(StateBatch.CALL_STATES, join.getOutput()));
+      return OperatorStatus.IN_PROGRESS;
+    }
+    if (status == OperatorStatus.FINISHED) {
+      // A join with an empty table reads none of the states.
+      reader = createReader();
+      closeStateJoin();
+    }
+    return status;
+  }
+
+  private void closeStateJoin() {
+    if (stateJoin != null) {
+      stateJoin.close();
+      stateJoin = null;
+    }
+  }
+
   private void reuseState(PartialState state) {
     getReader().addState(state);
     inputs.addReusedRows(state.getSourceRowCount());
-    fragment.getBenefit().recordReuse();
+    stateFragment.getBenefit().recordReuse();
     cache.addReusedRows(state.getSourceRowCount());
   }
 
