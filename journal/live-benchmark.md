@@ -1,0 +1,33 @@
+# The live benchmark
+
+## Problem
+
+Every earlier figure was measured on frozen files. Dashboards end at the present, on data that arrives all day, and an answer on such data has no single right value.
+
+## Checking an answer
+
+| Option | Outcome |
+|---|---|
+| Ask the engine which snapshot it read, and check that one | Rejected: it trusts the engine, and works for no peer and no earlier release. |
+| Replay the arrivals into DuckDB, and check the answers of each state in turn | Rejected: an answer may combine states of three tables that never coincide in a replay. |
+| Give each added row the number of its first state, and define a table's state as a view | Chosen. Any combination is one query, and deletions are predicates in the view. |
+
+The checker tries the permitted states from the newest to the oldest. That costs up to about nine of DuckDB's queries for an answer at the default refresh interval,
+but the first match also proves how stale the answer was. Few requests repeat, so ten minutes at 7,000 queries/s would take hours to check, and runs record a random sample.
+
+The checker was checked against itself: on one node with a refresh interval of 5 s, 0 of 300 answers were wrong with a bound of 7 s, and 160 of 300 with a bound of 1 s.
+
+The files are generated before the run, so that the generator takes no CPU from it. They use the macros of `generate.sql`. With another seed than the data's, the arrivals would favor other tenants
+without any sign of it, so `live/setup.sql` refuses that.
+
+A mistake: the demo compared its queries with DuckDB right after the benchmark had removed its files, and 2 of 18 still saw them. It now waits for the freshness bound.
+
+## Commit 05161f3
+
+4 cores of an 8-core virtual machine, 50 million rows, 10,000 new rows a second, 16 clients, 240 s, one run each (`bin/compare DATA live duckdb-live`).
+
+| Engine | Queries/s | Worst 5 s | p99 | Worst p99 of 5 s | Wrong answers |
+|---|---|---|---|---|---|
+| One node | 610 | 3.0 | 450 ms | 7.7 s | 0 of 500 |
+| Four workers | 19.6 | 7.6 | 6.2 s | 13.4 s | 0 of 53 |
+| DuckDB, inserting | 228 | 143 | 97 ms | 130 ms | 0 of 500 |
