@@ -13,8 +13,8 @@ value. Numbers of type `numeric` may differ by 10^-16 or in PostgreSQL's last di
 
 | Set | Statements | Differences before | After |
 |---|---|---|---|
-| Each signature of `pg_proc` and `pg_operator` and each cast, on boundary values; random templates, date, interval and array literals; every zone and abbreviation | 103,398 | 6,259 | 106 |
-| Queries of 46 files of PostgreSQL 15's regression suite, with small tables as `VALUES` | 6,115 | 156 | 31 |
+| Each signature of `pg_proc` and `pg_operator` and each cast, on boundary values; random templates, date, interval and array literals; every zone and abbreviation | 103,398 | 6,259 | 51 |
+| Queries of 46 files of PostgreSQL 15's regression suite, with small tables as `VALUES` | 6,115 | 156 | 23 |
 | Random regular expressions with groups | 20,000 | 1,042 | 0 |
 
 ## Decisions
@@ -41,13 +41,15 @@ for most practical patterns that backtracking already has PostgreSQL's order: 0.
 
 - Trailing zeros, where one column or array holds decimals of several scales.
 - The JDK had the rules 2026a and PostgreSQL 2026c, so 7 zone names differ for January 2027.
+  In 6 more, Joda-Time's rules differ from the JDK's then, so `TZ` prints the offset.
+- `to_timestamp` with two zone fields, two malformed number templates, `'-1'::text::oid`, the interval that
+  PostgreSQL reads as `-infinity`, and `AT TIME ZONE '+02'` in the session zone `+02`.
 - `to_char(..., 'TZ')` at 741 instants from 1840 to 2024 matches in 589 of 597 zones. Windhoek has WAT for CAT in
   1990, and Dublin and Eire are error 0A000 in the summer of 1925. In five zones, PostgreSQL's copy of the rules differs;
   for the three that we checked, the operating system's copy agrees with Sluice.
 - `right(text, -2147483648)`, where PostgreSQL's negation overflows.
 - Ties in windows, which PostgreSQL's unstable sort decides.
-- `coalesce(NULL::char(3), 'b')` is padded, and `'a '::bpchar` is not. `name`, and `varchar` in an array value,
-  do not truncate or trim the other side of a comparison.
+- `coalesce(NULL::char(3), 'b')` is padded, and `'a '::bpchar` is not.
 - `pg_typeof` and the result's type for `regclass` and `current_time`; the order of `oid::regclass`; the epoch of `current_time`.
 
 ## Types without a representation

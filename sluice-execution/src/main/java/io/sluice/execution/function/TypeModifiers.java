@@ -69,6 +69,9 @@ public final class TypeModifiers {
         row -> row.returnLong(Math.max(TextParser.parseDecimal(row.getText(0)).scale(), 0)));
     registry.addRowFunction(FORMAT_DECIMAL + "(numeric, int4) text", TypeModifiers::formatDecimal);
     registry.addRowFunction(REQUIRE_UNPADDED + "(text) text", TypeModifiers::requireUnpadded);
+    registry.addRowFunction(
+        REQUIRE_UNPADDED + "(text[]) text[]",
+        row -> row.returnElementResults(new RowKernel(TypeModifiers::requireUnpadded)));
   }
 
   private static void requireUnpadded(Row row) {

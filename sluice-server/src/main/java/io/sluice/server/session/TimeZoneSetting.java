@@ -17,7 +17,8 @@ final class TimeZoneSetting {
   static String normalizeName(String text) {
     if (HOURS.matcher(text).matches()) {
       long minutes = Math.round(Double.parseDouble(text) * 60);
-      String offset = "%02d:%02d".formatted(Math.abs(minutes) / 60, Math.abs(minutes) % 60);
+      String offset =
+          "%02d:%02d".formatted(Math.abs(minutes) / 60, Math.abs(minutes) % 60).replace(":00", "");
       return normalizeName(
           minutes < 0 ? "<-" + offset + ">+" + offset : "<+" + offset + ">-" + offset);
     }

@@ -2,6 +2,7 @@ package io.sluice.sql.binder;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
+import io.sluice.execution.function.TypeModifiers;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
@@ -94,11 +95,23 @@ final class ArgumentAdapter {
       adapted.set(0, types.getPaddedText().restorePadding(arguments.getFirst()));
     }
     if (arguments.stream().anyMatch(argument -> argument.type().isBlankPadded())) {
-      if (COMPARISONS.contains(name)) {
+      if (COMPARISONS.contains(operator)) {
+        if (!quantified && arguments.getFirst().type().isBlankPadded() && arguments.size() > 2) {
+          adapted.replaceAll(value ->
+              TypeResolver.isUntyped(value)
+                  ? types.convertType(value, arguments.getFirst().type())
+                  : value);
+        }
         adapted.replaceAll(types.getPaddedText()::guardOperand);
       } else if (SELECTING_FUNCTIONS.contains(name)) {
         return types.unifyTypes(name.toUpperCase(Locale.ROOT), adapted);
       }
+    }
+    if (COMPARISONS.contains(name) && arguments.stream().anyMatch(types.getNameValues()::isName)) {
+      adapted.replaceAll(value ->
+          TypeResolver.isUntyped(value)
+              ? types.resolveCall(TypeModifiers.TO_NAME, types.resolveUntyped(value))
+              : value);
     }
     return adapted;
   }

@@ -74,7 +74,7 @@ final class BindContext {
   ColumnReference allocateColumn(Expression source) {
     ColumnReference column = allocateColumn(source.type());
     nestedValues.copyType(source, column);
-    types.getDisplayForms().copyFormatter(source, column);
+    types.copyDeclaredType(source, column);
 
     return column;
   }

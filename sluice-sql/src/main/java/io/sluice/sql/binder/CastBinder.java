@@ -11,6 +11,8 @@ import io.sluice.execution.function.TypeCoercion;
 import io.sluice.execution.function.TypeModifiers;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Constant;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.ExpressionNode;
@@ -76,6 +78,10 @@ final class CastBinder {
         baseType.getDataType().kind() == TypeKind.TEXT
             ? types.getDisplayForms().formatValue(operand)
             : types.getDisplayForms().detachFormatter(operand);
+    if (types.getNameValues().isName(operand)) {
+      // The identity call distinguishes the result from the name.
+      operand = Expressions.createCall(FunctionNames.CAST, DataType.TEXT, operand);
+    }
     if (baseType == PostgresType.VARCHAR) {
       types.getPaddedText().declareVarchar();
     }

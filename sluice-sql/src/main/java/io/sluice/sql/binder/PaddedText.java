@@ -43,7 +43,9 @@ final class PaddedText {
    * trailing spaces of {@code varchar} but not those of text.
    */
   Expression guardOperand(Expression operand) {
-    return hasVarchar && operand.type().equals(DataType.TEXT)
+    return hasVarchar
+            && (operand.type().equals(DataType.TEXT)
+                || DataType.TEXT.equals(operand.type().element()))
         ? types.resolveCall(TypeModifiers.REQUIRE_UNPADDED, operand)
         : operand;
   }

@@ -103,10 +103,7 @@ final class QueryBinder {
     rows.replaceAll(row -> context.getTypes().convertAll(row, types));
     List<ColumnReference> columns = types.stream().map(context::allocateColumn).toList();
     for (int index = 0; index < columnCount; index++) {
-      context
-          .getTypes()
-          .getDisplayForms()
-          .copyFormatter(rows.getFirst().get(index), columns.get(index));
+      context.getTypes().copyDeclaredType(rows.getFirst().get(index), columns.get(index));
     }
     List<String> names =
         IntStream.rangeClosed(1, columnCount)

@@ -25,6 +25,7 @@ final class TypeResolver {
 
   private final UnaryOperator<Expression> copier;
   private final DecimalScales decimalScales;
+  private final NameValues nameValues = new NameValues();
   private final PaddedText paddedText = new PaddedText(this);
   private final DisplayForms displayForms = new DisplayForms(this);
 
@@ -38,12 +39,22 @@ final class TypeResolver {
     return decimalScales;
   }
 
+  NameValues getNameValues() {
+    return nameValues;
+  }
+
   PaddedText getPaddedText() {
     return paddedText;
   }
 
   DisplayForms getDisplayForms() {
     return displayForms;
+  }
+
+  /** Gives {@code column} the part of the SQL type of {@code source} that a data type omits. */
+  void copyDeclaredType(Expression source, Expression column) {
+    displayForms.copyFormatter(source, column);
+    nameValues.copyType(source, column);
   }
 
   static boolean isUntyped(Expression expression) {
