@@ -20,14 +20,23 @@ Ending each range at a boundary key would trust the server's key order. Joining 
 
 `experiments/catalog/freshness`: 100,000 files, 8 new ones a second, an interval of 1 s. The time runs until a tenant's query has returned the new rows.
 
-| Form | Ready after | Median | Maximum, which is the first query |
+| Form | Ready after | Median | Maximum |
 |---|---|---|---|
 | Local directory | 9 s | 1.09 s | 1.67 s |
 | S3 prefix | 115 s | 1.25 s | 6.4 s |
+| Iceberg on S3, release 0.1.0 | 212 s | 6.13 s | 8.2 s |
 | Iceberg on S3 | 113 s | 0.98 s | 5.7 s |
 | The same with 96 concurrent footer reads instead of 32, and 64 instead of 16 on workers | 47 s | 1.13 s | 3.9 s |
 
-The first query runs on a cold node, and the new files share a manifest with about 1,700 old ones. The roofline of the start is 100,000 × 30 ms / 96 = 31 s.
+Except for the release, the maximum is the first query. It runs on a cold node, and the new files share a manifest with about 1,700 old ones. The roofline of the start is 100,000 × 30 ms / 96 = 31 s.
+
+## A million files
+
+`experiments/catalog/run` no longer sustained 1,000 queries/s, on shared cores. Directories are listed in text order, so many manifests of 2,048 files span a tenant without holding it,
+and 85% of the samples searched their row groups. Bounds for blocks of 32 row groups raised four clients from about 800 to 1,430 queries/s.
+
+A refresh of that table takes about 15 s. Its files are hard links, so each new one changes the status of 3,000 others and costs a second pass. The p99 is 98 ms, where release 0.1.0 had 5.4 ms
+on another day; that has not been profiled.
 
 ## The live benchmark as Iceberg
 
@@ -49,6 +58,15 @@ Thread dumps of the cold start showed I/O threads waiting for S3, so four for ea
 | Four for each core | 105 s | 130 s |
 
 With more threads the cores were saturated by decoding. Each of four workers decodes nearly every row group of the sorted files, because tenants of all buckets share them.
+
+Steady state, timed for 100 s, with both runs of a pair on one machine. All 1,219 sampled answers were right.
+
+| One node | Live | At rest | Ratio | Worst p99 of 5 s, live |
+|---|---|---|---|---|
+| First machine | 5,210 queries/s | 5,024 | 104% | 56 ms |
+| Second machine | 2,938 | 3,679 | 80% | 125 ms |
+
+Four workers on the same cores gave 1,922 queries/s live, after a warm-up of 150 s.
 
 Each worker resolves an equality delete by itself, so the bytes read for it grow with the number of workers. Resolving it once on the coordinator would avoid that,
 but would add the reads to the refresh, whose time is bounded. Evaluating it on cached columns would need no reads, and is not built.
