@@ -66,7 +66,8 @@ Steady state, timed for 100 s, with both runs of a pair on one machine. All 1,21
 | First machine | 5,210 queries/s | 5,024 | 104% | 56 ms |
 | Second machine | 2,938 | 3,679 | 80% | 125 ms |
 
-Four workers on the same cores gave 1,922 queries/s live, after a warm-up of 150 s.
+Four workers on the same cores gave 1,922 and 2,217 queries/s live, and 1,539 and 1,525 at rest. The warm-up of 150 s was too short for the runs at rest,
+so those pairs give no valid ratio.
 
 Each worker resolves an equality delete by itself, so the bytes read for it grow with the number of workers. Resolving it once on the coordinator would avoid that,
 but would add the reads to the refresh, whose time is bounded. Evaluating it on cached columns would need no reads, and is not built.
