@@ -58,6 +58,9 @@ final class RunQueue {
 
   private long backlogEndNanos;
 
+ /** The recent time at the backlog level of queries beyond level 0, minus that of the others. */
+ private long backlogBalanceNanos;
+
   private volatile int publishedMask;
 
   RunQueue(int threadCount, long quantumNanos) {
@@ -79,9 +82,9 @@ final class RunQueue {
     return (waitingMask & levelMask) != 0;
   }
 
-  /** Returns whether a tenant has had a backlog within the last few quanta of each thread. */
-  boolean hasRecentBacklog() {
-    return totalRunNanos < backlogEndNanos;
+  /** Returns whether a tenant has recently had a backlog whose time is not mostly in tiny queries. */
+  boolean hasComputeBoundBacklog() {
+    return totalRunNanos < backlogEndNanos && backlogBalanceNanos >= 0;
   }
 
   void setTenantWeights(Map<String, Double> weights) {
@@ -155,6 +158,10 @@ final class RunQueue {
     task.group.addCpuNanos(elapsedNanos);
     queue.virtualNanos += (long) (elapsedNanos / tenant.weight);
     totalRunNanos += elapsedNanos;
+    if (queue.level == BACKLOG_LEVEL) {
+      long changeNanos = task.group.getPriority() == 0 ? -elapsedNanos : elapsedNanos;
+      backlogBalanceNanos = Math.clamp(backlogBalanceNanos + changeNanos, -backlogHoldNanos, backlogHoldNanos);
+    }
     floor.recordRun(queue.level, queue.level != turn.topLevel, elapsedNanos, waitingMask);
     if (requeue) {
       queueTask(task, tenant);
