@@ -156,6 +156,7 @@ earlier executions. Known heavy queries then go straight to level 6 or 7, and fo
 | 4 that do not end within the run | 99.9 | 99.7 |
 | Light queries of 0.2 core-seconds, beside 4 and 32 | 157 of 157, 137 of 137 | 32 of 32, 25 of 25 |
 | 64 partitions forced, beside 4 and 32 | 99.6, 99.4 | 99.0, 98.6 |
+| `--max-query-memory 300MB`, beside 0, 4 and 32; two runs | 99.0, 97.7, 98.3; 99.5, 98.5, 98.6 | |
 | Dashboard loads beside 0, 4 and 32: p50; p99 in ms | 2.4, 1.8, 1.9; 28, 27, 27 | 3.0, 3.2, 2.5; 25, 43, 29 |
 
 Busy cores wake faster than halted virtual ones, so the median slowdown on these machines is 0.5 to 1.05. That flatters the shares.

@@ -38,6 +38,7 @@ On one thread beside 24 clients of 25 ms queries, a query of 200 ms had not fini
 
 **This was also the 12 s stall with 64 partitions.** Twelve seconds was the length of the run. With costlier queries, 64 clients are enough to give the largest tenant a backlog. Its large queries then starve and hold their clients,
 so the median of the remaining queries falls. On one-thread workers the old build shows it in 6 of 6 runs (slowest query 12.2 to 13.2 s).
+In 20 runs of the new one, the slowest query took 0.9 s.
 
 ## Where the backlog runs
 
@@ -51,6 +52,34 @@ The backlog is demoted to level 6, and so ran on the background threads. Each qu
 | Not demoted | 4,371, 4,171, 4,958, 4,570 | 309, 329, 364, 293 | 5 to 57 ms |
 
 Without demotion, one tenant's short queries would delay all longer ones of the others.
+
+With that choice, on two hosts and without the reuse of partial results:
+
+| Load | Queries/s | Million rows/s | Slowest query |
+|---|---|---|---|
+| 64 clients, median of the five runs around the others | 3,681; 4,169 | 283; 322 | 0.7 s |
+| 1,024 clients | 3,670; 4,046 | 278; 307 | 5.1 s; 8.3 s |
+| 4,000 clients | 3,440; 4,193 | 249; 312 | 14 s |
+| Open loop at twice the capacity, 1,000 connections | 3,653; 4,301 | 276; 332 | |
+| At five times | 3,914; 4,243 | 300; 300 | |
+
+The best runs of 64 clients reached 4,436 and 4,548 queries/s. From 5 s after the last overload, p99 was 9 ms; the 0.4 to 0.5 s before that include the start of a new load generator.
+
+## One tenant with 1,000 clients
+
+The largest tenant raised the other tenants' p99 1.1 times on one node and 1.6 times on four workers. A small tenant was harder: its queries cost the network threads as much as the compute threads.
+
+| Variant, each with one or two hosts | Others' p99, one node | Four workers |
+|---|---|---|
+| Without that tenant | 7 to 17 ms | 11 to 20 ms |
+| Backlog on the foreground threads | 30, 35 ms | 102 to 120 ms |
+| The coordinator queues a tenant that starts 48 queries in one iteration of its event loop | 32, 38 ms | 41 to 103 ms |
+| Instead, admission tells the scheduler of the backlog | 25, 34 ms | 40, 96 ms |
+| **And a backlog of queries under 0.5 ms stays on the background threads** | 12 to 25 ms, 1.3 to 1.8 times | 34, 38 ms, 2.7 and 3.0 times |
+
+The first two variants omit the runs in which the load generator itself was the bottleneck. I had guessed that the flood waited in the sockets, but it already waited for admission; the commit
+"Move a flood of tiny queries from the sockets into the admission queue" has that code. The cause was that compute threads at normal priority took the cores from the network threads. Whether the last step needs the one before it was not measured.
+It costs the flooding tenant about 30% of its rate. Four workers still miss the aim of 2 times: the flood's network threads, whose priority is normal, use nearly half of the shared cores.
 
 ## Other programs on the cores
 

@@ -10,7 +10,7 @@ attempt, and its start cancelled the queue timeout of the attempt that still wai
 
 A query, its supervisor and each attempt have an enum of states with a table of transitions. Each timeout has its own timer, which the exit from its state cancels. The slot belongs to the query.
 
-The simulator now draws weights, concurrency limits, memory limits and bursts of up to 60 queries, and samples the running queries of each tenant. On the old code it fails 4 of the first 1,000 seeds, from seed 147 on.
+The simulator now draws weights, concurrency limits, memory limits and bursts of up to 60 queries, and samples the running queries of each tenant. On the old code it fails 4 of the first 1,000 seeds, from seed 147 on. The new code passes 100,000.
 
 ## Who counts a tenant's slots
 

@@ -58,8 +58,8 @@ final class RunQueue {
 
   private long backlogEndNanos;
 
- /** The recent time at the backlog level of queries beyond level 0, minus that of the others. */
- private long backlogBalanceNanos;
+  /** The recent time at the backlog level of queries beyond level 0, minus that of the others. */
+  private long backlogBalanceNanos;
 
   private volatile int publishedMask;
 
@@ -82,7 +82,9 @@ final class RunQueue {
     return (waitingMask & levelMask) != 0;
   }
 
-  /** Returns whether a tenant has recently had a backlog whose time is not mostly in tiny queries. */
+  /**
+   * Returns whether a tenant has recently had a backlog whose time is not mostly in tiny queries.
+   */
   boolean hasComputeBoundBacklog() {
     return totalRunNanos < backlogEndNanos && backlogBalanceNanos >= 0;
   }
@@ -160,7 +162,8 @@ final class RunQueue {
     totalRunNanos += elapsedNanos;
     if (queue.level == BACKLOG_LEVEL) {
       long changeNanos = task.group.getPriority() == 0 ? -elapsedNanos : elapsedNanos;
-      backlogBalanceNanos = Math.clamp(backlogBalanceNanos + changeNanos, -backlogHoldNanos, backlogHoldNanos);
+      backlogBalanceNanos =
+          Math.clamp(backlogBalanceNanos + changeNanos, -backlogHoldNanos, backlogHoldNanos);
     }
     floor.recordRun(queue.level, queue.level != turn.topLevel, elapsedNanos, waitingMask);
     if (requeue) {

@@ -156,7 +156,8 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
   /**
    * Moves the background levels between the two sets, and wakes the set that receives them. A
    * backlog runs in the foreground, because a switch between the sets for each short query costs
-   * throughput just when the node is overloaded (journal/overload.md). One of tiny queries does not, because it would delay the network threads that it already loads.
+   * throughput just when the node is overloaded (journal/overload.md). One of tiny queries does
+   * not, because it would delay the network threads that it already loads.
    */
   @GuardedBy("runQueue")
   private void updateForegroundMask() {
