@@ -42,15 +42,13 @@ for most practical patterns that backtracking already has PostgreSQL's order: 0.
 - Trailing zeros, where one column or array holds decimals of several scales.
 - The JDK had the rules 2026a and PostgreSQL 2026c, so 7 zone names differ for January 2027.
   In 6 more, Joda-Time's rules differ from the JDK's then, so `TZ` prints the offset.
-- `to_timestamp` with two zone fields, two malformed number templates, `'-1'::text::oid`, the interval that
-  PostgreSQL reads as `-infinity`, and `AT TIME ZONE '+02'` in the session zone `+02`.
+- Two malformed number templates.
 - `to_char(..., 'TZ')` at 741 instants from 1840 to 2024 matches in 589 of 597 zones. Windhoek has WAT for CAT in
   1990, and Dublin and Eire are error 0A000 in the summer of 1925. In five zones, PostgreSQL's copy of the rules differs;
   for the three that we checked, the operating system's copy agrees with Sluice.
-- `right(text, -2147483648)`, where PostgreSQL's negation overflows.
+- `ORDER BY` of two equal items that are separate keys of grouping sets. PostgreSQL sorts only by the first.
 - Ties in windows, which PostgreSQL's unstable sort decides.
-- `coalesce(NULL::char(3), 'b')` is padded, and `'a '::bpchar` is not.
-- `pg_typeof` and the result's type for `regclass` and `current_time`; the order of `oid::regclass`; the epoch of `current_time`.
+- `pg_typeof` and the result's type for `regclass` and `current_time`; the order of `oid::regclass`.
 
 ## Types without a representation
 
@@ -58,6 +56,7 @@ for most practical patterns that backtracking already has PostgreSQL's order: 0.
 |---|---|---|
 | `regclass` printed its OID, and `current_time` no offset | A `TypeKind` for each reaches every switch. Refusing them breaks clients' catalog queries. | `DisplayForms` tracks such expressions in the binder, and converts them where text is needed. Plans and workers see only `bigint` and `time`. |
 | `character(n)` with other strings | PostgreSQL keeps each value's padding but ignores it in equality, which needs a type without bitwise equality. Refusing by type rejects `code::char(2) = $1` from JDBC, which declares `varchar`. | An error only for a value with trailing spaces, the only kind whose answer can differ. |
+| A literal took the padding of `character(n)` in `coalesce` | Making every such result `bpchar` refuses `coalesce(code::char(3), 'n/a')` for a short code. | A literal of length `n` keeps the type. Any other gives `bpchar`, with the error for trailing spaces. |
 | `a[1]` of two dimensions | NULL everywhere leaves no way to read an inner list of Parquet. | NULL unless the array may come from a table's list of lists. An untracked origin keeps the list, so stored data never turns into NULL. |
 | `TZ` before 1970 | The JDK merges regions that agree since 1970, and Joda-Time does not, so Amsterdam had Brussels's offsets and its own names. | The names come from the region whose history in Joda-Time has all the JDK's offsets. Comparing only at transitions missed Monaco, which differs from Paris before the JDK's first one. |
 

@@ -11,6 +11,13 @@ public final class Intervals {
     return ((long) months << 32) | Integer.toUnsignedLong(days);
   }
 
+  /** Returns whether the fields are those with which PostgreSQL represents an infinity. */
+  public static boolean isInfinite(long months, long days, long micros) {
+    return months == days
+        && ((days == Integer.MIN_VALUE && micros == Long.MIN_VALUE)
+            || (days == Integer.MAX_VALUE && micros == Long.MAX_VALUE));
+  }
+
   public static int getMonths(long highWord) {
     return (int) (highWord >> 32);
   }

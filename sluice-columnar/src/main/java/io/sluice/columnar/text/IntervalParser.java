@@ -50,6 +50,9 @@ final class IntervalParser {
       } else {
         parser.readFields(fields.startsWith("@") ? fields.substring(1) : fields);
       }
+      if (Intervals.isInfinite(parser.months, parser.days, parser.micros)) {
+        throw QueryException.createUnsupported("an infinite interval");
+      }
       return new Value.Int128(
           Intervals.packHighWord(Math.toIntExact(parser.months), Math.toIntExact(parser.days)),
           parser.micros);

@@ -94,6 +94,16 @@ public final class TimeZones {
     return name.substring(0, end);
   }
 
+  /** Resolves a zone in an argument, which may be the abbreviation of a fixed session zone. */
+  public static ZoneConverter parseConverter(
+      String name, ZoneId sessionZone, String sessionZoneName) {
+    return sessionZone instanceof ZoneOffset
+            && !name.isEmpty()
+            && name.equalsIgnoreCase(extractAbbreviation(sessionZoneName))
+        ? new ZoneConverter(sessionZone)
+        : parseConverter(name, sessionZone);
+  }
+
   /** Resolves a zone in a value or an argument, where an abbreviation precedes a region. */
   public static ZoneConverter parseConverter(String name, ZoneId sessionZone) {
     ZoneConverter abbreviated = ZoneAbbreviations.findConverter(name, sessionZone);

@@ -116,6 +116,9 @@ final class IntervalFunctions {
         row -> {
           try {
             Fields fields = function.apply(row);
+            if (Intervals.isInfinite(fields.months(), fields.days(), fields.micros())) {
+              throw Dates.createRangeError("interval");
+            }
             row.returnWords(
                 Intervals.packHighWord(
                     Math.toIntExact(fields.months()), Math.toIntExact(fields.days())),

@@ -46,10 +46,11 @@ final class StringFunctions {
         "left(text, int4) text",
         row ->
             row.returnBytes(row.getData(0), row.getStart(0), findSplit(row, row.getLong(1), true)));
+    // As in PostgreSQL, the negation of -2147483648 overflows, which selects the whole string.
     registry.addRowFunction(
         "right(text, int4) text",
         row ->
-            row.returnBytes(row.getData(0), findSplit(row, -row.getLong(1), false), row.getEnd(0)));
+            row.returnBytes(row.getData(0), findSplit(row, -row.getInt(1), false), row.getEnd(0)));
     registry.addRowFunction("overlay(text, text, int4, int4?) text", StringFunctions::overlayText);
     registry.addRowFunction("btrim; trim(text, text?) text", row -> trimText(row, true, true));
     registry.addRowFunction("ltrim(text, text?) text", row -> trimText(row, true, false));

@@ -91,7 +91,11 @@ final class TimeFunctions {
           index,
           index,
           ZoneConverter.class,
-          current -> TimeZones.parseConverter(current.getText(index), current.getCall().getZone()));
+          current ->
+              TimeZones.parseConverter(
+                  current.getText(index),
+                  current.getCall().getZone(),
+                  current.getCall().getFormatSettings().timeZoneName()));
     }
     long seconds = row.getLowWord(index) / Dates.MICROS_PER_SECOND;
     if (row.getHighWord(index) != 0 || Math.abs(seconds) > ZoneOffset.MAX.getTotalSeconds()) {

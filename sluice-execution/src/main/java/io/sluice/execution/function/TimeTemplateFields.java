@@ -63,6 +63,10 @@ final class TimeTemplateFields {
       throw createFormatError("conflicting values for field " + keyword);
     }
     values.put(keyword, value);
+    if (keyword == Keyword.TZH || keyword == Keyword.TZM) {
+      // The last zone field takes precedence.
+      zone = null;
+    }
   }
 
   void setYear(int year, int width) {
@@ -84,6 +88,7 @@ final class TimeTemplateFields {
 
   void setZone(ZoneConverter zone) {
     this.zone = zone;
+    offsetSign = 1;
   }
 
   long computeDate() {

@@ -65,6 +65,9 @@ public final class TypeModifiers {
     registry.addRowFunction(
         TO_OID + "(int4) int8", row -> row.returnLong(Integer.toUnsignedLong(row.getInt(0))));
     registry.addRowFunction(
+        TO_OID + "(int8, int8) int8",
+        row -> row.returnLong(narrowOid(row.getLong(0), row.getLong(1))));
+    registry.addRowFunction(
         PARSE_SCALE + "(text) int4",
         row -> row.returnLong(Math.max(TextParser.parseDecimal(row.getText(0)).scale(), 0)));
     registry.addRowFunction(FORMAT_DECIMAL + "(numeric, int4) text", TypeModifiers::formatDecimal);
@@ -109,6 +112,15 @@ public final class TypeModifiers {
   private static void returnByte(Row row, byte value) {
     row.returnText(
         value < 0 ? "\\%03o".formatted(value) : value == 0 ? "" : Character.toString(value));
+  }
+
+  private static long narrowOid(long value, long minimum) {
+    if (value < minimum || value >= 1L << Integer.SIZE) {
+      throw new QueryException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+          "value %d is out of range for type oid".formatted(value));
+    }
+    return Integer.toUnsignedLong((int) value);
   }
 
   private static byte narrowInteger(int value) {

@@ -115,6 +115,17 @@ final class CastBinder {
       return types.resolveCall(
           baseType == PostgresType.OID ? TypeModifiers.TO_OID : TypeModifiers.TO_BYTE, operand);
     }
+    if (baseType == PostgresType.OID) {
+      // Text may have the signed form of an OID, but bigint may not.
+      long minimum = source.kind() == TypeKind.BIGINT ? 0 : Integer.MIN_VALUE;
+      return types.resolveCall(
+          TypeModifiers.TO_OID,
+          types.convertType(operand, type),
+          Expressions.createBigint(minimum));
+    }
+    if (source.isBlankPadded() && name.name().equals("bpchar") && name.modifiers().isEmpty()) {
+      return operand;
+    }
     if (baseType == PostgresType.NAME && source.kind() == TypeKind.BOOLEAN) {
       return types.resolveCall(
           "left", types.convertType(operand, type), TypeResolver.createInteger(1));
@@ -200,7 +211,10 @@ final class CastBinder {
   private Expression applyModifier(Expression value, TypeName name, PostgresType baseType) {
     if (name.modifiers().isEmpty()) {
       return switch (baseType) {
-        case BPCHAR -> padText(value, name.name().equals("bpchar") ? -1 : 1);
+        case BPCHAR ->
+            name.name().equals("bpchar")
+                ? types.getPaddedText().convertBranch(value)
+                : padText(value, 1);
         case CHAR -> types.resolveCall(TypeModifiers.TO_BYTE, value);
         case NAME -> types.resolveCall(TypeModifiers.TO_NAME, value);
         default -> value;
@@ -239,10 +253,9 @@ final class CastBinder {
         TypeModifiers.ROUND_SECONDS, timestamp, TypeResolver.createInteger((int) digitCount));
   }
 
-  /** Converts text to {@code character(length)}, or to {@code bpchar} if {@code length} is -1. */
+  /** Converts text to {@code character(length)}. */
   private Expression padText(Expression text, int length) {
-    Expression prefix =
-        length < 0 ? text : types.resolveCall("left", text, TypeResolver.createInteger(length));
+    Expression prefix = types.resolveCall("left", text, TypeResolver.createInteger(length));
     return types.convertType(types.resolveCall("rtrim", prefix), DataType.TEXT.withPadding(length));
   }
 }

@@ -32,6 +32,9 @@ final class DisplayForms {
           "lag",
           "lead");
 
+  /** The further functions whose result has the zone offset of a time argument. */
+  private static final Set<String> TIME_FUNCTIONS = Set.of("+", "-", "min", "max");
+
   private final TypeResolver types;
   private final Map<Expression, UnaryOperator<Expression>> formatters = new HashMap<>();
 
@@ -76,6 +79,10 @@ final class DisplayForms {
     return formatter == null ? value : formatter.apply(value);
   }
 
+  boolean hasFormatter(Expression value) {
+    return findFormatter(value) != null;
+  }
+
   private @Nullable UnaryOperator<Expression> findFormatter(Expression value) {
     if (formatters.isEmpty()) {
       return null;
@@ -89,9 +96,8 @@ final class DisplayForms {
   private @Nullable UnaryOperator<Expression> findResultFormatter(
       String function, List<Expression> arguments, DataType resultType) {
     boolean buildsArray = function.equals("array") || function.equals("array_agg");
-    boolean shiftsTime =
-        resultType.equals(DataType.TIME) && (function.equals("+") || function.equals("-"));
-    if (buildsArray || shiftsTime || SELECTING_FUNCTIONS.contains(function)) {
+    boolean keepsOffset = resultType.equals(DataType.TIME) && TIME_FUNCTIONS.contains(function);
+    if (buildsArray || keepsOffset || SELECTING_FUNCTIONS.contains(function)) {
       for (Expression argument : arguments) {
         UnaryOperator<Expression> formatter = findFormatter(argument);
         if (formatter != null) {

@@ -49,6 +49,7 @@ final class Grouping {
   private final Map<Expression, ColumnReference> keyColumns = new LinkedHashMap<>();
   private final Map<BoundCall, ColumnReference> callColumns = new LinkedHashMap<>();
   private final Map<ColumnReference, ColumnName> firstUses = new HashMap<>();
+  private final Map<Expression, Expression> maskKeys = new HashMap<>();
   private List<Set<Expression>> sets = List.of();
   private @Nullable ColumnReference setIndex;
 
@@ -68,6 +69,11 @@ final class Grouping {
             _ -> setIndex == null ? builder.projectExpression(key) : context.allocateColumn(key));
       }
     }
+  }
+
+  /** Makes {@code argument} of GROUPING denote {@code key}. */
+  void defineMaskKey(Expression argument, Expression key) {
+    maskKeys.put(argument, key);
   }
 
   boolean hasCalls() {
@@ -109,7 +115,7 @@ final class Grouping {
     for (int index = 0; index < sets.size(); index++) {
       int mask = 0;
       for (Expression key : keys) {
-        mask = (mask << 1) | (sets.get(index).contains(key) ? 0 : 1);
+        mask = (mask << 1) | (sets.get(index).contains(maskKeys.getOrDefault(key, key)) ? 0 : 1);
       }
       if (index < sets.size() - 1) {
         arguments.add(

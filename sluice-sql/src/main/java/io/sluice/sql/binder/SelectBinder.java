@@ -19,11 +19,13 @@ import io.sluice.sql.ast.SortItem;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.optimizer.Plans;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -170,23 +172,41 @@ final class SelectBinder {
 
   private void bindGroupingSets(Select select) {
     IdentityHashMap<ExpressionNode, Expression> keys = new IdentityHashMap<>();
-    List<Set<Expression>> sets = new ArrayList<>();
+    List<ExpressionNode> keyNodes = new ArrayList<>();
     for (List<ExpressionNode> nodes : select.groupingSets()) {
-      Set<Expression> set = new LinkedHashSet<>();
       for (ExpressionNode node : nodes) {
-        set.add(
-            keys.computeIfAbsent(
-                node, _ -> runAtPosition(node.position(), () -> bindGroupingKey(select, node))));
+        if (!keys.containsKey(node)) {
+          keys.put(node, runAtPosition(node.position(), () -> selectList.bindGroupingKey(node)));
+          keyNodes.add(node);
+        }
       }
-      sets.add(set);
     }
     block.setReturningCalls().addNodes();
+    if (select.groupingSets().size() > 1) {
+      separateKeys(keyNodes, keys);
+    }
+    List<Set<Expression>> sets = new ArrayList<>();
+    for (List<ExpressionNode> nodes : select.groupingSets()) {
+      sets.add(new LinkedHashSet<>(nodes.stream().map(keys::get).toList()));
+    }
     block.grouping().defineSets(select.distinctSets() ? sets.stream().distinct().toList() : sets);
   }
 
-  private Expression bindGroupingKey(Select select, ExpressionNode node) {
-    Expression key = selectList.bindGroupingKey(node);
-    return select.groupingSets().size() > 1 ? selectList.separateConstantKey(node, key) : key;
+  /**
+   * Separates equal keys that denote different items. As in PostgreSQL, {@code grouping()} reads
+   * the first of them in GROUP BY, and other expressions the first in the select list.
+   */
+  private void separateKeys(
+      List<ExpressionNode> nodes, IdentityHashMap<ExpressionNode, Expression> keys) {
+    Map<Expression, ExpressionNode> firstNodes = new HashMap<>();
+    nodes.sort(Comparator.comparingInt(ExpressionNode::position));
+    nodes.forEach(node -> firstNodes.putIfAbsent(Objects.requireNonNull(keys.get(node)), node));
+    nodes.sort(
+        Comparator.comparingInt(
+            node -> selectList.findKeyItem(node, Objects.requireNonNull(keys.get(node)))));
+    nodes.forEach(node -> keys.computeIfPresent(node, selectList::separateKey));
+    firstNodes.forEach(
+        (key, node) -> block.grouping().defineMaskKey(key, Objects.requireNonNull(keys.get(node))));
   }
 
   private List<BoundSortItem> bindOrder() {

@@ -34,6 +34,9 @@ final class SelectList {
   private final Map<Integer, Expression> expressions = new HashMap<>();
   private final List<Map.Entry<ExpressionNode, Expression>> subqueryKeys = new ArrayList<>();
 
+  /** By grouping key, the index of the first item that it denotes. */
+  private final Map<Expression, Integer> firstKeyItems = new HashMap<>();
+
   SelectList(QueryBlock block, List<SelectItem> items) {
     this.block = block;
     checkColumnCount(items.size());
@@ -68,39 +71,52 @@ final class SelectList {
 
   /** Binds a GROUP BY key, in which a name prefers an input column to an item. */
   Expression bindGroupingKey(ExpressionNode node) {
-    boolean namesInput =
-        node instanceof ColumnName name
-            && name.parts().size() == 1
-            && block.scope().findField(null, name.parts().getFirst(), false) != null;
-    return namesInput
+    return isInputName(node)
         ? block.createBinder(Clause.GROUP_BY).bindTyped(node)
         : bindKey(node, Clause.GROUP_BY, "GROUP BY");
   }
 
+  private boolean isInputName(ExpressionNode node) {
+    return node instanceof ColumnName name
+        && (name.parts().size() > 1
+            || block.scope().findField(null, name.parts().getFirst(), false) != null);
+  }
+
   /**
-   * Gives a constant key of grouping sets a column, which only the item that {@code node} denotes
-   * reads. Equal constants elsewhere keep their value in the sets that omit the key.
+   * Gives a key of grouping sets its own column if it is constant, or equals an earlier key that
+   * denotes another item. Only the item that {@code node} denotes reads that column, so equal
+   * expressions elsewhere keep their value in the sets that omit the key.
    */
-  Expression separateConstantKey(ExpressionNode node, Expression key) {
-    if (key instanceof Expression.Call || key instanceof ColumnReference) {
+  Expression separateKey(ExpressionNode node, Expression key) {
+    int index = findKeyItem(node, key);
+    boolean isConstant = !(key instanceof Expression.Call || key instanceof ColumnReference);
+    if (index < 0 || (!isConstant && firstKeyItems.computeIfAbsent(key, _ -> index) == index)) {
       return key;
     }
-    int index =
-        switch (node) {
-          case Literal literal -> readOrdinal(literal, "GROUP BY") - 1;
-          case ColumnName name -> names.indexOf(name.parts().getFirst());
-          default -> findEquivalentItem(node);
-        };
-    if (index < 0) {
-      return key;
-    }
-    if (expressions.get(index) instanceof ColumnReference column) {
+    if (expressions.get(index) instanceof ColumnReference column && !column.equals(key)) {
       return column;
     }
     ColumnReference column = block.environment().context().allocateColumn(key);
-    block.builder().assignColumn(column, key);
+    block.builder().assignColumn(column, isConstant ? key : block.builder().projectExpression(key));
     expressions.put(index, column);
     return column;
+  }
+
+  /** Returns the index of the item that the GROUP BY key {@code node} denotes, or -1. */
+  int findKeyItem(ExpressionNode node, Expression key) {
+    return switch (node) {
+      case Literal literal -> readOrdinal(literal, "GROUP BY") - 1;
+      case ColumnName name when !isInputName(name) && names.contains(name.parts().getFirst()) ->
+          names.indexOf(name.parts().getFirst());
+      case ColumnName _ ->
+          IntStream.range(0, nodes.size())
+              .filter(index ->
+                  nodes.get(index) instanceof ColumnName
+                      && bindItem(index, Clause.SELECT).equals(key))
+              .findFirst()
+              .orElse(-1);
+      default -> findEquivalentItem(node);
+    };
   }
 
   private int findEquivalentItem(ExpressionNode node) {

@@ -44,6 +44,8 @@ final class SessionFunctions {
           displayWithOffset(bindRoundedNow(DataType.TIME, arguments.getFirst()));
       case "current_timestamp/1" -> bindRoundedNow(DataType.TIMESTAMPTZ, arguments.getFirst());
       case "localtimestamp/1" -> bindRoundedNow(DataType.TIMESTAMP, arguments.getFirst());
+      case "extract/2", "date_part/2" ->
+          bindZonedEpoch(name, arguments.getFirst(), arguments.getLast());
       case "age/1" ->
           types.resolveCall(
               "age",
@@ -125,6 +127,25 @@ final class SessionFunctions {
         .attachFormatter(
             time,
             value -> types.resolveCall("||", types.convertType(value, DataType.TEXT), offset));
+  }
+
+  /** Returns the epoch of a value of {@code current_time}, or null for another field or value. */
+  private @Nullable Expression bindZonedEpoch(String function, Expression field, Expression time) {
+    if (!time.type().equals(DataType.TIME) || !types.getDisplayForms().hasFormatter(time)) {
+      return null;
+    }
+    Value fieldName = parameters.readConstant(types.requireType(field, DataType.TEXT, function));
+    if (fieldName == null) {
+      throw QueryException.createUnsupported("a field of current_time that is not constant");
+    }
+    if (fieldName.isNull() || !fieldName.toText().equalsIgnoreCase("epoch")) {
+      return null;
+    }
+    return types.resolveCall(
+        "-",
+        types.resolveCall(function, field, time),
+        types.resolveCall(
+            function, TypeResolver.createText("timezone"), bindNow(DataType.TIMESTAMPTZ)));
   }
 
   private Expression bindNow(DataType type) {

@@ -140,6 +140,19 @@ final class TypeResolver {
     if (!typed.equals(branches)) {
       return findCommonType(construct, typed);
     }
+    if (type.isBlankPadded()) {
+      List<Expression> mismatches =
+          branches.stream()
+              .filter(branch -> isUntypedOfOtherLength(branch, type.padding()))
+              .toList();
+      if (mismatches.stream()
+          .map(parameters::readText)
+          .anyMatch(text -> text != null && text.endsWith(" "))) {
+        throw QueryException.createUnsupported(
+            construct + " of character(n) and a literal of another length with trailing spaces");
+      }
+      return mismatches.isEmpty() ? type : PaddedText.UNBOUNDED;
+    }
     // All string types convert to each other implicitly, so the first one decides.
     if (type.equals(DataType.TEXT)
         && branches.stream()
@@ -158,6 +171,14 @@ final class TypeResolver {
                 .min()
                 .orElseThrow())
         : type;
+  }
+
+  private boolean isUntypedOfOtherLength(Expression branch, int length) {
+    if (!isUntyped(branch) || branch.equals(Expressions.createNull(DataType.UNKNOWN))) {
+      return false;
+    }
+    String text = parameters.readText(branch);
+    return text == null || text.codePointCount(0, text.length()) != length;
   }
 
   /** Converts the branches of {@code construct} to their common type. */
