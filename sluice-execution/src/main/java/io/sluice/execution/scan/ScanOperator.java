@@ -16,6 +16,7 @@ import io.sluice.runtime.scheduler.WaitReason;
 import io.sluice.storage.scan.MorselCursor;
 import io.sluice.storage.scan.RowRun;
 import io.sluice.storage.scan.TableScan;
+import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.RowFilter;
 import io.sluice.storage.segment.RowSelection;
 import java.util.ArrayList;
@@ -134,6 +135,7 @@ final class ScanOperator implements Operator {
         if (blockRows.getRowCount() == 0 && nextRow == endRow) {
           TableScan.Status status = scan.advanceCursor(cursor);
           if (status == TableScan.Status.BLOCKED) {
+            clearRun();
             gate.admitAllReaders();
             return context.blockOn(WaitReason.STORAGE_READ);
           } else if (status != TableScan.Status.HAS_MORSEL) {
@@ -173,6 +175,13 @@ final class ScanOperator implements Operator {
         publishedFilters.add(
             new PublishedFilter(filter, position, node.columns().get(position).type(), decoder));
       }
+    }
+
+    /** The scan has released the run, so the pool no longer accounts for its columns. */
+    private void clearRun() {
+      run = null;
+      filters.clear();
+      decoder.setColumns(new EncodedColumn[0]);
     }
 
     private void startMorsel() {
