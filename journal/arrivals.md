@@ -24,3 +24,21 @@ Arrivals and slices got threads of normal priority, and the bound on the delay w
 |---|---|---|
 | Before | 3.00 s | 4 of 476 |
 | After | 1.22 s | 0 of 629 |
+
+## Throughput
+
+`bench live`: 50 million rows, 10,000 new ones a second, a refresh every second, no reuse of results. The engine has 4 cores of a virtual machine. Single runs, in queries a second.
+
+| Engine | At rest | Under arrivals | Share | Wrong answers |
+|---|---|---|---|---|
+| One node | 5,254 | 4,625 | 88%; 75% in an earlier pair with a shorter warm-up | 0 of 399 |
+| Four workers | 2,992 | 2,455 | 82% | 0 of 192 |
+| DuckDB, inserting the same rows | | 222 | | |
+
+Once warm, 4 workers read 0.97 times the bytes that arrived, and 50 workers 0.99 times. Those runs had small tables, of 2 million and 300,000 rows. While they warm up, workers read far more.
+
+Beside four heavy clients, an open loop of 2,000 queries a second had stalls of several seconds, and saturated the node within 15 minutes as the newest day grew.
+
+## Replaced files
+
+`bench faults` replaces large files every 3 s. On 8 cores with 20 million rows the workers fell behind, and the harness reported 4,394 requests as hung. A bound on the wait for a slice left 1,693.

@@ -23,6 +23,7 @@ Letting only small tenants stream helped little. I removed the policy (commit "M
 
 - Writing to the disk tier took a fifth of a cold load. While memory is being filled, the writes are left to a later pass.
 - Files in arrival order start as groups of about a million rows, so that several threads load them, and are merged afterwards.
+  On `billing` the first minute went from 60 to 73 queries a second, which is within the noise of single runs. Decompression is the largest cost there.
 
 ## With a disk cache
 

@@ -4,7 +4,7 @@
 
 With 200 million rows and 2 GB, a node on 4 cores kept an eighth of its speed. The disk tier held each column with a dictionary of its own, so every miss hashed its values again and copied the tenant's dictionary.
 
-The cached form of these rows is 7 GB. The largest tenant takes 0.6 GB, and a miss costs about 0.8 MB for each query on average. At the memory's copy speed that would be 0.2 ms beside 2 ms of work.
+The cached form of these rows is 6 GB. The largest tenant takes 0.6 GB, and a miss costs about 0.8 MB for each query on average. At the memory's copy speed that would be 0.2 ms beside 2 ms of work.
 
 ## Keeping the codes
 
@@ -25,6 +25,9 @@ One node on 4 cores of a virtual machine, 16 clients, the last 35 s of single ru
 
 I measured those three changes only together. The collector decides more than they do. ZGC took 25 to 30% of the CPU, because the cache keeps the heap three quarters full and replaces
 500 MB of it a second. With G1 the profile is 55% queries, 22% collector and 14% I/O threads. Pages that are reused instead of collected would remove most of the rest; that needs operators that read off-heap or paged arrays.
+
+The last build served 965 with G1, against 2,150 in memory: 45%, where the aim is half. With the kernel's page cache dropped continuously it served 490.
+I do not know why it is below the 1,220 above.
 
 ## Failures
 
