@@ -37,8 +37,11 @@ Arrivals and slices got threads of normal priority, and the bound on the delay w
 
 Once warm, 4 workers read 0.97 times the bytes that arrived, and 50 workers 0.99 times. Those runs had small tables, of 2 million and 300,000 rows. While they warm up, workers read far more.
 
-Beside four heavy clients, an open loop of 2,000 queries a second had stalls of several seconds, and saturated the node within 15 minutes as the newest day grew.
+Beside four heavy clients, an open loop of 2,000 queries a second had stalls of several seconds, and saturated the node within 15 minutes as the newest day grew. That node had 6 GB.
+A later build with 12 GB ran for 7 minutes with a p99 of 27 ms. The p99 of its 5 s windows grew from 5 ms to as much as 497 ms.
 
 ## Replaced files
 
 `bench faults` replaces large files every 3 s. On 8 cores with 20 million rows the workers fell behind, and the harness reported 4,394 requests as hung. A bound on the wait for a slice left 1,693.
+A replacement made the merged group incomplete, so it was rewritten whole. A table that loses large files now keeps them in separate groups. That build had no violation with 5 million rows, but 6,468 with 20 million.
+A sorted file of a few row groups, alone in its group, counted as unsorted, so every miss loaded all tenants. It now counts as clustered, and 10 million rows pass a shorter run (`--seed 3 --faults 10`).

@@ -23,9 +23,19 @@ Letting only small tenants stream helped little. I removed the policy (commit "M
 
 - Writing to the disk tier took a fifth of a cold load. While memory is being filled, the writes are left to a later pass.
 - Files in arrival order start as groups of about a million rows, so that several threads load them, and are merged afterwards.
-  On `billing` the first minute went from 60 to 73 queries a second, which is within the noise of single runs. Decompression is the largest cost there.
+  On `billing` the first minute went from 60 to 73 queries a second, which is within the noise of single runs.
 
 ## With a disk cache
 
 The node reads 1.8 GB from its log and 3 MB of Parquet. It serves 61, 1,053, 1,657, 2,606 and 5,807 queries a second in its first five windows, of 6,100. The aim of 80% after 15 s is missed by 5 s.
 In the first 15 s the I/O threads take 10% of the CPU and the compilers 41%, so storage is no longer the limit.
+
+## Unsorted files with unique strings
+
+`billing` (20 million rows, 16 clients) serves 0, 1, 4, 8, 7, 39, 123, 236, 262 and 329 queries a second. Of the first 25 s of CPU, interning strings takes 22%, pre-touching the heap 20%, decoding 18% and the compilers 12%.
+Not tried: pruning row groups by the tenant column's Parquet dictionary, which would let a stream read one of its 16 files, and pre-touching after the load.
+
+## Rolling restarts
+
+Eight workers shared 7 cores at 1,500 queries a second under arrivals. Each restarted worker was ready after about 40 s, and no query failed. The worst 5 s had a p99 of 11 s.
+With standby loads four times as fast it was 4.8 s, in two of three restarts above the aim of 1 s.

@@ -164,7 +164,8 @@ public final class RowGroupIndex {
 
   /** Returns whether a tenant's rows can be read without reading most others. */
   public boolean isClustered() {
-    return tenantReadShare <= CLUSTERED_READ_SHARE || (isSortedByTenant && getRowGroupCount() * CLUSTERED_READ_SHARE >= 1);
+    return tenantReadShare <= CLUSTERED_READ_SHARE
+        || (isSortedByTenant && getRowGroupCount() * CLUSTERED_READ_SHARE >= 1);
   }
 
   /** Returns how many rows of other tenants a typical tenant's row groups hold. */
