@@ -63,3 +63,5 @@ Median milliseconds of three rounds, at scale factor 5 on one node with 8 cores:
 
 A fifth of q10's profile copies the customers' strings out of a join table. Loading both ends of each string in an earlier loop (`experiments/string-prefetch`) gained nothing:
 348 to 384 ms against 328 to 395 in five alternating rounds.
+
+Another run had q01 at twice its earlier time, at scale factor 10. At scale factor 2 on 4 cores of a shared machine, three warm rounds gave medians of 73, 67 and 63 ms, against the first release's 72, 66 and 57.
