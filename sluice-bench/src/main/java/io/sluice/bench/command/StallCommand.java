@@ -41,12 +41,13 @@ final class StallCommand implements Callable<Integer> {
    * A scan of the dashboard's events and four shuffled joins, all streaming. The union first
    * returns 1.2 MB, so a stalled client blocks each of these five stages in turn, back to the scan.
    * The last join runs in the final stage, and keeps the limit from ending other stages early.
+   * Neither branch has an order, which would put a blocking sort above the union.
    */
   private static final String DEFAULT_SQL =
       """
-      SELECT repeat('x', 1000) FROM generate_series(1, 1200) AS numbers
+      SELECT repeat('x', 1000) FROM generate_series(1, 1200) AS numbers (n) GROUP BY n
       UNION ALL
-      SELECT count(event_id)::text
+      SELECT ''
       FROM (
         SELECT event_id
         FROM events

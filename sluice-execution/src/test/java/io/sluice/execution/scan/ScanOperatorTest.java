@@ -40,7 +40,8 @@ class ScanOperatorTest {
   private final SimulatedNode node = simulation.startNode(new NodeAddress("worker", 0), 1);
   private final MemoryPool pool = new MemoryPool(64 << 20);
   private final SegmentCache cache =
-      new Storage(StorageConfig.forDirectory("simulated"), pool, simulation, IoExecutor.DIRECT, node)
+      new Storage(
+              StorageConfig.forDirectory("simulated"), pool, simulation, IoExecutor.DIRECT, node)
           .getSegmentCache();
   private final ScanOperatorFactory factory =
       new ScanOperatorFactory(new PlanNode.Scan(0, "t", COLUMNS, 1, List.of(), null, List.of()));
@@ -50,11 +51,13 @@ class ScanOperatorTest {
     MemoryCatalog catalog = new MemoryCatalog("tenant_id");
     catalog.putTable("t", COLUMNS, Collections.nCopies(400, List.of(Value.fromLong(1))), 100);
     List<Split> splits = catalog.getSnapshot().findTable("t").selectSplits(List.of());
-    Operator loader = factory.createOperator(createContext(splits.subList(0, 1), IoExecutor.DIRECT));
+    Operator loader =
+        factory.createOperator(createContext(splits.subList(0, 1), IoExecutor.DIRECT));
     advanceUntil(loader, OperatorStatus.FINISHED);
 
     OperatorContext context = createContext(splits, (_, _) -> {});
-    WeakReference<Object> columns = observeCachedRun(factory.getTableScan(context.getQuery(), false));
+    WeakReference<Object> columns =
+        observeCachedRun(factory.getTableScan(context.getQuery(), false));
     Operator operator = factory.createOperator(context);
     advanceUntil(operator, OperatorStatus.HAS_OUTPUT);
     advanceUntil(operator, OperatorStatus.BLOCKED);
@@ -77,26 +80,38 @@ class ScanOperatorTest {
 
   private OperatorContext createContext(List<Split> splits, IoExecutor ioExecutor) {
     QueryContext query =
-        new QueryContext(List.of(), FormatSettings.DEFAULT, pool.createQueryMemory(),
-            node.getScheduler().createGroup("tenant"), ioExecutor);
+        new QueryContext(
+            List.of(),
+            FormatSettings.DEFAULT,
+            pool.createQueryMemory(),
+            node.getScheduler().createGroup("tenant"),
+            ioExecutor);
     query.registerService(ScanInputs.class, new ScanInputs(cache, List.of(splits), 1));
     return new PolledContext(query);
   }
 
   private record PolledContext(QueryContext getQuery) implements OperatorContext {
     @Override
-    public InstanceId getInstanceId() { return InstanceId.createSingle(0); }
+    public InstanceId getInstanceId() {
+      return InstanceId.createSingle(0);
+    }
 
     @Override
-    public Waker getWaker() { return () -> {}; }
+    public Waker getWaker() {
+      return () -> {};
+    }
 
     @Override
-    public OperatorStatus blockOn(WaitReason reason) { return OperatorStatus.BLOCKED; }
+    public OperatorStatus blockOn(WaitReason reason) {
+      return OperatorStatus.BLOCKED;
+    }
 
     @Override
     public void publishScanFilter(int filterId, ScanFilter filter) {}
 
     @Override
-    public ScanFilter getScanFilter(int filterId) { return null; }
+    public ScanFilter getScanFilter(int filterId) {
+      return null;
+    }
   }
 }
