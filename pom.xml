@@ -12,12 +12,15 @@
 
   <modules>
     <module>sluice-runtime</module>
+    <module>sluice-simulation</module>
     <module>sluice-columnar</module>
     <module>sluice-plan</module>
+    <module>sluice-functions</module>
     <module>sluice-storage</module>
     <module>sluice-execution</module>
     <module>sluice-sql</module>
     <module>sluice-cluster</module>
+    <module>sluice-testing</module>
     <module>sluice-server</module>
     <module>sluice-bench</module>
   </modules>
@@ -72,6 +75,11 @@
         <groupId>com.ibm.icu</groupId>
         <artifactId>icu4j</artifactId>
         <version>79.1</version>
+      </dependency>
+      <dependency>
+        <groupId>com.github.ben-manes.caffeine</groupId>
+        <artifactId>caffeine</artifactId>
+        <version>3.3.1</version>
       </dependency>
     </dependencies>
   </dependencyManagement>

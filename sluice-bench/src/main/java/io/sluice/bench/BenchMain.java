@@ -1,6 +1,7 @@
 package io.sluice.bench;
 
 import io.sluice.bench.command.BenchCommand;
+import io.sluice.bench.command.CommandRunner;
 import io.sluice.bench.demo.DemoCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -21,11 +22,6 @@ public final class BenchMain {
 
   /** Runs one command line and returns its exit status. */
   public static int executeCommand(String... arguments) {
-    return new CommandLine(new BenchMain())
-        .setExecutionExceptionHandler((exception, commandLine, _) -> {
-          commandLine.getErr().println("error: " + exception);
-          return 1;
-        })
-        .execute(arguments);
+    return CommandRunner.executeCommand(new BenchMain(), arguments);
   }
 }

@@ -1,13 +1,13 @@
 package io.sluice.execution;
 
 import io.sluice.execution.exchange.ExchangePlan;
-import io.sluice.execution.expression.ExpressionOperators;
 import io.sluice.execution.join.JoinFactory;
 import io.sluice.execution.operator.BatchListSource;
 import io.sluice.execution.operator.OperatorFactory;
 import io.sluice.execution.operator.OperatorTree;
 import io.sluice.execution.operator.UnionOperator;
 import io.sluice.execution.operator.VirtualTableRows;
+import io.sluice.execution.projection.ExpressionOperators;
 import io.sluice.execution.recursion.RecursionFactory;
 import io.sluice.execution.reuse.Fragment;
 import io.sluice.execution.scan.ScanOperatorFactory;

@@ -2,7 +2,8 @@ package io.sluice.sql;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
-import io.sluice.storage.catalog.CatalogSnapshot;
+import io.sluice.plan.catalog.CatalogMetadata;
+import io.sluice.sql.session.SessionContext;
 import java.util.List;
 
 /**
@@ -11,10 +12,10 @@ import java.util.List;
  * @param placeholderTypes the types of {@code $1..$n}; never UNKNOWN
  * @param nowMicros the value of {@code now()}, in microseconds since 1970
  */
-public record PlanRequest(
+public record PlanRequest<C extends CatalogMetadata>(
     String sql,
     List<DataType> placeholderTypes,
     List<Value> placeholderValues,
     SessionContext session,
-    CatalogSnapshot snapshot,
+    C snapshot,
     long nowMicros) {}

@@ -4,6 +4,7 @@ import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.sql.ast.ExplainMode;
+import io.sluice.sql.session.BackendSignal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,7 @@
 package io.sluice.sql;
 
 import io.sluice.columnar.Column;
+import io.sluice.sql.session.SessionContext;
 import java.util.function.BiPredicate;
 
 /**

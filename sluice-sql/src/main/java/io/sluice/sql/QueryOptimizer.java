@@ -7,13 +7,13 @@ import io.sluice.plan.PlanNode;
 import io.sluice.plan.PlanValidator;
 import io.sluice.plan.QueryPlan;
 import io.sluice.plan.Stage;
+import io.sluice.plan.catalog.CatalogMetadata;
 import io.sluice.sql.logical.BoundQuery;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.optimizer.CardinalityEstimator;
 import io.sluice.sql.optimizer.LogicalOptimizer;
 import io.sluice.sql.stage.StagePlanner;
 import io.sluice.sql.stage.Topology;
-import io.sluice.storage.catalog.CatalogSnapshot;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +42,7 @@ public final class QueryOptimizer {
    */
   public static OptimizedQuery planQuery(
       BoundQuery query,
-      CatalogSnapshot catalog,
+      CatalogMetadata catalog,
       List<Value> sampleParameters,
       PlannerSettings settings) {
     CardinalityEstimator estimator = new CardinalityEstimator(catalog, sampleParameters);

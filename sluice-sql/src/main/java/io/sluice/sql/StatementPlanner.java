@@ -4,6 +4,7 @@ import io.sluice.columnar.Batch;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
+import io.sluice.plan.catalog.CatalogMetadata;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.ExplainMode;
@@ -25,7 +26,7 @@ import io.sluice.sql.catalog.VirtualTables;
 import io.sluice.sql.catalog.VisibleCatalog;
 import io.sluice.sql.logical.BoundQuery;
 import io.sluice.sql.parser.SqlParsing;
-import io.sluice.storage.catalog.CatalogSnapshot;
+import io.sluice.sql.session.SessionContext;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -82,7 +83,7 @@ public final class StatementPlanner<P> {
    * Returns the statement if its plan is cached and it is small enough for a network thread,
    * otherwise null.
    */
-  public @Nullable PlannedStatement<P> findCachedStatement(PlanRequest request) {
+  public @Nullable PlannedStatement<P> findCachedStatement(PlanRequest<?> request) {
     if (request.sql().length() > MAX_INLINE_TEXT_LENGTH) {
       return null;
     }
@@ -101,7 +102,7 @@ public final class StatementPlanner<P> {
   }
 
   /** Returns the statement, parsing and optimizing it unless its plan is cached. */
-  public PlannedStatement<P> planStatement(PlanRequest request) {
+  public PlannedStatement<P> planStatement(PlanRequest<?> request) {
     return runCompiler(
         request.sql(),
         shape -> {
@@ -116,7 +117,7 @@ public final class StatementPlanner<P> {
 
   /** Returns what {@link #describeStatement} has cached, otherwise null. Suits a network thread. */
   public @Nullable StatementTypes findCachedDescription(
-      String sql, List<DataType> declaredTypes, SessionContext session, CatalogSnapshot snapshot) {
+      String sql, List<DataType> declaredTypes, SessionContext session, CatalogMetadata snapshot) {
     try {
       StatementShape shape = StatementShape.scanShape(sql);
       return descriptions.findValue(
@@ -132,7 +133,7 @@ public final class StatementPlanner<P> {
    * @param declaredTypes the types of the first placeholders, UNKNOWN for those to infer
    */
   public StatementTypes describeStatement(
-      String sql, List<DataType> declaredTypes, SessionContext session, CatalogSnapshot snapshot) {
+      String sql, List<DataType> declaredTypes, SessionContext session, CatalogMetadata snapshot) {
     return runCompiler(
         sql,
         shape ->
@@ -148,7 +149,7 @@ public final class StatementPlanner<P> {
    * Returns the rows of a virtual table that describes the schema or the session. Tables of the
    * cluster's state have no rows here; see {@link VirtualTables}.
    */
-  public List<Batch> listCatalogRows(String qualifiedName, PlanRequest request) {
+  public List<Batch> listCatalogRows(String qualifiedName, PlanRequest<?> request) {
     CatalogRows rows =
         new CatalogRows(
             createCatalog(request.session(), request.snapshot()),
@@ -157,7 +158,8 @@ public final class StatementPlanner<P> {
     return VirtualTables.createBatches(qualifiedName, rows.listRows(qualifiedName));
   }
 
-  private ShapeCache.Variant<CachedPlan<P>> compilePlan(StatementShape shape, PlanRequest request) {
+  private ShapeCache.Variant<CachedPlan<P>> compilePlan(
+      StatementShape shape, PlanRequest<?> request) {
     ParsedQuery parsed = SqlParsing.parseQuery(request.sql());
     BoundStatement bound =
         BoundStatement.bindQuery(
@@ -218,7 +220,7 @@ public final class StatementPlanner<P> {
                 + bound.pinnedLiterals().get().size()));
   }
 
-  private VisibleCatalog createCatalog(SessionContext session, CatalogSnapshot snapshot) {
+  private VisibleCatalog createCatalog(SessionContext session, CatalogMetadata snapshot) {
     return new VisibleCatalog(
         snapshot,
         TenantRestriction.findRestriction(session),
@@ -227,7 +229,7 @@ public final class StatementPlanner<P> {
   }
 
   private PlannedStatement<P> instantiatePlan(
-      CachedPlan<P> plan, StatementShape shape, PlanRequest request) {
+      CachedPlan<P> plan, StatementShape shape, PlanRequest<?> request) {
     List<Value> parameters =
         createInputs(shape, request).evaluateParameters(plan.parameterSources());
     return new PlannedStatement<>(
@@ -237,7 +239,7 @@ public final class StatementPlanner<P> {
         plan.signal() == null ? null : plan.signal().evaluateSignal(parameters));
   }
 
-  private static ExecutionInputs createInputs(StatementShape shape, PlanRequest request) {
+  private static ExecutionInputs createInputs(StatementShape shape, PlanRequest<?> request) {
     return new ExecutionInputs(
         shape.literals(), request.placeholderValues(), request.session(), request.nowMicros());
   }
@@ -246,7 +248,7 @@ public final class StatementPlanner<P> {
       StatementShape shape,
       List<DataType> placeholderTypes,
       SessionContext session,
-      CatalogSnapshot snapshot) {
+      CatalogMetadata snapshot) {
     return new ShapeCache.Key(
         shape.key(),
         List.copyOf(placeholderTypes),

@@ -114,8 +114,8 @@ class OptimizerRewriteTest {
   }
 
   private static QueryPlan planQuery(String sql) {
-    PlanRequest request =
-        new PlanRequest(
+    PlanRequest<?> request =
+        new PlanRequest<>(
             sql, List.of(), List.of(), StatementPlannerTest.UNRESTRICTED, CATALOG.getSnapshot(), 0);
     return new StatementPlanner<OptimizedQuery>(
             new CatalogSettings(Set.of(), Map.of()), 1 << 20, Function.identity())

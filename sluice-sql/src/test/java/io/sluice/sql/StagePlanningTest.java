@@ -42,8 +42,8 @@ class StagePlanningTest {
           4   | 4   | hash merge                  | SELECT id, count(*) FROM facts GROUP BY 1 ORDER BY 1
           """)
   void choosesExchanges(int workerCount, int scanWorkerCount, String expected, String sql) {
-    PlanRequest request =
-        new PlanRequest(
+    PlanRequest<?> request =
+        new PlanRequest<>(
             sql, List.of(), List.of(), StatementPlannerTest.UNRESTRICTED, CATALOG.getSnapshot(), 0);
 
     OptimizedQuery query =

@@ -11,6 +11,8 @@ import io.sluice.plan.ScanPredicate;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.catalog.CatalogSettings;
+import io.sluice.sql.session.BackendSignal;
+import io.sluice.sql.session.SessionContext;
 import io.sluice.sql.stage.Topology;
 import io.sluice.storage.catalog.MemoryCatalog;
 import java.time.ZoneId;
@@ -252,7 +254,7 @@ class StatementPlannerTest {
     return catchThrowableOfType(QueryException.class, () -> planStatement(sql, UNRESTRICTED));
   }
 
-  private PlanRequest createRequest(String sql, SessionContext session) {
-    return new PlanRequest(sql, List.of(), List.of(), session, catalog.getSnapshot(), 1234);
+  private PlanRequest<?> createRequest(String sql, SessionContext session) {
+    return new PlanRequest<>(sql, List.of(), List.of(), session, catalog.getSnapshot(), 1234);
   }
 }

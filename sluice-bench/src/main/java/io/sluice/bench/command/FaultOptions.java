@@ -1,8 +1,8 @@
 package io.sluice.bench.command;
 
-import io.sluice.bench.fault.Fault;
 import io.sluice.bench.fault.FaultPlan;
 import io.sluice.bench.fault.NamespaceCluster;
+import io.sluice.bench.history.Fault;
 import io.sluice.server.config.ByteSize;
 import io.sluice.server.config.ConfigurationException;
 import java.io.IOException;

@@ -3,7 +3,6 @@ package io.sluice.bench.command;
 import io.sluice.bench.client.Credentials;
 import io.sluice.bench.client.NodeApi;
 import io.sluice.bench.fault.ChangingData;
-import io.sluice.bench.fault.FaultEvent;
 import io.sluice.bench.fault.FaultInjector;
 import io.sluice.bench.fault.FaultPlan;
 import io.sluice.bench.fault.NamespaceCluster;
@@ -12,6 +11,7 @@ import io.sluice.bench.fault.ResourceChecker;
 import io.sluice.bench.fault.ResourceMonitor;
 import io.sluice.bench.fault.ResourceSample;
 import io.sluice.bench.history.ClusterMonitor;
+import io.sluice.bench.history.FaultEvent;
 import io.sluice.bench.history.History;
 import io.sluice.bench.history.HistoryChecker;
 import io.sluice.bench.history.HistoryRecorder;
@@ -97,7 +97,9 @@ final class FaultsCommand implements Callable<Integer> {
     } else if (PrivateNamespace.isInside()) {
       violations = checkOwnCluster(faults.createPlan());
     } else {
-      return PrivateNamespace.runInside(spec.root().commandLine().getParseResult().originalArgs());
+      return PrivateNamespace.runInside(
+          spec.root().userObject().getClass(),
+          spec.root().commandLine().getParseResult().originalArgs());
     }
     violations.stream().limit(MAX_PRINTED_VIOLATIONS).forEach(IO::println);
     IO.println("violations: " + violations.size());

@@ -1,6 +1,7 @@
 package io.sluice.bench.demo;
 
-import io.sluice.bench.BenchMain;
+import io.sluice.bench.command.BenchCommand;
+import io.sluice.bench.command.CommandRunner;
 import io.sluice.server.cli.SluiceMain;
 import io.sluice.server.config.NodeOptions;
 import io.sluice.server.launcher.NodeDefinition;
@@ -85,8 +86,8 @@ public final class DemoCommand implements Callable<Integer> {
     }
     Path partialDirectory =
         Files.createTempDirectory(Files.createDirectories(directory), "partial-");
-    if (BenchMain.executeCommand(
-            "bench", "generate", "--rows=" + rowCount, "--output=" + partialDirectory)
+    if (CommandRunner.executeCommand(
+            new BenchCommand(), "generate", "--rows=" + rowCount, "--output=" + partialDirectory)
         != 0) {
       return false;
     }
@@ -131,9 +132,9 @@ public final class DemoCommand implements Callable<Integer> {
       String command, ManagedCluster cluster, Path dataDirectory, String... options) {
     List<String> arguments =
         new ArrayList<>(
-            List.of("bench", command, "--url=" + cluster.getJdbcUrl(), "--data=" + dataDirectory));
+            List.of(command, "--url=" + cluster.getJdbcUrl(), "--data=" + dataDirectory));
     arguments.addAll(List.of(options));
-    return BenchMain.executeCommand(arguments.toArray(String[]::new)) == 0;
+    return CommandRunner.executeCommand(new BenchCommand(), arguments.toArray(String[]::new)) == 0;
   }
 
   /**

@@ -2,6 +2,8 @@ package io.sluice.bench.fault;
 
 import io.sluice.bench.fault.NamespaceNetwork.Direction;
 import io.sluice.bench.fault.PacketRelay.Impairment;
+import io.sluice.bench.history.Fault;
+import io.sluice.bench.history.FaultEvent;
 import io.sluice.server.launcher.NodeDefinition;
 import io.sluice.server.launcher.NodeProcess;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package io.sluice.bench.fault;
 
+import io.sluice.bench.history.Fault;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

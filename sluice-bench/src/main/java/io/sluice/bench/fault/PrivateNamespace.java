@@ -1,6 +1,5 @@
 package io.sluice.bench.fault;
 
-import io.sluice.bench.BenchMain;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -35,8 +34,9 @@ public final class PrivateNamespace {
     }
   }
 
-  /** Runs {@link BenchMain} with {@code arguments} inside, and returns its exit status. */
-  public static int runInside(List<String> arguments) throws IOException, InterruptedException {
+  /** Runs {@code mainClass} with {@code arguments} inside, and returns its exit status. */
+  public static int runInside(Class<?> mainClass, List<String> arguments)
+      throws IOException, InterruptedException {
     List<String> command = createPrefix();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
@@ -46,7 +46,7 @@ public final class PrivateNamespace {
         "-D" + PROPERTY + "=true",
         "-cp",
         System.getProperty("java.class.path"),
-        BenchMain.class.getName());
+        mainClass.getName());
     command.addAll(arguments);
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     Runtime.getRuntime().addShutdownHook(new Thread(process.toHandle()::destroy));

@@ -2,8 +2,6 @@ package io.sluice.bench.history;
 
 import static java.util.Objects.requireNonNull;
 
-import io.sluice.bench.fault.Fault;
-import io.sluice.bench.fault.FaultEvent;
 import io.sluice.bench.result.QueryResult;
 import io.sluice.bench.result.ResultBuilder;
 import io.sluice.runtime.error.SqlState;

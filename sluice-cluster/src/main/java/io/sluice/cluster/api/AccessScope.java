@@ -1,6 +1,6 @@
 package io.sluice.cluster.api;
 
-import io.sluice.sql.SessionContext;
+import io.sluice.sql.session.SessionContext;
 import org.jspecify.annotations.Nullable;
 
 /**

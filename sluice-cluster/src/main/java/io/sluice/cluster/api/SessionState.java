@@ -1,8 +1,8 @@
 package io.sluice.cluster.api;
 
 import io.sluice.runtime.error.QueryException;
-import io.sluice.sql.SessionContext;
-import io.sluice.sql.StatementContext;
+import io.sluice.sql.session.SessionContext;
+import io.sluice.sql.session.StatementContext;
 import io.sluice.storage.store.LocationRedactor;
 import java.time.ZoneId;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.sluice.cluster.config;
 
-import io.sluice.cluster.protocol.ProcessUsage;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.EventLoop;
 import io.sluice.runtime.memory.MemoryPool;

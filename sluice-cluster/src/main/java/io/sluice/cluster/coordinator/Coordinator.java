@@ -190,7 +190,8 @@ public final class Coordinator implements QueryService {
   @Override
   public CompletableFuture<StatementDescription> describeStatement(
       SessionState session, String sql, List<DataType> declaredTypes) {
-    CatalogSnapshot snapshot = session.statement().selectSnapshot(context.catalog().getSnapshot());
+    CatalogSnapshot snapshot =
+        (CatalogSnapshot) session.statement().selectSnapshot(context.catalog().getSnapshot());
     CompletableFuture<StatementTypes> description;
     try {
       description =

@@ -18,10 +18,10 @@ import io.sluice.execution.result.ResultChunk;
 import io.sluice.execution.result.ResultEncoder;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import io.sluice.sql.BackendSignal;
 import io.sluice.sql.PlanRequest;
 import io.sluice.sql.PlannedStatement;
 import io.sluice.sql.ast.ExplainMode;
+import io.sluice.sql.session.BackendSignal;
 import io.sluice.storage.catalog.CatalogSnapshot;
 import java.util.List;
 import java.util.Map;
@@ -265,13 +265,13 @@ final class QueryExecution implements QueryHandle {
 
   private void planQuery(CatalogSnapshot snapshot) {
     changeState(State.PLANNING);
-    PlanRequest planRequest =
-        new PlanRequest(
+    PlanRequest<CatalogSnapshot> planRequest =
+        new PlanRequest<>(
             request.sql(),
             request.parameterTypes(),
             request.parameters(),
             request.session(),
-            request.session().statement().selectSnapshot(snapshot),
+            (CatalogSnapshot) request.session().statement().selectSnapshot(snapshot),
             startEpochMicros);
     PlannedStatement<CachedQuery> statement = context.planner().findCachedStatement(planRequest);
     if (statement != null && statement.plan().getVirtualTableNames().isEmpty()) {
@@ -288,7 +288,7 @@ final class QueryExecution implements QueryHandle {
 
   /** Continues once the statement's virtual tables, which may span coordinators, are collected. */
   private CompletableFuture<Void> collectVirtualRows(
-      PlanRequest planRequest, PlannedStatement<CachedQuery> statement) {
+      PlanRequest<CatalogSnapshot> planRequest, PlannedStatement<CachedQuery> statement) {
     return systemTables
         .encodeTables(statement.plan().getVirtualTableNames(), planRequest, request.session())
         .thenAccept(virtualRows -> prepareAndRunQuery(planRequest, statement, virtualRows));
@@ -304,7 +304,7 @@ final class QueryExecution implements QueryHandle {
   }
 
   private void prepareAndRunQuery(
-      PlanRequest planRequest,
+      PlanRequest<CatalogSnapshot> planRequest,
       PlannedStatement<CachedQuery> statement,
       Map<String, List<byte[]>> virtualRows) {
     try {
@@ -319,7 +319,7 @@ final class QueryExecution implements QueryHandle {
   }
 
   private PreparedQuery prepareQuery(
-      PlanRequest planRequest,
+      PlanRequest<CatalogSnapshot> planRequest,
       PlannedStatement<CachedQuery> statement,
       Map<String, List<byte[]>> virtualRows) {
     SessionState session = request.session();

@@ -10,7 +10,7 @@ import io.sluice.cluster.protocol.StageProfile;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.io.Clock;
-import io.sluice.sql.StatementContext;
+import io.sluice.sql.session.StatementContext;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;

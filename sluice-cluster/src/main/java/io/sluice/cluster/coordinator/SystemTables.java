@@ -16,6 +16,7 @@ import io.sluice.columnar.Values;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.sql.PlanRequest;
 import io.sluice.sql.catalog.VirtualTables;
+import io.sluice.storage.catalog.CatalogSnapshot;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.catalog.TableStatus;
 import java.util.Collections;
@@ -39,7 +40,7 @@ record SystemTables(CoordinatorContext context, ClusterInspector inspector) {
 
   /** Returns the encoded batches of each of {@code tableNames}, as {@code session} may see them. */
   CompletableFuture<Map<String, List<byte[]>>> encodeTables(
-      List<String> tableNames, PlanRequest request, SessionState session) {
+      List<String> tableNames, PlanRequest<CatalogSnapshot> request, SessionState session) {
     if (Collections.disjoint(tableNames, List.of(QUERIES, TENANTS, ACTIVITY))) {
       // A failure is thrown, so that the planning scheduler can repeat a step that ran out of time.
       return CompletableFuture.completedFuture(
@@ -57,7 +58,10 @@ record SystemTables(CoordinatorContext context, ClusterInspector inspector) {
   }
 
   private Map<String, List<byte[]>> encodeRows(
-      List<String> tableNames, PlanRequest request, SessionState session, ClusterReport report) {
+      List<String> tableNames,
+      PlanRequest<CatalogSnapshot> request,
+      SessionState session,
+      ClusterReport report) {
     if (!report.unreachableIds().isEmpty()) {
       session.statement().reportWarning(describeMissingRows(report.unreachableIds()));
     }
@@ -75,7 +79,10 @@ record SystemTables(CoordinatorContext context, ClusterInspector inspector) {
 
   /** Returns null for a table that describes the schema. */
   private @Nullable Stream<Map<String, Object>> listRows(
-      String name, PlanRequest request, SessionState session, ClusterReport report) {
+      String name,
+      PlanRequest<CatalogSnapshot> request,
+      SessionState session,
+      ClusterReport report) {
     return switch (name) {
       case "system.nodes" ->
           session.tenantBound()

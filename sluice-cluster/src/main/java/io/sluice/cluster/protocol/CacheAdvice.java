@@ -3,10 +3,10 @@ package io.sluice.cluster.protocol;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.ManifestCodec;
-import io.sluice.storage.source.WireFormat;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -41,17 +41,17 @@ public record CacheAdvice(
     ByteBuf output = Unpooled.buffer();
     output.writeBoolean(peers != null);
     if (peers != null) {
-      WireFormat.writeList(output, peers, peer -> peer.encode(output));
+      WirePrimitives.writeList(output, peers, peer -> peer.encode(output));
     }
     writeIds(output, partIds);
     writeIds(output, removedKeys);
-    WireFormat.writeList(
+    WirePrimitives.writeList(
         output,
         targets,
         target -> {
-          WireFormat.writeList(
+          WirePrimitives.writeList(
               output, target.manifests(), manifest -> codec.encodeManifest(output, manifest));
-          WireFormat.writeBytes(output, target.columns().toByteArray());
+          WirePrimitives.writeBytes(output, target.columns().toByteArray());
           output.writeBoolean(target.isArrival());
         });
     Arrays.stream(removedKeys).forEach(codec::removeManifest);
@@ -63,16 +63,16 @@ public record CacheAdvice(
     CacheAdvice advice =
         new CacheAdvice(
             input.readBoolean()
-                ? WireFormat.readList(input, () -> NodeAddress.decode(input))
+                ? WirePrimitives.readList(input, () -> NodeAddress.decode(input))
                 : null,
             readIds(input),
             readIds(input),
-            WireFormat.readList(
+            WirePrimitives.readList(
                 input,
                 () ->
                     new Target(
-                        WireFormat.readList(input, () -> codec.decodeManifest(input)),
-                        BitSet.valueOf(WireFormat.readBytes(input)),
+                        WirePrimitives.readList(input, () -> codec.decodeManifest(input)),
+                        BitSet.valueOf(WirePrimitives.readBytes(input)),
                         input.readBoolean())));
     Arrays.stream(advice.removedKeys).forEach(codec::removeManifest);
     return advice;
@@ -84,7 +84,7 @@ public record CacheAdvice(
   }
 
   private static long[] readIds(ByteBuf input) {
-    long[] ids = new long[WireFormat.readCount(input)];
+    long[] ids = new long[WirePrimitives.readCount(input)];
     Arrays.setAll(ids, _ -> input.readLong());
     return ids;
   }

@@ -1,9 +1,9 @@
 package io.sluice.cluster.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
-import io.sluice.storage.source.WireFormat;
 
 /**
  * Carries one encoded {@link CacheAdvice}.
@@ -18,7 +18,7 @@ public record CacheAdviceMessage(long sequence, boolean isComplete, byte[] conte
           MessageCodes.CACHE_ADVICE,
           input ->
               new CacheAdviceMessage(
-                  input.readLong(), input.readBoolean(), WireFormat.readBytes(input)));
+                  input.readLong(), input.readBoolean(), WirePrimitives.readBytes(input)));
 
   @Override
   public MessageType<?> getType() {
@@ -27,6 +27,6 @@ public record CacheAdviceMessage(long sequence, boolean isComplete, byte[] conte
 
   @Override
   public void encode(ByteBuf output) {
-    WireFormat.writeBytes(output.writeLong(sequence).writeBoolean(isComplete), content);
+    WirePrimitives.writeBytes(output.writeLong(sequence).writeBoolean(isComplete), content);
   }
 }

@@ -1,9 +1,9 @@
 package io.sluice.cluster.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
-import io.sluice.storage.source.WireFormat;
 
 /** Calls a {@link Procedure}, whose result returns in {@link CallReplyMessage}s. */
 record CallMessage(long callId, String procedureName, byte[] argument) implements Message {
@@ -12,7 +12,9 @@ record CallMessage(long callId, String procedureName, byte[] argument) implement
           MessageCodes.CALL,
           input ->
               new CallMessage(
-                  input.readLong(), WireFormat.readText(input), WireFormat.readBytes(input)));
+                  input.readLong(),
+                  WirePrimitives.readText(input),
+                  WirePrimitives.readBytes(input)));
 
   @Override
   public MessageType<?> getType() {
@@ -21,7 +23,7 @@ record CallMessage(long callId, String procedureName, byte[] argument) implement
 
   @Override
   public void encode(ByteBuf output) {
-    WireFormat.writeText(output.writeLong(callId), procedureName);
-    WireFormat.writeBytes(output, argument);
+    WirePrimitives.writeText(output.writeLong(callId), procedureName);
+    WirePrimitives.writeBytes(output, argument);
   }
 }

@@ -1,9 +1,9 @@
 package io.sluice.cluster.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
-import io.sluice.storage.source.WireFormat;
 
 /**
  * A part of the result of a {@link CallMessage}. Its offset reveals the loss of an earlier part.
@@ -17,7 +17,7 @@ record CallReplyMessage(long callId, int offset, boolean isLast, byte[] part) im
                   input.readLong(),
                   input.readInt(),
                   input.readBoolean(),
-                  WireFormat.readBytes(input)));
+                  WirePrimitives.readBytes(input)));
 
   @Override
   public MessageType<?> getType() {
@@ -26,6 +26,6 @@ record CallReplyMessage(long callId, int offset, boolean isLast, byte[] part) im
 
   @Override
   public void encode(ByteBuf output) {
-    WireFormat.writeBytes(output.writeLong(callId).writeInt(offset).writeBoolean(isLast), part);
+    WirePrimitives.writeBytes(output.writeLong(callId).writeInt(offset).writeBoolean(isLast), part);
   }
 }

@@ -1,12 +1,12 @@
 package io.sluice.cluster.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.execution.result.ResultChunk;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
-import io.sluice.storage.source.WireFormat;
 import java.util.List;
 
 /**
@@ -56,15 +56,15 @@ public record EndMessage(AttemptUsage usage, Outcome outcome, List<StageProfile>
       case Stopped _ -> output.writeByte(0);
       case Refused _ -> output.writeByte(1);
       case Failed(QueryException error) -> {
-        WireFormat.writeText(output.writeByte(2), error.getSqlState().name());
-        WireFormat.writeText(output, error.getMessage());
+        WirePrimitives.writeText(output.writeByte(2), error.getSqlState().name());
+        WirePrimitives.writeText(output, error.getMessage());
       }
       case Completed(ResultChunk lastChunk, ResultTotals totals) -> {
         lastChunk.encode(output.writeByte(3));
         totals.encode(output);
       }
     }
-    WireFormat.writeList(output, profiles, profile -> profile.encode(output));
+    WirePrimitives.writeList(output, profiles, profile -> profile.encode(output));
   }
 
   private static EndMessage decode(ByteBuf input) {
@@ -76,10 +76,11 @@ public record EndMessage(AttemptUsage usage, Outcome outcome, List<StageProfile>
           case 2 ->
               new Failed(
                   new QueryException(
-                      SqlState.valueOf(WireFormat.readText(input)), WireFormat.readText(input)));
+                      SqlState.valueOf(WirePrimitives.readText(input)),
+                      WirePrimitives.readText(input)));
           default -> new Completed(ResultChunk.decode(input), ResultTotals.decode(input));
         };
     return new EndMessage(
-        usage, outcome, WireFormat.readList(input, () -> StageProfile.decode(input)));
+        usage, outcome, WirePrimitives.readList(input, () -> StageProfile.decode(input)));
   }
 }

@@ -1,9 +1,9 @@
 package io.sluice.cluster.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
-import io.sluice.storage.source.WireFormat;
 import java.util.BitSet;
 
 /** Tells a coordinator that tenant queries keep missing {@code columns} of a table definition. */
@@ -12,7 +12,8 @@ public record HotColumnsMessage(long tableId, BitSet columns) implements Message
       new MessageType<>(
           MessageCodes.HOT_COLUMNS,
           input ->
-              new HotColumnsMessage(input.readLong(), BitSet.valueOf(WireFormat.readBytes(input))));
+              new HotColumnsMessage(
+                  input.readLong(), BitSet.valueOf(WirePrimitives.readBytes(input))));
 
   @Override
   public MessageType<?> getType() {
@@ -21,6 +22,6 @@ public record HotColumnsMessage(long tableId, BitSet columns) implements Message
 
   @Override
   public void encode(ByteBuf output) {
-    WireFormat.writeBytes(output.writeLong(tableId), columns.toByteArray());
+    WirePrimitives.writeBytes(output.writeLong(tableId), columns.toByteArray());
   }
 }

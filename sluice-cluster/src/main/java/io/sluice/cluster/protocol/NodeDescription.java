@@ -2,7 +2,7 @@ package io.sluice.cluster.protocol;
 
 import io.netty.buffer.ByteBuf;
 import io.sluice.cluster.config.NodeRole;
-import io.sluice.storage.source.WireFormat;
+import io.sluice.columnar.wire.WirePrimitives;
 
 /**
  * What a node tells a coordinator when it joins.
@@ -14,7 +14,7 @@ public record NodeDescription(
     String nodeId, long incarnation, NodeRole role, int threadCount, long poolBytes) {
   static NodeDescription decode(ByteBuf input) {
     return new NodeDescription(
-        WireFormat.readText(input),
+        WirePrimitives.readText(input),
         input.readLong(),
         NodeRole.values()[input.readByte()],
         input.readInt(),
@@ -22,7 +22,7 @@ public record NodeDescription(
   }
 
   void encode(ByteBuf output) {
-    WireFormat.writeText(output, nodeId);
+    WirePrimitives.writeText(output, nodeId);
     output
         .writeLong(incarnation)
         .writeByte(role.ordinal())

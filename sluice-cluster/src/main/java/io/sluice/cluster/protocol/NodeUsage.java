@@ -1,6 +1,7 @@
 package io.sluice.cluster.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.sluice.cluster.config.ProcessUsage;
 
 /**
  * The resources that a node uses, for all coordinators together.

@@ -1,7 +1,7 @@
 package io.sluice.cluster.protocol;
 
 import io.netty.buffer.ByteBuf;
-import io.sluice.storage.source.WireFormat;
+import io.sluice.columnar.wire.WirePrimitives;
 import java.util.BitSet;
 
 /**
@@ -14,11 +14,12 @@ import java.util.BitSet;
 public record OwnedBuckets(BitSet first, BitSet second) {
   static OwnedBuckets decode(ByteBuf input) {
     return new OwnedBuckets(
-        BitSet.valueOf(WireFormat.readBytes(input)), BitSet.valueOf(WireFormat.readBytes(input)));
+        BitSet.valueOf(WirePrimitives.readBytes(input)),
+        BitSet.valueOf(WirePrimitives.readBytes(input)));
   }
 
   void encode(ByteBuf output) {
-    WireFormat.writeBytes(output, first.toByteArray());
-    WireFormat.writeBytes(output, second.toByteArray());
+    WirePrimitives.writeBytes(output, first.toByteArray());
+    WirePrimitives.writeBytes(output, second.toByteArray());
   }
 }

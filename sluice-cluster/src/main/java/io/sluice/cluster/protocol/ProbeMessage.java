@@ -1,10 +1,10 @@
 package io.sluice.cluster.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
 import io.sluice.runtime.transport.NodeAddress;
-import io.sluice.storage.source.WireFormat;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,7 @@ public record ProbeMessage(
     if (ownedBuckets != null) {
       ownedBuckets.encode(output);
     }
-    WireFormat.writeList(
+    WirePrimitives.writeList(
         output, remoteCpuTimes, time -> output.writeLong(time.attemptId).writeLong(time.cpuNanos));
   }
 
@@ -50,6 +50,6 @@ public record ProbeMessage(
         input.readLong(),
         input.readBoolean() ? NodeAddress.decode(input) : null,
         input.readBoolean() ? OwnedBuckets.decode(input) : null,
-        WireFormat.readList(input, () -> new RemoteCpu(input.readLong(), input.readLong())));
+        WirePrimitives.readList(input, () -> new RemoteCpu(input.readLong(), input.readLong())));
   }
 }

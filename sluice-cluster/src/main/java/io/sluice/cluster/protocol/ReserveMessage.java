@@ -1,9 +1,9 @@
 package io.sluice.cluster.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
-import io.sluice.storage.source.WireFormat;
 
 /**
  * Queues an attempt for admission to a worker, which answers with a {@link GrantMessage}. The
@@ -21,7 +21,7 @@ public record ReserveMessage(long sessionId, long attemptId, String tenant, Reso
 
   @Override
   public void encode(ByteBuf output) {
-    WireFormat.writeText(output.writeLong(sessionId).writeLong(attemptId), tenant);
+    WirePrimitives.writeText(output.writeLong(sessionId).writeLong(attemptId), tenant);
     demand.encode(output);
   }
 
@@ -29,7 +29,7 @@ public record ReserveMessage(long sessionId, long attemptId, String tenant, Reso
     return new ReserveMessage(
         input.readLong(),
         input.readLong(),
-        WireFormat.readText(input),
+        WirePrimitives.readText(input),
         ResourceDemand.decode(input));
   }
 }

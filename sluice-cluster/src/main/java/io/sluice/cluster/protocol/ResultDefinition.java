@@ -3,12 +3,12 @@ package io.sluice.cluster.protocol;
 import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchCodec;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.execution.operator.VirtualTableRows;
 import io.sluice.execution.result.ResultFormat;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.QueryPlan;
 import io.sluice.plan.Stage;
-import io.sluice.storage.source.WireFormat;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -54,8 +54,8 @@ public record ResultDefinition(
     Map<String, List<byte[]>> virtualRows = new HashMap<>();
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       virtualRows.put(
-          WireFormat.readText(input),
-          WireFormat.readList(input, () -> WireFormat.readBytes(input)));
+          WirePrimitives.readText(input),
+          WirePrimitives.readList(input, () -> WirePrimitives.readBytes(input)));
     }
     return new ResultDefinition(format, deliveredPrefix, virtualRows);
   }
@@ -65,8 +65,8 @@ public record ResultDefinition(
     deliveredPrefix.encode(output);
     output.writeInt(virtualRows.size());
     virtualRows.forEach((tableName, batches) -> {
-      WireFormat.writeText(output, tableName);
-      WireFormat.writeList(output, batches, batch -> WireFormat.writeBytes(output, batch));
+      WirePrimitives.writeText(output, tableName);
+      WirePrimitives.writeList(output, batches, batch -> WirePrimitives.writeBytes(output, batch));
     });
   }
 }

@@ -2,7 +2,7 @@ package io.sluice.cluster.protocol;
 
 import io.netty.buffer.ByteBuf;
 import io.sluice.cluster.api.AccessScope;
-import io.sluice.storage.source.WireFormat;
+import io.sluice.columnar.wire.WirePrimitives;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,19 +36,19 @@ public record Signal(Kind kind, long targetId, AccessScope requester, byte @Null
         Kind.values()[input.readByte()],
         input.readLong(),
         new AccessScope(
-            input.readBoolean() ? WireFormat.readText(input) : null, input.readBoolean()),
-        input.readBoolean() ? WireFormat.readBytes(input) : null);
+            input.readBoolean() ? WirePrimitives.readText(input) : null, input.readBoolean()),
+        input.readBoolean() ? WirePrimitives.readBytes(input) : null);
   }
 
   void encode(ByteBuf output) {
     output.writeByte(kind.ordinal()).writeLong(targetId).writeBoolean(requester.tenant() != null);
     if (requester.tenant() != null) {
-      WireFormat.writeText(output, requester.tenant());
+      WirePrimitives.writeText(output, requester.tenant());
     }
     output.writeBoolean(requester.isBound());
     output.writeBoolean(secretKey != null);
     if (secretKey != null) {
-      WireFormat.writeBytes(output, secretKey);
+      WirePrimitives.writeBytes(output, secretKey);
     }
   }
 }

@@ -1,9 +1,9 @@
 package io.sluice.cluster.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
-import io.sluice.storage.source.WireFormat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +27,7 @@ public record SliceReplyMessage(
                   input.readLong(),
                   input.readInt(),
                   input.readInt(),
-                  ByteBuffer.wrap(WireFormat.readBytes(input)),
+                  ByteBuffer.wrap(WirePrimitives.readBytes(input)),
                   () -> {}));
 
   private static final int MAX_FRAGMENT_BYTES = 128 << 10;

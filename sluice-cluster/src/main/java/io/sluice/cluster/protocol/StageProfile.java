@@ -1,11 +1,11 @@
 package io.sluice.cluster.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.execution.operator.Driver;
 import io.sluice.execution.operator.InstanceProfile;
 import io.sluice.execution.operator.OperatorTree;
 import io.sluice.runtime.scheduler.WaitReason;
-import io.sluice.storage.source.WireFormat;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -91,7 +91,7 @@ public record StageProfile(long[] outputRowCounts, long[] operatorNanos, long[] 
   }
 
   private static long[] readArray(ByteBuf input) {
-    long[] values = new long[WireFormat.readCount(input)];
+    long[] values = new long[WirePrimitives.readCount(input)];
     Arrays.setAll(values, _ -> input.readLong());
     return values;
   }

@@ -4,12 +4,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.execution.exchange.ScanPlacement;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.ManifestCodec;
-import io.sluice.storage.source.WireFormat;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -31,7 +31,7 @@ public final class StartDecoder {
         readAttempt(input),
         input.readInt(),
         ResourceDemand.decode(input),
-        WireFormat.readList(input, () -> readSplits(input)),
+        WirePrimitives.readList(input, () -> readSplits(input)),
         input.readBoolean() ? ResultDefinition.decode(input) : null);
   }
 
@@ -39,38 +39,39 @@ public final class StartDecoder {
     return new AttemptDefinition(
         input.readLong(),
         readEntry(
-            input, SharedPlan.class, content -> new SharedPlan(WireFormat.readBytes(content))),
-        WireFormat.readList(input, () -> WireFormat.readValue(input)),
+            input, SharedPlan.class, content -> new SharedPlan(WirePrimitives.readBytes(content))),
+        WirePrimitives.readList(input, () -> WirePrimitives.readValue(input)),
         readEntry(
             input,
             FormatSettings.class,
             content ->
                 new FormatSettings(
-                    ZoneId.of(WireFormat.readText(content)),
-                    WireFormat.readText(content),
+                    ZoneId.of(WirePrimitives.readText(content)),
+                    WirePrimitives.readText(content),
                     content.readByte())),
-        WireFormat.readText(input),
-        WireFormat.readList(input, () -> readEntry(input, NodeAddress.class, NodeAddress::decode)),
+        WirePrimitives.readText(input),
+        WirePrimitives.readList(
+            input, () -> readEntry(input, NodeAddress.class, NodeAddress::decode)),
         input.readInt(),
-        WireFormat.readList(
+        WirePrimitives.readList(
             input,
             () ->
                 new ScanPlacement(
-                    BitSet.valueOf(WireFormat.readBytes(input)), input.readBoolean())),
+                    BitSet.valueOf(WirePrimitives.readBytes(input)), input.readBoolean())),
         input.readLong(),
         input.readBoolean(),
         input.readBoolean());
   }
 
   private List<Split> readSplits(ByteBuf input) {
-    int splitCount = WireFormat.readCount(input);
+    int splitCount = WirePrimitives.readCount(input);
     List<Split> splits = new ArrayList<>(splitCount);
     List<Manifest> splitManifests = List.of();
     for (int index = 0; index < splitCount; index++) {
       if (!input.readBoolean()) {
-        splitManifests = WireFormat.readList(input, () -> manifests.decodeManifest(input));
+        splitManifests = WirePrimitives.readList(input, () -> manifests.decodeManifest(input));
       }
-      Value tenant = WireFormat.readValue(input);
+      Value tenant = WirePrimitives.readValue(input);
       splits.add(
           new Split(
               splitManifests,

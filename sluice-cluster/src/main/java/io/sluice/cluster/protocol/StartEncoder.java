@@ -4,11 +4,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.sluice.columnar.Values;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.ManifestCodec;
-import io.sluice.storage.source.WireFormat;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +51,7 @@ public final class StartEncoder {
     }
     writeAttempt(output, attempt, encodedPlan);
     assignment.demand().encode(output.writeInt(assignment.workerIndex()));
-    WireFormat.writeList(output, assignment.splits(), splits -> writeSplits(output, splits));
+    WirePrimitives.writeList(output, assignment.splits(), splits -> writeSplits(output, splits));
     ResultDefinition result = assignment.result();
     output.writeBoolean(result != null);
     if (result != null) {
@@ -63,16 +63,16 @@ public final class StartEncoder {
   private void writeAttempt(ByteBuf output, AttemptDefinition attempt, byte[] encodedPlan) {
     output.writeLong(attempt.attemptId());
     if (writeReference(output, attempt.plan().getKey(), attempt.plan().estimateSentBytes())) {
-      WireFormat.writeBytes(output, encodedPlan);
+      WirePrimitives.writeBytes(output, encodedPlan);
     }
-    WireFormat.writeList(
-        output, attempt.parameters(), value -> WireFormat.writeValue(output, value));
+    WirePrimitives.writeList(
+        output, attempt.parameters(), value -> WirePrimitives.writeValue(output, value));
     if (writeReference(output, attempt.formatSettings(), 0)) {
-      WireFormat.writeText(output, attempt.formatSettings().timeZone().getId());
-      WireFormat.writeText(output, attempt.formatSettings().timeZoneName());
+      WirePrimitives.writeText(output, attempt.formatSettings().timeZone().getId());
+      WirePrimitives.writeText(output, attempt.formatSettings().timeZoneName());
       output.writeByte(attempt.formatSettings().extraFloatDigits());
     }
-    WireFormat.writeText(output, attempt.tenant());
+    WirePrimitives.writeText(output, attempt.tenant());
     output.writeInt(attempt.workers().size());
     for (NodeAddress worker : attempt.workers()) {
       if (writeReference(output, worker, 0)) {
@@ -80,11 +80,11 @@ public final class StartEncoder {
       }
     }
     output.writeInt(attempt.partitionCount());
-    WireFormat.writeList(
+    WirePrimitives.writeList(
         output,
         attempt.scans(),
         scan -> {
-          WireFormat.writeBytes(output, scan.workerIndexes().toByteArray());
+          WirePrimitives.writeBytes(output, scan.workerIndexes().toByteArray());
           output.writeBoolean(scan.isReplicated());
         });
     output.writeLong(attempt.initialCpuNanos()).writeBoolean(attempt.isProfiled());
@@ -98,10 +98,10 @@ public final class StartEncoder {
       output.writeBoolean(split.manifests() == previousManifests);
       if (split.manifests() != previousManifests) {
         previousManifests = split.manifests();
-        WireFormat.writeList(
+        WirePrimitives.writeList(
             output, previousManifests, manifest -> manifests.encodeManifest(output, manifest));
       }
-      WireFormat.writeValue(output, Objects.requireNonNullElse(split.tenant(), Values.NULL));
+      WirePrimitives.writeValue(output, Objects.requireNonNullElse(split.tenant(), Values.NULL));
       output
           .writeShort(split.bucket())
           .writeLong(split.estimatedRowCount())

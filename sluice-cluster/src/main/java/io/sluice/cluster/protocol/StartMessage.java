@@ -1,9 +1,9 @@
 package io.sluice.cluster.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
-import io.sluice.storage.source.WireFormat;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,7 @@ public final class StartMessage implements Message {
   public static final MessageType<StartMessage> TYPE =
       new MessageType<>(
           MessageCodes.START,
-          input -> new StartMessage(input.readLong(), WireFormat.readBytes(input)));
+          input -> new StartMessage(input.readLong(), WirePrimitives.readBytes(input)));
 
   private final long sessionId;
   private final @Nullable Assignment assignment;
@@ -52,6 +52,7 @@ public final class StartMessage implements Message {
 
   @Override
   public void encode(ByteBuf output) {
-    WireFormat.writeBytes(output.writeLong(sessionId), Objects.requireNonNull(encodedAssignment));
+    WirePrimitives.writeBytes(
+        output.writeLong(sessionId), Objects.requireNonNull(encodedAssignment));
   }
 }

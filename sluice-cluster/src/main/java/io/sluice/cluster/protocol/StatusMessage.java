@@ -1,9 +1,9 @@
 package io.sluice.cluster.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
-import io.sluice.storage.source.WireFormat;
 import java.util.List;
 
 /**
@@ -31,7 +31,7 @@ public record StatusMessage(
   @Override
   public void encode(ByteBuf output) {
     usage.encode(output.writeLong(sessionId).writeBoolean(isDraining).writeBoolean(isLoading));
-    WireFormat.writeList(output, attempts, attempt -> attempt.encode(output));
+    WirePrimitives.writeList(output, attempts, attempt -> attempt.encode(output));
   }
 
   private static StatusMessage decode(ByteBuf input) {
@@ -40,6 +40,6 @@ public record StatusMessage(
         input.readBoolean(),
         input.readBoolean(),
         NodeUsage.decode(input),
-        WireFormat.readList(input, () -> AttemptUsage.decode(input)));
+        WirePrimitives.readList(input, () -> AttemptUsage.decode(input)));
   }
 }

@@ -1,9 +1,9 @@
 package io.sluice.cluster.protocol;
 
 import io.netty.buffer.ByteBuf;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
-import io.sluice.storage.source.WireFormat;
 
 /**
  * Queues for one of a tenant's concurrency slots at the worker that counts them, which answers with
@@ -23,12 +23,12 @@ public record TenantSlotMessage(long sessionId, long reservationId, String tenan
 
   @Override
   public void encode(ByteBuf output) {
-    WireFormat.writeText(output.writeLong(sessionId).writeLong(reservationId), tenant);
+    WirePrimitives.writeText(output.writeLong(sessionId).writeLong(reservationId), tenant);
     output.writeBoolean(isHeld);
   }
 
   private static TenantSlotMessage decode(ByteBuf input) {
     return new TenantSlotMessage(
-        input.readLong(), input.readLong(), WireFormat.readText(input), input.readBoolean());
+        input.readLong(), input.readLong(), WirePrimitives.readText(input), input.readBoolean());
   }
 }

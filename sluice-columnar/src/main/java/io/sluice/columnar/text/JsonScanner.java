@@ -106,11 +106,11 @@ public final class JsonScanner {
     return valueEnd;
   }
 
-  int getKeyStart() {
+  public int getKeyStart() {
     return keyStart;
   }
 
-  int getKeyEnd() {
+  public int getKeyEnd() {
     return keyEnd;
   }
 

@@ -2,8 +2,11 @@ package io.sluice.execution.aggregate;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Layout;
+import io.sluice.execution.aggregate.call.AggregateSpec;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorFactory;
+import io.sluice.function.aggregate.AggregateCatalog;
+import io.sluice.function.aggregate.AggregateFunction;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;

@@ -5,7 +5,9 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
-import io.sluice.execution.hash.VectorRows;
+import io.sluice.columnar.VectorRows;
+import io.sluice.execution.aggregate.holistic.ElementStore;
+import io.sluice.execution.aggregate.holistic.HolisticAccumulator;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
@@ -22,7 +24,7 @@ import java.util.List;
 
 /**
  * A source that sorts the rows of a {@link HolisticSpill} externally and streams each group through
- * the call's {@link Finisher}, so that a group may exceed memory. Headers sort before their group's
+ * the call's {@code Finisher}, so that a group may exceed memory. Headers sort before their group's
  * elements, which gives its size in advance. The output has the layout of spilled states, with the
  * result as the call's state and no state for the other calls.
  */

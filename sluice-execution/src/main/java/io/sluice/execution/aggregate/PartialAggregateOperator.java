@@ -1,6 +1,7 @@
 package io.sluice.execution.aggregate;
 
 import io.sluice.columnar.Batch;
+import io.sluice.execution.aggregate.grouping.KeyClustering;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.execution.state.StateArena;

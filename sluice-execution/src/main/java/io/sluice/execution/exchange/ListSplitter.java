@@ -6,7 +6,7 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.LittleEndian;
 import io.sluice.columnar.VectorHasher;
-import io.sluice.execution.aggregate.DistinctLists;
+import io.sluice.execution.aggregate.distinct.DistinctLists;
 import io.sluice.execution.spill.RowGrouper;
 import io.sluice.plan.Distribution;
 import java.util.Arrays;

@@ -8,6 +8,7 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.LittleEndian;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.columnar.VectorRows;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.PagedStrings;
 import io.sluice.execution.state.StateArena;

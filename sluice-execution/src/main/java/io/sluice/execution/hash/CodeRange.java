@@ -4,6 +4,7 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.RowKernels;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -2,6 +2,7 @@ package io.sluice.execution.hash;
 
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Layout;
+import io.sluice.columnar.VectorRows;
 import io.sluice.execution.state.StateArena;
 import java.util.Arrays;
 

@@ -3,6 +3,7 @@ package io.sluice.execution.hash;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Layout;
+import io.sluice.columnar.RowKernels;
 import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.StateArena;
 import org.jspecify.annotations.Nullable;

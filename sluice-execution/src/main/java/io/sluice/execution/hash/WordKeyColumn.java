@@ -9,6 +9,7 @@ import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.columnar.VectorRows;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
 import java.util.Arrays;

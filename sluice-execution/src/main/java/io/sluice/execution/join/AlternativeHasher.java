@@ -3,10 +3,10 @@ package io.sluice.execution.join;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.VectorHasher;
-import io.sluice.execution.expression.Evaluator;
-import io.sluice.execution.hash.VectorRows;
+import io.sluice.columnar.VectorRows;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.state.StateArena;
+import io.sluice.expression.Evaluator;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -29,10 +29,12 @@ final class AlternativeHasher {
     this.side = side;
     this.guards =
         side.guards().stream()
-            .map(each -> each.expression().createEvaluator(query, arena))
+            .map(each -> each.expression().createEvaluator(query, arena::reserveBytes))
             .toList();
     this.keys =
-        side.keys().stream().map(each -> each.expression().createEvaluator(query, arena)).toList();
+        side.keys().stream()
+            .map(each -> each.expression().createEvaluator(query, arena::reserveBytes))
+            .toList();
     this.keyIndexes = IntStream.range(0, keys.size()).toArray();
     this.arena = arena;
   }

@@ -2,7 +2,7 @@ package io.sluice.execution.join;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.DictionaryVector;
-import io.sluice.execution.hash.VectorRows;
+import io.sluice.columnar.VectorRows;
 import io.sluice.execution.rows.ReadableColumn;
 import io.sluice.plan.JoinType;
 import java.util.Arrays;

@@ -5,7 +5,7 @@ import static io.sluice.plan.Expressions.isCall;
 import static io.sluice.plan.Expressions.splitConjuncts;
 
 import io.sluice.columnar.DataType;
-import io.sluice.execution.expression.ExpressionCompiler;
+import io.sluice.expression.ExpressionCompiler;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;

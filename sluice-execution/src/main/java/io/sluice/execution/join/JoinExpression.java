@@ -2,8 +2,8 @@ package io.sluice.execution.join;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
-import io.sluice.execution.expression.CompiledExpression;
-import io.sluice.execution.expression.ExpressionCompiler;
+import io.sluice.expression.CompiledExpression;
+import io.sluice.expression.ExpressionCompiler;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;

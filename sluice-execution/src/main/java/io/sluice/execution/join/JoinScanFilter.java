@@ -4,7 +4,7 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
-import io.sluice.execution.hash.VectorRows;
+import io.sluice.columnar.VectorRows;
 import io.sluice.execution.operator.ScanFilter;
 import io.sluice.execution.rows.CodedColumn;
 import org.jspecify.annotations.Nullable;

@@ -4,7 +4,7 @@ import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.VectorHasher;
-import io.sluice.execution.hash.VectorRows;
+import io.sluice.columnar.VectorRows;
 import io.sluice.execution.rows.IntegerBounds;
 import io.sluice.execution.rows.ReadableColumn;
 import io.sluice.plan.JoinKey;

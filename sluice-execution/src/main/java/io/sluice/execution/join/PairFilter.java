@@ -1,9 +1,9 @@
 package io.sluice.execution.join;
 
 import io.sluice.columnar.Batch;
-import io.sluice.execution.expression.SlicedPredicate;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.state.StateArena;
+import io.sluice.expression.SlicedPredicate;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.sluice.execution.join;
 
-import io.sluice.execution.hash.RowKernels;
+import io.sluice.columnar.RowKernels;
 import io.sluice.execution.state.StateArena;
 import java.util.Arrays;
 

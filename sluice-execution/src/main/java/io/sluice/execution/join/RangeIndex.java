@@ -3,8 +3,7 @@ package io.sluice.execution.join;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Int64Vector;
-import io.sluice.columnar.ValueOrder;
-import io.sluice.execution.expression.Evaluator;
+import io.sluice.columnar.order.ValueOrder;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.rows.Int64Column;
 import io.sluice.execution.rows.ReadableColumn;
@@ -14,6 +13,7 @@ import io.sluice.execution.sort.SortOrder;
 import io.sluice.execution.state.PagedInts;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
+import io.sluice.expression.Evaluator;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.SortKey;
 import java.util.Arrays;
@@ -52,7 +52,8 @@ final class RangeIndex implements JoinIndex {
     Arrays.setAll(envelopes, _ -> new PagedLongs(table.getArena(), 0));
     this.rightEvaluators =
         bounds.stream()
-            .map(bound -> bound.right().expression().createEvaluator(query, table.getArena()))
+            .map(bound ->
+                bound.right().expression().createEvaluator(query, table.getArena()::reserveBytes))
             .toArray(Evaluator[]::new);
     if (!bounds.isEmpty()) {
       schedule.addSerialPhase(
@@ -188,7 +189,9 @@ final class RangeIndex implements JoinIndex {
     SectionFinder(QueryContext query, StateArena arena) {
       this.arena = arena;
       Arrays.setAll(
-          evaluators, index -> bounds.get(index).left().expression().createEvaluator(query, arena));
+          evaluators,
+          index ->
+              bounds.get(index).left().expression().createEvaluator(query, arena::reserveBytes));
     }
 
     @Override

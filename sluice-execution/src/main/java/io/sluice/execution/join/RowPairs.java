@@ -1,6 +1,6 @@
 package io.sluice.execution.join;
 
-import io.sluice.execution.hash.RowKernels;
+import io.sluice.columnar.RowKernels;
 import java.util.Arrays;
 
 /** Conversions between one right row for each left row, and lists of pairs of rows. */

@@ -3,7 +3,7 @@ package io.sluice.execution.operator;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.RowSelector;
-import io.sluice.execution.hash.VectorRows;
+import io.sluice.columnar.VectorRows;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -2,6 +2,7 @@ package io.sluice.execution.operator;
 
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
+import io.sluice.expression.ExpressionEnvironment;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.runtime.scheduler.TaskGroup;
@@ -12,7 +13,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the instances of one query attempt on one node share. Thread-safe. */
-public final class QueryContext {
+public final class QueryContext implements ExpressionEnvironment {
   private final List<Value> parameters;
   private final FormatSettings formatSettings;
   private final QueryMemory memory;
@@ -33,15 +34,17 @@ public final class QueryContext {
     this.ioExecutor = ioExecutor;
   }
 
-  /** Returns the values of the plan's parameters, by index. */
+  @Override
   public List<Value> getParameters() {
     return parameters;
   }
 
+  @Override
   public FormatSettings getFormatSettings() {
     return formatSettings;
   }
 
+  @Override
   public QueryMemory getMemory() {
     return memory;
   }

@@ -4,8 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.Value;
 import io.sluice.execution.aggregate.AggregationPlan;
-import io.sluice.execution.expression.CompiledExpression;
-import io.sluice.execution.expression.ExpressionCompiler;
 import io.sluice.execution.operator.BatchListSource;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
@@ -15,6 +13,8 @@ import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.operator.SubtreeSource;
 import io.sluice.execution.scan.ScanInputs;
 import io.sluice.execution.scan.ScanOperatorFactory;
+import io.sluice.expression.CompiledExpression;
+import io.sluice.expression.ExpressionCompiler;
 import io.sluice.plan.PlanNode;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.scan.TableScan;

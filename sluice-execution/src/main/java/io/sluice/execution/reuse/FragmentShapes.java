@@ -1,7 +1,7 @@
 package io.sluice.execution.reuse;
 
-import io.sluice.execution.aggregate.AggregateCatalog;
 import io.sluice.execution.operator.OperatorTree;
+import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.plan.JoinType;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.PlanNode.AggregateStep;

@@ -1,8 +1,8 @@
 package io.sluice.execution.reuse;
 
 import io.sluice.columnar.DataType;
-import io.sluice.execution.aggregate.AggregateCatalog;
 import io.sluice.execution.operator.OperatorTree;
+import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.sluice.execution.aggregate.MergingAggregation;
 import io.sluice.execution.aggregate.StateBatch;
-import io.sluice.execution.expression.CompiledExpression;
-import io.sluice.execution.expression.ExpressionOperators;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
+import io.sluice.execution.projection.ExpressionOperators;
+import io.sluice.expression.CompiledExpression;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.sluice.execution.aggregate.MergingAggregation;
 import io.sluice.execution.aggregate.StateBatch;
-import io.sluice.execution.expression.CompiledExpression;
 import io.sluice.execution.operator.BatchListSource;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
@@ -16,6 +15,7 @@ import io.sluice.execution.reuse.StateTask.FromRows;
 import io.sluice.execution.reuse.StateTask.FromStates;
 import io.sluice.execution.reuse.StateTask.Missing;
 import io.sluice.execution.scan.ScanInputs;
+import io.sluice.expression.CompiledExpression;
 import io.sluice.runtime.scheduler.WaitReason;
 import io.sluice.storage.scan.MorselCursor;
 import io.sluice.storage.scan.TableScan;

@@ -2,7 +2,7 @@ package io.sluice.execution.rows;
 
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
-import io.sluice.execution.hash.VectorRows;
+import io.sluice.columnar.VectorRows;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.PagedStrings;
 import io.sluice.execution.state.StateArena;

@@ -3,7 +3,7 @@ package io.sluice.execution.rows;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int64Vector;
-import io.sluice.execution.hash.RowKernels;
+import io.sluice.columnar.RowKernels;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
 

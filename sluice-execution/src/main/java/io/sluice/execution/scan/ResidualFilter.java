@@ -1,7 +1,7 @@
 package io.sluice.execution.scan;
 
 import io.sluice.columnar.Batch;
-import io.sluice.execution.expression.SlicedPredicate;
+import io.sluice.expression.SlicedPredicate;
 import io.sluice.storage.segment.RowFilter;
 import io.sluice.storage.segment.RowSelection;
 

@@ -1,12 +1,12 @@
 package io.sluice.execution.scan;
 
-import io.sluice.execution.expression.CompiledExpression;
-import io.sluice.execution.expression.ExpressionCompiler;
-import io.sluice.execution.expression.SlicedPredicate;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorFactory;
 import io.sluice.execution.operator.QueryContext;
+import io.sluice.expression.CompiledExpression;
+import io.sluice.expression.ExpressionCompiler;
+import io.sluice.expression.SlicedPredicate;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.PlanNode;

@@ -2,10 +2,10 @@ package io.sluice.execution.sort;
 
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
-import io.sluice.execution.expression.CompiledExpression;
-import io.sluice.execution.expression.ExpressionCompiler;
-import io.sluice.execution.function.RowCounts;
 import io.sluice.execution.operator.QueryContext;
+import io.sluice.expression.CompiledExpression;
+import io.sluice.expression.ExpressionCompiler;
+import io.sluice.function.RowCounts;
 import io.sluice.plan.Expression;
 import org.jspecify.annotations.Nullable;
 

@@ -2,9 +2,9 @@ package io.sluice.execution.window;
 
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
-import io.sluice.execution.expression.ConstantContext;
-import io.sluice.execution.hash.VectorRows;
+import io.sluice.columnar.VectorRows;
 import io.sluice.execution.operator.QueryContext;
+import io.sluice.expression.ConstantContext;
 import io.sluice.plan.Expression;
 import org.jspecify.annotations.Nullable;
 

@@ -3,8 +3,8 @@ package io.sluice.execution.window;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.RowSelector;
-import io.sluice.execution.aggregate.GroupAssignment;
-import io.sluice.execution.hash.VectorRows;
+import io.sluice.columnar.VectorRows;
+import io.sluice.execution.aggregate.grouping.GroupAssignment;
 import io.sluice.execution.operator.QueryContext;
 import java.util.List;
 

@@ -2,7 +2,7 @@ package io.sluice.execution.window;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
-import io.sluice.execution.aggregate.GroupAssignment;
+import io.sluice.execution.aggregate.grouping.GroupAssignment;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.state.StateArena;
 import io.sluice.runtime.memory.MemoryAccount;

@@ -1,8 +1,8 @@
 package io.sluice.execution.window;
 
 import io.sluice.columnar.DataType;
-import io.sluice.execution.aggregate.AggregateCatalog;
-import io.sluice.execution.aggregate.AggregateSpec;
+import io.sluice.execution.aggregate.call.AggregateSpec;
+import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;

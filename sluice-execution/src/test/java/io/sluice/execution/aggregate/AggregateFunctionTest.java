@@ -15,6 +15,7 @@ import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
 import io.sluice.columnar.text.TextFormatter;
 import io.sluice.columnar.text.TextParser;
+import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;

@@ -12,6 +12,8 @@ import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.function.aggregate.AggregateCatalog;
+import io.sluice.function.aggregate.AggregateSignature;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;

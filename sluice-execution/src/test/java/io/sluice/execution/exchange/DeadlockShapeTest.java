@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.execution.exchange.PlanBuilder.Relation;
 import io.sluice.plan.JoinType;
-import io.sluice.runtime.simulation.Simulation;
+import io.sluice.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

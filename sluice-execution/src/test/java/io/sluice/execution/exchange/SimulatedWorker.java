@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.execution.spill.SpillSpace;
 import io.sluice.runtime.memory.MemoryPool;
-import io.sluice.runtime.simulation.SimulatedNode;
-import io.sluice.runtime.simulation.Simulation;
 import io.sluice.runtime.stream.StreamService;
 import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.simulation.SimulatedNode;
+import io.sluice.simulation.Simulation;
 import java.util.ArrayList;
 import java.util.List;
 

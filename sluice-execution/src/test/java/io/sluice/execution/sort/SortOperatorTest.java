@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
-import io.sluice.columnar.ValueOrder;
 import io.sluice.columnar.Values;
+import io.sluice.columnar.order.ValueOrder;
 import io.sluice.execution.RandomRows;
 import io.sluice.execution.SimulatedStage;
 import io.sluice.plan.Expression;

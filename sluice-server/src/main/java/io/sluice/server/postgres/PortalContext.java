@@ -1,13 +1,13 @@
 package io.sluice.server.postgres;
 
 import io.sluice.cluster.api.SessionState;
+import io.sluice.plan.catalog.CatalogMetadata;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.server.session.SessionSettings;
 import io.sluice.server.session.Setting;
-import io.sluice.sql.StatementContext;
 import io.sluice.sql.ast.Statement;
-import io.sluice.storage.catalog.CatalogSnapshot;
+import io.sluice.sql.session.StatementContext;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +61,7 @@ final class PortalContext implements StatementContext {
   }
 
   @Override
-  public CatalogSnapshot selectSnapshot(CatalogSnapshot latest) {
+  public CatalogMetadata selectSnapshot(CatalogMetadata latest) {
     return pinsSnapshot() ? snapshot.pinSnapshot(latest) : latest;
   }
 

@@ -1,9 +1,9 @@
 package io.sluice.server.postgres;
 
+import io.sluice.plan.catalog.CatalogMetadata;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.server.config.Durations;
-import io.sluice.storage.catalog.CatalogSnapshot;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +13,7 @@ final class TransactionSnapshot {
   static final Duration MAX_PIN_DURATION = Duration.ofMinutes(10);
 
   private long startMicros;
-  private @Nullable CatalogSnapshot pinnedSnapshot;
+  private @Nullable CatalogMetadata pinnedSnapshot;
   private boolean isExpired;
 
   /** Returns the start time, which is {@code nowMicros} of the first call. */
@@ -25,7 +25,7 @@ final class TransactionSnapshot {
   }
 
   /** Returns {@code latest} of the first call. */
-  synchronized CatalogSnapshot pinSnapshot(CatalogSnapshot latest) {
+  synchronized CatalogMetadata pinSnapshot(CatalogMetadata latest) {
     if (isExpired) {
       throw new QueryException(
           SqlState.SERIALIZATION_FAILURE,

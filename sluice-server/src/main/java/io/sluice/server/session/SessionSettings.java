@@ -6,7 +6,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.server.config.Durations;
 import io.sluice.server.security.User;
-import io.sluice.sql.SessionContext;
+import io.sluice.sql.session.SessionContext;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;

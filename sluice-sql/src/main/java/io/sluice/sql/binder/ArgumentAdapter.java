@@ -2,7 +2,7 @@ package io.sluice.sql.binder;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
-import io.sluice.execution.function.TypeModifiers;
+import io.sluice.function.kernel.TypeModifiers;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;

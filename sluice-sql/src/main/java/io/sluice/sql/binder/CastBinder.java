@@ -6,9 +6,10 @@ import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.PostgresType;
 import io.sluice.columnar.TypeKind;
-import io.sluice.execution.function.MissingFeatures;
-import io.sluice.execution.function.TypeCoercion;
-import io.sluice.execution.function.TypeModifiers;
+import io.sluice.function.MissingFeatures;
+import io.sluice.function.cast.Casts;
+import io.sluice.function.kernel.TypeCoercion;
+import io.sluice.function.kernel.TypeModifiers;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Constant;
 import io.sluice.plan.Expressions;
@@ -96,7 +97,7 @@ final class CastBinder {
         name.array()
             ? resolveArrayType(name, baseType, source)
             : resolveType(name, baseType, source);
-    if (!TypeResolver.isUntyped(operand) && !TypeCoercion.canCastExplicitly(source, type)) {
+    if (!TypeResolver.isUntyped(operand) && !Casts.canCastExplicitly(source, type)) {
       throw new QueryException(
           SqlState.CANNOT_COERCE, "cannot cast type %s to %s".formatted(source, type));
     }

@@ -1,7 +1,7 @@
 package io.sluice.sql.binder;
 
 import io.sluice.columnar.DataType;
-import io.sluice.execution.function.FunctionCatalog;
+import io.sluice.function.FunctionCatalog;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;

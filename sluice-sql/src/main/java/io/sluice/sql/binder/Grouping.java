@@ -3,7 +3,7 @@ package io.sluice.sql.binder;
 import static io.sluice.sql.binder.BindErrors.createError;
 
 import io.sluice.columnar.DataType;
-import io.sluice.execution.aggregate.AggregateCatalog;
+import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;

@@ -1,7 +1,7 @@
 package io.sluice.sql.binder;
 
 import io.sluice.columnar.DataType;
-import io.sluice.execution.function.TypeModifiers;
+import io.sluice.function.kernel.TypeModifiers;
 import io.sluice.plan.Expression;
 import java.util.HashSet;
 import java.util.Set;

@@ -4,7 +4,7 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.NestedType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
-import io.sluice.execution.function.TypeModifiers;
+import io.sluice.function.kernel.TypeModifiers;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;

@@ -6,7 +6,7 @@ import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
 import io.sluice.columnar.text.TextParser;
-import io.sluice.execution.expression.ConstantEvaluator;
+import io.sluice.expression.ConstantEvaluator;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;

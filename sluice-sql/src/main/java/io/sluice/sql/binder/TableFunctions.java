@@ -1,7 +1,7 @@
 package io.sluice.sql.binder;
 
 import io.sluice.columnar.TypeKind;
-import io.sluice.execution.function.FunctionCatalog;
+import io.sluice.function.FunctionCatalog;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.sql.ast.ExpressionNode.FunctionCall;

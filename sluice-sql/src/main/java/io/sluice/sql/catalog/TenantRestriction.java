@@ -1,6 +1,6 @@
 package io.sluice.sql.catalog;
 
-import io.sluice.sql.SessionContext;
+import io.sluice.sql.session.SessionContext;
 
 /** How much of the data a session may see. */
 public enum TenantRestriction {

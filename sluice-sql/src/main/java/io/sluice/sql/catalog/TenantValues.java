@@ -7,7 +7,7 @@ import io.sluice.columnar.text.TextFormatter;
 import io.sluice.columnar.text.TextParser;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import io.sluice.sql.SessionContext;
+import io.sluice.sql.session.SessionContext;
 import java.time.ZoneOffset;
 
 /** Converts a session's tenant to the type of a table's tenant column. */

@@ -2,11 +2,11 @@ package io.sluice.sql.catalog;
 
 import io.sluice.columnar.Column;
 import io.sluice.columnar.PostgresType;
+import io.sluice.plan.catalog.CatalogMetadata;
+import io.sluice.plan.catalog.TableMetadata;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.parser.Identifiers;
-import io.sluice.storage.catalog.CatalogSnapshot;
-import io.sluice.storage.catalog.TableSnapshot;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -38,7 +38,7 @@ public final class VisibleCatalog {
 
   private static final long FIRST_USER_OID = 16_384;
 
-  private final CatalogSnapshot snapshot;
+  private final CatalogMetadata snapshot;
   private final TenantRestriction restriction;
   private final Map<String, View> views;
   private final ViewDescriber viewDescriber;
@@ -53,7 +53,7 @@ public final class VisibleCatalog {
   }
 
   public VisibleCatalog(
-      CatalogSnapshot snapshot,
+      CatalogMetadata snapshot,
       TenantRestriction restriction,
       CatalogSettings settings,
       ViewDescriber viewDescriber) {
@@ -61,7 +61,7 @@ public final class VisibleCatalog {
     this.viewDescriber = viewDescriber;
     this.snapshot = snapshot;
     this.restriction = restriction;
-    for (TableSnapshot table : snapshot.listTables()) {
+    for (TableMetadata table : snapshot.listTables()) {
       int tenantColumnIndex = table.getTenantColumnIndex();
       if (restriction == TenantRestriction.NONE
           || tenantColumnIndex >= 0

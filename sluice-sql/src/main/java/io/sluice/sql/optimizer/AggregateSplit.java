@@ -2,7 +2,7 @@ package io.sluice.sql.optimizer;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
-import io.sluice.execution.aggregate.AggregateCatalog;
+import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;

@@ -12,6 +12,9 @@ import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expression.Constant;
 import io.sluice.plan.FunctionNames;
 import io.sluice.plan.JoinType;
+import io.sluice.plan.catalog.CatalogMetadata;
+import io.sluice.plan.catalog.ColumnStatistics;
+import io.sluice.plan.catalog.TableMetadata;
 import io.sluice.sql.budget.PlanningBudget;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Aggregate;
@@ -26,9 +29,6 @@ import io.sluice.sql.logical.LogicalPlan.TableFunction;
 import io.sluice.sql.logical.LogicalPlan.Union;
 import io.sluice.sql.logical.LogicalPlan.ValuesList;
 import io.sluice.sql.logical.LogicalPlan.VirtualScan;
-import io.sluice.storage.catalog.CatalogSnapshot;
-import io.sluice.storage.catalog.ColumnStatistics;
-import io.sluice.storage.catalog.TableSnapshot;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -56,7 +56,7 @@ public final class CardinalityEstimator {
   /** The share of each table that {@link #assumeLargeTenant} gives a tenant, at least. */
   private static final double LARGE_TENANT_SHARE = 0.05;
 
-  private final CatalogSnapshot catalog;
+  private final CatalogMetadata catalog;
   private final List<Value> sampleParameters;
   private final double minTenantShare;
   private final double minScannedRowCount;
@@ -73,12 +73,12 @@ public final class CardinalityEstimator {
     }
   }
 
-  public CardinalityEstimator(CatalogSnapshot catalog, List<Value> sampleParameters) {
+  public CardinalityEstimator(CatalogMetadata catalog, List<Value> sampleParameters) {
     this(catalog, sampleParameters, 0, 0);
   }
 
   private CardinalityEstimator(
-      CatalogSnapshot catalog,
+      CatalogMetadata catalog,
       List<Value> sampleParameters,
       double minTenantShare,
       double minScannedRowCount) {
@@ -196,7 +196,7 @@ public final class CardinalityEstimator {
   }
 
   private Estimate estimateScan(Scan scan) {
-    TableSnapshot table = getTable(scan);
+    TableMetadata table = getTable(scan);
     for (int index = 0; index < scan.columns().size(); index++) {
       Column column = scan.columns().get(index);
       if (column.selectsPart()) {
@@ -261,7 +261,7 @@ public final class CardinalityEstimator {
   }
 
   boolean isTenantColumn(Scan scan, ColumnReference column) {
-    TableSnapshot table = getTable(scan);
+    TableMetadata table = getTable(scan);
     int index = scan.outputs().indexOf(column);
     return index >= 0
         && table.getColumns().indexOf(scan.columns().get(index)) == table.getTenantColumnIndex();
@@ -345,7 +345,7 @@ public final class CardinalityEstimator {
     return product;
   }
 
-  private TableSnapshot getTable(Scan scan) {
+  private TableMetadata getTable(Scan scan) {
     return Objects.requireNonNull(catalog.findTable(scan.tableName()));
   }
 

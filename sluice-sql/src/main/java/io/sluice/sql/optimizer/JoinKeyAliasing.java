@@ -8,10 +8,10 @@ import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
+import io.sluice.plan.catalog.CatalogMetadata;
+import io.sluice.plan.catalog.TableMetadata;
 import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.sql.logical.LogicalPlan.Scan;
-import io.sluice.storage.catalog.CatalogSnapshot;
-import io.sluice.storage.catalog.TableSnapshot;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -27,13 +27,13 @@ import org.jspecify.annotations.Nullable;
  * users.id} then matches codes instead of values.
  */
 final class JoinKeyAliasing {
-  private final CatalogSnapshot catalog;
+  private final CatalogMetadata catalog;
   private final BiPredicate<String, Column> admission;
   private final Map<ColumnReference, ScanColumn> sources;
   private final Map<ColumnReference, Column> aliases = new HashMap<>();
 
   private JoinKeyAliasing(
-      LogicalPlan plan, CatalogSnapshot catalog, BiPredicate<String, Column> admission) {
+      LogicalPlan plan, CatalogMetadata catalog, BiPredicate<String, Column> admission) {
     this.catalog = catalog;
     this.admission = admission;
     this.sources = ScanColumn.collectColumns(plan);
@@ -42,7 +42,7 @@ final class JoinKeyAliasing {
   private record KeyPair(ColumnReference smallerKey, ScanColumn smaller, ScanColumn larger) {}
 
   static LogicalPlan aliasKeys(
-      LogicalPlan plan, CatalogSnapshot catalog, BiPredicate<String, Column> admission) {
+      LogicalPlan plan, CatalogMetadata catalog, BiPredicate<String, Column> admission) {
     JoinKeyAliasing aliasing = new JoinKeyAliasing(plan, catalog, admission);
     // A key that is joined with several tables follows the largest.
     Plans.listExpressions(plan).stream()
@@ -107,7 +107,7 @@ final class JoinKeyAliasing {
         scan.outputs());
   }
 
-  private TableSnapshot getTable(ScanColumn source) {
+  private TableMetadata getTable(ScanColumn source) {
     return Objects.requireNonNull(catalog.findTable(source.scan().tableName()));
   }
 }

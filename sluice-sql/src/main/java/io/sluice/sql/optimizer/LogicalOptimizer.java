@@ -1,10 +1,10 @@
 package io.sluice.sql.optimizer;
 
 import io.sluice.columnar.Column;
+import io.sluice.plan.catalog.CatalogMetadata;
 import io.sluice.sql.logical.BoundQuery;
 import io.sluice.sql.logical.ColumnAllocator;
 import io.sluice.sql.logical.LogicalPlan;
-import io.sluice.storage.catalog.CatalogSnapshot;
 import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 
@@ -25,7 +25,7 @@ public final class LogicalOptimizer {
   /** Returns an equivalent plan without dependent joins, whose joins build their right input. */
   public LogicalPlan optimizeQuery(
       BoundQuery query,
-      CatalogSnapshot catalog,
+      CatalogMetadata catalog,
       BiPredicate<String, Column> derivedColumnAdmission) {
     LogicalPlan plan =
         TieBreaking.chooseTieBreakers(RowOrdering.makeOrdersExplicit(query), query.outputs());

@@ -1,6 +1,6 @@
 package io.sluice.sql.optimizer;
 
-import io.sluice.execution.aggregate.AggregateCatalog;
+import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;

@@ -4,7 +4,7 @@ import static io.sluice.plan.Expressions.splitConjuncts;
 
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
-import io.sluice.execution.expression.ConstantEvaluator;
+import io.sluice.expression.ConstantEvaluator;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;

@@ -3,7 +3,7 @@ package io.sluice.sql.stage;
 import static io.sluice.plan.Expressions.collectColumns;
 
 import io.sluice.columnar.Layout;
-import io.sluice.execution.aggregate.AggregateCatalog;
+import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;

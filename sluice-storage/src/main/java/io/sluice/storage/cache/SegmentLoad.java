@@ -1,7 +1,7 @@
 package io.sluice.storage.cache;
 
 import io.sluice.columnar.Value;
-import io.sluice.columnar.ValueOrder;
+import io.sluice.columnar.order.ValueOrder;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.source.RowGroupIndex;

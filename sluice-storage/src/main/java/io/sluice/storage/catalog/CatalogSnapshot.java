@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.plan.catalog.CatalogMetadata;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.TableDefects;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** All tables at one moment. Immutable. */
-public final class CatalogSnapshot {
+public final class CatalogSnapshot implements CatalogMetadata {
   private final Map<String, TableSnapshot> tablesByName = new HashMap<>();
   private final List<TableSnapshot> tables;
   private final Map<String, TableDefects> defectsByTable;
@@ -36,11 +37,7 @@ public final class CatalogSnapshot {
     this.schemaVersion = VectorHasher.hashValue(Value.fromText(schemas.toString()));
   }
 
-  /**
-   * Returns the table with exactly this name, or null.
-   *
-   * @throws QueryException if the table exists, but none of its files gives it a schema
-   */
+  @Override
   public @Nullable TableSnapshot findTable(String name) {
     TableSnapshot table = tablesByName.get(name);
     if (table != null && table.getColumns().isEmpty()) {
@@ -62,12 +59,12 @@ public final class CatalogSnapshot {
     return requireNonNull(tablesByName.get(tableName), tableName).selectSplits(prunable);
   }
 
-  /** Returns the tables in the order of their names. */
+  @Override
   public List<TableSnapshot> listTables() {
     return tables;
   }
 
-  /** Returns a hash of all table names and columns. Adding or removing files does not change it. */
+  @Override
   public long getSchemaVersion() {
     return schemaVersion;
   }

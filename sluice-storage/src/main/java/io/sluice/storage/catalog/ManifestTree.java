@@ -2,7 +2,7 @@ package io.sluice.storage.catalog;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
-import io.sluice.columnar.ValueOrder;
+import io.sluice.columnar.order.ValueOrder;
 import io.sluice.storage.source.ColumnBounds;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.TableLayout;

@@ -3,6 +3,8 @@ package io.sluice.storage.catalog;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Value;
+import io.sluice.plan.catalog.ColumnStatistics;
+import io.sluice.plan.catalog.TableMetadata;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.ColumnSummary;
@@ -15,7 +17,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One table's schema and files at one moment. Immutable. */
-public final class TableSnapshot {
+public final class TableSnapshot implements TableMetadata {
   /** A longer list of tenants is scanned by bucket. */
   private static final int MAX_TENANT_SPLITS = 256;
 
@@ -55,19 +57,21 @@ public final class TableSnapshot {
       List<ColumnSummary> columnSummaries =
           summaries.stream().map(summary -> summary.getIndex().getSummary(column)).toList();
       statistics.add(
-          ColumnStatistics.mergeSummaries(layout.getType(column), columnSummaries, rowCount));
+          StatisticsEstimator.mergeSummaries(layout.getType(column), columnSummaries, rowCount));
     }
   }
 
+  @Override
   public String getName() {
     return name;
   }
 
+  @Override
   public List<Column> getColumns() {
     return layout.columns();
   }
 
-  /** Returns the position of the column that identifies the tenant, or -1. */
+  @Override
   public int getTenantColumnIndex() {
     return tenantColumnIndex;
   }
@@ -82,6 +86,7 @@ public final class TableSnapshot {
     return !summaries.isEmpty() && summaries.getFirst().getManifest().table().getId() == tableId;
   }
 
+  @Override
   public long getRowCount() {
     return rowCount;
   }
@@ -91,6 +96,7 @@ public final class TableSnapshot {
     return failure;
   }
 
+  @Override
   public ColumnStatistics getStatistics(int columnIndex) {
     return statistics.get(columnIndex);
   }

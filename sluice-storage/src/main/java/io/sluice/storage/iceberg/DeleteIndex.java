@@ -1,7 +1,7 @@
 package io.sluice.storage.iceberg;
 
 import io.sluice.columnar.DataType;
-import io.sluice.columnar.ValueOrder;
+import io.sluice.columnar.order.ValueOrder;
 import io.sluice.storage.source.FileDefect;
 import io.sluice.storage.source.FileOverlay;
 import io.sluice.storage.store.StoredObject;

@@ -3,7 +3,7 @@ package io.sluice.storage.segment;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.sluice.storage.source.WireFormat;
+import io.sluice.columnar.wire.WirePrimitives;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -49,12 +49,12 @@ public record BucketDirectory(List<Entry> entries) {
 
   public static BucketDirectory decode(ByteBuf input) {
     return new BucketDirectory(
-        WireFormat.readList(input, () -> new Entry(SegmentKey.decode(input), input.readInt())));
+        WirePrimitives.readList(input, () -> new Entry(SegmentKey.decode(input), input.readInt())));
   }
 
   public byte[] encode() {
     ByteBuf output = Unpooled.buffer();
-    WireFormat.writeList(
+    WirePrimitives.writeList(
         output,
         entries,
         entry -> {

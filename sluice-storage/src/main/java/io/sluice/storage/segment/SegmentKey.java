@@ -2,8 +2,8 @@ package io.sluice.storage.segment;
 
 import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.storage.source.TenantBuckets;
-import io.sluice.storage.source.WireFormat;
 
 /** Identifies a segment within its file group. */
 public sealed interface SegmentKey {
@@ -26,7 +26,7 @@ public sealed interface SegmentKey {
 
   default void encode(ByteBuf output) {
     switch (this) {
-      case Tenant(Value tenant) -> WireFormat.writeValue(output.writeByte(0), tenant);
+      case Tenant(Value tenant) -> WirePrimitives.writeValue(output.writeByte(0), tenant);
       case Remainder(int bucket) -> output.writeByte(1).writeInt(bucket);
       case Whole _ -> output.writeByte(2);
     }
@@ -34,7 +34,7 @@ public sealed interface SegmentKey {
 
   static SegmentKey decode(ByteBuf input) {
     return switch (input.readByte()) {
-      case 0 -> new Tenant(WireFormat.readValue(input));
+      case 0 -> new Tenant(WirePrimitives.readValue(input));
       case 1 -> new Remainder(input.readInt());
       default -> new Whole();
     };

@@ -4,8 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchCodec;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.storage.source.TableLayout;
-import io.sluice.storage.source.WireFormat;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
@@ -20,14 +20,14 @@ public record SliceRequest(SourceChunk chunk, BitSet buckets, List<Integer> colu
     SourceChunk chunk = SourceChunk.decode(input);
     return new SliceRequest(
         chunk,
-        BitSet.valueOf(WireFormat.readBytes(input)),
-        WireFormat.readList(input, () -> chunk.table().getLayout().decodeColumnIndex(input)));
+        BitSet.valueOf(WirePrimitives.readBytes(input)),
+        WirePrimitives.readList(input, () -> chunk.table().getLayout().decodeColumnIndex(input)));
   }
 
   public void encode(ByteBuf output) {
     chunk.encode(output);
-    WireFormat.writeBytes(output, buckets.toByteArray());
-    WireFormat.writeList(
+    WirePrimitives.writeBytes(output, buckets.toByteArray());
+    WirePrimitives.writeList(
         output, columnIndexes, index -> chunk.table().getLayout().encodeColumnIndex(output, index));
   }
 

@@ -2,11 +2,11 @@ package io.sluice.storage.segment;
 
 import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.TableDefinition;
-import io.sluice.storage.source.WireFormat;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -43,14 +43,14 @@ public record SourceChunk(TableDefinition table, List<FilePart> parts, int first
   static SourceChunk decode(ByteBuf input) {
     return new SourceChunk(
         TableDefinition.decode(input),
-        WireFormat.readList(input, () -> FilePart.decode(input)),
+        WirePrimitives.readList(input, () -> FilePart.decode(input)),
         input.readInt(),
         input.readInt());
   }
 
   void encode(ByteBuf output) {
     table.encode(output);
-    WireFormat.writeList(output, parts, part -> part.encode(output));
+    WirePrimitives.writeList(output, parts, part -> part.encode(output));
     output.writeInt(firstRow).writeInt(endRow);
   }
 

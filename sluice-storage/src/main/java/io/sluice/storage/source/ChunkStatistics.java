@@ -3,8 +3,8 @@ package io.sluice.storage.source;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
-import io.sluice.columnar.ValueOrder;
 import io.sluice.columnar.Values;
+import io.sluice.columnar.order.ValueOrder;
 import java.util.List;
 import java.util.stream.IntStream;
 

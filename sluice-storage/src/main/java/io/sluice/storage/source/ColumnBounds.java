@@ -2,8 +2,8 @@ package io.sluice.storage.source;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
-import io.sluice.columnar.ValueOrder;
 import io.sluice.columnar.Values;
+import io.sluice.columnar.order.ValueOrder;
 import java.util.BitSet;
 import java.util.List;
 

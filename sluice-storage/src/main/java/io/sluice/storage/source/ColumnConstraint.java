@@ -3,7 +3,7 @@ package io.sluice.storage.source;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Value;
-import io.sluice.columnar.ValueOrder;
+import io.sluice.columnar.order.ValueOrder;
 import io.sluice.plan.ScanPredicate.Comparison;
 import java.util.List;
 import java.util.Set;

@@ -2,6 +2,7 @@ package io.sluice.storage.source;
 
 import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.wire.WirePrimitives;
 import java.util.List;
 
 /**
@@ -16,16 +17,16 @@ public record FieldIdentity(
 
   void encode(ByteBuf output) {
     output.writeInt(fieldId);
-    WireFormat.writeList(output, mappedNames, name -> WireFormat.writeText(output, name));
-    WireFormat.writeValue(output, defaultValue);
-    WireFormat.writeList(output, children, child -> child.encode(output));
+    WirePrimitives.writeList(output, mappedNames, name -> WirePrimitives.writeText(output, name));
+    WirePrimitives.writeValue(output, defaultValue);
+    WirePrimitives.writeList(output, children, child -> child.encode(output));
   }
 
   static FieldIdentity decode(ByteBuf input) {
     return new FieldIdentity(
         input.readInt(),
-        WireFormat.readList(input, () -> WireFormat.readText(input)),
-        WireFormat.readValue(input),
-        WireFormat.readList(input, () -> decode(input)));
+        WirePrimitives.readList(input, () -> WirePrimitives.readText(input)),
+        WirePrimitives.readValue(input),
+        WirePrimitives.readList(input, () -> decode(input)));
   }
 }

@@ -5,6 +5,7 @@ import io.sluice.columnar.Column;
 import io.sluice.columnar.NestedType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.parquet.FieldProjection;
 import io.sluice.storage.parquet.ParquetField;
@@ -74,15 +75,15 @@ public record FileBinder(TableLayout layout, String location, List<FieldIdentity
   }
 
   void encode(ByteBuf output) {
-    WireFormat.writeText(output, location);
-    WireFormat.writeList(output, identities, identity -> identity.encode(output));
+    WirePrimitives.writeText(output, location);
+    WirePrimitives.writeList(output, identities, identity -> identity.encode(output));
   }
 
   static FileBinder decode(TableLayout layout, ByteBuf input) {
     return new FileBinder(
         layout,
-        WireFormat.readText(input),
-        WireFormat.readList(input, () -> FieldIdentity.decode(input)));
+        WirePrimitives.readText(input),
+        WirePrimitives.readList(input, () -> FieldIdentity.decode(input)));
   }
 
   private static ColumnBinding bindMember(

@@ -2,6 +2,7 @@ package io.sluice.storage.source;
 
 import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.storage.store.StoredObject;
 import java.util.HashMap;
 import java.util.List;
@@ -37,11 +38,11 @@ public record FileOverlay(Map<Integer, Value> partitionValues, List<DeleteFile> 
   void encode(ByteBuf output) {
     output.writeBoolean(equals(NONE));
     if (!equals(NONE)) {
-      WireFormat.writeList(
+      WirePrimitives.writeList(
           output,
           List.copyOf(new TreeMap<>(partitionValues).entrySet()),
-          entry -> WireFormat.writeValue(output.writeInt(entry.getKey()), entry.getValue()));
-      WireFormat.writeList(output, deletes, file -> encodeDeleteFile(output, file));
+          entry -> WirePrimitives.writeValue(output.writeInt(entry.getKey()), entry.getValue()));
+      WirePrimitives.writeList(output, deletes, file -> encodeDeleteFile(output, file));
     }
   }
 
@@ -51,18 +52,18 @@ public record FileOverlay(Map<Integer, Value> partitionValues, List<DeleteFile> 
     }
     Map<Integer, Value> values = new HashMap<>();
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
-      values.put(input.readInt(), WireFormat.readValue(input));
+      values.put(input.readInt(), WirePrimitives.readValue(input));
     }
-    return new FileOverlay(values, WireFormat.readList(input, () -> decodeDeleteFile(input)));
+    return new FileOverlay(values, WirePrimitives.readList(input, () -> decodeDeleteFile(input)));
   }
 
   private static void encodeDeleteFile(ByteBuf output, DeleteFile file) {
-    WireFormat.writeText(output, file.object().location());
-    WireFormat.writeText(output.writeLong(file.object().size()), file.object().version());
+    WirePrimitives.writeText(output, file.object().location());
+    WirePrimitives.writeText(output.writeLong(file.object().size()), file.object().version());
     switch (file) {
       case PositionDeletes _ -> output.writeByte(0);
       case EqualityDeletes(_, List<Integer> columns) ->
-          WireFormat.writeList(output.writeByte(1), columns, output::writeInt);
+          WirePrimitives.writeList(output.writeByte(1), columns, output::writeInt);
       case DeletionVector(_, long offset, int length) ->
           output.writeByte(2).writeLong(offset).writeInt(length);
     }
@@ -70,10 +71,11 @@ public record FileOverlay(Map<Integer, Value> partitionValues, List<DeleteFile> 
 
   private static DeleteFile decodeDeleteFile(ByteBuf input) {
     StoredObject object =
-        new StoredObject(WireFormat.readText(input), input.readLong(), WireFormat.readText(input));
+        new StoredObject(
+            WirePrimitives.readText(input), input.readLong(), WirePrimitives.readText(input));
     return switch (input.readByte()) {
       case 0 -> new PositionDeletes(object);
-      case 1 -> new EqualityDeletes(object, WireFormat.readList(input, input::readInt));
+      case 1 -> new EqualityDeletes(object, WirePrimitives.readList(input, input::readInt));
       default -> new DeletionVector(object, input.readLong(), input.readInt());
     };
   }

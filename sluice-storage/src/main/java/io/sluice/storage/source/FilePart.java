@@ -2,6 +2,7 @@ package io.sluice.storage.source;
 
 import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.columnar.wire.WirePrimitives;
 import java.util.List;
 
 /**
@@ -34,11 +35,12 @@ public record FilePart(long id, long versionId, int rowCount, byte[] descriptor)
   }
 
   public void encode(ByteBuf output) {
-    WireFormat.writeBytes(output.writeLong(id).writeLong(versionId).writeInt(rowCount), descriptor);
+    WirePrimitives.writeBytes(
+        output.writeLong(id).writeLong(versionId).writeInt(rowCount), descriptor);
   }
 
   public static FilePart decode(ByteBuf input) {
     return new FilePart(
-        input.readLong(), input.readLong(), input.readInt(), WireFormat.readBytes(input));
+        input.readLong(), input.readLong(), input.readInt(), WirePrimitives.readBytes(input));
   }
 }

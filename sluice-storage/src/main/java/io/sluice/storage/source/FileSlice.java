@@ -1,6 +1,7 @@
 package io.sluice.storage.source;
 
 import io.netty.buffer.ByteBuf;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.storage.store.StoredObject;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,9 +27,9 @@ public record FileSlice(
     output.writeInt(slices.size());
     String previousLocation = tableLocation;
     for (FileSlice slice : slices) {
-      WireFormat.writeTextSuffix(output, previousLocation, slice.object.location());
+      WirePrimitives.writeTextSuffix(output, previousLocation, slice.object.location());
       output.writeLong(slice.object.size());
-      WireFormat.writeText(output, slice.object.version());
+      WirePrimitives.writeText(output, slice.object.version());
       output.writeLong(slice.footerHash).writeInt(slice.firstRowGroup).writeInt(slice.endRowGroup);
       slice.overlay.encode(output);
       previousLocation = slice.object.location();
@@ -39,9 +40,9 @@ public record FileSlice(
     List<FileSlice> slices = new ArrayList<>();
     String location = tableLocation;
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
-      location = WireFormat.readTextSuffix(input, location);
+      location = WirePrimitives.readTextSuffix(input, location);
       StoredObject object =
-          new StoredObject(location, input.readLong(), WireFormat.readText(input));
+          new StoredObject(location, input.readLong(), WirePrimitives.readText(input));
       slices.add(
           new FileSlice(
               object,

@@ -1,6 +1,7 @@
 package io.sluice.storage.source;
 
 import io.netty.buffer.ByteBuf;
+import io.sluice.columnar.wire.WirePrimitives;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -100,7 +101,7 @@ public final class ManifestCodec {
     for (int index = prefixLength; index < base.size(); index++) {
       baseIndexes.put(base.get(index).versionId(), index);
     }
-    WireFormat.writeList(
+    WirePrimitives.writeList(
         output.writeInt(prefixLength),
         parts.subList(prefixLength, parts.size()),
         part -> {
@@ -115,7 +116,7 @@ public final class ManifestCodec {
   private static List<FilePart> decodeParts(ByteBuf input, List<FilePart> base) {
     List<FilePart> parts = new ArrayList<>(base.subList(0, input.readInt()));
     parts.addAll(
-        WireFormat.readList(
+        WirePrimitives.readList(
             input,
             () -> {
               int index = input.readInt();

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Layout;
-import io.sluice.columnar.ValueOrder;
+import io.sluice.columnar.order.ValueOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;

@@ -6,6 +6,7 @@ import io.sluice.columnar.ColumnPath;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.NestedType;
 import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.util.LinkedHashMap;
@@ -84,11 +85,11 @@ public record TableLayout(
   }
 
   void encode(ByteBuf output) {
-    WireFormat.writeList(
+    WirePrimitives.writeList(
         output,
         columns,
         column -> {
-          WireFormat.writeText(output, column.name());
+          WirePrimitives.writeText(output, column.name());
           encodeType(output, column.type());
           encodeNestedType(output, column.nestedType());
         });
@@ -97,10 +98,11 @@ public record TableLayout(
 
   static TableLayout decode(ByteBuf input) {
     List<Column> columns =
-        WireFormat.readList(
+        WirePrimitives.readList(
             input,
             () ->
-                new Column(WireFormat.readText(input), decodeType(input), decodeNestedType(input)));
+                new Column(
+                    WirePrimitives.readText(input), decodeType(input), decodeNestedType(input)));
     return new TableLayout(columns, input.readInt(), input.readInt());
   }
 
@@ -112,9 +114,9 @@ public record TableLayout(
     Column column = getColumn(columnIndex);
     output.writeInt(getColumnIndex(column.findBaseColumn())).writeBoolean(column.path() != null);
     if (column.path() instanceof ColumnPath path) {
-      WireFormat.writeText(output, column.name());
+      WirePrimitives.writeText(output, column.name());
       encodeType(output, column.type());
-      WireFormat.writeList(output, path.keys(), key -> WireFormat.writeText(output, key));
+      WirePrimitives.writeList(output, path.keys(), key -> WirePrimitives.writeText(output, key));
       output.writeBoolean(path.isTyped());
     }
   }
@@ -125,11 +127,11 @@ public record TableLayout(
     return input.readBoolean()
         ? getColumnIndex(
             Column.createDerived(
-                WireFormat.readText(input),
+                WirePrimitives.readText(input),
                 decodeType(input),
                 new ColumnPath(
                     base,
-                    WireFormat.readList(input, () -> WireFormat.readText(input)),
+                    WirePrimitives.readList(input, () -> WirePrimitives.readText(input)),
                     input.readBoolean())))
         : baseIndex;
   }
@@ -154,11 +156,11 @@ public record TableLayout(
     output.writeBoolean(type != null);
     if (type != null) {
       encodeType(output, type.type());
-      WireFormat.writeList(
+      WirePrimitives.writeList(
           output,
           List.copyOf(type.fields().entrySet()),
           field -> {
-            WireFormat.writeText(output, field.getKey());
+            WirePrimitives.writeText(output, field.getKey());
             encodeNestedType(output, field.getValue());
           });
       encodeNestedType(output, type.element());
@@ -175,8 +177,8 @@ public record TableLayout(
     }
     DataType type = decodeType(input);
     Map<String, NestedType> fields = new LinkedHashMap<>();
-    for (int remaining = WireFormat.readCount(input); remaining > 0; remaining--) {
-      fields.put(WireFormat.readText(input), Objects.requireNonNull(decodeNestedType(input)));
+    for (int remaining = WirePrimitives.readCount(input); remaining > 0; remaining--) {
+      fields.put(WirePrimitives.readText(input), Objects.requireNonNull(decodeNestedType(input)));
     }
     return new NestedType(
         type, fields, decodeNestedType(input), input.readBoolean() ? decodeType(input) : null);

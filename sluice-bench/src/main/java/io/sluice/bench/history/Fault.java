@@ -1,0 +1,48 @@
+package io.sluice.bench.history;
+
+/** What happens to one node. Each fault ends with the node running and reachable again. */
+public enum Fault {
+  /** SIGKILL, then a start. */
+  KILL,
+  /** SIGTERM, which drains the node, then a start. */
+  RESTART,
+  /** SIGKILL, then a start with an empty disk cache. */
+  WIPE,
+  /** SIGKILL, then a start with one changed byte in each file of the disk cache. */
+  DAMAGE,
+  /** One changed byte in each spill file and each file of the disk cache, while the node runs. */
+  CORRUPT_FILES,
+  /** SIGSTOP, then SIGCONT. */
+  PAUSE,
+  /** All packets between the node and other nodes are lost. Its clients still reach it. */
+  CUT,
+  /** All packets from other nodes are lost. */
+  CUT_INBOUND,
+  /** All packets to other nodes are lost. */
+  CUT_OUTBOUND,
+  /** All packets to one other node are lost. */
+  CUT_LINK,
+  /** Packets to and from other nodes are delayed, with jitter that reorders them. */
+  DELAY,
+  /** Some packets to and from other nodes are lost. */
+  LOSS,
+  /** Some packets to and from other nodes are changed so that TCP's checksum still matches. */
+  CORRUPT_PACKETS;
+
+  /** Returns whether the node's process ends. */
+  public boolean endsProcess() {
+    return this == KILL || this == RESTART || this == WIPE || this == DAMAGE;
+  }
+
+  /** Returns whether no coordinator completes a round trip to the node during the fault. */
+  public boolean silencesNode() {
+    return switch (this) {
+      case KILL, WIPE, DAMAGE, PAUSE, CUT, CUT_INBOUND, CUT_OUTBOUND -> true;
+      case RESTART, CORRUPT_FILES, CUT_LINK, DELAY, LOSS, CORRUPT_PACKETS -> false;
+    };
+  }
+
+  public boolean changesFiles() {
+    return this == WIPE || this == DAMAGE || this == CORRUPT_FILES;
+  }
+}

@@ -1,0 +1,127 @@
+package io.sluice.columnar;
+
+import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorMask;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorShape;
+import jdk.incubator.vector.VectorSpecies;
+
+/**
+ * Loops over the rows of a batch that C2 does not vectorize by itself. Below 256 bits the hardware
+ * has no compress operation, so only the scalar tail of each loop runs.
+ *
+ * <p>Listing rows is a pass of its own: in a loop with random loads, the store to {@code
+ * rows[count]} waits for the previous row's load, which makes that loop four times slower.
+ */
+public final class RowKernels {
+  private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+  private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
+  private static final boolean IS_ENABLED = INTS.vectorBitSize() >= 256;
+  private static final int LANES = INTS.length();
+  private static final VectorSpecies<Byte> BYTES =
+      VectorSpecies.of(byte.class, VectorShape.forBitSize(Math.max(64, Byte.SIZE * LANES)));
+  private static final int[] IDENTITY = VectorRows.getIdentity();
+
+  private RowKernels() {}
+
+  /** Lists the rows whose value is negative, possibly in place, and returns their number. */
+  public static int listNegativeRows(int[] values, int rowCount, int[] rows) {
+    return listRowsBySign(values, rowCount, 0, rows);
+  }
+
+  /** Lists the rows whose value is not negative, possibly in place, and returns their number. */
+  public static int listNonNegativeRows(int[] values, int rowCount, int[] rows) {
+    return listRowsBySign(values, rowCount, -1, rows);
+  }
+
+  private static int listRowsBySign(int[] values, int rowCount, int mask, int[] rows) {
+    int count = 0;
+    int row = 0;
+    for (; IS_ENABLED && row <= rowCount - LANES; row += LANES) {
+      VectorMask<Integer> matches =
+          IntVector.fromArray(INTS, values, row).lanewise(VectorOperators.XOR, mask).lt(0);
+      IntVector.fromArray(INTS, IDENTITY, row).compress(matches).intoArray(rows, count);
+      count += matches.trueCount();
+    }
+    for (; row < rowCount; row++) {
+      int value = values[row];
+      rows[count] = row;
+      count += (value ^ mask) >>> 31;
+    }
+    return count;
+  }
+
+  /** Lists the rows whose flag is false, and returns their number. */
+  public static int listFalseRows(boolean[] flags, int rowCount, int[] rows) {
+    int count = 0;
+    int row = 0;
+    for (; IS_ENABLED && row <= rowCount - LANES; row += LANES) {
+      ByteVector bytes = ByteVector.fromBooleanArray(BYTES, flags, row);
+      VectorMask<Integer> matches =
+          ((IntVector) bytes.convertShape(VectorOperators.B2I, INTS, 0)).eq(0);
+      IntVector.fromArray(INTS, IDENTITY, row).compress(matches).intoArray(rows, count);
+      count += matches.trueCount();
+    }
+    for (; row < rowCount; row++) {
+      rows[count] = row;
+      count += flags[row] ? 0 : 1;
+    }
+    return count;
+  }
+
+  /**
+   * Lists {@code firstValue} plus the position of each set bit from index {@code count} on, and
+   * returns the new count. {@code target} has room for 64 more elements.
+   */
+  public static int listSetBits(long word, int firstValue, int[] target, int count) {
+    int end = count + Long.bitCount(word);
+    long bits = word;
+    // A fixed number of steps covers most words of a sparse bitmap without a misprediction.
+    for (int index = count; index < end; index += 8) {
+      for (int step = 0; step < 8; step++) {
+        target[index + step] = firstValue + Long.numberOfTrailingZeros(bits);
+        bits &= bits - 1;
+      }
+    }
+    return end;
+  }
+
+  /** Returns the greatest {@code value ^ mask} in a range; a mask of -1 finds the least value. */
+  public static long findGreatest(long[] values, int startRow, int endRow, long mask) {
+    long greatest = Long.MIN_VALUE;
+    int row = startRow;
+    if (IS_ENABLED && endRow - startRow >= LANES) {
+      LongVector lanes = LongVector.broadcast(LONGS, greatest);
+      for (; row <= endRow - LONGS.length(); row += LONGS.length()) {
+        lanes =
+            lanes.max(LongVector.fromArray(LONGS, values, row).lanewise(VectorOperators.XOR, mask));
+      }
+      greatest = lanes.reduceLanes(VectorOperators.MAX);
+    }
+    for (; row < endRow; row++) {
+      greatest = Math.max(greatest, values[row] ^ mask);
+    }
+    return greatest;
+  }
+
+  /** Returns the wrapping sum of {@code value >> shift} over a range. */
+  public static long sumValues(long[] values, int startRow, int endRow, int shift) {
+    long sum = 0;
+    int row = startRow;
+    if (IS_ENABLED && endRow - startRow >= LANES) {
+      LongVector lanes = LongVector.zero(LONGS);
+      for (; row <= endRow - LONGS.length(); row += LONGS.length()) {
+        lanes =
+            lanes.add(
+                LongVector.fromArray(LONGS, values, row).lanewise(VectorOperators.ASHR, shift));
+      }
+      sum = lanes.reduceLanes(VectorOperators.ADD);
+    }
+    for (; row < endRow; row++) {
+      sum += values[row] >> shift;
+    }
+    return sum;
+  }
+}

@@ -1,0 +1,2 @@
+/** Serialization primitives. */
+package io.sluice.columnar.wire;

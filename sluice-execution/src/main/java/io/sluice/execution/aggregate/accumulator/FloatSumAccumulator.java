@@ -1,0 +1,41 @@
+package io.sluice.execution.aggregate.accumulator;
+
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Layout;
+import io.sluice.columnar.TypeKind;
+import io.sluice.execution.aggregate.grouping.GroupAssignment;
+import io.sluice.execution.state.StateArena;
+
+/**
+ * {@code sum} and {@code avg} of floating-point values. The sum is exact until it is rounded. An
+ * input or a result that is a byte string is an {@code AggregateCatalog.UNROUNDED_SUM}.
+ */
+public final class FloatSumAccumulator extends FloatAccumulator {
+  private final boolean average;
+  private final boolean singlePrecision;
+
+  public FloatSumAccumulator(boolean average, DataType resultType, StateArena arena) {
+    super(1, arena);
+    this.average = average;
+    this.singlePrecision = resultType.kind() == TypeKind.REAL;
+  }
+
+  @Override
+  public void addRows(ColumnVector[] inputs, GroupAssignment groups) {
+    counts.countRows(groups);
+    if (inputs[0].getLayout() == Layout.BYTES) {
+      addEncodedSums(inputs[0], groups);
+    } else {
+      sums[0].addValues(decodeWords(inputs[0]), groups);
+    }
+  }
+
+  @Override
+  void appendResult(int group, long rowCount, Int64Vector target) {
+    double result = computeQuotient(sums[0], group, average ? rowCount : 1);
+    target.appendDouble(
+        singlePrecision && Double.isFinite(result) ? checkFinite((float) result) : result);
+  }
+}

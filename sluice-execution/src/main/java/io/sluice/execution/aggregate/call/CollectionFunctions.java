@@ -1,0 +1,301 @@
+package io.sluice.execution.aggregate.call;
+
+import io.sluice.columnar.ArrayCodec;
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.Values;
+import io.sluice.columnar.order.ValueOrder;
+import io.sluice.columnar.text.JsonTree;
+import io.sluice.columnar.text.TextBuffer;
+import io.sluice.execution.aggregate.call.AggregateSpec.AccumulatorFactory;
+import io.sluice.execution.aggregate.holistic.ElementStore;
+import io.sluice.execution.aggregate.holistic.Finisher;
+import io.sluice.execution.aggregate.holistic.HolisticAccumulator;
+import io.sluice.execution.aggregate.holistic.RowElements;
+import io.sluice.execution.operator.QueryContext;
+import io.sluice.execution.sort.SortOrder;
+import io.sluice.execution.state.StateArena;
+import io.sluice.expression.CompiledExpression;
+import io.sluice.expression.Evaluator;
+import io.sluice.expression.ExpressionCompiler;
+import io.sluice.function.aggregate.AggregateCatalog;
+import io.sluice.function.aggregate.AggregateFunction;
+import io.sluice.plan.AggregateCall;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.SortKey;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code string_agg}, {@code array_agg} and the JSON aggregates. A row holds the arguments and then
+ * the ORDER BY keys. The arguments order the rows that those keys leave tied, so that the result is
+ * the same in every arrival order.
+ */
+final class CollectionFunctions {
+  /** A result is built in a buffer that doubles, and is copied three times on its way out. */
+  private static final int BYTES_PER_RESULT_BYTE = 5;
+
+  /** The objects of a parsed document, as a multiple of its text. */
+  private static final int BYTES_PER_PARSED_BYTE = 24;
+
+  private CollectionFunctions() {}
+
+  static AccumulatorFactory createFactory(AggregateFunction function, AggregateCall call) {
+    List<DataType> types = new ArrayList<>(Expressions.getTypes(call.arguments()));
+    List<SortKey> keys = new ArrayList<>();
+    for (SortKey key : call.orderKeys()) {
+      keys.add(key.withColumn(new ColumnReference(types.size(), key.column().type())));
+      types.add(key.column().type());
+    }
+    for (int index = 0; index < call.arguments().size(); index++) {
+      keys.add(SortKey.createAscending(new ColumnReference(index, types.get(index))));
+    }
+    SortOrder order = new SortOrder(types, keys);
+    BiFunction<QueryContext, StateArena, Finisher> finisher =
+        switch (function) {
+          case STRING_AGG -> (_, _) -> new StringJoiner();
+          case ARRAY_AGG -> (_, _) -> new ArrayBuilder(types.getFirst().createVector());
+          default -> compileJsonBuilder(call);
+        };
+    DataType valueType = types.getFirst();
+    boolean hasEqualValues =
+        call.distinct() && call.arguments().size() == 1 && !valueType.hasBitwiseEquality();
+    return (query, arena) -> {
+      Finisher builder = finisher.apply(query, arena);
+      return new HolisticAccumulator(
+          new RowElements(order, arena),
+          hasEqualValues ? new DistinctFilter(builder, valueType) : builder,
+          call.type(),
+          arena);
+    };
+  }
+
+  private static BiFunction<QueryContext, StateArena, Finisher> compileJsonBuilder(
+      AggregateCall call) {
+    DataType valueType = call.arguments().getLast().type();
+    CompiledExpression conversion =
+        ExpressionCompiler.compile(
+            new Expression.Call(
+                "to_json", List.of(new ColumnReference(0, valueType)), DataType.JSON));
+    return (query, arena) ->
+        new JsonBuilder(
+            call.arguments().size() == 2,
+            call.type().equals(DataType.JSONB),
+            call.name().equals(AggregateCatalog.JSON_ROW_AGG),
+            valueType,
+            conversion.createEvaluator(query, arena::reserveBytes));
+  }
+
+  private static void appendRowBytes(BytesVector source, int row, TextBuffer target) {
+    target.appendBytes(source.getData(), source.getOffset(row), source.getLength(row));
+  }
+
+  /**
+   * Drops a value that equals the one before it but has other bits, such as 1.0 after 1 in jsonb.
+   */
+  private static final class DistinctFilter implements Finisher {
+    private final Finisher builder;
+    private final DataType type;
+    private final FlatVector value;
+    private Value previous = Values.NULL;
+    private long keptCount;
+
+    DistinctFilter(Finisher builder, DataType type) {
+      this.builder = builder;
+      this.type = type;
+      this.value = type.createVector();
+    }
+
+    @Override
+    public long @Nullable [] startGroup(long rowCount) {
+      keptCount = 0;
+      return builder.startGroup(rowCount);
+    }
+
+    @Override
+    public void addElements(
+        ElementStore store, long[] elements, int start, int end, long firstRank) {
+      for (int index = start; index < end; index++) {
+        value.clear();
+        store.appendValue(elements[index], 0, value);
+        Value current = value.getValue(0);
+        if (keptCount == 0 || ValueOrder.compareValues(type, previous, current) != 0) {
+          builder.addElements(store, elements, index, index + 1, keptCount++);
+          previous = current;
+        }
+      }
+    }
+
+    @Override
+    public void appendResult(FlatVector target) {
+      builder.appendResult(target);
+    }
+
+    @Override
+    public long estimateResultBytes() {
+      return builder.estimateResultBytes();
+    }
+  }
+
+  private static final class StringJoiner implements Finisher {
+    private final BytesVector parts = new BytesVector();
+    private final TextBuffer text = new TextBuffer();
+
+    @Override
+    public long @Nullable [] startGroup(long rowCount) {
+      text.clear();
+      return null;
+    }
+
+    @Override
+    public void addElements(
+        ElementStore store, long[] elements, int start, int end, long firstRank) {
+      for (int index = start; index < end; index++) {
+        parts.clear();
+        if (index > start || firstRank > 0) {
+          store.appendValue(elements[index], 1, parts);
+          if (parts.isNull(0)) {
+            parts.clear();
+          }
+        }
+        store.appendValue(elements[index], 0, parts);
+        text.appendBytes(parts.getData(), 0, parts.getDataLength());
+      }
+    }
+
+    @Override
+    public void appendResult(FlatVector target) {
+      ((BytesVector) target).appendBytes(text.getBytes(), 0, text.getLength());
+    }
+
+    @Override
+    public long estimateResultBytes() {
+      return (long) BYTES_PER_RESULT_BYTE * text.getLength();
+    }
+  }
+
+  private record ArrayBuilder(FlatVector values) implements Finisher {
+
+    @Override
+    public long @Nullable [] startGroup(long rowCount) {
+      values.clear();
+      return null;
+    }
+
+    @Override
+    public void addElements(
+        ElementStore store, long[] elements, int start, int end, long firstRank) {
+      for (int index = start; index < end; index++) {
+        store.appendValue(elements[index], 0, values);
+      }
+    }
+
+    @Override
+    public void appendResult(FlatVector target) {
+      ArrayCodec.appendArray(values, 0, values.getRowCount(), (BytesVector) target);
+    }
+
+    @Override
+    public long estimateResultBytes() {
+      long arrayBytes = values.getUsedBytes() + (long) Integer.BYTES * values.getRowCount();
+      return 2 * values.getUsedBytes() + 3 * arrayBytes;
+    }
+  }
+
+  /** Writes PostgreSQL's spacing for json, and converts that text for jsonb. */
+  private static final class JsonBuilder implements Finisher {
+    private final boolean object;
+    private final boolean canonical;
+    private final FlatVector values;
+    private final Evaluator conversion;
+    private final BytesVector key = new BytesVector();
+    private final TextBuffer text = new TextBuffer();
+
+    /** Whether each element after the first is on its own line. */
+    private final boolean startsLines;
+
+    JsonBuilder(
+        boolean object,
+        boolean canonical,
+        boolean wholeRows,
+        DataType valueType,
+        Evaluator conversion) {
+      this.startsLines = wholeRows || (!object && valueType.kind() == TypeKind.ARRAY);
+      this.object = object;
+      this.canonical = canonical;
+      this.values = valueType.createVector();
+      this.conversion = conversion;
+    }
+
+    @Override
+    public long @Nullable [] startGroup(long rowCount) {
+      text.clear();
+      text.appendText(object ? "{ " : "[");
+      return null;
+    }
+
+    @Override
+    public long estimateResultBytes() {
+      return (long) (canonical ? BYTES_PER_PARSED_BYTE : BYTES_PER_RESULT_BYTE) * text.getLength();
+    }
+
+    @Override
+    public void appendResult(FlatVector target) {
+      text.appendText(object ? " }" : "]");
+      if (canonical) {
+        Object document = JsonTree.parseJson(text.getBytes(), 0, text.getLength());
+        text.clear();
+        JsonTree.appendJsonb(document, text);
+      }
+      ((BytesVector) target).appendBytes(text.getBytes(), 0, text.getLength());
+    }
+
+    @Override
+    public void addElements(
+        ElementStore store, long[] elements, int start, int end, long firstRank) {
+      int count = end - start;
+      values.clear();
+      for (int row = 0; row < count; row++) {
+        store.appendValue(elements[start + row], object ? 1 : 0, values);
+      }
+      BytesVector members =
+          (BytesVector) conversion.evaluateFlat(new Batch(count, new ColumnVector[] {values}));
+      for (int row = 0; row < count; row++) {
+        text.appendText(firstRank + row == 0 ? "" : ", ");
+        if (startsLines && firstRank + row > 0 && !members.isNull(row)) {
+          text.appendText("\n ");
+        }
+        if (object) {
+          appendKey(store, elements[start + row]);
+        }
+        if (members.isNull(row)) {
+          text.appendText("null");
+        } else {
+          appendRowBytes(members, row, text);
+        }
+      }
+    }
+
+    private void appendKey(ElementStore store, long element) {
+      key.clear();
+      store.appendValue(element, 0, key);
+      if (key.isNull(0)) {
+        throw new QueryException(
+            SqlState.NULL_VALUE_NOT_ALLOWED, "null value not allowed for object key");
+      }
+      JsonTree.appendString(key.getData(), 0, key.getDataLength(), text);
+      text.appendText(" : ");
+    }
+  }
+}

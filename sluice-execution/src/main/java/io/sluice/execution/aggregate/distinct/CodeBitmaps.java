@@ -1,0 +1,190 @@
+package io.sluice.execution.aggregate.distinct;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.RowKernels;
+import io.sluice.execution.aggregate.accumulator.Accumulator;
+import io.sluice.execution.aggregate.grouping.GroupAssignment;
+import io.sluice.execution.state.GroupWords;
+import io.sluice.execution.state.StateArena;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One bitmap of codes per group, for as long as the values are codes of one dictionary and the
+ * bitmaps are small relative to the input.
+ */
+public final class CodeBitmaps {
+  /** The words that the bitmaps may have: these, more for the first batch, and one per row. */
+  private static final int INITIAL_WORD_COUNT = 8192;
+
+  private static final int WORDS_PER_INITIAL_ROW = 16;
+  private static final int COUNTED_WORDS_PER_STEP = 1 << 15;
+
+  private final StateArena arena;
+  private final GroupWords bitmaps;
+  private final DictionaryVector codes = new DictionaryVector();
+  private final GroupAssignment codeGroups = new GroupAssignment();
+  private @Nullable Dictionary dictionary;
+  private int wordsPerGroup;
+  private int wordCount;
+  private long maxWordCount;
+
+  /** The words before this one have been read, and so have its {@link #readBits}. */
+  private int cursor;
+
+  private long readBits;
+
+  public CodeBitmaps(StateArena arena) {
+    this.arena = arena;
+    this.bitmaps = new GroupWords(arena, 0);
+  }
+
+  DictionaryVector getCodes() {
+    return codes;
+  }
+
+  /** Returns the groups of {@link #getCodes}, as ascending runs. */
+  GroupAssignment getCodeGroups() {
+    return codeGroups;
+  }
+
+  void rewindCursor() {
+    cursor = 0;
+    readBits = 0;
+  }
+
+  /** Adds the rows, or returns false and adds none. All ids are below {@code groupCount}. */
+  public boolean trySetBits(ColumnVector column, GroupAssignment groups, int groupCount) {
+    if (!(column instanceof DictionaryVector encoded) || !encoded.getDictionary().isDistinct()) {
+      return false;
+    }
+    int rowCount = groups.getRowCount();
+    if (dictionary == null) {
+      dictionary = encoded.getDictionary();
+      codes.resetRows(dictionary, 0);
+      wordsPerGroup = Math.ceilDiv(dictionary.getEntryCount(), Long.SIZE);
+      maxWordCount = INITIAL_WORD_COUNT + (long) WORDS_PER_INITIAL_ROW * rowCount;
+    }
+    maxWordCount = Math.min(maxWordCount + rowCount, arena.getMaxArrayBytes() / Long.BYTES);
+    long requiredWordCount = (long) wordsPerGroup * groupCount;
+    if (dictionary != encoded.getDictionary() || requiredWordCount > maxWordCount) {
+      return false;
+    }
+    wordCount = (int) requiredWordCount;
+    bitmaps.ensureLength(wordCount);
+    long[] words = bitmaps.findFlatArray();
+    if (words == null) {
+      return false;
+    }
+    int[] rowCodes = encoded.getCodes();
+    if (groups.hasRuns()) {
+      for (int run = 0; run < groups.getRunCount(); run++) {
+        int firstWord = groups.getRunGroup(run) * wordsPerGroup;
+        for (int row = groups.getRunStart(run), end = groups.getRunEnd(run); row < end; row++) {
+          words[firstWord + (rowCodes[row] >>> 6)] |= 1L << rowCodes[row];
+        }
+      }
+    } else {
+      int[] ids = groups.getGroupIds();
+      int stride = wordsPerGroup;
+      for (int row = 0; row < rowCount; row++) {
+        words[ids[row] * stride + (rowCodes[row] >>> 6)] |= 1L << rowCodes[row];
+      }
+    }
+    return true;
+  }
+
+  /** Reads up to {@code maxCount} bits to {@link #getCodes}, and returns whether there was any. */
+  boolean readNextCodes(int maxCount) {
+    if (cursor == wordCount) {
+      return false;
+    }
+    int[] target = codes.resetRows(Objects.requireNonNull(dictionary), maxCount);
+    int count = 0;
+    codeGroups.clearRuns();
+    while (cursor < wordCount && count < maxCount) {
+      int group = cursor / wordsPerGroup;
+      count = readCodes(group * wordsPerGroup, target, count, maxCount);
+      codeGroups.appendRun(group, count);
+    }
+    codes.resetRows(dictionary, count);
+    return count > 0;
+  }
+
+  /** Reads a bounded number of words, and passes their bit counts. No entry may be NULL. */
+  void countNextCodes(DistinctSet.CountSink sink) {
+    for (int endIndex = Math.min(wordCount, cursor + COUNTED_WORDS_PER_STEP); cursor < endIndex; ) {
+      int group = cursor / wordsPerGroup;
+      int groupEndIndex = Math.min(endIndex, (group + 1) * wordsPerGroup);
+      long count = 0;
+      for (int index = cursor; index < groupEndIndex; index++) {
+        count += Long.bitCount(bitmaps.getLong(index));
+      }
+      sink.addCount(group, count);
+      cursor = groupEndIndex;
+    }
+  }
+
+  boolean mayHaveNulls() {
+    return dictionary != null && dictionary.getValues().mayHaveNulls();
+  }
+
+  public boolean hasUnreadWords() {
+    return cursor < wordCount;
+  }
+
+  /**
+   * Replaces {@code lists} with the next values, in the format of {@link DistinctLists}. Writes the
+   * group of each list to {@code groupIds}, and returns their number, which is 0 at the end.
+   */
+  public int readNextLists(int[] groupIds, BytesVector lists) {
+    int maxCount =
+        Accumulator.limitRowCount(
+            Math.min(Batch.MAX_ROW_COUNT, (wordsPerGroup + 1) * Long.SIZE),
+            DistinctLists.getMaxValueLength(codes));
+    int[] buffer = codes.resetRows(codes.getDictionary(), maxCount);
+    lists.clear();
+    while (hasUnreadWords()
+        && lists.getRowCount() < groupIds.length
+        && lists.getDataLength() < Batch.TARGET_BYTE_COUNT) {
+      int group = cursor / wordsPerGroup;
+      int firstWord = group * wordsPerGroup;
+      int length = 0;
+      while (cursor < firstWord + wordsPerGroup
+          && lists.getDataLength() + length < Batch.TARGET_BYTE_COUNT) {
+        int count = readCodes(firstWord, buffer, 0, maxCount);
+        length = DistinctLists.writeValues(codes, 0, count, lists, length);
+      }
+      if (length > 0) {
+        groupIds[lists.getRowCount()] = group;
+        lists.appendReserved(length);
+      }
+    }
+    return lists.getRowCount();
+  }
+
+  private int readCodes(int firstWord, int[] target, int startCount, int maxCount) {
+    int count = startCount;
+    for (int endWord = firstWord + wordsPerGroup; cursor < endWord; cursor++) {
+      long word = bitmaps.getLong(cursor) & ~readBits;
+      readBits = 0;
+      int firstCode = (cursor - firstWord) * Long.SIZE;
+      if (count <= maxCount - Long.SIZE) {
+        count = RowKernels.listSetBits(word, firstCode, target, count);
+        continue;
+      }
+      for (; word != 0 && count < maxCount; word &= word - 1) {
+        target[count++] = firstCode + Long.numberOfTrailingZeros(word);
+      }
+      if (word != 0) {
+        readBits = ~word;
+        break;
+      }
+    }
+    return count;
+  }
+}

@@ -1,0 +1,100 @@
+package io.sluice.execution.aggregate.distinct;
+
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int128Vector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Layout;
+import io.sluice.columnar.LittleEndian;
+import io.sluice.columnar.VectorRows;
+
+/**
+ * The format of the PARTIAL state of a DISTINCT call: a byte string of non-NULL values, possibly
+ * with duplicates. A value is its little-endian words, the high one first, or a length and its
+ * bytes.
+ */
+public final class DistinctLists {
+  private DistinctLists() {}
+
+  /** Returns the encoded length of the value at {@code offset}. */
+  public static int getValueLength(Layout layout, byte[] data, int offset) {
+    return switch (layout) {
+      case INT64 -> Long.BYTES;
+      case INT128 -> 2 * Long.BYTES;
+      case BYTES -> Integer.BYTES + LittleEndian.readInt(data, offset);
+    };
+  }
+
+  /** Returns a bound on the encoded length of the values of {@code column}. */
+  static int getMaxValueLength(ColumnVector column) {
+    if (column.getLayout() != Layout.BYTES) {
+      return column.getLayout() == Layout.INT64 ? Long.BYTES : 2 * Long.BYTES;
+    }
+    int length =
+        column instanceof DictionaryVector codes ? codes.getDictionary().getMaxStringBytes() : 0;
+    for (int row = 0; column instanceof BytesVector strings && row < column.getRowCount(); row++) {
+      length = Math.max(length, strings.getLength(row));
+    }
+    return Integer.BYTES + length;
+  }
+
+  /**
+   * Writes rows {@code [startRow, endRow)} of {@code column} behind the first {@code listLength}
+   * bytes of the next list of {@code target}, and returns the list's new length.
+   */
+  static int writeValues(
+      ColumnVector column, int startRow, int endRow, BytesVector target, int listLength) {
+    int[] indexes = VectorRows.getIndexes(column);
+    int offset = target.getDataLength() + listLength;
+    switch (VectorRows.getValues(column)) {
+      case Int64Vector longs -> {
+        byte[] data = target.reserveData(listLength + (long) Long.BYTES * (endRow - startRow));
+        long[] values = longs.getValues();
+        for (int row = startRow; row < endRow; row++, offset += Long.BYTES) {
+          LittleEndian.writeLong(data, offset, values[indexes[row]]);
+        }
+      }
+      case Int128Vector words -> {
+        byte[] data = target.reserveData(listLength + 2L * Long.BYTES * (endRow - startRow));
+        for (int row = startRow; row < endRow; row++, offset += 2 * Long.BYTES) {
+          LittleEndian.writeLong(data, offset, words.getHighWords()[indexes[row]]);
+          LittleEndian.writeLong(data, offset + Long.BYTES, words.getLowWords()[indexes[row]]);
+        }
+      }
+      case BytesVector strings -> {
+        for (int row = startRow; row < endRow; row++) {
+          int length = strings.getLength(indexes[row]);
+          byte[] data =
+              target.reserveData((long) offset - target.getDataLength() + Integer.BYTES + length);
+          LittleEndian.writeInt(data, offset, length);
+          System.arraycopy(
+              strings.getData(),
+              strings.getOffset(indexes[row]),
+              data,
+              offset + Integer.BYTES,
+              length);
+          offset += Integer.BYTES + length;
+        }
+      }
+    }
+    return offset - target.getDataLength();
+  }
+
+  /** Appends the value at {@code offset} to {@code target}, and returns the offset of the next. */
+  static int readValue(byte[] data, int offset, FlatVector target) {
+    int length = getValueLength(target.getLayout(), data, offset);
+    switch (target) {
+      case Int64Vector longs -> longs.appendLong(LittleEndian.readLong(data, offset));
+      case Int128Vector words -> {
+        int row = words.extendRows(1);
+        words.getHighWords()[row] = LittleEndian.readLong(data, offset);
+        words.getLowWords()[row] = LittleEndian.readLong(data, offset + Long.BYTES);
+      }
+      case BytesVector strings ->
+          strings.appendBytes(data, offset + Integer.BYTES, length - Integer.BYTES);
+    }
+    return offset + length;
+  }
+}

@@ -1,0 +1,2 @@
+/** The sets that pass each value of a DISTINCT call on once for each group. */
+package io.sluice.execution.aggregate.distinct;

@@ -1,0 +1,122 @@
+package io.sluice.execution.aggregate.grouping;
+
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Layout;
+import io.sluice.columnar.RowSelector;
+import io.sluice.execution.hash.KeyTable;
+import io.sluice.execution.state.StateArena;
+import java.util.Arrays;
+
+/**
+ * Assigns rows to groups by their keys. If a batch consists of long runs of equal keys, as sorted
+ * input does, only the first row of each run is looked up. Without keys there is one group.
+ */
+public final class KeyGrouper {
+  /** The mean run length from which runs cost less than rows. */
+  private static final int MIN_RUN_LENGTH = 8;
+
+  /** The short runs to tolerate before the mean decides. */
+  private static final int SPARE_RUN_COUNT = 4;
+
+  private final StateArena arena;
+  private final KeyTable table;
+  private final GroupAssignment groups = new GroupAssignment();
+  private final RowSelector[] selectors;
+  private final ColumnVector[] runKeys;
+
+  /** For each key column, where its current run ends. */
+  private final int[] columnRunEnds;
+
+  private int[] runStarts = {};
+  private int[] ids = {};
+
+  public KeyGrouper(Layout[] layouts, StateArena arena) {
+    this.arena = arena;
+    this.table = new KeyTable(layouts, arena);
+    this.selectors = RowSelector.createSelectors(layouts.length);
+    this.runKeys = new ColumnVector[layouts.length];
+    this.columnRunEnds = new int[layouts.length];
+  }
+
+  public int getGroupCount() {
+    return runKeys.length == 0 ? 1 : table.getKeyCount();
+  }
+
+  /** Returns the groups of the last batch that {@link #assignGroups} completed. */
+  public GroupAssignment getGroups() {
+    return groups;
+  }
+
+  /** Returns false after bounded work if the caller must repeat the call with the same rows. */
+  public boolean assignGroups(ColumnVector[] keys, int rowCount) {
+    if (keys.length == 0) {
+      groups.setSingleGroup(0, rowCount);
+      return true;
+    }
+    int runCount = findRuns(keys, rowCount);
+    if (runCount == 0) {
+      ids = arena.ensureBuffer(ids, rowCount);
+      boolean inserted = table.insertKeys(keys, rowCount, ids);
+      groups.setGroupIds(ids, rowCount, table.getKeyCount());
+      return inserted;
+    }
+    for (int column = 0; column < keys.length; column++) {
+      runKeys[column] = selectors[column].selectRows(keys[column], runStarts, 0, runCount);
+    }
+    ids = arena.ensureBuffer(ids, runCount);
+    boolean inserted = table.insertKeys(runKeys, runCount, ids);
+    groups.setRuns(runStarts, ids, runCount, rowCount);
+    return inserted;
+  }
+
+  /** Sets the first elements of {@code target} to the keys of the listed groups. */
+  public void readKeys(int[] groupIds, int count, ColumnVector[] target) {
+    if (runKeys.length > 0) {
+      table.readKeys(groupIds, count, target);
+    }
+  }
+
+  public long getMaxKeyBytes() {
+    return table.getMaxKeyBytes();
+  }
+
+  /** Lists the first row of each run and returns their number, or 0 if the runs are short. */
+  private int findRuns(ColumnVector[] keys, int rowCount) {
+    runStarts = arena.ensureBuffer(runStarts, rowCount / MIN_RUN_LENGTH + SPARE_RUN_COUNT + 1);
+    Arrays.fill(columnRunEnds, 0);
+    int runCount = 0;
+    for (int start = 0; start < rowCount; ) {
+      if (runCount > start / MIN_RUN_LENGTH + SPARE_RUN_COUNT) {
+        return 0;
+      }
+      runStarts[runCount++] = start;
+      int end = rowCount;
+      for (int column = 0; column < keys.length; column++) {
+        if (columnRunEnds[column] == start) {
+          columnRunEnds[column] = findRunEnd(keys[column], start, rowCount);
+        }
+        end = Math.min(end, columnRunEnds[column]);
+      }
+      start = end;
+    }
+    return runCount;
+  }
+
+  /** Compares the column with itself, shifted by one row, with a vectorized intrinsic. */
+  private static int findRunEnd(ColumnVector column, int start, int rowCount) {
+    int mismatch = 0;
+    if (column instanceof DictionaryVector encoded) {
+      int[] codes = encoded.getCodes();
+      mismatch = Arrays.mismatch(codes, start, rowCount - 1, codes, start + 1, rowCount);
+    } else if (column instanceof Int64Vector longs && !longs.mayHaveNulls()) {
+      if (longs.getLowerBound() == longs.getUpperBound()) {
+        return rowCount;
+      }
+      long[] values = longs.getValues();
+      mismatch = Arrays.mismatch(values, start, rowCount - 1, values, start + 1, rowCount);
+    }
+    return mismatch < 0 ? rowCount : start + mismatch + 1;
+  }
+}

@@ -1,0 +1,2 @@
+/** The assignment of rows to groups. */
+package io.sluice.execution.aggregate.grouping;

@@ -1,0 +1,104 @@
+package io.sluice.execution.aggregate.holistic;
+
+import io.sluice.execution.state.PagedLongs;
+import io.sluice.execution.state.PagedObjects;
+import io.sluice.execution.state.StateArena;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One growing list of elements for each group. */
+public final class ElementLists {
+  /** A list that was taken from its group. */
+  public record Part(int group, long[] elements, int length) {}
+
+  private static final int ARRAY_HEADER_BYTES = 16;
+  private static final int INITIAL_LENGTH = 4;
+
+  /** A list of this length may not fit in the pool's headroom when it doubles. */
+  private static final int LARGE_LENGTH = 1 << 17;
+
+  private static final int MAX_LENGTH = 1 << 28;
+
+  private final StateArena arena;
+  private final PagedObjects<long[]> lists;
+  private final PagedLongs lengths;
+
+  /** Null unless the owner can spill. */
+  private @Nullable ArrayDeque<Part> overflowParts;
+
+  ElementLists(StateArena arena) {
+    this.arena = arena;
+    this.lists = new PagedObjects<>(arena);
+    this.lengths = new PagedLongs(arena, 0);
+  }
+
+  /** Lets a large list that cannot grow leave its group, after which the owner must spill. */
+  public void permitOverflow() {
+    overflowParts = new ArrayDeque<>();
+  }
+
+  public boolean hasOverflowed() {
+    return overflowParts != null && !overflowParts.isEmpty();
+  }
+
+  void ensureGroupCount(int groupCount) {
+    lengths.ensureLength(groupCount);
+  }
+
+  void clearGroups(int groupCount) {
+    lengths.resetPrefix(groupCount);
+  }
+
+  public int getLength(int group) {
+    return (int) lengths.getLong(group);
+  }
+
+  public long[] getList(int group) {
+    return Objects.requireNonNull(lists.getElement(group));
+  }
+
+  void appendElement(int group, long element) {
+    int length = getLength(group);
+    long[] list = lists.getElement(group);
+    if (list == null || length == list.length) {
+      list = growList(group, list, 1);
+      length = getLength(group);
+    }
+    list[length] = element;
+    lengths.setLong(group, length + 1);
+  }
+
+  void appendElements(int group, long[] elements, int start, int count) {
+    long[] list = lists.getElement(group);
+    if (list == null || count > list.length - getLength(group)) {
+      list = growList(group, list, count);
+    }
+    int length = getLength(group);
+    System.arraycopy(elements, start, list, length, count);
+    lengths.setLong(group, length + count);
+  }
+
+  /** Removes and returns a list that has overflowed, or returns null. */
+  public @Nullable Part pollOverflowPart() {
+    return overflowParts == null ? null : overflowParts.poll();
+  }
+
+  private long[] growList(int group, long @Nullable [] list, int addedCount) {
+    int length = getLength(group);
+    int capacity = Math.max(INITIAL_LENGTH, Math.multiplyExact(2, length + addedCount));
+    long byteCount = (long) Long.BYTES * capacity;
+    if (list == null || length < LARGE_LENGTH || overflowParts == null) {
+      arena.reserveBytes(byteCount);
+    } else if (capacity > MAX_LENGTH || !arena.tryReserveBytes(byteCount)) {
+      overflowParts.add(new Part(group, list, length));
+      lengths.setLong(group, 0);
+      return growList(group, null, addedCount);
+    }
+    long[] grown = list == null ? new long[capacity] : Arrays.copyOf(list, capacity);
+    arena.reserveBytes(list == null ? ARRAY_HEADER_BYTES : (long) -Long.BYTES * list.length);
+    lists.setElement(group, grown);
+    return grown;
+  }
+}

@@ -1,0 +1,136 @@
+package io.sluice.execution.aggregate.holistic;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.BatchBuilder;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.order.ValueOrder;
+import io.sluice.execution.sort.SortOrder;
+import io.sluice.execution.state.StateArena;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Copies of rows of any types. An element is the number of a chunk and of a row in it. */
+public final class RowElements implements ElementStore {
+  private static final int CHUNK_BYTES = 32 << 10;
+
+  private final SortOrder order;
+  private final StateArena arena;
+  private final BatchBuilder builder;
+
+  /** The last chunk is a view of {@link #builder}. */
+  private final List<Batch> chunks = new ArrayList<>();
+
+  /** For each chunk, the sort prefix of each row, which decides most comparisons. */
+  private long[][] prefixes = {{}};
+
+  private long totalRowCount;
+  private long totalBytes;
+
+  public RowElements(SortOrder order, StateArena arena) {
+    this.order = order;
+    this.arena = arena;
+    this.builder = new BatchBuilder(order.getTypes());
+    chunks.add(builder.viewBatch());
+  }
+
+  @Override
+  public List<DataType> getColumnTypes() {
+    return order.getTypes();
+  }
+
+  @Override
+  public void encodeRows(ColumnVector[] columns, int rowCount, long[] elements) {
+    if (builder.getUsedBytes() >= CHUNK_BYTES) {
+      chunks.set(chunks.size() - 1, builder.takeBatch());
+      chunks.add(builder.viewBatch());
+      prefixes =
+          chunks.size() > prefixes.length ? Arrays.copyOf(prefixes, 2 * prefixes.length) : prefixes;
+      prefixes[chunks.size() - 1] = new long[0];
+    }
+    long firstElement = (long) (chunks.size() - 1) << 32 | builder.getRowCount();
+    long retainedBytes = builder.getRetainedBytes();
+    appendRows(new Batch(rowCount, columns), elements);
+    long addedBytes = builder.getRetainedBytes() - retainedBytes;
+    arena.reserveBytes(addedBytes);
+    totalBytes += addedBytes;
+    totalRowCount += rowCount;
+    for (int row = 0; row < rowCount; row++) {
+      elements[row] = firstElement + row;
+    }
+  }
+
+  @Override
+  public int compareElements(long left, long right) {
+    long leftPrefix = getPrefix(left);
+    long rightPrefix = getPrefix(right);
+    return leftPrefix != rightPrefix
+        ? Long.compare(leftPrefix, rightPrefix)
+        : order.compareRows(getChunk(left), (int) left, getChunk(right), (int) right);
+  }
+
+  @Override
+  public long getPrefix(long element) {
+    return prefixes[(int) (element >>> 32)][(int) element];
+  }
+
+  @Override
+  public boolean matchesValue(long left, long right) {
+    DataType type = order.getTypes().getFirst();
+    FlatVector leftValues = (FlatVector) getChunk(left).getColumn(0);
+    FlatVector rightValues = (FlatVector) getChunk(right).getColumn(0);
+    return ValueOrder.compareRows(type, leftValues, (int) left, rightValues, (int) right) == 0;
+  }
+
+  @Override
+  public void appendValue(long element, int column, FlatVector target) {
+    target.appendRow(getChunk(element).getColumn(column), (int) element);
+  }
+
+  @Override
+  public long getMeanRowBytes() {
+    return totalBytes / Math.max(totalRowCount, 1);
+  }
+
+  @Override
+  public SortOrder getSpillOrder() {
+    return order;
+  }
+
+  @Override
+  public void appendSpilledValue(long element, int column, FlatVector target) {
+    appendValue(element, column, target);
+  }
+
+  @Override
+  public void loadSpilledRows(Batch rows, long[] elements) {
+    long retainedBytes = builder.getRetainedBytes();
+    builder.clear();
+    appendRows(rows, elements);
+    arena.reserveBytes(builder.getRetainedBytes() - retainedBytes);
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      elements[row] = row;
+    }
+  }
+
+  /** Adds {@code rows} to the last chunk. {@code buffer} has an element for each of them. */
+  private void appendRows(Batch rows, long[] buffer) {
+    int chunk = chunks.size() - 1;
+    int firstRow = builder.getRowCount();
+    int endRow = firstRow + rows.getRowCount();
+    if (endRow > prefixes[chunk].length) {
+      int length = Math.max(endRow, 2 * prefixes[chunk].length);
+      arena.reserveBytes((long) Long.BYTES * (length - prefixes[chunk].length));
+      prefixes[chunk] = Arrays.copyOf(prefixes[chunk], length);
+    }
+    order.computePrefixes(rows, buffer);
+    System.arraycopy(buffer, 0, prefixes[chunk], firstRow, rows.getRowCount());
+    builder.appendBatch(rows);
+  }
+
+  private Batch getChunk(long element) {
+    return chunks.get((int) (element >>> 32));
+  }
+}

@@ -1,0 +1,2 @@
+/** The operators that evaluate expressions: filter, project, values and table functions. */
+package io.sluice.execution.projection;

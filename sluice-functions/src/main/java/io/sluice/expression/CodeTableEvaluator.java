@@ -1,0 +1,169 @@
+package io.sluice.expression;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.TypeKind;
+
+/** Keeps the 64-bit result for each code that has occurred, so other entries never raise errors. */
+final class CodeTableEvaluator extends PerCodeEvaluator {
+  /** Clearing this many table bytes costs less than evaluating one row. */
+  private static final int MAX_TABLE_BYTES_PER_ROW = 256;
+
+  /** The states of a code. The lowest bit is the value of a predicate. */
+  private static final byte ABSENT = 0;
+
+  private static final byte PRESENT = 2;
+  private static final byte NULL = 4;
+  private static final byte[] NO_STATES = {};
+  private static final long[] NO_VALUES = {};
+
+  private final boolean predicate;
+  private final Int64Vector result;
+  private byte[] states = NO_STATES;
+  private long[] values = NO_VALUES;
+  private int[] newCodes = {};
+  private int presentCount;
+  private boolean hasNull;
+  private long lowerBound;
+  private long upperBound;
+
+  CodeTableEvaluator(
+      CompiledExpression expression, EvaluationContext context, CompiledExpression inner) {
+    super(expression, context, inner);
+    this.predicate = expression.getType().kind() == TypeKind.BOOLEAN;
+    this.result = (Int64Vector) context.createBuffer(expression.getType());
+  }
+
+  @Override
+  public ColumnVector evaluate(Batch batch) {
+    DictionaryVector column = findCachedColumn(batch);
+    if (column == null) {
+      return rowEvaluator.evaluate(batch);
+    }
+    int rowCount = batch.getRowCount();
+    int[] codes = column.getCodes();
+    long[] target = result.resetRows(rowCount);
+    byte[] codeStates = states;
+    long[] codeValues = values;
+    if (predicate) {
+      for (int row = 0; row < rowCount; row++) {
+        target[row] = codeStates[codes[row]] & 1;
+      }
+    } else {
+      for (int row = 0; row < rowCount; row++) {
+        target[row] = codeValues[codes[row]];
+      }
+    }
+    if (hasNull) {
+      boolean[] nulls = result.getWritableNulls();
+      for (int row = 0; row < rowCount; row++) {
+        nulls[row] = codeStates[codes[row]] == NULL;
+      }
+    }
+    if (lowerBound <= upperBound && !expression.getType().isFloatingPoint()) {
+      result.setBounds(lowerBound, upperBound);
+    }
+    return result;
+  }
+
+  @Override
+  public int selectRows(Batch batch, int[] rows) {
+    DictionaryVector column = findCachedColumn(batch);
+    if (column == null) {
+      return rowEvaluator.selectRows(batch, rows);
+    }
+    int[] codes = column.getCodes();
+    byte[] codeStates = states;
+    int selectedCount = 0;
+    for (int row = 0, rowCount = batch.getRowCount(); row < rowCount; row++) {
+      rows[selectedCount] = row;
+      selectedCount += codeStates[codes[row]] & 1;
+    }
+    return selectedCount;
+  }
+
+  @Override
+  public int retainRows(Batch batch, int[] rows, int count) {
+    return batch.getColumn(expression.getColumnIndexes()[0]) instanceof FlatVector
+        ? rowEvaluator.retainRows(batch, rows, count)
+        : super.retainRows(batch, rows, count);
+  }
+
+  @Override
+  void clearCache() {
+    states = NO_STATES;
+    values = NO_VALUES;
+    presentCount = 0;
+    hasNull = false;
+    lowerBound = Long.MAX_VALUE;
+    upperBound = Long.MIN_VALUE;
+  }
+
+  @Override
+  boolean fillCache(DictionaryVector column, long seenRowCount) {
+    Dictionary dictionary = column.getDictionary();
+    int entryCount = dictionary.getEntryCount();
+    if (presentCount == entryCount) {
+      return true;
+    }
+    if (states.length == 0) {
+      long tableBytes = (long) entryCount * (predicate ? 1 : 1 + Long.BYTES);
+      if (tableBytes > seenRowCount * MAX_TABLE_BYTES_PER_ROW) {
+        return false;
+      }
+      setCacheBytes(tableBytes);
+      states = new byte[entryCount];
+      values = predicate ? NO_VALUES : new long[entryCount];
+    }
+    int newCount = listNewCodes(column);
+    if (newCount > 0) {
+      FlatVector entries = startEntries(dictionary);
+      entries.appendRows(dictionary.getValues(), newCodes, 0, newCount);
+      storeResults((Int64Vector) evaluateEntries(entries));
+    }
+    return true;
+  }
+
+  /** Lists the absent codes of the rows or, if that is cheaper and safe, of the dictionary. */
+  private int listNewCodes(DictionaryVector column) {
+    int rowCount = column.getRowCount();
+    boolean listsAll = expression.isSpeculable() && states.length <= rowCount;
+    int candidateCount = listsAll ? states.length : rowCount;
+    newCodes = ensureLength(newCodes, Math.min(candidateCount, states.length));
+    int[] codes = column.getCodes();
+    byte[] codeStates = states;
+    int newCount = 0;
+    for (int index = 0; index < candidateCount; index++) {
+      int code = listsAll ? index : codes[index];
+      if (codeStates[code] == ABSENT) {
+        codeStates[code] = PRESENT;
+        newCodes[newCount++] = code;
+      }
+    }
+    return newCount;
+  }
+
+  private void storeResults(Int64Vector results) {
+    for (int index = 0; index < results.getRowCount(); index++) {
+      int code = newCodes[index];
+      long value = results.getLong(index);
+      if (results.isNull(index)) {
+        states[code] = NULL;
+        hasNull = true;
+        continue;
+      }
+      if (predicate) {
+        states[code] = (byte) (PRESENT | value);
+      } else {
+        values[code] = value;
+      }
+      lowerBound = Math.min(lowerBound, value);
+      upperBound = Math.max(upperBound, value);
+    }
+    presentCount += results.getRowCount();
+  }
+}

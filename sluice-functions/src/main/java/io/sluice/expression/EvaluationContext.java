@@ -1,0 +1,250 @@
+package io.sluice.expression;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.text.FormatSettings;
+import io.sluice.columnar.text.TextBuffer;
+import io.sluice.function.kernel.CallBudget;
+import io.sluice.function.kernel.Invocation;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The parameters and time zone of an execution, and the memory of the evaluators that use it. One
+ * thread uses it at a time.
+ *
+ * <p>Strings, caches and workspaces are reserved before they are allocated. Fixed-width buffers,
+ * which a batch's row count bounds, are reserved by {@link #finishBatch}.
+ *
+ * <p>The caller of a <em>sliced</em> context passes at most {@link #getRowLimit} rows. If they need
+ * too many bytes or too much time, an evaluator throws, and the caller passes the exception to
+ * {@link #reduceRowLimit} and repeats those rows with new evaluators. A single row that needs too
+ * much time is instead suspended between two calls, and the caller evaluates it again in its next
+ * step. In any other context, too much time is an error.
+ */
+public final class EvaluationContext implements CallBudget {
+  static final long NOT_RESUMABLE = 0;
+
+  private static final int MAX_SLICE_BYTES = 2 * Batch.TARGET_BYTE_COUNT;
+
+  /** The work after which a batch is divided or a row suspended, in units of roughly 10 ns. */
+  private static final long MAX_STEP_WORK = 500_000;
+
+  /** The work after which no further call starts, if the step cannot end early. */
+  private static final long MAX_UNDIVIDED_WORK = 20_000_000;
+
+  private final List<Value> parameters;
+  private final FormatSettings formatSettings;
+  private final LongConsumer reserver;
+  private final @Nullable AdaptiveRowLimit rowLimit;
+  private final List<FlatVector> buffers = new ArrayList<>();
+  private long cacheBytes;
+  private long reservedBytes;
+  private long stepWork;
+  private boolean isDivisible;
+  private boolean isSuspended;
+  private long startedSliceCount;
+  private long resumableRowId = NOT_RESUMABLE;
+
+  /** The buffers and caches that existed at some time. */
+  public record MemoryMark(int bufferCount, long cacheBytes) {}
+
+  /** Creates a context for constants, which reserves nothing. */
+  public EvaluationContext(List<Value> parameters, FormatSettings formatSettings) {
+    this(parameters, formatSettings, _ -> {}, null);
+  }
+
+  /** Creates a context that passes each increase of its memory to {@code reserver}. */
+  public EvaluationContext(ExpressionEnvironment query, LongConsumer reserver) {
+    this(query.getParameters(), query.getFormatSettings(), reserver, null);
+  }
+
+  private EvaluationContext(
+      List<Value> parameters,
+      FormatSettings formatSettings,
+      LongConsumer reserver,
+      @Nullable AdaptiveRowLimit rowLimit) {
+    this.parameters = parameters;
+    this.formatSettings = formatSettings;
+    this.reserver = reserver;
+    this.rowLimit = rowLimit;
+  }
+
+  public static EvaluationContext createSliced(ExpressionEnvironment query, LongConsumer reserver) {
+    return new EvaluationContext(
+        query.getParameters(), query.getFormatSettings(), reserver, new AdaptiveRowLimit());
+  }
+
+  /** Starts the evaluation of {@code rowCount} rows, or resumes that of a suspended row. */
+  public void startStep(int rowCount) {
+    stepWork = 0;
+    isDivisible = rowLimit != null && rowCount > 1;
+    if (!isSuspended) {
+      resumableRowId = rowLimit != null && rowCount == 1 ? ++startedSliceCount : NOT_RESUMABLE;
+    }
+    isSuspended = false;
+  }
+
+  /** Identifies the current row, whose calls keep their results, or is {@link #NOT_RESUMABLE}. */
+  long getResumableRowId() {
+    return resumableRowId;
+  }
+
+  /** Throws if the step has no time for another call. */
+  void startCall() {
+    if (stepWork > MAX_STEP_WORK && resumableRowId != NOT_RESUMABLE) {
+      isSuspended = true;
+      throw new EvaluationSuspendedException();
+    }
+    checkWork(MAX_UNDIVIDED_WORK);
+  }
+
+  /** Returns the result of {@code evaluation}, which is not for the current row. */
+  FlatVector evaluateWithoutSuspension(Supplier<FlatVector> evaluation) {
+    long rowId = resumableRowId;
+    resumableRowId = NOT_RESUMABLE;
+    try {
+      return evaluation.get();
+    } finally {
+      resumableRowId = rowId;
+    }
+  }
+
+  public MemoryMark markMemory() {
+    return new MemoryMark(buffers.size(), cacheBytes);
+  }
+
+  /** Lets other evaluators use the memory of those that were created after {@code mark}. */
+  public void releaseMemory(MemoryMark mark) {
+    buffers.subList(mark.bufferCount(), buffers.size()).clear();
+    cacheBytes = mark.cacheBytes();
+  }
+
+  @Override
+  public void chargeWork(long stepCount) {
+    stepWork += stepCount;
+    if (isDivisible) {
+      checkWork(MAX_STEP_WORK);
+    }
+  }
+
+  @Override
+  public TextBuffer createTextBuffer() {
+    TextBuffer buffer = new TextBuffer();
+    buffer.setGrowthListener((requiredBytes, addedBytes) -> {
+      // A writer may ask for a few bytes more than it uses.
+      if (requiredBytes > Invocation.MAX_RESULT_BYTES + MAX_SLICE_BYTES) {
+        throw new QueryException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "a function builds a value of byte_count=%d or more, above the limit of %d"
+                .formatted(requiredBytes, Invocation.MAX_RESULT_BYTES));
+      }
+      reserveStringBytes(requiredBytes, addedBytes);
+      cacheBytes += addedBytes;
+    });
+    return buffer;
+  }
+
+  @Override
+  public FlatVector createBuffer(DataType type) {
+    FlatVector buffer = type.createVector();
+    if (buffer instanceof BytesVector strings) {
+      strings.setGrowthListener(this::reserveStringBytes);
+    }
+    buffers.add(buffer);
+    return buffer;
+  }
+
+  @Override
+  public void addCacheBytes(long byteCount) {
+    cacheBytes += byteCount;
+    reserveRetainedBytes(0);
+  }
+
+  /** Reserves the buffers of the evaluated batch, and {@code outputBytes} of the caller's. */
+  public void finishBatch(long outputBytes) {
+    reserveRetainedBytes(outputBytes);
+    if (rowLimit != null) {
+      rowLimit.recordSuccess();
+    }
+  }
+
+  /** Returns a power of two. */
+  public int getRowLimit() {
+    return rowLimit == null ? Batch.MAX_ROW_COUNT : rowLimit.getRowCount();
+  }
+
+  /** Invalidates all evaluators, or rethrows {@code exception} if fewer rows cannot avoid it. */
+  public void reduceRowLimit(QueryException exception) {
+    if (rowLimit == null || !asksForFewerRows(exception)) {
+      throw exception;
+    }
+    rowLimit.recordFailure();
+    discardEvaluators();
+  }
+
+  void discardEvaluators() {
+    isSuspended = false;
+    buffers.clear();
+    cacheBytes = 0;
+  }
+
+  /** Rethrows {@code exception} unless it was caused by the value of a row. */
+  void rethrowResourceError(QueryException exception) {
+    if (exception.getSqlState() == SqlState.OUT_OF_MEMORY || asksForFewerRows(exception)) {
+      throw exception;
+    }
+  }
+
+  Value getParameter(int index) {
+    return parameters.get(index);
+  }
+
+  FormatSettings getFormatSettings() {
+    return formatSettings;
+  }
+
+  private void checkWork(long maxWork) {
+    if (stepWork > maxWork) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "expressions that are evaluated together need step_count=%d, above the limit of %d"
+              .formatted(stepWork, maxWork));
+    }
+  }
+
+  private boolean asksForFewerRows(QueryException exception) {
+    return exception.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED && isDivisible;
+  }
+
+  private void reserveStringBytes(int requiredBytes, int addedBytes) {
+    if (requiredBytes > MAX_SLICE_BYTES && isDivisible) {
+      throw new QueryException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a slice needs byte_count=%d, above the limit of %d"
+              .formatted(requiredBytes, MAX_SLICE_BYTES));
+    }
+    // The old array is alive until it is copied.
+    reserveRetainedBytes((long) addedBytes + (requiredBytes > MAX_SLICE_BYTES ? requiredBytes : 0));
+  }
+
+  /** The reservation never shrinks, because the next batch reuses the buffers. */
+  private void reserveRetainedBytes(long extraBytes) {
+    long byteCount = cacheBytes + extraBytes;
+    for (int index = 0; index < buffers.size(); index++) {
+      byteCount += buffers.get(index).getRetainedBytes();
+    }
+    if (byteCount > reservedBytes) {
+      reserver.accept(byteCount - reservedBytes);
+      reservedBytes = byteCount;
+    }
+  }
+}

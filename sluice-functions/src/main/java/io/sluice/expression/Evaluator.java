@@ -1,0 +1,127 @@
+package io.sluice.expression;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.RowSelector;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes one expression for the batches of one stage instance. Only the columns that the
+ * expression reads need to be set in a batch. A returned vector belongs to the evaluator or to the
+ * batch, and is valid until the next call.
+ */
+public abstract class Evaluator {
+  /** Below this share of the rows, copying them is cheaper than evaluating all. */
+  private static final int MIN_SPECULATED_SHARE_INVERSE = 4;
+
+  final CompiledExpression expression;
+  final EvaluationContext context;
+  private @Nullable FlatVector flatBuffer;
+  private @Nullable Batch subset;
+  private RowSelector[] selectors = {};
+
+  Evaluator(CompiledExpression expression, EvaluationContext context) {
+    this.expression = expression;
+    this.context = context;
+  }
+
+  /** Evaluates a batch with at least one row. */
+  public abstract ColumnVector evaluate(Batch batch);
+
+  /** Evaluates a batch and decodes a dictionary-encoded result. */
+  public FlatVector evaluateFlat(Batch batch) {
+    return flattenVector(evaluate(batch));
+  }
+
+  /** Writes the rows for which a predicate is true to {@code rows}, and returns their count. */
+  public int selectRows(Batch batch, int[] rows) {
+    Int64Vector result = (Int64Vector) evaluateFlat(batch);
+    long[] values = result.getValues();
+    int rowCount = batch.getRowCount();
+    int selectedCount = 0;
+    if (result.mayHaveNulls()) {
+      boolean[] nulls = result.getNulls();
+      for (int row = 0; row < rowCount; row++) {
+        rows[selectedCount] = row;
+        selectedCount += (int) values[row] & (nulls[row] ? 0 : 1);
+      }
+    } else {
+      for (int row = 0; row < rowCount; row++) {
+        rows[selectedCount] = row;
+        selectedCount += (int) values[row];
+      }
+    }
+    return selectedCount;
+  }
+
+  /**
+   * Keeps those of the ascending {@code rows[0, count)} for which a predicate is true, and returns
+   * their count. No other row raises an error.
+   */
+  public int retainRows(Batch batch, int[] rows, int count) {
+    if (count == 0) {
+      return 0;
+    }
+    if (count == batch.getRowCount()) {
+      return selectRows(batch, rows);
+    }
+    boolean whole = prefersWholeBatch(batch, count);
+    Int64Vector result = (Int64Vector) evaluateFlat(whole ? batch : gatherRows(batch, rows, count));
+    long[] values = result.getValues();
+    int selectedCount = 0;
+    for (int index = 0; index < count; index++) {
+      int row = rows[index];
+      int position = whole ? row : index;
+      rows[selectedCount] = row;
+      selectedCount += (int) values[position] & (result.isNull(position) ? 0 : 1);
+    }
+    return selectedCount;
+  }
+
+  /** Like {@link #evaluateFlat}, but a scalar expression returns only one row. */
+  public FlatVector evaluateOperand(Batch batch) {
+    return evaluateFlat(batch);
+  }
+
+  /** Returns whether {@code count} rows are best computed by evaluating all of {@code batch}. */
+  final boolean prefersWholeBatch(Batch batch, int count) {
+    return count == batch.getRowCount()
+        || (expression.isSpeculable()
+            && count * MIN_SPECULATED_SHARE_INVERSE >= batch.getRowCount());
+  }
+
+  /** Returns {@code rows[0, count)} of the columns that the expression reads. */
+  final Batch gatherRows(Batch batch, int[] rows, int count) {
+    int[] columnIndexes = expression.getColumnIndexes();
+    if (subset == null) {
+      subset = new Batch(Arrays.stream(columnIndexes).max().orElse(-1) + 1);
+      selectors = RowSelector.createSelectors(columnIndexes.length);
+    }
+    for (int index = 0; index < columnIndexes.length; index++) {
+      ColumnVector column = batch.getColumn(columnIndexes[index]);
+      subset.setColumn(columnIndexes[index], selectors[index].selectRows(column, rows, 0, count));
+    }
+    subset.setRowCount(count);
+    return subset;
+  }
+
+  final FlatVector flattenVector(ColumnVector vector) {
+    if (vector instanceof FlatVector flat) {
+      return flat;
+    }
+    if (flatBuffer == null) {
+      flatBuffer = context.createBuffer(expression.getType());
+    }
+    return vector.flattenInto(flatBuffer);
+  }
+
+  /** Returns {@code buffer}, or a replacement if it is shorter than {@code length}. */
+  public static int[] ensureLength(int[] buffer, int length) {
+    return buffer.length >= length
+        ? buffer
+        : new int[Math.max(length, Math.min(2 * length, Batch.MAX_ROW_COUNT))];
+  }
+}

@@ -1,0 +1,189 @@
+package io.sluice.expression;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Layout;
+import io.sluice.function.CallFusion;
+import io.sluice.function.FunctionCatalog;
+import io.sluice.function.kernel.Implementation;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.Call;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.FunctionNames;
+import io.sluice.runtime.error.QueryException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Binds the calls of an expression to their implementations, and chooses its evaluators. */
+public final class ExpressionCompiler {
+  private static final Set<String> CHEAP_OPERATORS = Set.of("+", "-", "*", FunctionNames.CAST);
+
+  /** Blending costs each branch for all rows, and branching about six passes in all. */
+  private static final int MAX_BLENDED_BRANCHES = 8;
+
+  /** Where in the tree a subexpression is. */
+  private enum Scope {
+    ROWS,
+    /** Below a node that is evaluated for each dictionary code. */
+    CODES,
+    /** Below a node that is evaluated once. */
+    SCALAR
+  }
+
+  private ExpressionCompiler() {}
+
+  public static CompiledExpression compile(Expression expression) {
+    return compileNode(CallFusion.fuseCalls(expression), Scope.ROWS);
+  }
+
+  public static List<CompiledExpression> compileAll(List<? extends Expression> expressions) {
+    return expressions.stream().map(ExpressionCompiler::compile).toList();
+  }
+
+  /** Returns the arguments of {@code call}, converted to the types that its overload requires. */
+  static List<Expression> convertArguments(Call call, FunctionCatalog.Binding binding) {
+    return IntStream.range(0, call.arguments().size())
+        .mapToObj(index -> convertType(call.getArgument(index), binding.argumentTypes().get(index)))
+        .toList();
+  }
+
+  private static List<CompiledExpression> compileNodes(
+      List<? extends Expression> expressions, Scope scope) {
+    List<CompiledExpression> compiled = new ArrayList<>(expressions.size());
+    for (Expression expression : expressions) {
+      compiled.add(compileNode(expression, scope));
+    }
+    return compiled;
+  }
+
+  private static CompiledExpression compileNode(Expression expression, Scope scope) {
+    int[] columns =
+        Expressions.collectColumns(expression).stream()
+            .mapToInt(ColumnReference::index)
+            .distinct()
+            .toArray();
+    if (!(expression instanceof Call call)) {
+      boolean scalar = columns.length == 0;
+      return new CompiledExpression(
+          expression, columns, scalar, true, scalar ? ScalarEvaluator::new : ColumnEvaluator::new);
+    }
+    if (scope == Scope.SCALAR || columns.length > 1 || Expressions.isVolatile(call)) {
+      return compileCall(call, columns, scope);
+    }
+    if (columns.length == 0) {
+      CompiledExpression inner = compileCall(call, columns, Scope.SCALAR);
+      return new CompiledExpression(
+          call, columns, true, true, (self, context) -> new ScalarEvaluator(self, context, inner));
+    }
+    CompiledExpression inner = compileCall(call, columns, Scope.CODES);
+    if (scope == Scope.CODES || inner.getSource() instanceof ColumnReference) {
+      return inner;
+    }
+    return new CompiledExpression(
+        call,
+        columns,
+        false,
+        inner.isSpeculable(),
+        (self, context) ->
+            self.getType().getLayout() == Layout.INT64
+                ? new CodeTableEvaluator(self, context, inner)
+                : new DerivedDictionaryEvaluator(self, context, inner));
+  }
+
+  private static CompiledExpression compileCall(Call call, int[] columns, Scope scope) {
+    return switch (call.name()) {
+      case FunctionNames.AND, FunctionNames.OR -> {
+        List<CompiledExpression> operands = compileNodes(call.arguments(), scope);
+        boolean conjunction = call.name().equals(FunctionNames.AND);
+        yield new CompiledExpression(
+            call,
+            columns,
+            false,
+            areSpeculable(operands),
+            (self, context) -> new LogicalEvaluator(self, context, operands, conjunction));
+      }
+      case FunctionNames.CASE, FunctionNames.COALESCE -> compileConditional(call, columns, scope);
+      default -> compileFunction(call, columns, scope);
+    };
+  }
+
+  private static CompiledExpression compileConditional(Call call, int[] columns, Scope scope) {
+    List<CompiledExpression> conditions = new ArrayList<>();
+    List<CompiledExpression> results = new ArrayList<>();
+    int argumentCount = call.arguments().size();
+    for (int index = 0; index < argumentCount; index++) {
+      Expression argument = call.getArgument(index);
+      if (call.name().equals(FunctionNames.CASE) && index % 2 == 0 && index + 1 < argumentCount) {
+        conditions.add(compileNode(argument, scope));
+      } else {
+        results.add(compileNode(convertType(argument, call.type()), scope));
+      }
+    }
+    List<CompiledExpression> parts = Stream.concat(conditions.stream(), results.stream()).toList();
+    boolean blends =
+        call.type().getLayout() == Layout.INT64
+            && results.size() <= MAX_BLENDED_BRANCHES
+            && parts.stream()
+                .allMatch(part -> part.isSpeculable() || isArithmetic(part.getSource()));
+    return new CompiledExpression(
+        call,
+        columns,
+        false,
+        blends && areSpeculable(parts),
+        (self, context) -> {
+          Supplier<Evaluator> branching =
+              () -> new BranchingEvaluator(self, context, conditions, results);
+          return blends
+              ? new OptimisticEvaluator(
+                  self,
+                  context,
+                  new BlendingEvaluator(self, context, conditions, results),
+                  branching)
+              : branching.get();
+        });
+  }
+
+  private static CompiledExpression compileFunction(Call call, int[] columns, Scope scope) {
+    FunctionCatalog.Binding binding = FunctionCatalog.bindCall(call);
+    List<CompiledExpression> arguments = compileNodes(convertArguments(call, binding), scope);
+    return switch (binding.implementation()) {
+      case Implementation.Identity _ -> arguments.getFirst();
+      case Implementation.Scalar function -> {
+        CallSite site =
+            new CallSite(arguments, binding.argumentTypes(), call.type(), function.strict());
+        yield new CompiledExpression(
+            call,
+            columns,
+            false,
+            function.speculable() && areSpeculable(arguments),
+            (self, context) ->
+                new CallEvaluator(self, context, site, function.kernelFactory().get()));
+      }
+      case Implementation.SetReturning _ ->
+          throw QueryException.createUnsupported(
+              "set-returning function " + call.name() + " in this position");
+    };
+  }
+
+  /** Returns whether {@code expression} is cheap arithmetic on columns, although it may fail. */
+  private static boolean isArithmetic(Expression expression) {
+    return expression.type().getLayout() == Layout.INT64
+        && (!(expression instanceof Call call)
+            || (CHEAP_OPERATORS.contains(call.name())
+                && call.arguments().stream().allMatch(ExpressionCompiler::isArithmetic)));
+  }
+
+  private static boolean areSpeculable(List<CompiledExpression> expressions) {
+    return expressions.stream().allMatch(CompiledExpression::isSpeculable);
+  }
+
+  private static Expression convertType(Expression expression, DataType type) {
+    return expression.type().equals(type)
+        ? expression
+        : Expressions.createCall(FunctionNames.CAST, type, expression);
+  }
+}

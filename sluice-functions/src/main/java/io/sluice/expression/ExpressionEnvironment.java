@@ -1,0 +1,16 @@
+package io.sluice.expression;
+
+import io.sluice.columnar.Value;
+import io.sluice.columnar.text.FormatSettings;
+import io.sluice.runtime.memory.QueryMemory;
+import java.util.List;
+
+/** What the expressions of one execution read besides their rows, and the memory that they use. */
+public interface ExpressionEnvironment {
+  /** Returns the values of the plan's parameters, by index. */
+  List<Value> getParameters();
+
+  FormatSettings getFormatSettings();
+
+  QueryMemory getMemory();
+}

@@ -1,0 +1,2 @@
+/** The signatures and state types of aggregate and window functions. */
+package io.sluice.function.aggregate;

@@ -1,0 +1,2 @@
+/** Array functions and series. */
+package io.sluice.function.array;

@@ -1,0 +1,2 @@
+/** The conversions between types. */
+package io.sluice.function.cast;

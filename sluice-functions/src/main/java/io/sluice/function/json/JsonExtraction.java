@@ -1,0 +1,213 @@
+package io.sluice.function.json;
+
+import io.sluice.columnar.ArrayCodec;
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.text.JsonScanner;
+import io.sluice.columnar.text.JsonTree;
+import io.sluice.function.kernel.Invocation;
+import io.sluice.function.kernel.Kernel;
+import io.sluice.function.kernel.Registry;
+import io.sluice.function.kernel.Row;
+import io.sluice.function.kernel.RowFunction;
+import io.sluice.function.kernel.RowKernel;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operators that select a part of a JSON document. They scan its text, so they also accept type
+ * text, and a part of a jsonb value is already canonical.
+ */
+public final class JsonExtraction implements Kernel, RowFunction {
+  /** How the arguments after the document identify the part. */
+  private enum PathKind {
+    KEY,
+    INDEX,
+    ARRAY,
+    ARGUMENTS
+  }
+
+  private static final Pattern ARRAY_INDEX = Pattern.compile("\\s*[+-]?0*\\d{1,9}");
+
+  /** A longer path is followed row by row, which bounds the memory of its templates. */
+  private static final int MAX_KEY_COUNT = 8;
+
+  private final PathKind pathKind;
+  private final JsonScanner scanner = new JsonScanner();
+
+  private @Nullable Kernel kernel;
+
+  /** The selected part; {@code start} is -1 if there is none. */
+  private int start;
+
+  private int end;
+
+  private JsonExtraction(PathKind pathKind) {
+    this.pathKind = pathKind;
+  }
+
+  public static void registerFunctions(Registry registry) {
+    for (String source : List.of("jsonb", "json", "text")) {
+      String part = source.equals("text") ? "json" : source;
+      addFunction(registry, "->(%s, text) %s".formatted(source, part), PathKind.KEY);
+      addFunction(registry, "->(%s, int4) %s".formatted(source, part), PathKind.INDEX);
+      addFunction(registry, "#>(%s, text[]) %s".formatted(source, part), PathKind.ARRAY);
+      addFunction(registry, "->>(%s, text) text".formatted(source), PathKind.KEY);
+      addFunction(registry, "->>(%s, int4) text".formatted(source), PathKind.INDEX);
+      addFunction(registry, "#>>(%s, text[]) text".formatted(source), PathKind.ARRAY);
+      addFunction(
+          registry,
+          "%s_extract_path(%s, text...) %s".formatted(part, source, part),
+          PathKind.ARGUMENTS);
+      addFunction(
+          registry,
+          "%s_extract_path_text(%s, text...) text".formatted(part, source),
+          PathKind.ARGUMENTS);
+    }
+    addFunction(registry, "subscript(jsonb, text) jsonb", PathKind.ARGUMENTS);
+  }
+
+  private static void addFunction(Registry registry, String signature, PathKind pathKind) {
+    registry.addKernel(signature, () -> new JsonExtraction(pathKind));
+  }
+
+  /** Appends a JSON value as it is or, for type text, with a string unquoted and null as NULL. */
+  static void appendValue(byte[] data, int start, int end, DataType type, BytesVector target) {
+    if (type.kind() != TypeKind.TEXT || (data[start] != '"' && data[start] != 'n')) {
+      target.appendBytes(data, start, end - start);
+    } else if (data[start] == 'n') {
+      target.appendNull();
+    } else if (JsonScanner.hasEscape(data, start, end)) {
+      // The decoded string is garbage at once, but needs memory like the result does.
+      target.reserveData(end - start);
+      target.appendText((String) JsonTree.parseJson(data, start, end - start));
+    } else {
+      target.appendBytes(data, start + 1, end - start - 2);
+    }
+  }
+
+  @Override
+  public FlatVector computeRows(Invocation call) {
+    if (kernel == null) {
+      List<byte[]> keys = listScalarKeys(call.getRow());
+      kernel =
+          keys.isEmpty() || keys.size() > MAX_KEY_COUNT
+              ? new RowKernel(this)
+              : new JsonMemberKernel(keys);
+    }
+    return kernel.computeRows(call);
+  }
+
+  @Override
+  public void computeRow(Row row) {
+    byte[] data = row.getData(0);
+
+    start = row.getStart(0);
+    end = row.getEnd(0);
+    switch (pathKind) {
+      case KEY -> selectMember(data, row.getValue(1).toBytes());
+      case INDEX -> {
+        // A jsonb scalar counts as an array of itself.
+        boolean selectsScalar =
+            row.getType(0).kind() == TypeKind.JSONB
+                && data[start] != '{'
+                && data[start] != '['
+                && (row.getLong(1) == 0 || row.getLong(1) == -1);
+        if (!selectsScalar) {
+          selectElement(data, row.getLong(1));
+        }
+      }
+      case ARRAY -> followPath(row, (BytesVector) row.getElements(1));
+      case ARGUMENTS -> {
+        for (int index = 1; index < row.getArgumentCount() && start >= 0; index++) {
+          followStep(row, (BytesVector) row.getVector(index), row.getPosition(index));
+        }
+      }
+    }
+    if (start < 0) {
+      row.returnNull();
+    } else {
+      appendValue(data, start, end, row.getCall().getResultType(), (BytesVector) row.getResult());
+    }
+  }
+
+  /** Returns the path if it is the same in all rows and cannot index an array, or else nothing. */
+  private List<byte[]> listScalarKeys(Row row) {
+    if (pathKind == PathKind.INDEX || !row.areScalarsFrom(1)) {
+      return List.of();
+    }
+    List<Value> steps =
+        pathKind == PathKind.ARRAY
+            ? ArrayCodec.decodeArray(DataType.TEXT, row.getValue(1))
+            : IntStream.range(1, row.getArgumentCount()).mapToObj(row::getValue).toList();
+    return pathKind == PathKind.KEY
+            || steps.stream()
+                .noneMatch(step -> step.isNull() || ARRAY_INDEX.matcher(step.toText()).matches())
+        ? steps.stream().map(Value::toBytes).toList()
+        : List.of();
+  }
+
+  private void followPath(Row row, BytesVector path) {
+    if (path.getRowCount() == 0) {
+      scanner.validateDocument(row.getData(0), start, end);
+      selectCurrentValue();
+    }
+    for (int index = 0; index < path.getRowCount() && start >= 0; index++) {
+      followStep(row, path, index);
+    }
+  }
+
+  private void followStep(Row row, BytesVector steps, int position) {
+    byte[] data = row.getData(0);
+    int container = scanner.openDocument(data, start, end);
+    if (steps.isNull(position)) {
+      start = -1;
+      return;
+    }
+    byte[] key = row.copyBytes(steps, position);
+    String index = container == '[' ? new String(key, StandardCharsets.UTF_8) : "";
+    if (ARRAY_INDEX.matcher(index).matches()) {
+      selectElement(data, Integer.parseInt(index.strip()));
+    } else {
+      selectMember(data, key);
+    }
+  }
+
+  private void selectMember(byte[] data, byte[] key) {
+    if (scanner.findMember(data, start, end, key)) {
+      selectCurrentValue();
+    } else {
+      start = -1;
+    }
+  }
+
+  /** A negative {@code index} counts from the end. */
+  private void selectElement(byte[] data, long index) {
+    int documentStart = start;
+    int documentEnd = end;
+    int container = scanner.openDocument(data, start, end);
+    start = -1;
+    int count = 0;
+    for (; (container == '{' || container == '[') && scanner.advanceItem(); count++) {
+      if (container == '[' && count == index) {
+        selectCurrentValue();
+      }
+    }
+    if (index < 0 && index + count >= 0) {
+      start = documentStart;
+      end = documentEnd;
+      selectElement(data, index + count);
+    }
+  }
+
+  private void selectCurrentValue() {
+    start = scanner.getValueStart();
+    end = scanner.getValueEnd();
+  }
+}

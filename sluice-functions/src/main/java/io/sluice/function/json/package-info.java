@@ -1,0 +1,2 @@
+/** Functions and operators of json and jsonb. */
+package io.sluice.function.json;

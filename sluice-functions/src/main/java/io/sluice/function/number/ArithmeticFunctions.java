@@ -1,0 +1,121 @@
+package io.sluice.function.number;
+
+import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.decimal.DecimalTypes;
+import io.sluice.columnar.decimal.MutableInt128;
+import io.sluice.function.kernel.Implementation;
+import io.sluice.function.kernel.NumericErrors;
+import io.sluice.function.kernel.Registry;
+import io.sluice.function.kernel.ResultTyper;
+import io.sluice.function.kernel.Row;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+
+/** The arithmetic and bitwise operators. */
+public final class ArithmeticFunctions {
+  private ArithmeticFunctions() {}
+
+  public static void registerFunctions(Registry registry) {
+    for (String type : List.of("int4", "int8", "int2")) {
+      registerIntegerOperators(registry, type);
+    }
+    registerDecimalOperators(registry);
+    for (String operands :
+        List.of(
+            "(float8, float8) float8",
+            "(float4, float4) float4",
+            "(float4, float8) float8",
+            "(float8, float4) float8")) {
+      for (char operator : "+-*/".toCharArray()) {
+        registry.addKernel(
+            operator + operands, () -> call -> FloatArithmetic.computeRows(call, operator));
+      }
+    }
+    for (String type : List.of("float8", "float4")) {
+      String operand = "(" + type + ") " + type;
+      registry.addOverload("+" + operand, null, new Implementation.Identity());
+      registry.addKernel(
+          "-" + operand, () -> call -> FloatArithmetic.changeSigns(call, -1, Long.MIN_VALUE));
+      registry.addKernel(
+          "abs; @" + operand, () -> call -> FloatArithmetic.changeSigns(call, Long.MAX_VALUE, 0));
+    }
+    registry.addKernel("+(date, int4) date", () -> call -> IntegerArithmetic.addRows(call, 1, 1));
+    registry.addKernel("+(int4, date) date", () -> call -> IntegerArithmetic.addRows(call, 1, 1));
+    registry.addKernel("-(date, date) int4", () -> call -> IntegerArithmetic.addRows(call, 1, -1));
+    registry.addKernel("-(date, int4) date", () -> call -> IntegerArithmetic.addRows(call, 1, -1));
+  }
+
+  private static void registerIntegerOperators(Registry registry, String type) {
+    String binary = "(%s, %s) %s".replace("%s", type);
+    String unary = "(%s) %s".replace("%s", type);
+    String shift = "(%s, int4) %s".replace("%s", type);
+    registry.addKernel("+" + binary, () -> call -> IntegerArithmetic.addRows(call, 1, 1));
+    registry.addKernel("-" + binary, () -> call -> IntegerArithmetic.addRows(call, 1, -1));
+    registry.addKernel("*" + binary, () -> IntegerArithmetic::multiplyRows);
+    registry.addKernel("/" + binary, () -> new IntegerDivisionKernel(false));
+    registry.addKernel("%; mod" + binary, () -> new IntegerDivisionKernel(true));
+    registry.addOverload("+" + unary, null, new Implementation.Identity());
+    registry.addKernel("-" + unary, () -> call -> IntegerArithmetic.scaleRows(call, -1));
+    registry.addKernel("abs; @" + unary, () -> IntegerArithmetic::removeSigns);
+    registry.addRowFunction("&" + binary, row -> row.returnLong(row.getLong(0) & row.getLong(1)));
+    registry.addRowFunction("|" + binary, row -> row.returnLong(row.getLong(0) | row.getLong(1)));
+    registry.addRowFunction("#" + binary, row -> row.returnLong(row.getLong(0) ^ row.getLong(1)));
+    registry.addRowFunction("~" + unary, row -> row.returnLong(~row.getLong(0)));
+    registry.addRowFunction("<<" + shift, row -> row.returnLong(shiftBits(row, true)));
+    registry.addRowFunction(">>" + shift, row -> row.returnLong(shiftBits(row, false)));
+  }
+
+  private static void registerDecimalOperators(Registry registry) {
+    String binary = "(numeric, numeric) numeric";
+    ResultTyper sumTyper = (types, _) -> DecimalTypes.getSumType(types.get(0), types.get(1));
+    ResultTyper sameTyper = (types, _) -> types.getFirst();
+    registry.addKernel("+" + binary, sumTyper, () -> call -> DecimalArithmetic.addRows(call, 1));
+    registry.addKernel("-" + binary, sumTyper, () -> call -> DecimalArithmetic.addRows(call, -1));
+    registry.addKernel(
+        "*" + binary,
+        (types, _) -> DecimalTypes.getProductType(types.get(0), types.get(1)),
+        () -> DecimalArithmetic::multiplyRows);
+    registry.addKernel(
+        "/" + binary,
+        (types, _) -> DecimalTypes.getQuotientType(types.get(0), types.get(1)),
+        () -> DecimalArithmetic::divideRows);
+    registry.addRowFunction(
+        "%; mod" + binary,
+        (types, _) -> DecimalTypes.getCommonType(types.get(0), types.get(1)),
+        row -> row.returnDecimal(row.getDecimal(0).remainder(getDivisor(row))));
+    registry.addRowFunction(
+        "div" + binary,
+        (types, _) ->
+            DecimalTypes.createType(
+                DecimalTypes.getIntegerDigits(types.get(0)) + types.get(1).scale(), 0),
+        row -> row.returnDecimal(row.getDecimal(0).divide(getDivisor(row), 0, RoundingMode.DOWN)));
+    registry.addOverload("+(numeric) numeric", sameTyper, new Implementation.Identity());
+    registry.addRowFunction("-(numeric) numeric", sameTyper, row -> negateDecimal(row, true));
+    registry.addRowFunction("abs; @(numeric) numeric", sameTyper, row -> negateDecimal(row, false));
+  }
+
+  static BigDecimal getDivisor(Row row) {
+    if (row.getUnscaled(1).isZero()) {
+      throw NumericErrors.createDivisionByZeroError();
+    }
+    return row.getDecimal(1);
+  }
+
+  private static void negateDecimal(Row row, boolean includesPositive) {
+    MutableInt128 value = row.getUnscaled(0);
+    if (includesPositive || value.isNegative()) {
+      value.negate();
+    }
+    row.returnUnscaled(value);
+  }
+
+  private static long shiftBits(Row row, boolean leftward) {
+    int distance = row.getInt(1);
+    if (row.getType(0).kind() == TypeKind.BIGINT) {
+      return leftward ? row.getLong(0) << distance : row.getLong(0) >> distance;
+    }
+    int shifted = leftward ? row.getInt(0) << distance : row.getInt(0) >> distance;
+    return row.getType(0).kind() == TypeKind.SMALLINT ? (short) shifted : shifted;
+  }
+}

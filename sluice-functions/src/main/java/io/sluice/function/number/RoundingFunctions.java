@@ -1,0 +1,198 @@
+package io.sluice.function.number;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.decimal.DecimalTypes;
+import io.sluice.columnar.decimal.Decimals;
+import io.sluice.columnar.decimal.MutableInt128;
+import io.sluice.function.kernel.Invocation;
+import io.sluice.function.kernel.Kernel;
+import io.sluice.function.kernel.NumericErrors;
+import io.sluice.function.kernel.Registry;
+import io.sluice.function.kernel.Row;
+import io.sluice.function.kernel.RowKernel;
+import io.sluice.function.kernel.Vectors;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** {@code round}, {@code trunc}, {@code floor} and {@code ceil}. */
+public final class RoundingFunctions {
+  /** Replaces {@code floor(a / b)} on decimals, the usual way to compute time buckets. */
+  public static final String FLOOR_QUOTIENT = "floor_quotient";
+
+  private RoundingFunctions() {}
+
+  public static void registerFunctions(Registry registry) {
+    addFunctions(registry, "round", RoundingMode.HALF_UP, true);
+    addFunctions(registry, "trunc", RoundingMode.DOWN, true);
+    addFunctions(registry, "floor", RoundingMode.FLOOR, false);
+    addFunctions(registry, "ceil; ceiling", RoundingMode.CEILING, false);
+    registry.addKernel(
+        FLOOR_QUOTIENT + "(numeric, numeric) numeric", () -> RoundingFunctions::floorQuotients);
+    registry.addRowFunction(
+        "sign(numeric) numeric",
+        (_, _) -> DataType.createDecimal(1, 0),
+        row -> row.returnLong(row.getDecimal(0).signum()));
+  }
+
+  /** PostgreSQL cannot round a double to digits. Here that overload converts it to numeric. */
+  private static void addFunctions(
+      Registry registry, String names, RoundingMode mode, boolean takesDigits) {
+    Supplier<Kernel> factory = () -> call -> roundDecimals(call, mode);
+    registry.addKernel(names + "(float8) float8", () -> call -> roundDoubles(call, mode));
+    registry.addKernel(
+        names + (takesDigits ? "(numeric, int4?) numeric" : "(numeric) numeric"),
+        RoundingFunctions::getResultType,
+        factory);
+    if (takesDigits) {
+      registry.addKernel(names + "(int8, int4) numeric", RoundingFunctions::getResultType, factory);
+      registry.addKernel(
+          names + "(float8, int4) numeric", RoundingFunctions::getResultType, factory);
+    }
+  }
+
+  private static DataType getResultType(
+      List<DataType> types, IntFunction<@Nullable Value> literals) {
+    DataType source = DecimalTypes.convertToDecimal(types.getFirst());
+    Value digits = types.size() > 1 ? literals.apply(1) : Value.fromLong(0);
+    int scale =
+        digits instanceof Value.Int64(long count)
+            ? Math.clamp(count, 0, Math.max(source.scale(), DecimalTypes.QUOTIENT_SCALE))
+            : source.scale();
+    return DecimalTypes.createType(
+        types.getFirst().isFloatingPoint()
+            ? DataType.MAX_DECIMAL_PRECISION
+            : DecimalTypes.getIntegerDigits(source) + 1,
+        scale);
+  }
+
+  /**
+   * Rounds values that fit in 64 bits by multiplication, if the result's scale is the digit count.
+   */
+  private static FlatVector roundDecimals(Invocation call, RoundingMode mode) {
+    int scale = call.getResultType().scale();
+    int droppedDigits = call.getType(0).scale() - scale;
+    boolean fixed =
+        call.getArgumentCount() == 1 || (call.isScalar(1) && call.getScalarLong(1) == scale);
+    long[] source =
+        fixed && droppedDigits > 0 && droppedDigits <= DataType.MAX_INT64_DECIMAL_PRECISION
+            ? DecimalArithmetic.findNarrowValues(call, 0)
+            : null;
+    if (source == null) {
+      return RowKernel.applyFunction(call, row -> roundDecimal(row, mode));
+    }
+    long unit = Decimals.getPowerOfTen(droppedDigits);
+    // The magnitude is rounded up if its remainder reaches the threshold for its sign.
+    long positiveThreshold =
+        mode == RoundingMode.HALF_UP ? unit / 2 : mode == RoundingMode.CEILING ? 1 : unit;
+    long negativeThreshold =
+        mode == RoundingMode.HALF_UP ? unit / 2 : mode == RoundingMode.FLOOR ? 1 : unit;
+    ConstantDivisor divisor = new ConstantDivisor(unit);
+    FlatVector result = call.startFixedWidthResult();
+    long[] target = Vectors.getLowWords(result);
+    for (int row = 0, count = call.getRowCount(); row < count; row++) {
+      long quotient = divisor.divideTruncated(source[row]);
+      long remainder = source[row] - quotient * unit;
+      target[row] =
+          quotient
+              + ((positiveThreshold - 1 - remainder) >>> 63)
+              - ((negativeThreshold - 1 + remainder) >>> 63);
+    }
+    return Vectors.extendSigns(result);
+  }
+
+  private static void roundDecimal(Row row, RoundingMode mode) {
+    DataType type = row.getCall().getResultType();
+    int digits = Math.clamp(row.getInt(1, 0), -DataType.MAX_DECIMAL_PRECISION - 1, type.scale());
+    MutableInt128 value;
+    int scale;
+    if (row.getType(0).isFloatingPoint()) {
+      if (mode == RoundingMode.HALF_UP && digits == type.scale() && returnNearest(row, digits)) {
+        return;
+      }
+      value = row.startNumber(0);
+      scale = NumericCasts.convertToDecimal(row.getDouble(0), false, value);
+    } else {
+      value = row.getUnscaled(0);
+      scale = row.getType(0).scale();
+    }
+    if (digits < scale) {
+      value.scaleDown(scale - digits, mode);
+    }
+    if (!value.scaleUp(type.scale() - Math.min(digits, scale))) {
+      throw NumericErrors.createOverflowError(type);
+    }
+    row.returnUnscaled(value);
+  }
+
+  /** Returns false near a half, where the result depends on the conversion to 15 digits. */
+  private static boolean returnNearest(Row row, int digits) {
+    double scaled = row.getDouble(0) * Decimals.getPowerOfTen(digits);
+    double nearest = Math.rint(scaled);
+    boolean decided = Math.abs(scaled) < 1e12 && Math.abs(scaled - nearest) < 0.498;
+    if (decided) {
+      row.returnUnscaled(row.startNumber((long) nearest));
+    }
+    return decided;
+  }
+
+  private static FlatVector roundDoubles(Invocation call, RoundingMode mode) {
+    Int64Vector result = call.startInt64Result();
+    long[] source = call.getLongs(0);
+    long[] target = result.getValues();
+    for (int row = 0, count = call.getRowCount(); row < count; row++) {
+      double value = Double.longBitsToDouble(source[row]);
+      target[row] =
+          Double.doubleToRawLongBits(
+              switch (mode) {
+                case FLOOR -> Math.floor(value);
+                case CEILING -> Math.ceil(value);
+                case DOWN -> Math.copySign(Math.floor(Math.abs(value)), value);
+                default -> Math.rint(value);
+              });
+    }
+    return result;
+  }
+
+  private static FlatVector floorQuotients(Invocation call) {
+    ConstantDivisor divisor = findConstantDivisor(call);
+    long[] dividends = divisor == null ? null : DecimalArithmetic.findNarrowValues(call, 0);
+    if (divisor == null || dividends == null) {
+      return RowKernel.applyFunction(
+          call,
+          row ->
+              row.returnDecimal(
+                  row.getDecimal(0)
+                      .divide(ArithmeticFunctions.getDivisor(row), 0, RoundingMode.FLOOR)));
+    }
+    FlatVector result = call.startFixedWidthResult();
+    if (result instanceof Int64Vector quotients
+        && call.getColumn(0) instanceof Int64Vector column) {
+      divisor.divideRows(column, 0, 1, 0, quotients);
+      return result;
+    }
+    int count = call.getRowCount();
+    long[] target = Vectors.getLowWords(result);
+    for (int row = 0; row < count; row++) {
+      target[row] = divisor.divideFloored(dividends[row]);
+    }
+    return Vectors.extendSigns(result);
+  }
+
+  /** Returns a scalar divisor at the scale of the dividend, if that is a positive long. */
+  private static @Nullable ConstantDivisor findConstantDivisor(Invocation call) {
+    int exponent = call.getType(0).scale() - call.getType(1).scale();
+    if (!call.isScalar(1) || exponent < 0) {
+      return null;
+    }
+    MutableInt128 divisor = call.getRow().getUnscaled(1);
+    return divisor.scaleUp(exponent) && divisor.fitsInLong() && divisor.getLow() > 0
+        ? new ConstantDivisor(divisor.getLow())
+        : null;
+  }
+}

@@ -1,0 +1,2 @@
+/** Arithmetic, mathematical functions and number templates. */
+package io.sluice.function.number;

@@ -1,0 +1,167 @@
+package io.sluice.function.string;
+
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.text.TextBuffer;
+import io.sluice.function.kernel.Registry;
+import io.sluice.function.kernel.Row;
+import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** {@code format}, and the functions that quote and parse SQL identifiers and literals. */
+public final class QuotingFunctions {
+  private static final Pattern PLAIN_IDENTIFIER = Pattern.compile("[a-z_][a-z0-9_]*");
+  private static final Pattern ASCII_UPPERCASE = Pattern.compile("[A-Z]+");
+  private static final Pattern NAME_PART =
+      Pattern.compile(
+          "\\s*(?:\"((?:[^\"]++|\"\")++)\"|([a-zA-Z_\\P{ASCII}][\\w$\\P{ASCII}]*+))\\s*(\\.?)");
+  private static final Pattern FORMAT_SPECIFIER =
+      Pattern.compile("%(?:(\\d{1,6})\\$)?(-?)(\\d{0,6})(.?)", Pattern.DOTALL);
+
+  /** PostgreSQL's keywords that are not allowed everywhere as names. */
+  private static final Set<String> KEYWORDS =
+      Set.of(
+          """
+          all analyse analyze and any array as asc asymmetric authorization between bigint binary
+          bit boolean both case cast char character check coalesce collate collation column
+          concurrently constraint create cross current_catalog current_date current_role
+          current_schema current_time current_timestamp current_user dec decimal default deferrable
+          desc distinct do else end except exists extract false fetch float for foreign freeze from
+          full grant greatest group grouping having ilike in initially inner inout int integer
+          intersect interval into is isnull join json lateral leading least left like limit
+          localtime localtimestamp national natural nchar none normalize not notnull null nullif
+          numeric offset on only or order out outer overlaps overlay placing position precision
+          primary real references returning right row select session_user setof similar smallint
+          some substring symmetric system_user table tablesample then time timestamp to trailing
+          treat trim true union unique user using values varchar variadic verbose when where window with
+          json_array json_arrayagg json_exists json_object json_objectagg json_query json_scalar
+          json_serialize json_table json_value merge_action xmlattributes xmlconcat xmlelement
+          xmlexists xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable\
+          """
+              .split("\\s"));
+
+  private QuotingFunctions() {}
+
+  public static void registerFunctions(Registry registry) {
+    registry.addRowFunction(
+        "quote_ident(text) text", row -> row.returnText(quoteIdentifier(row.getText(0))));
+    registry.addRowFunction(
+        "quote_literal(any) text", row -> row.returnText(quoteLiteral(castArgument(row))));
+    registry.addNonStrictFunction(
+        "quote_nullable(any) text", row -> row.returnText(quoteLiteral(castArgument(row))));
+    registry.addRowFunction("parse_ident(text, bool?) text[]", QuotingFunctions::parseIdentifier);
+    registry.addNonStrictFunction("format(text) text", QuotingFunctions::formatText);
+    registry.addNonStrictFunction("format(text, any...) text", QuotingFunctions::formatText);
+  }
+
+  private static String quoteIdentifier(String name) {
+    return PLAIN_IDENTIFIER.matcher(name).matches() && !KEYWORDS.contains(name)
+        ? name
+        : '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  private static String quoteLiteral(@Nullable String text) {
+    return text == null
+        ? "NULL"
+        : (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
+  }
+
+  /** Returns the cast of the only argument to text, which for a boolean is not its output form. */
+  private static @Nullable String castArgument(Row row) {
+    return row.getType(0).kind() == TypeKind.BOOLEAN && !row.isNull(0)
+        ? Boolean.toString(row.getLong(0) != 0)
+        : formatArgument(row, 0);
+  }
+
+  private static @Nullable String formatArgument(Row row, int index) {
+    if (row.isNull(index)) {
+      return null;
+    }
+    TextBuffer buffer = row.startBuffer();
+    row.formatArgument(index, buffer);
+    return buffer.toString();
+  }
+
+  private static void parseIdentifier(Row row) {
+    String text = row.getText(0);
+    BytesVector parts = (BytesVector) row.startElements();
+    Matcher matcher = NAME_PART.matcher(text);
+    for (int start = 0; matcher.region(start, text.length()).lookingAt(); start = matcher.end()) {
+      String quoted = matcher.group(1);
+      parts.appendText(
+          quoted != null
+              ? quoted.replace("\"\"", "\"")
+              : ASCII_UPPERCASE
+                  .matcher(matcher.group(2))
+                  .replaceAll(letters -> letters.group().toLowerCase(Locale.ROOT)));
+      if (matcher.group(3).isEmpty()) {
+        if (matcher.end() < text.length() && row.getInt(1, 1) != 0) {
+          break;
+        }
+        row.returnArray(parts);
+        return;
+      }
+    }
+    throw new QueryException(
+        SqlState.INVALID_PARAMETER_VALUE, "string is not a valid identifier: \"" + text + "\"");
+  }
+
+  private static void formatText(Row row) {
+    if (row.isNull(0)) {
+      row.returnNull();
+      return;
+    }
+    String template = row.getText(0);
+    StringBuilder text = new StringBuilder();
+    int argumentIndex = 0;
+    int copiedEnd = 0;
+    for (Matcher matcher = FORMAT_SPECIFIER.matcher(template);
+        matcher.find();
+        copiedEnd = matcher.end()) {
+      text.append(template, copiedEnd, matcher.start());
+      if (matcher.group().equals("%%")) {
+        text.append('%');
+        continue;
+      }
+      argumentIndex =
+          matcher.group(1) != null ? Integer.parseInt(matcher.group(1)) : argumentIndex + 1;
+      String value = convertArgument(row, argumentIndex, matcher.group(4));
+      int width = matcher.group(3).isEmpty() ? 0 : Integer.parseInt(matcher.group(3));
+      row.reserveObjects(10L * Math.max(width, value.length()));
+      String padding = " ".repeat(Math.max(0, width - value.codePointCount(0, value.length())));
+      text.append(matcher.group(2).isEmpty() ? padding + value : value + padding);
+      row.checkResultSize(text.length());
+    }
+    row.returnText(text.append(template, copiedEnd, template.length()).toString());
+  }
+
+  private static String convertArgument(Row row, int index, String conversion) {
+    if (index < 1 || index >= row.getArgumentCount()) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE, "format() has no argument " + index);
+    }
+    String value = formatArgument(row, index);
+    return switch (conversion) {
+      case "s" -> Objects.requireNonNullElse(value, "");
+      case "L" -> quoteLiteral(value);
+      case "I" -> {
+        if (value == null) {
+          throw new QueryException(
+              SqlState.NULL_VALUE_NOT_ALLOWED,
+              "null values cannot be formatted as an SQL identifier");
+        }
+        yield quoteIdentifier(value);
+      }
+      default ->
+          throw new QueryException(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "unrecognized format() type specifier \"" + conversion + "\"");
+    };
+  }
+}

@@ -1,0 +1,2 @@
+/** String functions, pattern matching and encodings. */
+package io.sluice.function.string;

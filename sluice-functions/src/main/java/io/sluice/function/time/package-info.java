@@ -1,0 +1,2 @@
+/** Functions of dates, times and intervals, and their templates. */
+package io.sluice.function.time;

@@ -1,0 +1,2 @@
+/** What planning reads from, and asks of, a client's session. */
+package io.sluice.sql.session;

@@ -1,0 +1,242 @@
+package io.sluice.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.cluster.api.QueryRequest;
+import io.sluice.cluster.api.QueryService;
+import io.sluice.cluster.api.SessionState;
+import io.sluice.cluster.config.NodeRole;
+import io.sluice.cluster.config.NodeRuntime;
+import io.sluice.cluster.config.NodeSettings;
+import io.sluice.cluster.config.ProcessUsage;
+import io.sluice.cluster.config.QueryLimits;
+import io.sluice.cluster.config.TenantPolicy;
+import io.sluice.cluster.config.WorkerRuntime;
+import io.sluice.cluster.protocol.NodeUsage;
+import io.sluice.columnar.Column;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.execution.exchange.ExchangeService;
+import io.sluice.execution.result.ResultFormat;
+import io.sluice.execution.reuse.StateCache;
+import io.sluice.execution.spill.SpillSpace;
+import io.sluice.runtime.io.IoExecutor;
+import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.runtime.stream.StreamService;
+import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.simulation.SimulatedNode;
+import io.sluice.simulation.Simulation;
+import io.sluice.sql.catalog.CatalogSettings;
+import io.sluice.storage.Storage;
+import io.sluice.storage.StorageConfig;
+import io.sluice.storage.catalog.Catalog;
+import io.sluice.storage.catalog.MemoryCatalog;
+import java.time.Duration;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Real nodes on a simulated clock, network and disk, with one generated table. */
+public final class SimulatedCluster {
+  /** The tables are small, and their partial results are to be reused all the same. */
+  private static final int MIN_SPAN_ROW_COUNT = 64;
+
+  public static final int TENANT_COUNT = 20;
+  public static final int ROW_COUNT = 20_000;
+
+  private static final int ROW_GROUP_SIZE = 1_000;
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Catalog CATALOG = createCatalog();
+
+  private final Simulation simulation;
+  private final List<NodeAddress> coordinatorAddresses = new ArrayList<>();
+  private final Map<String, Incarnation> processes = new LinkedHashMap<>();
+  private QueryLimits limits = QueryLimits.DEFAULT;
+  private TenantPolicy tenants = TenantPolicy.DEFAULT;
+  private long poolBytes = 256 << 20;
+  private int threadCount = 2;
+  private int exchangeBufferBytes = 64 << 10;
+
+  /** One incarnation of a node. */
+  public record Incarnation(
+      String nodeId, NodeRole role, Node node, SimulatedNode host, MemoryPool pool) {}
+
+  public SimulatedCluster(long seed) {
+    simulation = new Simulation(seed);
+  }
+
+  public static NodeAddress getAddress(String nodeId) {
+    return new NodeAddress(nodeId, 1);
+  }
+
+  public static SessionState createSession(String tenant, int partitionCount, long timeoutMillis) {
+    return new SessionState(
+        "sluice", tenant, false, ZoneOffset.UTC, partitionCount, timeoutMillis, 0, Map.of());
+  }
+
+  public SimulatedCluster setLimits(QueryLimits limits) {
+    this.limits = limits;
+    return this;
+  }
+
+  public SimulatedCluster setTenants(TenantPolicy tenants) {
+    this.tenants = tenants;
+    return this;
+  }
+
+  public SimulatedCluster setResources(long poolBytes, int threadCount, int exchangeBufferBytes) {
+    this.poolBytes = poolBytes;
+    this.threadCount = threadCount;
+    this.exchangeBufferBytes = exchangeBufferBytes;
+    return this;
+  }
+
+  /**
+   * Starts nodes {@code c0..} and {@code w0..}; without workers, the coordinators have both roles.
+   */
+  public SimulatedCluster startNodes(int coordinatorCount, int workerCount) {
+    IntStream.range(0, coordinatorCount)
+        .forEach(index -> coordinatorAddresses.add(getAddress("c" + index)));
+    for (NodeAddress address : coordinatorAddresses) {
+      startNode(address.host(), workerCount == 0 ? NodeRole.BOTH : NodeRole.COORDINATOR);
+    }
+    IntStream.range(0, workerCount).forEach(index -> startNode("w" + index, NodeRole.WORKER));
+    runUntil(() ->
+        coordinatorAddresses.stream()
+            .allMatch(
+                address -> getService(address.host()).listNodes().size() == processes.size()));
+    simulation.runFor(Duration.ofMillis(1));
+    return this;
+  }
+
+  /** Starts a new incarnation of {@code nodeId}, which must not be running. */
+  public void startNode(String nodeId, NodeRole role) {
+    SimulatedNode host = simulation.startNode(getAddress(nodeId), threadCount);
+    MemoryPool pool = new MemoryPool(poolBytes);
+    long startNanos = simulation.getNanos();
+    NodeRuntime runtime =
+        new NodeRuntime(
+            simulation,
+            host,
+            host.getTransport(),
+            pool,
+            action -> host.getIoExecutor().execute(null, action),
+            action -> host.getIoExecutor().execute(null, action),
+            () -> coordinatorAddresses,
+            () -> new ProcessUsage((simulation.getNanos() - startNanos) / 1_000_000, 0, 0, 0, 0),
+            simulation.getRandom().nextLong());
+    NodeSettings settings =
+        new NodeSettings(nodeId, CatalogSettings.DEFAULT, limits, tenants, ROW_GROUP_SIZE);
+    Node node =
+        new Node(
+            settings,
+            runtime,
+            role.isCoordinator() ? CATALOG : null,
+            role.isWorker() ? createWorkerRuntime(host, pool) : null);
+    processes.put(nodeId, new Incarnation(nodeId, role, node, host, pool));
+  }
+
+  public Simulation getSimulation() {
+    return simulation;
+  }
+
+  public Incarnation getProcess(String nodeId) {
+    return processes.get(nodeId);
+  }
+
+  /** Returns the processes that have not crashed. */
+  public List<Incarnation> listProcesses() {
+    return processes.values().stream().filter(process -> !process.host.isCrashed()).toList();
+  }
+
+  public QueryService getService(String nodeId) {
+    return getProcess(nodeId).node.getQueryService();
+  }
+
+  public RecordedQuery startQuery(String coordinatorId, SessionState session, String sql) {
+    RecordedQuery query = new RecordedQuery(getProcess(coordinatorId).host);
+    QueryRequest request = new QueryRequest(session, sql, List.of(), List.of(), ResultFormat.JSON);
+    query.setHandle(getService(coordinatorId).startQuery(request, query));
+    return query;
+  }
+
+  /** Starts a query on the first coordinator. */
+  public RecordedQuery startQuery(String sql, int partitionCount) {
+    return startQuery("c0", createSession(null, partitionCount, 0), sql);
+  }
+
+  /** Runs a query on the first coordinator until it ends. */
+  public RecordedQuery runQuery(String sql, int partitionCount) {
+    RecordedQuery query = startQuery(sql, partitionCount);
+    runUntil(query::hasEnded);
+    return query;
+  }
+
+  public void runUntil(BooleanSupplier condition) {
+    assertThat(simulation.runUntil(condition, TIMEOUT))
+        .as("the condition holds within " + TIMEOUT)
+        .isTrue();
+  }
+
+  /** Asserts that within {@code timeout} no node holds a query, memory, an instance or a file. */
+  public void assertReleasedWithin(Duration timeout) {
+    simulation.runUntil(
+        () -> listProcesses().stream().allMatch(SimulatedCluster::isReleased), timeout);
+    assertThat(listProcesses())
+        .filteredOn(process -> !isReleased(process))
+        .extracting(process -> process.nodeId + ": " + process.node.measureUsage())
+        .isEmpty();
+  }
+
+  private static boolean isReleased(Incarnation process) {
+    NodeUsage usage = process.node.measureUsage();
+    return process.node.isIdle()
+        && usage.queryBytes() == 0
+        && usage.liveInstanceCount() == 0
+        && process.host.getDisk().getOpenFileCount() == 0;
+  }
+
+  private WorkerRuntime createWorkerRuntime(SimulatedNode host, MemoryPool pool) {
+    IoExecutor ioExecutor = host.getIoExecutor();
+    return new WorkerRuntime(
+        host.getScheduler(),
+        ioExecutor,
+        new ExchangeService(
+            new StreamService(host.getTransport(), host), pool, threadCount, exchangeBufferBytes),
+        new SpillSpace(host.getDisk(), ioExecutor, 1L << 30),
+        new Storage(StorageConfig.forDirectory("simulated"), pool, simulation, ioExecutor, host)
+            .getSegmentCache(),
+        new StateCache(pool, MIN_SPAN_ROW_COUNT));
+  }
+
+  /**
+   * Creates {@code events}, in which row {@code i} has tenant {@code i % 20} and amount {@code i %
+   * 7}.
+   */
+  private static Catalog createCatalog() {
+    List<List<Value>> rows = new ArrayList<>();
+    for (int index = 0; index < ROW_COUNT; index++) {
+      rows.add(
+          List.of(
+              Value.fromLong(index % TENANT_COUNT),
+              Value.fromLong(index),
+              Value.fromLong(index * 31L % 1_009),
+              Value.fromLong(index % 7),
+              Value.fromText("a label with the number " + index % 101)));
+    }
+    List<Column> columns =
+        List.of(
+            new Column("tenant_id", DataType.BIGINT),
+            new Column("event_id", DataType.BIGINT),
+            new Column("user_id", DataType.BIGINT),
+            new Column("amount", DataType.BIGINT),
+            new Column("label", DataType.TEXT));
+    MemoryCatalog catalog = new MemoryCatalog("tenant_id");
+    catalog.putTable("events", columns, rows, ROW_GROUP_SIZE);
+    return catalog;
+  }
+}

@@ -1,0 +1,48 @@
+package io.sluice.cluster.membership;
+
+import io.sluice.cluster.config.NodeRole;
+import io.sluice.cluster.config.ProcessUsage;
+import io.sluice.cluster.protocol.JoinMessage;
+import io.sluice.cluster.protocol.NodeDescription;
+import io.sluice.cluster.protocol.NodeUsage;
+import io.sluice.cluster.protocol.StatusMessage;
+import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.runtime.transport.Transport;
+import io.sluice.simulation.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Creates members and views without a coordinator. */
+public final class TestMembers {
+  private static final Transport TRANSPORT =
+      new Simulation(0).startNode(new NodeAddress("coordinator", 1), 1).getTransport();
+
+  private TestMembers() {}
+
+  public static List<Member> createWorkers(int workerCount, int threadCount) {
+    List<Member> workers = new ArrayList<>();
+    for (int index = 0; index < workerCount; index++) {
+      NodeDescription node =
+          new NodeDescription("worker-" + index, index, NodeRole.WORKER, threadCount, 1L << 30);
+      Member worker =
+          new Member(
+              TRANSPORT,
+              new NodeAddress(node.nodeId(), 1),
+              new JoinMessage(node, TRANSPORT.getLocalAddress()),
+              index);
+      worker.state = Member.State.ACTIVE;
+      workers.add(worker);
+    }
+    return workers;
+  }
+
+  public static void setUptime(Member worker, long uptimeMillis) {
+    NodeUsage usage = new NodeUsage(0, 0, 0, 0, new ProcessUsage(uptimeMillis, 0, 0, 0, 0));
+    worker.recordStatus(
+        new StatusMessage(worker.getSessionId(), false, false, usage, List.of()), 0);
+  }
+
+  public static ClusterView createView(List<Member> workers) {
+    return ClusterView.createView(workers, new FailedLinks());
+  }
+}

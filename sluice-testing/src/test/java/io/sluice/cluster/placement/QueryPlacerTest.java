@@ -1,0 +1,324 @@
+package io.sluice.cluster.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.cluster.SimulatedCluster;
+import io.sluice.cluster.TestManifests;
+import io.sluice.cluster.membership.ClusterView;
+import io.sluice.cluster.membership.Member;
+import io.sluice.cluster.membership.TestMembers;
+import io.sluice.cluster.protocol.CostClass;
+import io.sluice.columnar.Column;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.sql.PlanRequest;
+import io.sluice.sql.StatementPlanner;
+import io.sluice.sql.catalog.CatalogSettings;
+import io.sluice.storage.catalog.CatalogSnapshot;
+import io.sluice.storage.catalog.MemoryCatalog;
+import io.sluice.storage.catalog.Split;
+import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.TenantBuckets;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class QueryPlacerTest {
+  private static final long ROWS_PER_PARTITION = 1_000_000;
+  private final CachedQuery statement = planStatement();
+  private static final List<Manifest> MANIFESTS =
+      LongStream.range(0, 50).mapToObj(id -> TestManifests.createManifest(id, 0)).toList();
+
+  private int attemptCount;
+  private final QueryPlacer placer = new QueryPlacer(ROWS_PER_PARTITION, () -> attemptCount);
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void heavyStatementStartsInTheClassOfItsEarlierExecutions() {
+    ClusterView view = TestMembers.createView(TestMembers.createWorkers(4, 8));
+    Placement heavy = placeQuery(createTenantQuery(1, 1_000_000_000), 0, view);
+    Placement light = placeQuery(createTenantQuery(2, 1_000), 0, view);
+    CostModel model = new CostModel();
+    assertThat(model.predictCostClass(heavy)).isEqualTo(CostClass.MEDIUM);
+
+    model.recordCompletion(heavy, 0, 10_000_000_000L);
+    assertThat(model.predictCostClass(heavy)).isEqualTo(CostClass.LONG);
+    assertThat(model.computeInitialCpuNanos(heavy)).isEqualTo(5_000_000_000L);
+    assertThat(model.predictCostClass(light)).isEqualTo(CostClass.SHORT);
+
+    model.recordCompletion(heavy, 0, 100_000_000);
+    assertThat(model.predictCostClass(heavy)).isEqualTo(CostClass.MEDIUM);
+  }
+
+  @Test
+  void givesALargeTenantOnlyTheThreadsThatAreFree() {
+    List<Member> workers = TestMembers.createWorkers(4, 8);
+    ClusterView view = TestMembers.createView(workers);
+    Placement small = placeQuery(createTenantQuery(1, 100_000), 0, view);
+    Member owner = small.shares().getFirst().worker();
+    PrunedQuery large = createTenantQuery(1, 32_000_000);
+
+    assertThat(small.partitionCount()).isEqualTo(1);
+    assertThat(placeQuery(large, 0, view).partitionCount()).isEqualTo(32);
+
+    workers.forEach(worker -> worker.addInteractiveLoad(worker == owner ? 3 : 8, 1));
+    assertThat(placeQuery(large, 0, view).partitionCount()).isEqualTo(5);
+    assertThat(listWorkers(placeQuery(large, 0, view))).containsExactly(owner);
+
+    owner.addInteractiveLoad(5, 1);
+    assertThat(placeQuery(large, 0, view).form()).isSameAs(statement.getSingleStageForm());
+  }
+
+  @Test
+  void partitionsOnlyNonInteractiveQueriesOnASaturatedWorker() {
+    List<Member> workers = TestMembers.createWorkers(1, 8);
+    ClusterView view = TestMembers.createView(workers);
+    PrunedQuery interactive = createTenantQuery(1, 100_000_000);
+    assertThat(placeQuery(interactive, 0, view).partitionCount()).isEqualTo(8);
+
+    workers.getFirst().addInteractiveLoad(8, 1);
+
+    assertThat(placeQuery(interactive, 0, view).form()).isSameAs(statement.getSingleStageForm());
+    assertThat(placeQuery(createTenantQuery(1, 200_000_000), 0, view).partitionCount())
+        .isEqualTo(8);
+  }
+
+  @Test
+  void followsTheMeasuredCostOfAStatementsRows() {
+    ClusterView view = TestMembers.createView(TestMembers.createWorkers(1, 8));
+    PrunedQuery small = createTenantQuery(1, 200_000);
+
+    statement.getRowCost().recordAttempt(200_000, 200_000_000);
+    assertThat(placeQuery(small, 0, view).partitionCount())
+        .as("after one costly attempt")
+        .isEqualTo(1);
+
+    IntStream.range(0, 4).forEach(_ -> statement.getRowCost().recordAttempt(200_000, 200_000_000));
+    assertThat(placeQuery(small, 0, view).partitionCount()).isEqualTo(8);
+
+    IntStream.range(0, 12).forEach(_ -> statement.getRowCost().recordAttempt(9_000_000, 500_000));
+    assertThat(placeQuery(createTenantQuery(1, 9_000_000), 0, view).partitionCount()).isEqualTo(1);
+  }
+
+  @Test
+  void balancesASkewedScanAndAssignsEachManifestOfEachBucketOnce() {
+    PrunedQuery query = createCrossTenantQuery(MANIFESTS, 40_000_000);
+
+    long rowCount = query.estimatedRowCount();
+
+    Placement placement =
+        placeQuery(query, 0, TestMembers.createView(TestMembers.createWorkers(20, 4)));
+
+    assertThat(placement.partitionCount()).isEqualTo(80);
+    assertThat(placement.shares())
+        .allMatch(share -> share.estimatedRowCount() < 1.2 * rowCount / 20);
+    assertThat(
+            placement.shares().stream()
+                .flatMap(share -> share.splits().getFirst().stream())
+                .flatMap(split ->
+                    split.manifests().stream()
+                        .map(manifest -> split.bucket() + "/" + manifest.key())))
+        .hasSize(TenantBuckets.COUNT * MANIFESTS.size())
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void boundsThePeersOfAWorkerInALargeCluster() {
+    ClusterView view = TestMembers.createView(TestMembers.createWorkers(1_000, 1));
+    Map<Member, Set<Member>> peers = new HashMap<>();
+    for (int bucket = 0; bucket < TenantBuckets.COUNT; bucket++) {
+      List<Member> workers =
+          listWorkers(placeQuery(createTenantQuery(bucket, 1_000_000_000), 64, view));
+      assertThat(workers).hasSize(64).doesNotHaveDuplicates();
+      workers.forEach(
+          worker -> peers.computeIfAbsent(worker, _ -> new HashSet<>()).addAll(workers));
+    }
+    assertThat(peers.values()).allMatch(workerPeers -> workerPeers.size() < 2 * 64);
+  }
+
+  /** One tenant sends half of the queries, and each worker finishes one query per round. */
+  @Test
+  void keepsALargeClusterBusyUnderAHotTenant() {
+    List<Member> workers = TestMembers.createWorkers(200, 1);
+    ClusterView view = TestMembers.createView(workers);
+    long work = Placement.ATTEMPT_COST_ROWS + 100_000;
+    attemptCount = 8 * workers.size();
+    int finishedCount = attemptCount;
+    for (int round = 0; round < 300; round++) {
+      for (int index = 0; index < finishedCount; index++) {
+        int bucket = random.nextBoolean() ? 0 : random.nextInt(TenantBuckets.COUNT);
+        listWorkers(placeQuery(createTenantQuery(bucket, 100_000), 0, view))
+            .getFirst()
+            .addInteractiveLoad(1, work);
+      }
+      List<Member> busyWorkers =
+          workers.stream().filter(worker -> !worker.hasFreeThread()).toList();
+      busyWorkers.forEach(worker -> worker.addInteractiveLoad(-1, -work));
+      finishedCount = busyWorkers.size();
+    }
+    assertThat(finishedCount).isGreaterThanOrEqualTo(180);
+  }
+
+  @Test
+  void replicatesAHotTenantOnlyAsFarAsItsLoadNeeds() {
+    ClusterView view = TestMembers.createView(TestMembers.createWorkers(1_000, 1));
+    attemptCount = 4;
+    Set<Member> replicas = new HashSet<>();
+    for (int index = 0; index < 2_000; index++) {
+      Member worker = listWorkers(placeQuery(createTenantQuery(0, 100_000), 0, view)).getFirst();
+      worker.addInteractiveLoad(1, 1);
+      replicas.add(worker);
+    }
+    assertThat(replicas).hasSizeBetween(attemptCount, 2 * attemptCount + 2);
+  }
+
+  @Test
+  void spreadsWideQueriesOfOneKeyOverTheWholeRing() {
+    List<Member> workers = TestMembers.createWorkers(200, 1);
+    ClusterView view = TestMembers.createView(workers);
+    PrunedQuery query = createCrossTenantQuery(MANIFESTS.subList(0, 2), 20_000_000);
+    for (; attemptCount < 1_000; attemptCount++) {
+      listWorkers(placeQuery(query, 64, view)).forEach(worker -> worker.addAttempts(1));
+    }
+    assertThat(workers).allMatch(worker -> Math.abs(worker.getLongAttemptCount() - 320) < 32);
+  }
+
+  @Test
+  void queuesNoLightQueryOnAWorkerThatHasJustStarted() {
+    List<Member> workers = TestMembers.createWorkers(8, 1);
+    workers.forEach(worker -> TestMembers.setUptime(worker, 600_000));
+    ClusterView view = TestMembers.createView(workers);
+    // Another tenant's work keeps the first one from being hot.
+    placeQuery(createTenantQuery(2, 1L << 40), 0, view);
+    PrunedQuery query = createTenantQuery(1, 0);
+    Member owner = listWorkers(placeQuery(query, 0, view)).getFirst();
+    TestMembers.setUptime(owner, 1_000);
+    assertThat(listWorkers(placeQuery(query, 0, view))).containsExactly(owner);
+
+    owner.addInteractiveLoad(1, 1);
+    assertThat(listWorkers(placeQuery(query, 0, view))).doesNotContain(owner);
+  }
+
+  @Test
+  void packsForcedPartitionsOfFewRowsOnFewWorkers() {
+    ClusterView view = TestMembers.createView(TestMembers.createWorkers(200, 1));
+    Placement placement = placeQuery(createTenantQuery(1, 100_000), 64, view);
+    assertThat(placement.partitionCount()).isEqualTo(64);
+    assertThat(placement.shares()).hasSize(8);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 0", "200, 0", "200, 64"})
+  void movesLittleOfAScanWhenAWorkerIsLost(int workerCount, int forcedPartitionCount) {
+    List<Member> workers = TestMembers.createWorkers(workerCount, 1);
+    PrunedQuery query = createCrossTenantQuery(MANIFESTS, 400_000_000);
+    Placement before = placeQuery(query, forcedPartitionCount, TestMembers.createView(workers));
+    Set<String> cachedLocations = countRowsByLocation(before).keySet();
+    List<Member> lostWorkers = listWorkers(before).subList(1, 17);
+
+    long movedRowCount = 0;
+    for (Member lost : lostWorkers) {
+      ClusterView view =
+          TestMembers.createView(workers.stream().filter(worker -> worker != lost).toList());
+      Map<String, Long> rowCounts =
+          countRowsByLocation(placeQuery(query, forcedPartitionCount, view));
+      rowCounts.keySet().removeAll(cachedLocations);
+      movedRowCount += rowCounts.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    double shareRowCount = (double) query.estimatedRowCount() / before.shares().size();
+    assertThat(movedRowCount / shareRowCount / lostWorkers.size()).isLessThan(5);
+  }
+
+  @Test
+  void boundsTheSplitsOfAScanOfManyManifests() {
+    List<Manifest> manifests =
+        LongStream.range(0, 10_000).mapToObj(id -> TestManifests.createManifest(id, 0)).toList();
+    PrunedQuery query = createCrossTenantQuery(manifests, 20_000_000_000L);
+    Placement placement =
+        placeQuery(query, 0, TestMembers.createView(TestMembers.createWorkers(200, 32)));
+    assertThat(placement.shares())
+        .allMatch(share -> share.estimatedRowCount() < 1.2 * query.estimatedRowCount() / 200)
+        .allMatch(share -> share.splits().getFirst().size() < 32);
+  }
+
+  /** Returns the rows of each combination of worker, bucket and source set. */
+  private static Map<String, Long> countRowsByLocation(Placement placement) {
+    Map<String, Long> rowCounts = new HashMap<>();
+    for (Placement.Share share : placement.shares()) {
+      for (Split split : share.splits().getFirst()) {
+        for (Manifest manifest : split.manifests()) {
+          rowCounts.put(
+              share.worker().getNodeId() + "/" + split.bucket() + "/" + manifest.key(),
+              split.estimatedRowCount() / split.manifests().size());
+        }
+      }
+    }
+    return rowCounts;
+  }
+
+  /** The buckets have Zipf-distributed sizes. */
+  private PrunedQuery createCrossTenantQuery(List<Manifest> manifests, long maxBucketRowCount) {
+
+    List<Split> splits =
+        IntStream.range(0, TenantBuckets.COUNT)
+            .mapToObj(bucket ->
+                new Split(
+                    manifests,
+                    null,
+                    bucket,
+                    maxBucketRowCount / (bucket + 1),
+                    TenantBuckets.getPlacementKey(bucket)))
+            .toList();
+    long rowCount = splits.stream().mapToLong(Split::estimatedRowCount).sum();
+    return new PrunedQuery(statement, List.of(splits), null, rowCount, splits.getFirst());
+  }
+
+  private Placement placeQuery(PrunedQuery query, int forcedPartitionCount, ClusterView view) {
+    return placer.placeQuery(query, forcedPartitionCount, view, random.nextLong());
+  }
+
+  private PrunedQuery createTenantQuery(int bucket, long rowCount) {
+    Split split =
+        new Split(
+            MANIFESTS,
+            Value.fromLong(bucket),
+            bucket,
+            rowCount,
+            TenantBuckets.getPlacementKey(bucket));
+    return new PrunedQuery(
+        statement, List.of(List.of(split)), Integer.toString(bucket), rowCount, split);
+  }
+
+  private static List<Member> listWorkers(Placement placement) {
+    return placement.shares().stream().map(Placement.Share::worker).toList();
+  }
+
+  private static CachedQuery planStatement() {
+    MemoryCatalog catalog = new MemoryCatalog("tenant_id");
+    catalog.putTable(
+        "events",
+        List.of(new Column("tenant_id", DataType.BIGINT)),
+        List.of(List.of(Value.fromLong(1))),
+        1);
+    PlanRequest<CatalogSnapshot> request =
+        new PlanRequest<>(
+            "SELECT sum(tenant_id) FROM events",
+            List.of(),
+            List.of(),
+            SimulatedCluster.createSession(null, 0, 0),
+            catalog.getSnapshot(),
+            0);
+    return new StatementPlanner<>(CatalogSettings.DEFAULT, 1 << 20, CachedQuery::new)
+        .planStatement(request)
+        .plan();
+  }
+}
