@@ -45,3 +45,4 @@ A later build with 12 GB ran for 7 minutes with a p99 of 27 ms. The p99 of its 5
 `bench faults` replaces large files every 3 s. On 8 cores with 20 million rows the workers fell behind, and the harness reported 4,394 requests as hung. A bound on the wait for a slice left 1,693.
 A replacement made the merged group incomplete, so it was rewritten whole. A table that loses large files now keeps them in separate groups. That build had no violation with 5 million rows, but 6,468 with 20 million.
 A sorted file of a few row groups, alone in its group, counted as unsorted, so every miss loaded all tenants. It now counts as clustered, and 10 million rows pass a shorter run (`--seed 3 --faults 10`).
+So do 20 million, but they get 83 of 100 queries a second, with a p99 of 17 s.
