@@ -215,7 +215,7 @@ class AdmissionTest {
   }
 
   @Test
-  void stalledQueriesGiveUpTheirExecutionSlots() {
+  void stalledQueriesReleaseTheirExecutionSlots() {
     cluster.setResources(1L << 30, 1, 8 << 10).startNodes(1, 1);
     List<RecordedQuery> queries =
         IntStream.range(0, 30).mapToObj(_ -> startStalledQuery("c0", "1")).toList();

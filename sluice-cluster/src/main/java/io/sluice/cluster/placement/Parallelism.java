@@ -68,7 +68,7 @@ record Parallelism(
     if (hasTenant()) {
       // Each count divides the splits in another way, so few counts keep the caches effective.
       scanWorkerCount *=
-          Math.max(1, Integer.highestOneBit(countUsefulIdleWorkers(startIndex) / scanWorkerCount));
+          Math.max(1, Integer.highestOneBit(countEligibleIdleWorkers(startIndex) / scanWorkerCount));
     }
     return Topology.createParallel(Math.max(scanWorkerCount, getMinWorkerCount()), scanWorkerCount);
   }
@@ -101,7 +101,7 @@ record Parallelism(
   /**
    * Counts the consecutive workers that have half of their threads free, and would get enough rows.
    */
-  private int countUsefulIdleWorkers(int startIndex) {
+  private int countEligibleIdleWorkers(int startIndex) {
     long partitionCount =
         Math.min(query.estimatedRowCount(), estimateWeightedRowCount()) / rowsPerPartition;
     long limit =
@@ -123,7 +123,7 @@ record Parallelism(
   }
 
   private long estimateWeightedRowCount() {
-    return query.statement().getRowCost().weighRows(query.estimatedRowCount());
+    return query.statement().getRowCost().scaleRowCount(query.estimatedRowCount());
   }
 
   private int getMinWorkerCount() {

@@ -24,7 +24,7 @@ public final class RowCost {
    */
   public void recordAttempt(long estimatedRowCount, long cpuNanos) {
     if (cpuNanos < MIN_MEASURED_NANOS
-        && Math.max(estimatedRowCount, weighRows(estimatedRowCount)) < MIN_MEASURED_ROW_COUNT) {
+        && Math.max(estimatedRowCount, scaleRowCount(estimatedRowCount)) < MIN_MEASURED_ROW_COUNT) {
       return;
     }
     double nanos = (double) cpuNanos / (double) (estimatedRowCount + Placement.ATTEMPT_COST_ROWS);
@@ -34,7 +34,7 @@ public final class RowCost {
   }
 
   /** Returns how many ordinary rows cost as much as {@code rowCount} rows of the statement. */
-  long weighRows(long rowCount) {
+  long scaleRowCount(long rowCount) {
     return Math.round((double) rowCount * weight);
   }
 }

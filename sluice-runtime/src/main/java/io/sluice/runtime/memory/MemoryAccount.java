@@ -46,19 +46,6 @@ public final class MemoryAccount {
     }
   }
 
-  /**
-   * Reserves {@code bytes}, or returns false and calls {@code waker} when a retry may succeed. Only
-   * for work that the query can progress without, such as read-ahead beyond the first buffer:
-   * queries that wait for memory while they hold some can deadlock.
-   */
-  public boolean reserveOrWait(long bytes, Waker waker) {
-    if (tryGrow(bytes, ReservationKind.DEFERRABLE)) {
-      return true;
-    }
-    query.addWaiter(waker);
-    return tryGrow(bytes, ReservationKind.DEFERRABLE);
-  }
-
   /** Releases {@code bytes}. Releasing half of the reservation satisfies a spill request. */
   public void release(long bytes) {
     if (bytes < 0 || bytes > reservedBytes) {

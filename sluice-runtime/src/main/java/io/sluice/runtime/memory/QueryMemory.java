@@ -180,10 +180,6 @@ public final class QueryMemory {
     return requestedBytes;
   }
 
-  void addWaiter(Waker waker) {
-    pool.addWaiter(waker);
-  }
-
   QueryException createOutOfMemoryError(long requestedBytes) {
     long reservedBytes = getReservedBytes();
     String limit =

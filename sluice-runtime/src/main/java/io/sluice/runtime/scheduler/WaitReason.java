@@ -5,7 +5,6 @@ public enum WaitReason {
   EXCHANGE_DATA,
   EXCHANGE_CREDIT,
   RESULT_CREDIT,
-  MEMORY,
   STORAGE_READ,
   SPILL,
   JOIN_BUILD,
@@ -15,6 +14,6 @@ public enum WaitReason {
 
   /** Returns whether further queries on this node would prolong the wait. */
   public boolean isLocalResource() {
-    return this == MEMORY || this == STORAGE_READ || this == SPILL;
+    return this == STORAGE_READ || this == SPILL;
   }
 }

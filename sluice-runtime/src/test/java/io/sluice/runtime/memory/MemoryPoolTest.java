@@ -93,15 +93,18 @@ class MemoryPoolTest {
   }
 
   @Test
-  void releaseWakesAWaitingReservation() {
+  void releaseWakesAWaiterOnce() {
     MemoryAccount holder = pool.createQueryMemory().createAccount();
     holder.reserve(75 * MEBIBYTE);
-    MemoryAccount waiter = pool.createQueryMemory().createAccount();
     AtomicInteger wakeCount = new AtomicInteger();
-    assertThat(waiter.reserveOrWait(10 * MEBIBYTE, wakeCount::incrementAndGet)).isFalse();
+    assertThat(pool.tryAdmitQuery(10 * MEBIBYTE, Long.MAX_VALUE)).isNull();
+    pool.addWaiter(wakeCount::incrementAndGet);
     holder.releaseAll();
     assertThat(wakeCount).hasValue(1);
-    assertThat(waiter.reserveOrWait(10 * MEBIBYTE, wakeCount::incrementAndGet)).isTrue();
+    assertThat(pool.tryAdmitQuery(10 * MEBIBYTE, Long.MAX_VALUE)).isNotNull();
+    holder.reserve(10 * MEBIBYTE);
+    holder.releaseAll();
+    assertThat(wakeCount).hasValue(1);
   }
 
   @Test

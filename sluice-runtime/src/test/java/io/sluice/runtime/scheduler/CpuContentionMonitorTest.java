@@ -17,7 +17,7 @@ class CpuContentionMonitorTest {
     "a program that leaves idle time, 60 0 5 30 5, false",
     "a kernel without accounting, 0 0 0 0 0, false"
   })
-  void judgesOnlyTheAllowedCores(String load, String ticks, boolean expected) {
+  void samplesOnlyTheAllowedCores(String load, String ticks, boolean expected) {
     List<String> lines =
         List.of(
             "cpu  900 0 0 0 0", "cpu0 900 0 0 0 0", "cpu1 " + ticks, "cpu2 0 0 0 900 0", "ctxt 7");

@@ -56,7 +56,7 @@ class ChangingTableTest {
   }
 
   @Test
-  void failsPinnedSnapshotWhoseFileIsGone() throws Exception {
+  void failsPinnedSnapshotWhoseFileWasDeleted() throws Exception {
     connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
     connection.setAutoCommit(false);
     runStatement(connection, "SELECT 1");

@@ -81,7 +81,7 @@ final class OuterScope {
           || (parentCheckpoint != null && parentCheckpoint.hasNewCaptures());
     }
 
-    /** Forgets the columns that the operands captured, and binds {@code call} one level up. */
+    /** Discards the columns that the operands captured, and binds {@code call} one level up. */
     Expression rebindInOuterQuery(FunctionCall call) {
       discardCaptures();
       return bindOuterAggregate(call);

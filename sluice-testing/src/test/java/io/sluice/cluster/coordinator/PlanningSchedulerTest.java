@@ -32,7 +32,7 @@ class PlanningSchedulerTest {
   }
 
   @Test
-  void keepsLongTasksOfManyTenantsAwayFromShortOnes() {
+  void isolatesShortTasksFromLongTasksOfManyTenants() {
     IntStream.range(0, 10).forEach(tenant -> submitEndlessTask("tenant " + tenant));
     List<Runnable> longTasks = new ArrayList<>();
     while (!startedTasks.isEmpty()) {
@@ -52,7 +52,7 @@ class PlanningSchedulerTest {
 
   @Test
   void failsATaskAtTheTimeLimit() {
-    CompletableFuture<Integer> result = scheduler.submitTask("a", () -> planEndlessly(0, () -> {}));
+    CompletableFuture<Integer> result = scheduler.submitTask("a", () -> runInfiniteTask(0, () -> {}));
     runAllTasks();
     assertThat(result.exceptionNow()).hasMessageContaining("longer than the limit");
     assertThat(Duration.ofNanos(nanos))
@@ -62,7 +62,7 @@ class PlanningSchedulerTest {
   @Test
   void reservesMemoryUpToTheLimitAndReleasesIt() {
     CompletableFuture<Integer> result =
-        scheduler.submitTask("a", () -> planEndlessly(1 << 20, () -> {}));
+        scheduler.submitTask("a", () -> runInfiniteTask(1 << 20, () -> {}));
     runAllTasks();
     assertThat(result.exceptionNow()).hasMessageContaining("more memory");
     assertThat(pool.getPeakBytes()).isBetween(POOL_BYTES / 9, POOL_BYTES / 7);
@@ -73,16 +73,16 @@ class PlanningSchedulerTest {
   void stopsARunningTaskThatIsCancelled() {
     List<CompletableFuture<Integer>> results = new ArrayList<>();
     results.add(
-        scheduler.submitTask("a", () -> planEndlessly(0, () -> results.getFirst().cancel(false))));
+        scheduler.submitTask("a", () -> runInfiniteTask(0, () -> results.getFirst().cancel(false))));
     runAllTasks();
     assertThat(nanos).isLessThan(PlanningScheduler.SHORT_TIME_LIMIT.toNanos());
   }
 
   private void submitEndlessTask(String tenant) {
-    var _ = scheduler.submitTask(tenant, () -> planEndlessly(0, () -> {}));
+    var _ = scheduler.submitTask(tenant, () -> runInfiniteTask(0, () -> {}));
   }
 
-  private int planEndlessly(long bytesPerStep, Runnable step) {
+  private int runInfiniteTask(long bytesPerStep, Runnable step) {
     while (true) {
       nanos += 1_000_000;
       step.run();

@@ -250,7 +250,7 @@ class QueryPlacerTest {
         .allMatch(share -> share.splits().getFirst().size() < 32);
   }
 
-  /** Returns the rows of each combination of worker, bucket and source set. */
+  /** Returns the rows of each combination of worker, bucket and manifest. */
   private static Map<String, Long> countRowsByLocation(Placement placement) {
     Map<String, Long> rowCounts = new HashMap<>();
     for (Placement.Share share : placement.shares()) {
