@@ -1,5 +1,7 @@
 # A catalog of a million files
 
+The *source sets* of this entry were later replaced by [manifests and file groups](file-groups.md).
+
 ## Problem
 
 Planning a light query must take under 1 ms with 1 million files and 3,000 tenants, and a refresh must not disturb queries.

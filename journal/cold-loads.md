@@ -1,5 +1,7 @@
 # Time to warm up
 
+The *source sets* of this entry were later replaced by [manifests and file groups](file-groups.md).
+
 Unless stated otherwise, figures are single runs on 3 or 4 cores of a shared machine (load average 5 to 50). The problem is
 **partly solved**: several workers on few cores still need about a minute to reach full speed, most of it for compilation.
 

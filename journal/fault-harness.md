@@ -8,7 +8,7 @@ the idle duration, which says nothing about progress. Its HTTP client did not ch
 
 ## The promises
 
-This list comes from the design brief and from `docs/`. A model that had not written the engine made it, and then the checker.
+This list comes from the engine's requirements and from `docs/`. It and the checker were written independently of the engine's code.
 
 | # | Promise | How a history or a run is held against it |
 |---|---|---|

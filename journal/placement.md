@@ -1,5 +1,7 @@
 # Fan-out and placement
 
+The *source sets* of this entry were later replaced by [manifests and file groups](file-groups.md).
+
 ## Problem
 
 Most queries read few rows of one tenant, and are cheapest as one instance on the worker that caches those rows. A scan of all tenants needs every worker,

@@ -1,6 +1,8 @@
 # Segment format: one segment for each tenant and source set
 
-All measurements here come from one 32-core AMD EPYC machine that eight other builds and benchmarks shared (load average 8 to 50).
+The *source sets* of this entry were later replaced by [manifests and file groups](file-groups.md).
+
+All measurements here come from one 32-core AMD EPYC machine that also ran builds and benchmarks (load average 8 to 50).
 Repeated runs differ by up to 2x, so small differences mean nothing. The data is the dashboard workload.
 
 ## Problem

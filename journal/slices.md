@@ -1,5 +1,7 @@
 # Slices: decoding files in arrival order once for all workers
 
+The *source sets* of this entry were later replaced by [manifests and file groups](file-groups.md).
+
 ## Problem
 
 In arrival order each row group holds every tenant, and a tenant's rows belong on one worker. Each of N workers therefore decoded

@@ -1,5 +1,7 @@
 # Source sets, refresh, S3, Iceberg and the disk tier
 
+The *source sets* of this entry were later replaced by [manifests and file groups](file-groups.md).
+
 These choices were made by reasoning and checked for correctness. Where no figure is given, none was measured.
 
 ## Splits describe themselves

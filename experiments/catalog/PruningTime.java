@@ -14,7 +14,8 @@ static final Column TIME = new Column("event_time", DataType.TIMESTAMP);
 /**
  * Times the pruning of one tenant's last 30 days out of 1,000, for several numbers of source sets.
  *
- * <p>Run with {@code java --add-modules=jdk.incubator.vector -cp '.sluice/latest-build/lib/*'}.
+ * <p>It applies to commit 05161f3; manifests have since replaced source sets. Run with {@code java
+ * --add-modules=jdk.incubator.vector -cp '.sluice/latest-build/lib/*'}.
  */
 void main() {
   for (int setsPerDay : new int[] {1, 200}) {
