@@ -68,7 +68,8 @@ record Parallelism(
     if (hasTenant()) {
       // Each count divides the splits in another way, so few counts keep the caches effective.
       scanWorkerCount *=
-          Math.max(1, Integer.highestOneBit(countEligibleIdleWorkers(startIndex) / scanWorkerCount));
+          Math.max(
+              1, Integer.highestOneBit(countEligibleIdleWorkers(startIndex) / scanWorkerCount));
     }
     return Topology.createParallel(Math.max(scanWorkerCount, getMinWorkerCount()), scanWorkerCount);
   }

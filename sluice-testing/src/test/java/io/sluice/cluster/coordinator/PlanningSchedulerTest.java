@@ -52,7 +52,8 @@ class PlanningSchedulerTest {
 
   @Test
   void failsATaskAtTheTimeLimit() {
-    CompletableFuture<Integer> result = scheduler.submitTask("a", () -> runInfiniteTask(0, () -> {}));
+    CompletableFuture<Integer> result =
+        scheduler.submitTask("a", () -> runInfiniteTask(0, () -> {}));
     runAllTasks();
     assertThat(result.exceptionNow()).hasMessageContaining("longer than the limit");
     assertThat(Duration.ofNanos(nanos))
@@ -73,7 +74,8 @@ class PlanningSchedulerTest {
   void stopsARunningTaskThatIsCancelled() {
     List<CompletableFuture<Integer>> results = new ArrayList<>();
     results.add(
-        scheduler.submitTask("a", () -> runInfiniteTask(0, () -> results.getFirst().cancel(false))));
+        scheduler.submitTask(
+            "a", () -> runInfiniteTask(0, () -> results.getFirst().cancel(false))));
     runAllTasks();
     assertThat(nanos).isLessThan(PlanningScheduler.SHORT_TIME_LIMIT.toNanos());
   }
