@@ -5,8 +5,8 @@ import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.QueryService;
 import io.sluice.cluster.cache.CacheAdvisor;
 import io.sluice.cluster.cache.CacheAgent;
+import io.sluice.cluster.cache.ExtractService;
 import io.sluice.cluster.cache.PublishedCatalog;
-import io.sluice.cluster.cache.SliceService;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.ProcessUsage;
@@ -231,19 +231,19 @@ public final class ClusterNode implements AutoCloseable {
   private void startCacheAgent(NodeRuntime runtime, SegmentCache cache) {
     // The I/O threads give way to queries, but a snapshot waits for its arrivals. Both kinds may
     // all
-    // be waiting for slices, so yet others have to supply those.
+    // be waiting for extracts, so yet others have to supply those.
     int threadCount = Math.ceilDiv(config.threadCount(), 2);
     cache.setArrivalExecutor(
         startThreads(Thread.ofPlatform().name("sluice-arrival-", 0), threadCount));
-    SliceService slices =
-        new SliceService(
+    ExtractService extracts =
+        new ExtractService(
             runtime,
             cache,
-            startThreads(Thread.ofPlatform().name("sluice-slice-", 0), threadCount));
-    closeActions.push(slices::close);
+            startThreads(Thread.ofPlatform().name("sluice-extract-", 0), threadCount));
+    closeActions.push(extracts::close);
 
     cache.startWarmUp(ManagementFactory.getCompilationMXBean()::getTotalCompilationTime);
-    new CacheAgent(runtime, cache, slices).registerHandlers();
+    new CacheAgent(runtime, cache, extracts).registerHandlers();
   }
 
   private WorkerRuntime startWorkerRuntime(Storage storage, Timer timer) throws IOException {

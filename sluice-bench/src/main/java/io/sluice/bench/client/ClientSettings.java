@@ -1,5 +1,7 @@
 package io.sluice.bench.client;
 
+import io.sluice.cluster.api.SessionState;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
 
@@ -18,6 +20,12 @@ public record ClientSettings(
     Credentials credentials) {
   /** The user that needs no credentials on a local cluster. */
   public static final String DEFAULT_USER = "sluice";
+
+  /** Returns whether the server is a release that cannot reuse partial results. */
+  static boolean lacksReuseSetting(SQLException exception) {
+    return "42704".equals(exception.getSQLState())
+        && String.valueOf(exception.getMessage()).contains(SessionState.REUSE_SETTING);
+  }
 
   ClientSettings replaceFetchSize(int newFetchSize) {
     return new ClientSettings(

@@ -40,6 +40,8 @@ final class HttpQueryClient implements QueryClient {
 
   private @Nullable String authorization;
 
+  private boolean hasReuseSetting = true;
+
   HttpQueryClient(URI baseUri, ClientSettings settings) {
     this.baseUri = baseUri;
     this.settings = settings;
@@ -56,8 +58,16 @@ final class HttpQueryClient implements QueryClient {
 
   @Override
   public QueryResult executeQuery(String sql, ResultBuilder builder) throws SQLException {
-    sendQuery(sql);
-    return readResult(builder);
+    try {
+      sendQuery(sql);
+      return readResult(builder);
+    } catch (SQLException exception) {
+      if (!hasReuseSetting || !ClientSettings.lacksReuseSetting(exception)) {
+        throw exception;
+      }
+      hasReuseSetting = false;
+      return executeQuery(sql, builder);
+    }
   }
 
   /** The server cancels a query whose connection closes. */
@@ -71,7 +81,9 @@ final class HttpQueryClient implements QueryClient {
 
   private void sendQuery(String sql) throws SQLException {
     Map<String, String> values = new HashMap<>(settings.sessionSettings());
-    values.putIfAbsent(SessionState.REUSE_SETTING, "off");
+    if (hasReuseSetting) {
+      values.putIfAbsent(SessionState.REUSE_SETTING, "off");
+    }
     byte[] body = JSON.writeValueAsBytes(Map.of("sql", sql, "settings", values));
     var request = new BasicClassicHttpRequest("POST", "/v1/query");
     request.addHeader("Host", baseUri.getAuthority());

@@ -107,8 +107,7 @@ final class JdbcQueryClient implements QueryClient {
     try {
       statement.execute("SET " + SessionState.REUSE_SETTING + " = off");
     } catch (SQLException exception) {
-      // A release with which this one is compared may lack the setting.
-      if (!"42704".equals(exception.getSQLState())) {
+      if (!ClientSettings.lacksReuseSetting(exception)) {
         throw exception;
       }
     }

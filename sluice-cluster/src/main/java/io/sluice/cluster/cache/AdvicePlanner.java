@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * join later, and from files that arrive later. Not thread-safe.
  */
 final class AdvicePlanner {
-  /** Bounds the links that slices need. */
+  /** Bounds the links that extracts need. */
   private static final int MAX_PEER_COUNT = 256;
 
   /** The descriptors of one table's advised files take at most this fraction of a worker's pool. */

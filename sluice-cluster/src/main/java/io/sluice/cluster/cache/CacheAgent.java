@@ -41,18 +41,18 @@ public final class CacheAgent {
   private final Transport transport;
   private final Timer timer;
   private final SegmentCache cache;
-  private final SliceService slices;
+  private final ExtractService extracts;
   private final Map<NodeAddress, AdviceStream> streams = new ConcurrentHashMap<>();
 
   /** The lists of parts that the next sweep keeps. */
   @GuardedBy("this")
   private List<long[]> livePartLists = new ArrayList<>();
 
-  public CacheAgent(NodeRuntime runtime, SegmentCache cache, SliceService slices) {
+  public CacheAgent(NodeRuntime runtime, SegmentCache cache, ExtractService extracts) {
     this.timer = runtime.eventLoop();
     this.transport = runtime.transport();
     this.cache = cache;
-    this.slices = slices;
+    this.extracts = extracts;
   }
 
   public void registerHandlers() {
@@ -108,7 +108,7 @@ public final class CacheAgent {
   private CompletableFuture<Void> applyAdvice(CacheAdvice advice) {
     List<NodeAddress> peers = advice.peers();
     if (peers != null) {
-      slices.setPeers(peers);
+      extracts.setPeers(peers);
     }
 
     Preloader preloader = cache.getPreloader();

@@ -58,7 +58,7 @@ final class SplitAssigner {
     List<Split> overflow = new ArrayList<>();
     for (Split split : divideLargeSplits(splits, maxSplitRowCount)) {
       int index = ring.findOwnerOffset(split.placementKey(), startIndex, workerCount);
-      if (hasRoom(rowCounts[index], split, maxRowCount)) {
+      if (hasCapacity(rowCounts[index], split, maxRowCount)) {
         rowCounts[index] += split.estimatedRowCount();
         addSplit(index, split);
       } else {
@@ -117,7 +117,7 @@ final class SplitAssigner {
             split.placementKey(),
             startIndex,
             workerCount,
-            offset -> hasRoom(rowCounts[offset], split, maxRowCount));
+            offset -> hasCapacity(rowCounts[offset], split, maxRowCount));
     return index >= 0
         ? index
         : IntStream.range(0, workerCount)
@@ -126,7 +126,7 @@ final class SplitAssigner {
             .orElseThrow();
   }
 
-  private static boolean hasRoom(long rowCount, Split split, double maxRowCount) {
+  private static boolean hasCapacity(long rowCount, Split split, double maxRowCount) {
     return rowCount == 0 || rowCount + split.estimatedRowCount() <= maxRowCount;
   }
 

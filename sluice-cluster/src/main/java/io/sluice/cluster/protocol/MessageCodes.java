@@ -18,8 +18,8 @@ final class MessageCodes {
   static final int TENANT_SLOT = 39;
   static final int CACHE_ADVICE = 40;
   static final int HOT_COLUMNS = 41;
-  static final int SLICE_REQUEST = 42;
-  static final int SLICE_REPLY = 43;
+  static final int EXTRACT_REQUEST = 42;
+  static final int EXTRACT_REPLY = 43;
   static final int ADVICE_LOADED = 44;
 
   private MessageCodes() {}

@@ -41,7 +41,7 @@ final class BackgroundQueue {
   private static final int STANDBY_PAUSE_FACTOR = 1;
 
   /** The kinds of steps, from the most urgent. */
-  enum Urgency {
+  enum LoadPriority {
     /** Loads new files, whose snapshot a coordinator is holding back. */
     ARRIVAL,
     MERGE,
@@ -71,7 +71,7 @@ final class BackgroundQueue {
     CompletableFuture<Void> runStep();
   }
 
-  private record Step(Urgency urgency, Action action, CompletableFuture<Void> end) {}
+  private record Step(LoadPriority priority, Action action, CompletableFuture<Void> end) {}
 
   private final IoExecutor ioExecutor;
   private volatile Executor arrivalExecutor;
@@ -79,7 +79,7 @@ final class BackgroundQueue {
   private final Clock clock;
 
   @GuardedBy("this")
-  private final Map<Urgency, Lane> lanes = new EnumMap<>(Urgency.class);
+  private final Map<LoadPriority, Lane> lanes = new EnumMap<>(LoadPriority.class);
 
   /** The scans that have missed the cache since the queue was last idle outside a burst. */
   @GuardedBy("this")
@@ -116,24 +116,24 @@ final class BackgroundQueue {
   }
 
   /** Queues a step. The future completes, never exceptionally, when it and its successors have. */
-  CompletableFuture<Void> submitLast(Urgency urgency, Action action) {
-    Step step = new Step(urgency, action, new CompletableFuture<>());
+  CompletableFuture<Void> submitLast(LoadPriority priority, Action action) {
+    Step step = new Step(priority, action, new CompletableFuture<>());
     synchronized (this) {
-      getLane(urgency).steps.add(step);
+      getLane(priority).steps.add(step);
     }
     startSteps();
     return step.end();
   }
 
-  /** Queues a step for each of {@code items}, ahead of the other steps of that urgency. */
+  /** Queues a step for each of {@code items}, ahead of the other steps of that priority. */
   <T> CompletableFuture<Void> submitFirst(
-      Urgency urgency, List<T> items, Function<T, CompletableFuture<Void>> action) {
+      LoadPriority priority, List<T> items, Function<T, CompletableFuture<Void>> action) {
     List<Step> steps =
         items.stream()
-            .map(item -> new Step(urgency, () -> action.apply(item), new CompletableFuture<>()))
+            .map(item -> new Step(priority, () -> action.apply(item), new CompletableFuture<>()))
             .toList();
     synchronized (this) {
-      steps.reversed().forEach(getLane(urgency).steps::addFirst);
+      steps.reversed().forEach(getLane(priority).steps::addFirst);
     }
     startSteps();
     return joinFutures(steps.stream().map(Step::end));
@@ -144,9 +144,9 @@ final class BackgroundQueue {
     this.isUnrestricted = isUnrestricted;
   }
 
-  /** Returns whether steps of that urgency are queued or running. */
-  synchronized boolean isBusy(Urgency urgency) {
-    return getLane(urgency).runningCount + countSteps(urgency) > 0;
+  /** Returns whether steps of that priority are queued or running. */
+  synchronized boolean isBusy(LoadPriority priority) {
+    return getLane(priority).runningCount + countSteps(priority) > 0;
   }
 
   /** Starts no standby step for about {@code duration}, unless the queue is unrestricted. */
@@ -157,8 +157,8 @@ final class BackgroundQueue {
     }
   }
 
-  synchronized int countSteps(Urgency urgency) {
-    return getLane(urgency).steps.size();
+  synchronized int countSteps(LoadPriority priority) {
+    return getLane(priority).steps.size();
   }
 
   /** Counts a cold scan of tenants. A contended one justifies another thread by itself. */
@@ -186,7 +186,7 @@ final class BackgroundQueue {
   private void startSteps() {
     for (Step next = pollStep(); next != null; next = pollStep()) {
       Step step = next;
-      if (step.urgency() == Urgency.ARRIVAL) {
+      if (step.priority() == LoadPriority.ARRIVAL) {
         arrivalExecutor.execute(() -> runStep(step));
       } else {
         ioExecutor.execute(null, () -> runStep(step));
@@ -195,9 +195,9 @@ final class BackgroundQueue {
   }
 
   private synchronized @Nullable Step pollStep() {
-    for (Urgency urgency : Urgency.values()) {
-      Lane lane = getLane(urgency);
-      if (!lane.steps.isEmpty() && mayStart(urgency)) {
+    for (LoadPriority priority : LoadPriority.values()) {
+      Lane lane = getLane(priority);
+      if (!lane.steps.isEmpty() && mayStart(priority)) {
         lane.runningCount++;
         return lane.steps.remove();
       }
@@ -207,14 +207,14 @@ final class BackgroundQueue {
   }
 
   @GuardedBy("this")
-  private boolean mayStart(Urgency urgency) {
+  private boolean mayStart(LoadPriority priority) {
     int loadLimit =
         isUnrestricted
             ? ioExecutor.getThreadCount()
             : Math.max(coldScanCount / COLD_SCANS_PER_THREAD, burstTimeout == null ? 1 : 0);
-    return switch (urgency) {
-      case ARRIVAL -> getLane(urgency).runningCount < ioExecutor.getThreadCount();
-      case MERGE -> getLane(urgency).runningCount < Math.ceilDiv(ioExecutor.getThreadCount(), 2);
+    return switch (priority) {
+      case ARRIVAL -> getLane(priority).runningCount < ioExecutor.getThreadCount();
+      case MERGE -> getLane(priority).runningCount < Math.ceilDiv(ioExecutor.getThreadCount(), 2);
       case REQUESTED, OWNED, OVERFLOW -> countRunningLoads() < loadLimit;
       case STANDBY, STANDBY_OVERFLOW ->
           countRunningLoads() < (isUnrestricted ? loadLimit : Math.min(1, loadLimit))
@@ -225,8 +225,8 @@ final class BackgroundQueue {
   @GuardedBy("this")
   private int countRunningLoads() {
     return lanes.values().stream().mapToInt(lane -> lane.runningCount).sum()
-        - getLane(Urgency.ARRIVAL).runningCount
-        - getLane(Urgency.MERGE).runningCount;
+        - getLane(LoadPriority.ARRIVAL).runningCount
+        - getLane(LoadPriority.MERGE).runningCount;
   }
 
   private void runStep(Step step) {
@@ -242,11 +242,11 @@ final class BackgroundQueue {
       }
     } finally {
       long elapsedNanos = clock.getNanos() - startNanos;
-      if (step.urgency().isStandby() && elapsedNanos > 0) {
+      if (step.priority().isStandby() && elapsedNanos > 0) {
         pauseStandby(Duration.ofNanos(STANDBY_PAUSE_FACTOR * elapsedNanos));
       }
       synchronized (this) {
-        getLane(step.urgency()).runningCount--;
+        getLane(step.priority()).runningCount--;
       }
       var _ = successors.whenComplete((_, _) -> step.end().complete(null));
       startSteps();
@@ -261,7 +261,7 @@ final class BackgroundQueue {
   }
 
   @GuardedBy("this")
-  private Lane getLane(Urgency urgency) {
-    return lanes.computeIfAbsent(urgency, _ -> new Lane());
+  private Lane getLane(LoadPriority priority) {
+    return lanes.computeIfAbsent(priority, _ -> new Lane());
   }
 }

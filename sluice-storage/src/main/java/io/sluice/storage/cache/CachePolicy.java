@@ -18,7 +18,7 @@ public final class CachePolicy {
    */
   private static final int MISSES_BETWEEN_PASSES = 256;
 
-  /** Fewer workers each decode everything, which costs less than shipping (journal/slices.md). */
+  /** Fewer workers each decode everything, which costs less than shipping (journal/extracts.md). */
   private static final int MIN_PEER_COUNT = 5;
 
   /** A group is merged with the smaller ones once it has at most this many times their rows. */
@@ -85,8 +85,10 @@ public final class CachePolicy {
   }
 
   /** Returns whether workers divide the decoding of a group, and ship each other the rows. */
-  static boolean usesPeers(int peerCount, boolean isArrival, BooleanSupplier isCheapAlone) {
-    return isArrival ? peerCount > 1 : peerCount >= MIN_PEER_COUNT && !isCheapAlone.getAsBoolean();
+  static boolean usesPeers(int peerCount, boolean isArrival, BooleanSupplier isBelowLoadCostLimit) {
+    return isArrival
+        ? peerCount > 1
+        : peerCount >= MIN_PEER_COUNT && !isBelowLoadCostLimit.getAsBoolean();
   }
 
   /**

@@ -2,14 +2,14 @@ package io.sluice.storage.cache;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.segment.DecodedChunk;
-import io.sluice.storage.segment.SliceRequest;
+import io.sluice.storage.segment.ExtractRequest;
 import io.sluice.storage.segment.SourceChunk;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.store.ScopedBudget;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A decoded chunk that this worker keeps until the other workers have taken their slices. */
+/** A decoded chunk that this worker keeps until the other workers have taken their extracts. */
 final class CachedChunk extends CacheItem {
   private final Consumer<CachedChunk> onEviction;
 
@@ -23,8 +23,9 @@ final class CachedChunk extends CacheItem {
     this.onEviction = onEviction;
   }
 
-  /** Returns a slice of this pinned chunk. The first request for a column decodes it. Blocks. */
-  synchronized byte[] encodeSlice(SliceRequest request, FooterCache footers, LoadBudget budget) {
+  /** Returns an extract of this pinned chunk. The first request for a column decodes it. Blocks. */
+  synchronized byte[] encodeExtract(
+      ExtractRequest request, FooterCache footers, LoadBudget budget) {
     SourceChunk chunk = request.chunk();
     DecodedChunk current =
         decoded != null
@@ -34,7 +35,7 @@ final class CachedChunk extends CacheItem {
     decoded = null;
     byte[] content;
     try (ScopedBudget scratch = new ScopedBudget(budget)) {
-      content = current.encodeSlice(request, scratch);
+      content = current.encodeExtract(request, scratch);
     }
     budget.reserveForItem(current.getRetainedBytes() - retainedBytes, this);
     retainedBytes = current.getRetainedBytes();

@@ -178,7 +178,7 @@ final class ColumnFamily {
   }
 
   /** Otherwise arriving rows would keep the identifiers of deleted and evicted rows in memory. */
-  private void retireIfWasteful(SharedDictionary dictionary) {
+  private void replaceIfSparse(SharedDictionary dictionary) {
     if (dictionary.hasUnusedEntries()
         && dictionary.getDomain().getRetainedBytes() > MIN_RETIRED_BYTES) {
       retireDictionary(dictionary.getKey());
@@ -200,7 +200,7 @@ final class ColumnFamily {
     for (SharedDictionary dictionary : dictionaries.values()) {
       if (dictionary.tryPin()) {
         if (dictionary.sweepIndex(resources.queue())) {
-          retireIfWasteful(dictionary);
+          replaceIfSparse(dictionary);
           scheduleSweep();
         }
         releaseDictionary(dictionary);

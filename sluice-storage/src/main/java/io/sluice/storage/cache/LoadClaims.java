@@ -38,9 +38,9 @@ final class LoadClaims {
         load.group().isSmall() ? List.of(new SegmentKey.Whole()) : load.keys();
     List<Key> keys = segmentKeys.stream().map(key -> new Key(load.group(), key)).toList();
     CompletableFuture<Void> end = new CompletableFuture<>();
-    CompletableFuture<Void> obstacle = tryClaim(keys, scratchBytes, end);
-    if (obstacle != null) {
-      return new LoadOutcome.Deferred(obstacle);
+    CompletableFuture<Void> conflictingLoad = tryClaim(keys, scratchBytes, end);
+    if (conflictingLoad != null) {
+      return new LoadOutcome.Deferred(conflictingLoad);
     }
     try {
       return action.get();

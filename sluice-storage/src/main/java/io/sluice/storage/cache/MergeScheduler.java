@@ -2,7 +2,7 @@ package io.sluice.storage.cache;
 
 import static java.util.Objects.requireNonNull;
 
-import io.sluice.storage.cache.BackgroundQueue.Urgency;
+import io.sluice.storage.cache.BackgroundQueue.LoadPriority;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.TenantBuckets;
 import java.time.Duration;
@@ -102,7 +102,7 @@ final class MergeScheduler {
       return null;
     }
     return steps
-        .submitFirst(Urgency.MERGE, List.of(inputs), this::runMerge)
+        .submitFirst(LoadPriority.MERGE, List.of(inputs), this::runMerge)
         .thenRun(() -> {
           inputs.forEach(FileGroup::markRetired);
           scheduleEviction(inputs);
@@ -126,10 +126,10 @@ final class MergeScheduler {
         buckets.stream().boxed().gather(Gatherers.windowFixed(bucketsPerStep)).toList();
     return steps
         .submitFirst(
-            Urgency.MERGE, inputs, input -> completeInput(input, buckets, merge.getColumns()))
+            LoadPriority.MERGE, inputs, input -> completeInput(input, buckets, merge.getColumns()))
         .thenCompose(_ ->
             steps.submitFirst(
-                Urgency.MERGE,
+                LoadPriority.MERGE,
                 batches,
                 batch -> {
                   batch.forEach(merge::mergeBucket);
@@ -149,7 +149,7 @@ final class MergeScheduler {
     }
     List<SegmentLoad> loads =
         cache.getLoader().planMissingLoads(input, buckets, columns, LoadCause.DEMAND);
-    return cache.getPreloader().submitLoads(Urgency.MERGE, loads, LoadCause.DEMAND, _ -> true);
+    return cache.getPreloader().submitLoads(LoadPriority.MERGE, loads, LoadCause.DEMAND, _ -> true);
   }
 
   private void scheduleEviction(List<FileGroup> groups) {

@@ -1,7 +1,7 @@
 package io.sluice.storage.cache;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.sluice.storage.cache.BackgroundQueue.Urgency;
+import io.sluice.storage.cache.BackgroundQueue.LoadPriority;
 import io.sluice.storage.source.Manifest;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -65,11 +65,12 @@ public final class Preloader {
 
   /** Runs the loads that {@code planner} returns, unless too many such loads are waiting. */
   public void requestLoads(Supplier<List<SegmentLoad>> planner) {
-    if (steps.countSteps(Urgency.REQUESTED) < MAX_REQUESTED_STEP_COUNT) {
+    if (steps.countSteps(LoadPriority.REQUESTED) < MAX_REQUESTED_STEP_COUNT) {
       var _ =
           steps.submitLast(
-              Urgency.REQUESTED,
-              () -> submitLoads(Urgency.REQUESTED, planner.get(), LoadCause.DEMAND, _ -> true));
+              LoadPriority.REQUESTED,
+              () ->
+                  submitLoads(LoadPriority.REQUESTED, planner.get(), LoadCause.DEMAND, _ -> true));
     }
   }
 
@@ -87,7 +88,7 @@ public final class Preloader {
   public CompletableFuture<Void> loadArrivals(Manifest manifest, BitSet columns) {
     Target target = updateTarget(manifest, columns, true);
     return steps.submitFirst(
-        Urgency.ARRIVAL,
+        LoadPriority.ARRIVAL,
         List.of(manifest),
         _ -> {
           if (!isTarget(target)) {
@@ -141,20 +142,23 @@ public final class Preloader {
 
   /** Queues a step for each of {@code loads}, which runs it if it then passes {@code filter}. */
   CompletableFuture<Void> submitLoads(
-      Urgency urgency, List<SegmentLoad> loads, LoadCause cause, Predicate<SegmentLoad> filter) {
+      LoadPriority priority,
+      List<SegmentLoad> loads,
+      LoadCause cause,
+      Predicate<SegmentLoad> filter) {
     return steps.submitFirst(
-        urgency,
+        priority,
         loads,
         load -> {
           LoadOutcome outcome =
               filter.test(load) ? loader.loadSegments(load, cause) : new LoadOutcome.Refused();
           if (outcome instanceof LoadOutcome.Deferred(var end)) {
-            return end.thenCompose(_ -> submitLoads(urgency, List.of(load), cause, filter));
+            return end.thenCompose(_ -> submitLoads(priority, List.of(load), cause, filter));
           } else if (outcome instanceof LoadOutcome.Loaded(var segments)) {
             for (Segment segment : segments) {
               segment.isProtected |=
-                  urgency == Urgency.ARRIVAL
-                      || urgency == Urgency.MERGE
+                  priority == LoadPriority.ARRIVAL
+                      || priority == LoadPriority.MERGE
                       || (cause == LoadCause.DEMAND && segments.size() == 1);
               segment.releasePin();
             }
@@ -166,12 +170,12 @@ public final class Preloader {
   private CompletableFuture<Void> loadArrival(
       Target target, FileGroup group, List<CachedColumn> columns) {
     return steps.submitFirst(
-        Urgency.ARRIVAL,
+        LoadPriority.ARRIVAL,
         List.of(group),
         _ -> {
           BitSet buckets = ownership.listActiveBuckets(group.getTable(), group.isSmall());
           return submitLoads(
-              Urgency.ARRIVAL,
+              LoadPriority.ARRIVAL,
               loader.planMissingLoads(group, buckets, columns, LoadCause.ARRIVAL),
               LoadCause.ARRIVAL,
               _ -> isTarget(target));
@@ -206,35 +210,36 @@ public final class Preloader {
       target.passColumnCount = target.columns.cardinality();
       target.passEnd = passEnd;
     }
-    Function<Urgency, CompletableFuture<Void>> submitter =
-        urgency -> steps.submitLast(urgency, () -> planPass(target, passNumber, urgency));
+    Function<LoadPriority, CompletableFuture<Void>> submitter =
+        priority -> steps.submitLast(priority, () -> planPass(target, passNumber, priority));
     var _ =
-        CompletableFuture.allOf(submitter.apply(Urgency.OWNED), submitter.apply(Urgency.OVERFLOW))
+        CompletableFuture.allOf(
+                submitter.apply(LoadPriority.OWNED), submitter.apply(LoadPriority.OVERFLOW))
             .thenAccept(passEnd::complete);
     var _ =
         passEnd.thenCompose(
-            _ -> steps.submitLast(Urgency.STANDBY, () -> releaseForMerge(target, passNumber)));
-    var _ = submitter.apply(Urgency.STANDBY);
-    var _ = submitter.apply(Urgency.STANDBY_OVERFLOW);
+            _ -> steps.submitLast(LoadPriority.STANDBY, () -> releaseForMerge(target, passNumber)));
+    var _ = submitter.apply(LoadPriority.STANDBY);
+    var _ = submitter.apply(LoadPriority.STANDBY_OVERFLOW);
   }
 
-  private CompletableFuture<Void> planPass(Target target, int passNumber, Urgency urgency) {
+  private CompletableFuture<Void> planPass(Target target, int passNumber, LoadPriority priority) {
     Manifest manifest;
     BitSet columnIndexes;
     synchronized (this) {
       manifest = target.manifest;
       columnIndexes = (BitSet) target.columns.clone();
     }
-    LongPredicate mayLoad = bytes -> isCurrent(target, passNumber) && hasRoom(urgency, bytes);
+    LongPredicate mayLoad = bytes -> isCurrent(target, passNumber) && hasCapacity(priority, bytes);
     if (manifest.table().getLayout().tenantColumnIndex() < 0 || !mayLoad.test(0)) {
       return BackgroundQueue.DONE;
     }
     BitSet buckets =
-        urgency.isStandby() ? ownership.getStandbyBuckets() : ownership.getOwnedBuckets();
+        priority.isStandby() ? ownership.getStandbyBuckets() : ownership.getOwnedBuckets();
     CachedTable table = cache.getTable(manifest.table());
     List<CachedColumn> columns = table.listColumns(columnIndexes);
 
-    boolean isOverflow = urgency.isOverflow();
+    boolean isOverflow = priority.isOverflow();
     LoadCause cause = isOverflow ? LoadCause.OVERFLOW : LoadCause.SPECULATION;
     List<SegmentLoad> loads =
         table.openCover(manifest).views().reversed().stream()
@@ -248,7 +253,7 @@ public final class Preloader {
             .sorted(Comparator.comparingInt(load -> load.keys().size()))
             .toList();
     return submitLoads(
-        urgency,
+        priority,
         loads,
         cause,
         load ->
@@ -272,8 +277,8 @@ public final class Preloader {
     return BackgroundQueue.DONE;
   }
 
-  private boolean hasRoom(Urgency urgency, long bytes) {
-    return switch (urgency) {
+  private boolean hasCapacity(LoadPriority priority, long bytes) {
+    return switch (priority) {
       case STANDBY -> ownership.hasStandbyRoom(bytes);
       case OVERFLOW, STANDBY_OVERFLOW -> cache.hasFreeDiskSpace();
       default -> cache.hasFreeBytes(bytes);

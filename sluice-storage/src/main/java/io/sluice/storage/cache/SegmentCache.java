@@ -34,7 +34,7 @@ public final class SegmentCache {
 
   private final CacheResources resources;
   private final Ownership ownership;
-  private final SliceServer sliceServer;
+  private final ExtractServer extractServer;
   private final SegmentLoader loader;
   private final BackgroundQueue steps;
   private final Preloader preloader;
@@ -60,10 +60,10 @@ public final class SegmentCache {
         new CacheResources(
             queue, diskTier, new StoredGroups(diskTier, queue), footers, clock, blockingTimer);
     this.ownership = new Ownership(queue);
-    this.sliceServer = new SliceServer(resources);
+    this.extractServer = new ExtractServer(resources);
 
     this.steps = new BackgroundQueue(ioExecutor, timer, clock);
-    this.loader = new SegmentLoader(queue, sliceServer, steps, this::hasDictionary);
+    this.loader = new SegmentLoader(queue, extractServer, steps, this::hasDictionary);
     this.warmUp = new WarmUp(steps, clock);
     this.preloader = new Preloader(this, loader, steps, ownership);
     this.merges = new MergeScheduler(this, resources, steps, ownership);
@@ -97,8 +97,8 @@ public final class SegmentCache {
     return warmUp;
   }
 
-  public SliceServer getSliceServer() {
-    return sliceServer;
+  public ExtractServer getExtractServer() {
+    return extractServer;
   }
 
   public CachedTable getTable(TableDefinition definition) {

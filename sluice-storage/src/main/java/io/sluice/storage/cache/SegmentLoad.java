@@ -46,7 +46,7 @@ public record SegmentLoad(
    * Divides {@code entries} into loads that each need at most {@code maxScratchBytes}, unless one
    * tenant needs more. In sorted files, a load has neighboring tenants. Blocks.
    *
-   * @param isByBucket whether loads read only their own buckets, from slices or from disk
+   * @param isByBucket whether loads read only their own buckets, from extracts or from disk
    */
   static List<SegmentLoad> divideEntries(
       FileGroup group,

@@ -2,13 +2,13 @@ package io.sluice.storage.cache;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.segment.BucketDirectory;
+import io.sluice.storage.segment.ExtractRequest;
+import io.sluice.storage.segment.ExtractRowSource;
+import io.sluice.storage.segment.ExtractSource;
 import io.sluice.storage.segment.FileRowSource;
 import io.sluice.storage.segment.RowSource;
 import io.sluice.storage.segment.SegmentBuilder;
 import io.sluice.storage.segment.SegmentKey;
-import io.sluice.storage.segment.SliceRequest;
-import io.sluice.storage.segment.SliceRowSource;
-import io.sluice.storage.segment.SliceSource;
 import io.sluice.storage.segment.SourceChunk;
 import java.util.BitSet;
 import java.util.List;
@@ -27,30 +27,30 @@ public final class SegmentLoader {
   private static final int SCRATCH_CAPACITY_DIVISOR = 4;
 
   private final EvictionQueue queue;
-  private final SliceServer sliceServer;
+  private final ExtractServer extractServer;
   private final BackgroundQueue steps;
   private final Predicate<SegmentKey> hasDictionary;
   private final long maxScratchBytes;
   private final LoadClaims claims;
-  private volatile SliceSource peers = SliceSource.NONE;
+  private volatile ExtractSource peers = ExtractSource.NONE;
   private volatile int peerCount;
 
   /** Creates a loader that gives a segment of its own to each tenant that has a dictionary. */
   SegmentLoader(
       EvictionQueue queue,
-      SliceServer sliceServer,
+      ExtractServer extractServer,
       BackgroundQueue steps,
       Predicate<SegmentKey> hasDictionary) {
     this.steps = steps;
     this.queue = queue;
-    this.sliceServer = sliceServer;
+    this.extractServer = extractServer;
     this.hasDictionary = hasDictionary;
     this.maxScratchBytes = queue.getCapacityBytes() / SCRATCH_CAPACITY_DIVISOR;
     this.claims = new LoadClaims(maxScratchBytes);
   }
 
   /** Sets the {@code peerCount} workers, this one included, that decode chunks for each other. */
-  public void setPeers(SliceSource peers, int peerCount) {
+  public void setPeers(ExtractSource peers, int peerCount) {
     this.peers = peers;
     this.peerCount = peerCount;
   }
@@ -179,7 +179,7 @@ public final class SegmentLoader {
                     // While memory is being filled, the writes are left to the pass that follows.
                     if (cause == LoadCause.OVERFLOW
                         || (builder.builder != null
-                            && !(steps.isBusy(BackgroundQueue.Urgency.OWNED)
+                            && !(steps.isBusy(BackgroundQueue.LoadPriority.OWNED)
                                 && queue.hasFreeBytes(0)))) {
                       writer.storeSegments(load.columns());
                     }
@@ -262,7 +262,7 @@ public final class SegmentLoader {
       return builder;
     }
 
-    /** Slices of a small group read each of its files once, instead of once for each column. */
+    /** Extracts of a small group read each of its files once, instead of once for each column. */
     private RowSource openSource(FileGroup group) {
       boolean usesPeers = usesPeers(group, cause);
       if (!usesPeers
@@ -272,21 +272,21 @@ public final class SegmentLoader {
               || group.getParts().size() == 1)) {
         return new FileRowSource(group::openData);
       }
-      return new SliceRowSource(
+      return new ExtractRowSource(
           SourceChunk.divideParts(
               group.getTable().getDefinition(), group.getParts(), group.getResources().footers()),
           load.buckets(),
           CachedColumn.listIndexes(load.findMissingColumns()),
-          usesPeers ? peers : SliceSource.NONE,
+          usesPeers ? peers : ExtractSource.NONE,
           request -> decodeLocally(group, request),
           budget);
     }
 
-    private byte[] decodeLocally(FileGroup group, SliceRequest request) {
+    private byte[] decodeLocally(FileGroup group, ExtractRequest request) {
       try {
-        SliceServer.Slice slice = sliceServer.createSlice(request);
-        slice.releaseAction().run();
-        return slice.content();
+        ExtractServer.Extract extract = extractServer.createExtract(request);
+        extract.releaseAction().run();
+        return extract.content();
       } catch (QueryException failure) {
         if (LoadBudget.isRefusal(failure)) {
           group.hasOversizedChunk = true;

@@ -94,8 +94,8 @@ public final class WarmUp {
         hasAdvice
             && (!hasHotColumns
                 || (hasBuckets
-                    && !steps.isBusy(BackgroundQueue.Urgency.OWNED)
-                    && !steps.isBusy(BackgroundQueue.Urgency.STANDBY)));
+                    && !steps.isBusy(BackgroundQueue.LoadPriority.OWNED)
+                    && !steps.isBusy(BackgroundQueue.LoadPriority.STANDBY)));
     if (state == State.LOADING && (isLoaded || elapsedNanos > LOAD_TIMEOUT_NANOS)) {
       state = hasHotColumns ? State.COMPILING : State.READY;
       stateStartNanos += elapsedNanos;

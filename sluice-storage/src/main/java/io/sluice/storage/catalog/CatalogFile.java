@@ -4,7 +4,7 @@ import io.sluice.storage.parquet.ColumnChunk;
 import io.sluice.storage.parquet.ParquetFooter;
 import io.sluice.storage.parquet.RowGroup;
 import io.sluice.storage.source.FileOverlay;
-import io.sluice.storage.source.FileSlice;
+import io.sluice.storage.source.RowGroupRange;
 import io.sluice.storage.store.StoredObject;
 import java.util.Arrays;
 
@@ -51,8 +51,8 @@ record CatalogFile(
     return weight;
   }
 
-  FileSlice sliceRowGroups(int firstRowGroup, int endRowGroup) {
-    return new FileSlice(object, footerHash, firstRowGroup, endRowGroup, overlay);
+  RowGroupRange selectRowGroups(int firstRowGroup, int endRowGroup) {
+    return new RowGroupRange(object, footerHash, firstRowGroup, endRowGroup, overlay);
   }
 
   private static int getWeight(RowGroup rowGroup) {

@@ -56,7 +56,7 @@ final class ManifestPacker {
   private record Member(
       FileEntry entry, CatalogFile file, int firstRowGroup, int endRowGroup, FilePart part) {}
 
-  private static final class Draft {
+  private static final class OpenManifest {
     final long key;
     final List<Member> members = new ArrayList<>();
     long weight;
@@ -69,7 +69,7 @@ final class ManifestPacker {
     /** Null if the members have changed. */
     @Nullable ManifestSummary summary;
 
-    Draft(long key) {
+    OpenManifest(long key) {
       this.key = key;
     }
   }
@@ -78,10 +78,10 @@ final class ManifestPacker {
   private final Function<List<FilePart>, RowGroupIndex> indexReader;
   private final long targetWeight;
   private final Map<StoredObject, FileEntry> entries = new HashMap<>();
-  private final Map<Long, Draft> drafts = new LinkedHashMap<>();
+  private final Map<Long, OpenManifest> openManifests = new LinkedHashMap<>();
 
   /** By whether their files are small. */
-  private final Map<Boolean, Draft> openDrafts = new HashMap<>();
+  private final Map<Boolean, OpenManifest> openOpenManifests = new HashMap<>();
 
   private int listingNumber;
 
@@ -115,34 +115,35 @@ final class ManifestPacker {
     if (entries.size() > files.size()) {
       entries.values().removeIf(entry -> entry.listingNumber != listingNumber);
     }
-    for (Draft draft : List.copyOf(drafts.values())) {
-      updateDraft(draft, unpacked);
+    for (OpenManifest openManifest : List.copyOf(openManifests.values())) {
+      updateOpenManifest(openManifest, unpacked);
     }
     unpacked.forEach(this::addFile);
-    return drafts.values().stream().map(this::summarizeDraft).toList();
+    return openManifests.values().stream().map(this::summarizeOpenManifest).toList();
   }
 
-  private void updateDraft(Draft draft, List<FileEntry> unpacked) {
-    if (draft.members.removeIf(member -> member.entry().listingNumber != listingNumber)) {
-      draft.weight = draft.members.stream().mapToLong(member -> member.file().getWeight()).sum();
-      draft.index = null;
-      draft.summary = null;
-      if (getFill(draft.weight, draft.members.size()) < MIN_FILL
-          && (draft.members.isEmpty() || !openDrafts.containsValue(draft))) {
-        draft.members.forEach(member -> unpacked.add(member.entry()));
-        drafts.remove(draft.key);
-        openDrafts.values().remove(draft);
+  private void updateOpenManifest(OpenManifest openManifest, List<FileEntry> unpacked) {
+    if (openManifest.members.removeIf(member -> member.entry().listingNumber != listingNumber)) {
+      openManifest.weight =
+          openManifest.members.stream().mapToLong(member -> member.file().getWeight()).sum();
+      openManifest.index = null;
+      openManifest.summary = null;
+      if (getFill(openManifest.weight, openManifest.members.size()) < MIN_FILL
+          && (openManifest.members.isEmpty() || !openOpenManifests.containsValue(openManifest))) {
+        openManifest.members.forEach(member -> unpacked.add(member.entry()));
+        openManifests.remove(openManifest.key);
+        openOpenManifests.values().remove(openManifest);
         return;
       }
     }
-    draft.members.replaceAll(member -> {
+    openManifest.members.replaceAll(member -> {
       CatalogFile file = member.entry().file;
       if (file.overlay().equals(member.file().overlay())) {
         return member;
       }
       Member changed = createMember(member.entry(), member.firstRowGroup(), member.endRowGroup());
-      draft.index = changed.part().id() == member.part().id() ? draft.index : null;
-      draft.summary = null;
+      openManifest.index = changed.part().id() == member.part().id() ? openManifest.index : null;
+      openManifest.summary = null;
       return changed;
     });
   }
@@ -152,20 +153,20 @@ final class ManifestPacker {
     if (weight >= targetWeight / LARGE_FILE_DIVISOR) {
       for (Member member :
           divideRowGroups(entry, 0, entry.file.rowGroupWeights().length, targetWeight)) {
-        createDraft(member).members.add(member);
+        createOpenManifest(member).members.add(member);
       }
     } else if (entry.file.rowCount() > 0) {
       Member member = createMember(entry, 0, entry.file.rowGroupWeights().length);
-      Draft draft =
-          openDrafts.compute(
+      OpenManifest openManifest =
+          openOpenManifests.compute(
               weight < targetWeight / SMALL_FILE_DIVISOR,
               (_, open) ->
                   open != null && getFill(open.weight + weight, open.members.size() + 1) <= 1
                       ? open
-                      : createDraft(member));
-      draft.members.add(member);
-      draft.weight += weight;
-      draft.summary = null;
+                      : createOpenManifest(member));
+      openManifest.members.add(member);
+      openManifest.weight += weight;
+      openManifest.summary = null;
     }
   }
 
@@ -190,12 +191,12 @@ final class ManifestPacker {
   }
 
   /** Gives workers several parts of a large file in arrival order, to load them in parallel. */
-  private void divideLargeMember(Draft draft) {
-    Member member = draft.members.getFirst();
-    if (draft.members.size() == 1
+  private void divideLargeMember(OpenManifest openManifest) {
+    Member member = openManifest.members.getFirst();
+    if (openManifest.members.size() == 1
         && member.file().getWeight() >= targetWeight / LARGE_FILE_DIVISOR) {
-      draft.members.clear();
-      draft.members.addAll(
+      openManifest.members.clear();
+      openManifest.members.addAll(
           divideRowGroups(
               member.entry(),
               member.firstRowGroup(),
@@ -209,45 +210,46 @@ final class ManifestPacker {
   }
 
   /** Coordinators that begin a manifest with the same part give it the same key. */
-  private Draft createDraft(Member first) {
+  private OpenManifest createOpenManifest(Member first) {
     long key = first.part().id();
-    while (drafts.containsKey(key)) {
+    while (openManifests.containsKey(key)) {
       key++;
     }
-    Draft draft = new Draft(key);
-    drafts.put(key, draft);
-    return draft;
+    OpenManifest openManifest = new OpenManifest(key);
+    openManifests.put(key, openManifest);
+    return openManifest;
   }
 
   private Member createMember(FileEntry entry, int firstRowGroup, int endRowGroup) {
     CatalogFile file = entry.file;
     FilePart part =
-        table.describeSlice(
-            file.sliceRowGroups(firstRowGroup, endRowGroup),
+        table.describeRange(
+            file.selectRowGroups(firstRowGroup, endRowGroup),
             file.countRows(firstRowGroup, endRowGroup));
     return new Member(entry, file, firstRowGroup, endRowGroup, part);
   }
 
-  private ManifestSummary summarizeDraft(Draft draft) {
-    if (draft.summary == null) {
-      List<FilePart> parts = draft.members.stream().map(Member::part).toList();
-      RowGroupIndex index = draft.index;
+  private ManifestSummary summarizeOpenManifest(OpenManifest openManifest) {
+    if (openManifest.summary == null) {
+      List<FilePart> parts = openManifest.members.stream().map(Member::part).toList();
+      RowGroupIndex index = openManifest.index;
       if (index == null) {
         index = indexReader.apply(parts);
-      } else if (draft.indexedCount < parts.size()) {
+      } else if (openManifest.indexedCount < parts.size()) {
         index =
-            index.appendIndex(indexReader.apply(parts.subList(draft.indexedCount, parts.size())));
+            index.appendIndex(
+                indexReader.apply(parts.subList(openManifest.indexedCount, parts.size())));
       }
       if (!index.isClustered()) {
-        divideLargeMember(draft);
-        parts = draft.members.stream().map(Member::part).toList();
+        divideLargeMember(openManifest);
+        parts = openManifest.members.stream().map(Member::part).toList();
       }
-      draft.summary =
+      openManifest.summary =
           new ManifestSummary(
-              Manifest.createManifest(draft.key, table, parts, index.isClustered()), index);
-      draft.index = draft.summary.getIndex();
-      draft.indexedCount = parts.size();
+              Manifest.createManifest(openManifest.key, table, parts, index.isClustered()), index);
+      openManifest.index = openManifest.summary.getIndex();
+      openManifest.indexedCount = parts.size();
     }
-    return draft.summary;
+    return openManifest.summary;
   }
 }

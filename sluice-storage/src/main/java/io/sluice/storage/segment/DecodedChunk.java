@@ -24,13 +24,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** The decoded columns of a {@link SourceChunk}, from which slices are cut. Not thread-safe. */
+/** The decoded columns of a {@link SourceChunk}, from which extracts are cut. Not thread-safe. */
 public final class DecodedChunk {
   private final SourceChunk chunk;
   private final SourceData data;
   private final Map<Integer, FlatVector> columns = new HashMap<>();
 
-  /** The tenant bucket of each row; empty before the first slice. */
+  /** The tenant bucket of each row; empty before the first extract. */
   private char[] rowBuckets = {};
 
   /** Creates a chunk without columns. {@code data} is its opened parts. */
@@ -45,9 +45,9 @@ public final class DecodedChunk {
         + columns.values().stream().mapToLong(FlatVector::getRetainedBytes).sum();
   }
 
-  /** Returns the encoded slice, after decoding the columns that no earlier one needed. Blocks. */
-  public byte[] encodeSlice(SliceRequest original, MemoryBudget budget) {
-    SliceRequest request = original.translateColumns(chunk);
+  /** Returns the encoded extract, after decoding the columns that no earlier one needed. Blocks. */
+  public byte[] encodeExtract(ExtractRequest original, MemoryBudget budget) {
+    ExtractRequest request = original.translateColumns(chunk);
     int tenantColumnIndex = data.getIndex().getLayout().tenantColumnIndex();
     int[] missingColumns =
         Stream.concat(Stream.of(tenantColumnIndex), request.columnIndexes().stream())
@@ -63,15 +63,15 @@ public final class DecodedChunk {
     if (rowBuckets.length == 0) {
       rowBuckets = computeBuckets(requireNonNull(columns.get(tenantColumnIndex)));
     }
-    Batch slice = cutSlice(request, budget);
-    int byteCount = BatchCodec.getEncodedBytes(slice);
+    Batch extract = cutExtract(request, budget);
+    int byteCount = BatchCodec.getEncodedBytes(extract);
     budget.reserve(byteCount);
     ByteBuffer encoded = ByteBuffer.allocate(byteCount);
-    BatchCodec.encodeBatch(slice, encoded);
+    BatchCodec.encodeBatch(extract, encoded);
     return encoded.array();
   }
 
-  private Batch cutSlice(SliceRequest request, MemoryBudget budget) {
+  private Batch cutExtract(ExtractRequest request, MemoryBudget budget) {
     int[] rows = new int[rowBuckets.length];
     int rowCount = 0;
     for (int row = 0; row < rows.length; row++) {

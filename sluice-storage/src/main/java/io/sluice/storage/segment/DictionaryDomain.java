@@ -96,7 +96,7 @@ public final class DictionaryDomain {
     if (knownCount == 0) {
       Arrays.fill(codes, -1);
     } else {
-      if (index == null || !index.hasRoom(knownCount)) {
+      if (index == null || !index.hasCapacity(knownCount)) {
         index = new EntryIndex(knownCount, scratch);
       }
       index.findCodes(entries, values, codes);
@@ -128,16 +128,16 @@ public final class DictionaryDomain {
       FlatVector values, int[] newValues, int newCount, MemoryBudget scratch) {
     int knownCount = entries.getRowCount();
     long dataBytes = 0;
-    boolean hasRoom = knownCount + newCount <= capacity;
+    boolean hasCapacity = knownCount + newCount <= capacity;
     if (entries instanceof BytesVector strings) {
       dataBytes = strings.getDataLength();
       for (int position = 0; position < newCount; position++) {
         dataBytes += ((BytesVector) values).getLength(newValues[position]);
       }
-      hasRoom &= dataBytes <= strings.getData().length;
+      hasCapacity &= dataBytes <= strings.getData().length;
       dataBytes += strings.getDataLength() / SLACK_DIVISOR;
     }
-    if (hasRoom) {
+    if (hasCapacity) {
       return;
     }
     scratch.reserve(2 * entries.getUsedBytes() + values.getRetainedBytes());

@@ -25,7 +25,7 @@ final class EntryIndex {
     this.slots = new int[slotCount];
   }
 
-  boolean hasRoom(int entryCount) {
+  boolean hasCapacity(int entryCount) {
     return entryCount <= MAX_LOAD_FACTOR * slots.length;
   }
 

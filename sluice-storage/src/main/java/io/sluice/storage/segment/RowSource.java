@@ -6,7 +6,7 @@ import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** Supplies the rows of a file group to one load. Calls block. Not thread-safe. */
-public abstract sealed class RowSource permits FileRowSource, SliceRowSource {
+public abstract sealed class RowSource permits FileRowSource, ExtractRowSource {
   /** Returns the tenant buckets whose rows the source supplies. */
   public abstract BitSet getBuckets();
 

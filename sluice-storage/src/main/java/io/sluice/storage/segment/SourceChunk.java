@@ -15,7 +15,7 @@ import java.util.List;
  */
 public record SourceChunk(TableDefinition table, List<FilePart> parts, int firstRow, int endRow) {
   /**
-   * Gives each of 200 workers several hundred rows in a slice, and a large file over a hundred
+   * Gives each of 200 workers several hundred rows in an extract, and a large file over a hundred
    * chunks. A larger row group is a chunk by itself.
    */
   public static final int MAX_ROW_COUNT = 128 * 1024;

@@ -1,6 +1,6 @@
 package io.sluice.storage.segment;
 
-/** Receives the tenant column of a file group, from its files or as slices from other workers. */
+/** Receives the tenant column of a file group, from its files or as extracts from other workers. */
 interface TenantConsumer {
   TenantCoder getCoder();
 

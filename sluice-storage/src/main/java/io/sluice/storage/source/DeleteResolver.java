@@ -68,19 +68,19 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
     memory.releaseAll();
   }
 
-  /** Returns the deleted rows of {@code slice}, counted from its first row. */
-  RoaringBitmap findDeletedRows(FileSlice slice, ParquetFooter footer) {
-    ColumnBinding[] bindings = binder.bindColumns(slice.object(), footer, slice.overlay());
+  /** Returns the deleted rows of {@code range}, counted from its first row. */
+  RoaringBitmap findDeletedRows(RowGroupRange range, ParquetFooter footer) {
+    ColumnBinding[] bindings = binder.bindColumns(range.object(), footer, range.overlay());
     Roaring64NavigableMap positions = new Roaring64NavigableMap();
     List<RowGroup> rowGroups =
-        footer.rowGroups().subList(slice.firstRowGroup(), slice.endRowGroup());
+        footer.rowGroups().subList(range.firstRowGroup(), range.endRowGroup());
     long firstPosition =
         footer.rowGroups().stream()
-            .limit(slice.firstRowGroup())
+            .limit(range.firstRowGroup())
             .mapToLong(RowGroup::rowCount)
             .sum();
     Map<List<Integer>, List<EqualityKeys>> keysByColumns = new HashMap<>();
-    for (FileOverlay.DeleteFile file : slice.overlay().deletes()) {
+    for (FileOverlay.DeleteFile file : range.overlay().deletes()) {
       switch (file) {
         case FileOverlay.DeletionVector vector -> positions.or(readVector(vector));
         case FileOverlay.PositionDeletes(StoredObject object) ->
@@ -88,7 +88,7 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
                 positionsByFile
                     .computeIfAbsent(object, this::readPositions)
                     .getOrDefault(
-                        Value.fromText(slice.object().location()), new Roaring64NavigableMap()));
+                        Value.fromText(range.object().location()), new Roaring64NavigableMap()));
         case FileOverlay.EqualityDeletes(StoredObject object, List<Integer> columns) ->
             keysByColumns
                 .computeIfAbsent(columns, _ -> new ArrayList<>())
@@ -106,7 +106,7 @@ final class DeleteResolver implements MemoryBudget, AutoCloseable {
     keysByColumns.forEach((columns, keySets) ->
         deletedRows.or(
             findEqualRows(
-                slice.object(),
+                range.object(),
                 rowGroups,
                 columns.stream().map(column -> bindings[column]).toList(),
                 keySets)));

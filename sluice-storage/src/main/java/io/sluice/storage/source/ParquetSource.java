@@ -32,7 +32,7 @@ final class ParquetSource implements SourceData {
   private final RowGroupIndex index;
   private long retainedBytes;
 
-  private record BoundFile(FileSlice slice, TableLayout layout, ColumnBinding[] bindings) {
+  private record BoundFile(RowGroupRange range, TableLayout layout, ColumnBinding[] bindings) {
     ColumnBinding getBinding(int columnIndex) {
       if (columnIndex < bindings.length) {
         return bindings[columnIndex];
@@ -48,22 +48,22 @@ final class ParquetSource implements SourceData {
     }
   }
 
-  ParquetSource(FileBinder binder, List<FileSlice> slices, FooterCache footers) {
+  ParquetSource(FileBinder binder, List<RowGroupRange> ranges, FooterCache footers) {
     this.store = footers.getStore();
-    this.isRemote = slices.stream().allMatch(slice -> store.isRemote(slice.object().location()));
-    Function<FileSlice, ParquetFooter> reader = slice -> readFooter(slice, footers);
-    List<ParquetFooter> sliceFooters =
+    this.isRemote = ranges.stream().allMatch(range -> store.isRemote(range.object().location()));
+    Function<RowGroupRange, ParquetFooter> reader = range -> readFooter(range, footers);
+    List<ParquetFooter> rangeFooters =
         isRemote
-            ? slices.stream()
+            ? ranges.stream()
                 .gather(Gatherers.mapConcurrent(CONCURRENT_FOOTER_READS, reader))
                 .toList()
-            : slices.stream().map(reader).toList();
-    for (int position = 0; position < slices.size(); position++) {
-      FileSlice slice = slices.get(position);
-      ParquetFooter footer = sliceFooters.get(position);
+            : ranges.stream().map(reader).toList();
+    for (int position = 0; position < ranges.size(); position++) {
+      RowGroupRange range = ranges.get(position);
+      ParquetFooter footer = rangeFooters.get(position);
       addRowGroups(
           new BoundFile(
-              slice, binder.layout(), binder.bindColumns(slice.object(), footer, slice.overlay())),
+              range, binder.layout(), binder.bindColumns(range.object(), footer, range.overlay())),
           footer);
     }
     this.index =
@@ -96,7 +96,7 @@ final class ParquetSource implements SourceData {
 
   private void addRowGroups(BoundFile file, ParquetFooter footer) {
     for (RowGroup rowGroup :
-        footer.rowGroups().subList(file.slice().firstRowGroup(), file.slice().endRowGroup())) {
+        footer.rowGroups().subList(file.range().firstRowGroup(), file.range().endRowGroup())) {
       if (rowGroup.rowCount() > 0) {
         rowGroups.add(new BoundRowGroup(file, rowGroup));
         retainedBytes += footer.estimateRetainedBytes() / footer.rowGroups().size();
@@ -104,10 +104,10 @@ final class ParquetSource implements SourceData {
     }
   }
 
-  static ParquetFooter readFooter(FileSlice slice, FooterCache footers) {
+  static ParquetFooter readFooter(RowGroupRange range, FooterCache footers) {
     try {
-      ParquetFooter footer = footers.getFooter(slice.object());
-      if (footer.hash() == slice.footerHash()) {
+      ParquetFooter footer = footers.getFooter(range.object());
+      if (footer.hash() == range.footerHash()) {
         return footer;
       }
     } catch (QueryException exception) {
@@ -116,7 +116,7 @@ final class ParquetSource implements SourceData {
         throw exception;
       }
     }
-    throw ObjectStore.createVanishedError(slice.object().location());
+    throw ObjectStore.createVanishedError(range.object().location());
   }
 
   /** Keeps one file open, with a reader for each column that has been read from it. */
@@ -164,14 +164,14 @@ final class ParquetSource implements SourceData {
         bound
             .file()
             .getBinding(columnIndex)
-            .announceChunks(readAhead, rowGroup, bound.file().slice().object(), bound.rowGroup());
+            .announceChunks(readAhead, rowGroup, bound.file().range().object(), bound.rowGroup());
       }
     }
 
     private ParquetFile openFile(BoundFile expectedFile) {
       if (file == null || boundFile != expectedFile) {
         closeFile();
-        StoredObject object = expectedFile.slice().object();
+        StoredObject object = expectedFile.range().object();
         boundFile = expectedFile;
         file = new ParquetFile(object, readAhead.openObject(object));
       }

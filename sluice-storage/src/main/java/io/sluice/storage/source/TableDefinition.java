@@ -79,14 +79,14 @@ public final class TableDefinition {
     return layout;
   }
 
-  /** Describes {@code slice}, whose row groups store {@code rowCount} rows. */
-  public FilePart describeSlice(FileSlice slice, int rowCount) {
-    byte[] encoded = encodeSlice(slice);
+  /** Describes {@code range}, whose row groups store {@code rowCount} rows. */
+  public FilePart describeRange(RowGroupRange range, int rowCount) {
+    byte[] encoded = encodeRange(range);
     long versionId = hashDescriptor(encoded);
     long partId =
-        slice.overlay().deletes().isEmpty()
+        range.overlay().deletes().isEmpty()
             ? versionId
-            : hashDescriptor(encodeSlice(slice.withDeletes(List.of())));
+            : hashDescriptor(encodeRange(range.withDeletes(List.of())));
     return new FilePart(partId, versionId, rowCount, encoded);
   }
 
@@ -102,7 +102,7 @@ public final class TableDefinition {
   public SourceData openParts(List<FilePart> parts, FooterCache footers) {
     return binder == null
         ? InlineSource.openParts(layout, parts)
-        : new ParquetSource(binder, parts.stream().map(this::decodeSlice).toList(), footers);
+        : new ParquetSource(binder, parts.stream().map(this::decodeRange).toList(), footers);
   }
 
   /**
@@ -134,11 +134,11 @@ public final class TableDefinition {
 
   private DeletedRows resolveDeletes(
       FilePart part, @Nullable DeletedRows known, DeleteResolver resolver, FooterCache footers) {
-    FileSlice slice = decodeSlice(part);
-    Set<FileOverlay.DeleteFile> deletes = new LinkedHashSet<>(slice.overlay().deletes());
+    RowGroupRange range = decodeRange(part);
+    Set<FileOverlay.DeleteFile> deletes = new LinkedHashSet<>(range.overlay().deletes());
     RoaringBitmap rows = new RoaringBitmap();
     if (known != null) {
-      List<FileOverlay.DeleteFile> knownDeletes = decodeSlice(known.part()).overlay().deletes();
+      List<FileOverlay.DeleteFile> knownDeletes = decodeRange(known.part()).overlay().deletes();
       if (deletes.containsAll(knownDeletes)) {
         knownDeletes.forEach(deletes::remove);
         rows.or(known.rows());
@@ -146,7 +146,7 @@ public final class TableDefinition {
     }
     rows.or(
         resolver.findDeletedRows(
-            slice.withDeletes(List.copyOf(deletes)), ParquetSource.readFooter(slice, footers)));
+            range.withDeletes(List.copyOf(deletes)), ParquetSource.readFooter(range, footers)));
     rows.runOptimize();
     return new DeletedRows(part, rows);
   }
@@ -155,14 +155,14 @@ public final class TableDefinition {
     return (long) BYTES_PER_DESCRIPTOR_BYTE * descriptor.length;
   }
 
-  private byte[] encodeSlice(FileSlice slice) {
+  private byte[] encodeRange(RowGroupRange range) {
     ByteBuf output = Unpooled.buffer();
-    FileSlice.encodeSlices(output, requireNonNull(binder).location(), List.of(slice));
+    RowGroupRange.encodeRanges(output, requireNonNull(binder).location(), List.of(range));
     return ByteBufUtil.getBytes(output);
   }
 
-  private FileSlice decodeSlice(FilePart part) {
-    return FileSlice.decodeSlices(
+  private RowGroupRange decodeRange(FilePart part) {
+    return RowGroupRange.decodeRanges(
             Unpooled.wrappedBuffer(part.descriptor()), requireNonNull(binder).location())
         .getFirst();
   }

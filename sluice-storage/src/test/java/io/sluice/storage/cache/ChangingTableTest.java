@@ -135,10 +135,10 @@ class ChangingTableTest {
   private void restartWorker() {
     long diskBytes = List.of(0, 1 << 19, 1 << 26, 1 << 26).get(random.nextInt(4));
     worker = new TestWorker(TestWorker.configureDisk("unused", directory, diskBytes), POOL_BYTES);
-    worker.setScanInterleaving(this::disturbScan);
+    worker.setScanInterleaving(this::applyRandomChange);
   }
 
-  private void disturbScan() {
+  private void applyRandomChange() {
     if (random.nextInt(3) == 0) {
       worker.runRandomOperation(random);
     }

@@ -10,8 +10,8 @@ import io.sluice.storage.DuckDbFiles;
 import io.sluice.storage.TestWorker;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableSnapshot;
-import io.sluice.storage.segment.SliceRequest;
-import io.sluice.storage.segment.SliceSource;
+import io.sluice.storage.segment.ExtractRequest;
+import io.sluice.storage.segment.ExtractSource;
 import io.sluice.storage.source.ColumnConstraint;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -73,7 +73,7 @@ class SharedDecodingTest {
   }
 
   @Test
-  void decodesChunksWhoseSlicesAreUnavailable() {
+  void decodesChunksWhoseExtractsAreUnavailable() {
     connectWorkers(new Random(1)::nextBoolean);
     TestWorker.assertSameRows(readOwnedBuckets(), expectedRows);
   }
@@ -117,21 +117,21 @@ class SharedDecodingTest {
 
   /** Lets the workers answer each other's requests, in their wire form, if they are available. */
   private void connectWorkers(BooleanSupplier isAvailable) {
-    SliceSource peers =
+    ExtractSource peers =
         request -> {
           if (!isAvailable.getAsBoolean()) {
-            return SliceSource.NONE.requestSlice(request);
+            return ExtractSource.NONE.requestExtract(request);
           }
           ByteBuf encoded = Unpooled.buffer();
           request.encode(encoded);
-          SliceServer.Slice slice =
+          ExtractServer.Extract extract =
               workers
                   .get(Math.floorMod(request.chunk().computeId(), WORKER_COUNT))
                   .getCache()
-                  .getSliceServer()
-                  .createSlice(SliceRequest.decode(encoded));
-          slice.releaseAction().run();
-          return CompletableFuture.completedFuture(Optional.of(slice.content()));
+                  .getExtractServer()
+                  .createExtract(ExtractRequest.decode(encoded));
+          extract.releaseAction().run();
+          return CompletableFuture.completedFuture(Optional.of(extract.content()));
         };
     workers.forEach(worker -> worker.getCache().getLoader().setPeers(peers, WORKER_COUNT));
   }

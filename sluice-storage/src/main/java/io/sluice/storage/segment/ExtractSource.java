@@ -5,13 +5,13 @@ import java.util.concurrent.CompletableFuture;
 
 /** The workers that decode chunks for each other. Thread-safe. */
 @FunctionalInterface
-public interface SliceSource {
+public interface ExtractSource {
   /** The source of a worker that decodes all chunks itself. */
-  SliceSource NONE = _ -> CompletableFuture.completedFuture(Optional.empty());
+  ExtractSource NONE = _ -> CompletableFuture.completedFuture(Optional.empty());
 
   /**
-   * Returns the encoded slice, or an empty optional if its worker cannot supply it, for whatever
+   * Returns the encoded extract, or an empty optional if its worker cannot supply it, for whatever
    * reason. The future completes within a bounded time, and never exceptionally.
    */
-  CompletableFuture<Optional<byte[]>> requestSlice(SliceRequest request);
+  CompletableFuture<Optional<byte[]>> requestExtract(ExtractRequest request);
 }

@@ -11,11 +11,11 @@ import java.util.List;
  *
  * @param footerHash lets a worker verify that its copy of the file is the coordinator's
  */
-public record FileSlice(
+public record RowGroupRange(
     StoredObject object, long footerHash, int firstRowGroup, int endRowGroup, FileOverlay overlay) {
 
-  FileSlice withDeletes(List<FileOverlay.DeleteFile> deletes) {
-    return new FileSlice(
+  RowGroupRange withDeletes(List<FileOverlay.DeleteFile> deletes) {
+    return new RowGroupRange(
         object,
         footerHash,
         firstRowGroup,
@@ -23,34 +23,34 @@ public record FileSlice(
         new FileOverlay(overlay.partitionValues(), deletes));
   }
 
-  static void encodeSlices(ByteBuf output, String tableLocation, List<FileSlice> slices) {
-    output.writeInt(slices.size());
+  static void encodeRanges(ByteBuf output, String tableLocation, List<RowGroupRange> ranges) {
+    output.writeInt(ranges.size());
     String previousLocation = tableLocation;
-    for (FileSlice slice : slices) {
-      WirePrimitives.writeTextSuffix(output, previousLocation, slice.object.location());
-      output.writeLong(slice.object.size());
-      WirePrimitives.writeText(output, slice.object.version());
-      output.writeLong(slice.footerHash).writeInt(slice.firstRowGroup).writeInt(slice.endRowGroup);
-      slice.overlay.encode(output);
-      previousLocation = slice.object.location();
+    for (RowGroupRange range : ranges) {
+      WirePrimitives.writeTextSuffix(output, previousLocation, range.object.location());
+      output.writeLong(range.object.size());
+      WirePrimitives.writeText(output, range.object.version());
+      output.writeLong(range.footerHash).writeInt(range.firstRowGroup).writeInt(range.endRowGroup);
+      range.overlay.encode(output);
+      previousLocation = range.object.location();
     }
   }
 
-  static List<FileSlice> decodeSlices(ByteBuf input, String tableLocation) {
-    List<FileSlice> slices = new ArrayList<>();
+  static List<RowGroupRange> decodeRanges(ByteBuf input, String tableLocation) {
+    List<RowGroupRange> ranges = new ArrayList<>();
     String location = tableLocation;
     for (int remaining = input.readInt(); remaining > 0; remaining--) {
       location = WirePrimitives.readTextSuffix(input, location);
       StoredObject object =
           new StoredObject(location, input.readLong(), WirePrimitives.readText(input));
-      slices.add(
-          new FileSlice(
+      ranges.add(
+          new RowGroupRange(
               object,
               input.readLong(),
               input.readInt(),
               input.readInt(),
               FileOverlay.decode(input)));
     }
-    return slices;
+    return ranges;
   }
 }

@@ -1,15 +1,15 @@
 package io.sluice.storage.cache;
 
-import io.sluice.storage.segment.SliceRequest;
+import io.sluice.storage.segment.ExtractRequest;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Answers requests for slices, decoding each column of a chunk once. It never waits for another
+ * Answers requests for extracts, decoding each column of a chunk once. It never waits for another
  * worker or for a load, so workers that request from each other cannot deadlock. Thread-safe.
  */
-public final class SliceServer {
+public final class ExtractServer {
   /** Decoding for one request may take at most one part in this many of the pool. */
   private static final int CAPACITY_DIVISOR = 4;
 
@@ -19,22 +19,22 @@ public final class SliceServer {
   private final EvictionQueue queue;
   private final Map<Long, CachedChunk> chunks = new ConcurrentHashMap<>();
 
-  /** An encoded slice, whose memory stays reserved until {@code releaseAction} runs. */
-  public record Slice(byte[] content, Runnable releaseAction) {}
+  /** An encoded extract, whose memory stays reserved until {@code releaseAction} runs. */
+  public record Extract(byte[] content, Runnable releaseAction) {}
 
-  SliceServer(CacheResources resources) {
+  ExtractServer(CacheResources resources) {
     this.resources = resources;
     this.queue = resources.queue();
   }
 
-  /** Returns the requested slice, or fails if it does not fit or cannot be read. Blocks. */
-  public Slice createSlice(SliceRequest request) {
+  /** Returns the requested extract, or fails if it does not fit or cannot be read. Blocks. */
+  public Extract createExtract(ExtractRequest request) {
     CachedChunk chunk = pinChunk(request.chunk().computeId());
     try (LoadBudget budget = new LoadBudget(queue, true, CAPACITY_DIVISOR)) {
-      byte[] content = chunk.encodeSlice(request, resources.footers(), budget);
+      byte[] content = chunk.encodeExtract(request, resources.footers(), budget);
       budget.reserve(content.length);
       budget.detachBytes(content.length);
-      return new Slice(content, () -> queue.release(content.length));
+      return new Extract(content, () -> queue.release(content.length));
     } finally {
       chunk.lastUseNanos = resources.clock().getNanos();
       chunk.releasePin();

@@ -12,13 +12,13 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Asks for a <em>slice</em>: a batch of the rows of {@code chunk} whose tenants are in {@code
+ * Asks for an <em>extract</em>: a batch of the rows of {@code chunk} whose tenants are in {@code
  * buckets}. It has the given columns, and then each row's number within the chunk.
  */
-public record SliceRequest(SourceChunk chunk, BitSet buckets, List<Integer> columnIndexes) {
-  public static SliceRequest decode(ByteBuf input) {
+public record ExtractRequest(SourceChunk chunk, BitSet buckets, List<Integer> columnIndexes) {
+  public static ExtractRequest decode(ByteBuf input) {
     SourceChunk chunk = SourceChunk.decode(input);
-    return new SliceRequest(
+    return new ExtractRequest(
         chunk,
         BitSet.valueOf(WirePrimitives.readBytes(input)),
         WirePrimitives.readList(input, () -> chunk.table().getLayout().decodeColumnIndex(input)));
@@ -32,8 +32,8 @@ public record SliceRequest(SourceChunk chunk, BitSet buckets, List<Integer> colu
   }
 
   /** Returns this request with the column indexes of {@code other}, an equal chunk. */
-  SliceRequest translateColumns(SourceChunk other) {
-    return new SliceRequest(
+  ExtractRequest translateColumns(SourceChunk other) {
+    return new ExtractRequest(
         other,
         buckets,
         columnIndexes.stream()
@@ -42,7 +42,7 @@ public record SliceRequest(SourceChunk chunk, BitSet buckets, List<Integer> colu
             .toList());
   }
 
-  Batch decodeSlice(byte[] content) {
+  Batch decodeExtract(byte[] content) {
     TableLayout layout = chunk.table().getLayout();
     return BatchCodec.decodeBatch(
         ByteBuffer.wrap(content),

@@ -25,12 +25,12 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes the rows of some tenant buckets from slices, so that it reads neither the files nor their
+ * Takes the rows of some tenant buckets from extracts, so that it reads neither the files nor their
  * footers. A few rows are fetched with all their columns in one round trip. Many rows are fetched
- * one column at a time, a bounded number of slices ahead of their use.
+ * one column at a time, a bounded number of extracts ahead of their use.
  */
-public final class SliceRowSource extends RowSource {
-  /** The estimated size up to which the slices of all columns are fetched together and kept. */
+public final class ExtractRowSource extends RowSource {
+  /** The estimated size up to which the extracts of all columns are fetched together and kept. */
   private static final long MAX_KEPT_BYTES = 32 << 20;
 
   private static final long MAX_WINDOW_BYTES = 4 << 20;
@@ -46,37 +46,38 @@ public final class SliceRowSource extends RowSource {
   private final List<SourceChunk> chunks;
   private final TableLayout layout;
   private final BitSet buckets;
-  private final SliceSource peers;
-  private final Function<SliceRequest, byte[]> localDecoder;
+  private final ExtractSource peers;
+  private final Function<ExtractRequest, byte[]> localDecoder;
   private final MemoryBudget keptBudget;
 
   /** Empty if columns are fetched one at a time. */
   private final List<Integer> keptColumns;
 
-  private final List<Slice> keptSlices = new ArrayList<>();
+  private final List<Extract> keptExtracts = new ArrayList<>();
 
   private long remainingWaitNanos = MAX_WAIT_TIME.toNanos();
 
-  private record Slice(int[] sourceRows, List<Integer> columnIndexes, Batch batch) {
+  private record Extract(int[] sourceRows, List<Integer> columnIndexes, Batch batch) {
     FlatVector getColumn(int columnIndex) {
       return (FlatVector) batch.getColumn(columnIndexes.indexOf(columnIndex));
     }
   }
 
-  private record PendingSlice(SliceRequest request, CompletableFuture<Optional<byte[]>> content) {}
+  private record PendingExtract(
+      ExtractRequest request, CompletableFuture<Optional<byte[]>> content) {}
 
   /**
    * Creates the source of a load of {@code columnIndexes}.
    *
    * @param chunks all rows of the file group, in their order
-   * @param localDecoder supplies the slices that {@code peers} cannot
+   * @param localDecoder supplies the extracts that {@code peers} cannot
    */
-  public SliceRowSource(
+  public ExtractRowSource(
       List<SourceChunk> chunks,
       BitSet buckets,
       int[] columnIndexes,
-      SliceSource peers,
-      Function<SliceRequest, byte[]> localDecoder,
+      ExtractSource peers,
+      Function<ExtractRequest, byte[]> localDecoder,
       MemoryBudget budget) {
     this.chunks = chunks;
     this.layout = chunks.getFirst().table().getLayout();
@@ -104,12 +105,12 @@ public final class SliceRowSource extends RowSource {
   @Override
   void readTenants(
       @Nullable Collection<SegmentKey> keys, TenantConsumer consumer, MemoryBudget budget) {
-    visitSlices(
+    visitExtracts(
         layout.tenantColumnIndex(),
         budget,
-        slice -> {
-          consumer.getCoder().encodeTenants(slice.getColumn(layout.tenantColumnIndex()));
-          consumer.addCodes(slice.sourceRows());
+        extract -> {
+          consumer.getCoder().encodeTenants(extract.getColumn(layout.tenantColumnIndex()));
+          consumer.addCodes(extract.sourceRows());
         });
   }
 
@@ -120,11 +121,11 @@ public final class SliceRowSource extends RowSource {
     budget.reserve((long) (Long.BYTES + Integer.BYTES) * rows.rowCount());
     values.ensureCapacity(rows.rowCount());
     ScopedBudget valueBudget = new ScopedBudget(budget);
-    visitSlices(
+    visitExtracts(
         columnIndex,
         budget,
-        slice -> {
-          appendPlacedRows(slice.sourceRows(), slice.getColumn(columnIndex), rows, values);
+        extract -> {
+          appendPlacedRows(extract.sourceRows(), extract.getColumn(columnIndex), rows, values);
           valueBudget.reserveAtLeast(
               values.getRetainedBytes() * 3 / 2 - (long) Long.BYTES * rows.rowCount());
         });
@@ -135,7 +136,7 @@ public final class SliceRowSource extends RowSource {
     return StagedColumn.reorderValues(layout, columnIndex, hasDictionaries, values, order, budget);
   }
 
-  /** Appends those rows of a slice that come next in {@code placement}. */
+  /** Appends those rows of an extract that come next in {@code placement}. */
   private static void appendPlacedRows(
       int[] sourceRows, FlatVector column, RowPlacement placement, FlatVector target) {
     int[] selected = new int[sourceRows.length];
@@ -148,57 +149,58 @@ public final class SliceRowSource extends RowSource {
     target.appendRows(column, selected, 0, count);
   }
 
-  private void visitSlices(int columnIndex, MemoryBudget budget, Consumer<Slice> visitor) {
+  private void visitExtracts(int columnIndex, MemoryBudget budget, Consumer<Extract> visitor) {
     if (!keptColumns.contains(columnIndex)) {
-      fetchSlices(List.of(columnIndex), budget, visitor);
+      fetchExtracts(List.of(columnIndex), budget, visitor);
       return;
     }
-    if (keptSlices.isEmpty()) {
-      fetchSlices(
+    if (keptExtracts.isEmpty()) {
+      fetchExtracts(
           keptColumns,
           budget,
-          slice -> {
+          extract -> {
             keptBudget.reserve(
-                slice.batch().getRetainedBytes()
-                    + (long) Integer.BYTES * slice.sourceRows().length);
-            keptSlices.add(slice);
+                extract.batch().getRetainedBytes()
+                    + (long) Integer.BYTES * extract.sourceRows().length);
+            keptExtracts.add(extract);
           });
     }
-    keptSlices.forEach(visitor);
+    keptExtracts.forEach(visitor);
   }
 
-  private void fetchSlices(
-      List<Integer> columnIndexes, MemoryBudget budget, Consumer<Slice> visitor) {
-    long sliceBytes = 1 + estimateBytes(columnIndexes) / chunks.size();
+  private void fetchExtracts(
+      List<Integer> columnIndexes, MemoryBudget budget, Consumer<Extract> visitor) {
+    long extractBytes = 1 + estimateBytes(columnIndexes) / chunks.size();
     Iterator<SourceChunk> unrequested = chunks.iterator();
-    Deque<PendingSlice> window = new ArrayDeque<>();
+    Deque<PendingExtract> window = new ArrayDeque<>();
     int firstRow = 0;
     try (ScopedBudget windowBudget = new ScopedBudget(budget)) {
       for (SourceChunk chunk : chunks) {
         while (unrequested.hasNext()
-            && window.size() < Math.clamp(MAX_WINDOW_BYTES / sliceBytes, 1, MAX_REQUEST_COUNT)) {
-          // The slice in use exists in encoded and in decoded form.
-          windowBudget.reserveAtLeast((window.size() + 2) * sliceBytes);
-          SliceRequest request = new SliceRequest(unrequested.next(), buckets, columnIndexes);
+            && window.size() < Math.clamp(MAX_WINDOW_BYTES / extractBytes, 1, MAX_REQUEST_COUNT)) {
+          // The extract in use exists in encoded and in decoded form.
+          windowBudget.reserveAtLeast((window.size() + 2) * extractBytes);
+          ExtractRequest request = new ExtractRequest(unrequested.next(), buckets, columnIndexes);
           window.add(
-              new PendingSlice(
+              new PendingExtract(
                   request,
-                  (remainingWaitNanos > 0 ? peers : SliceSource.NONE).requestSlice(request)));
+                  (remainingWaitNanos > 0 ? peers : ExtractSource.NONE).requestExtract(request)));
         }
-        PendingSlice next = window.remove();
+        PendingExtract next = window.remove();
         byte[] content = awaitContent(next).orElseGet(() -> localDecoder.apply(next.request()));
-        sliceBytes = Math.max(sliceBytes, content.length);
-        windowBudget.reserveAtLeast((window.size() + 2) * sliceBytes);
-        visitor.accept(createSlice(next.request().decodeSlice(content), columnIndexes, firstRow));
+        extractBytes = Math.max(extractBytes, content.length);
+        windowBudget.reserveAtLeast((window.size() + 2) * extractBytes);
+        visitor.accept(
+            createExtract(next.request().decodeExtract(content), columnIndexes, firstRow));
         firstRow += chunk.getRowCount();
       }
     }
   }
 
-  private Optional<byte[]> awaitContent(PendingSlice slice) {
+  private Optional<byte[]> awaitContent(PendingExtract extract) {
     long startNanos = System.nanoTime();
     Optional<byte[]> content =
-        slice
+        extract
             .content()
             .copy()
             .completeOnTimeout(Optional.empty(), remainingWaitNanos, TimeUnit.NANOSECONDS)
@@ -207,13 +209,13 @@ public final class SliceRowSource extends RowSource {
     return content;
   }
 
-  private static Slice createSlice(Batch batch, List<Integer> columnIndexes, int firstRow) {
+  private static Extract createExtract(Batch batch, List<Integer> columnIndexes, int firstRow) {
     long[] chunkRows = ((Int64Vector) batch.getColumn(columnIndexes.size())).getValues();
     int[] sourceRows = new int[batch.getRowCount()];
     for (int row = 0; row < sourceRows.length; row++) {
       sourceRows[row] = firstRow + (int) chunkRows[row];
     }
-    return new Slice(sourceRows, columnIndexes, batch);
+    return new Extract(sourceRows, columnIndexes, batch);
   }
 
   private long estimateBytes(List<Integer> columnIndexes) {

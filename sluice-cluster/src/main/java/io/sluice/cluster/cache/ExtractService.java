@@ -3,16 +3,16 @@ package io.sluice.cluster.cache;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.sluice.cluster.config.NodeRuntime;
-import io.sluice.cluster.protocol.SliceReplyMessage;
-import io.sluice.cluster.protocol.SliceRequestMessage;
+import io.sluice.cluster.protocol.ExtractReplyMessage;
+import io.sluice.cluster.protocol.ExtractRequestMessage;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.Timer;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
+import io.sluice.storage.cache.ExtractServer;
 import io.sluice.storage.cache.SegmentCache;
-import io.sluice.storage.cache.SliceServer;
-import io.sluice.storage.segment.SliceRequest;
+import io.sluice.storage.segment.ExtractRequest;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -29,16 +29,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Requests slices from the workers that decode them, and answers their requests. Thread-safe.
+ * Requests extracts from the workers that decode them, and answers their requests. Thread-safe.
  *
  * <p>Rendezvous hashing assigns each chunk to one of the peers. When a link fails, a worker leaves
  * the peers or a timeout passes, a request goes to the next peer once, and then ends without a
- * slice. Requests are answered on an executor that never waits for a slice.
+ * extract. Requests are answered on an executor that never waits for an extract.
  */
-public final class SliceService implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SliceService.class);
+public final class ExtractService implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ExtractService.class);
 
-  /** Slices precede the exchanges of long queries. */
+  /** Extracts precede the exchanges of long queries. */
   private static final int PRIORITY = 1;
 
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
@@ -48,7 +48,7 @@ public final class SliceService implements AutoCloseable {
 
   private record PendingRequest(
       NodeAddress peer,
-      SliceRequest request,
+      ExtractRequest request,
       boolean isRetry,
       ByteBuf receivedBytes,
       CompletableFuture<Optional<byte[]>> content) {}
@@ -63,15 +63,15 @@ public final class SliceService implements AutoCloseable {
   private volatile List<NodeAddress> peers = List.of();
 
   /** Creates the service, which registers its handlers and becomes the peers of {@code cache}. */
-  public SliceService(NodeRuntime runtime, SegmentCache cache, Executor serverExecutor) {
+  public ExtractService(NodeRuntime runtime, SegmentCache cache, Executor serverExecutor) {
     this.transport = runtime.transport();
     this.timer = runtime.eventLoop();
     this.cache = cache;
     this.serverExecutor = serverExecutor;
     // A late reply to an earlier process at this address must not match a request.
     this.lastRequestId = new AtomicLong(runtime.seed());
-    transport.registerHandler(SliceRequestMessage.TYPE, this::handleRequest);
-    transport.registerHandler(SliceReplyMessage.TYPE, (_, reply) -> handleReply(reply));
+    transport.registerHandler(ExtractRequestMessage.TYPE, this::handleRequest);
+    transport.registerHandler(ExtractReplyMessage.TYPE, (_, reply) -> handleReply(reply));
     transport.addLinkListener((peer, _) -> abandonPeer(peer));
   }
 
@@ -82,11 +82,12 @@ public final class SliceService implements AutoCloseable {
 
   void setPeers(List<NodeAddress> current) {
     peers = current;
-    cache.getLoader().setPeers(request -> requestSlice(request, false), current.size());
+    cache.getLoader().setPeers(request -> requestExtract(request, false), current.size());
     endRequests(peer -> !current.contains(peer));
   }
 
-  private CompletableFuture<Optional<byte[]>> requestSlice(SliceRequest request, boolean isRetry) {
+  private CompletableFuture<Optional<byte[]>> requestExtract(
+      ExtractRequest request, boolean isRetry) {
     NodeAddress peer = chooseDecoder(request.chunk().computeId());
     if (peer == null) {
       return CompletableFuture.completedFuture(Optional.empty());
@@ -103,7 +104,7 @@ public final class SliceService implements AutoCloseable {
                 abandonPeer(peer);
               }
             });
-    transport.send(peer, PRIORITY, new SliceRequestMessage(requestId, request));
+    transport.send(peer, PRIORITY, new ExtractRequestMessage(requestId, request));
     return pending.content().whenComplete((_, _) -> timeout.cancel());
   }
 
@@ -114,24 +115,24 @@ public final class SliceService implements AutoCloseable {
         .orElse(null);
   }
 
-  private void handleRequest(NodeAddress sender, SliceRequestMessage message) {
+  private void handleRequest(NodeAddress sender, ExtractRequestMessage message) {
     serverExecutor.execute(
         () -> createReply(message).forEach(fragment -> transport.send(sender, PRIORITY, fragment)));
   }
 
-  private List<SliceReplyMessage> createReply(SliceRequestMessage message) {
+  private List<ExtractReplyMessage> createReply(ExtractRequestMessage message) {
     try {
-      SliceServer.Slice slice = cache.getSliceServer().createSlice(message.request());
-      return SliceReplyMessage.divideSlice(
-          message.requestId(), slice.content(), slice.releaseAction());
+      ExtractServer.Extract extract = cache.getExtractServer().createExtract(message.request());
+      return ExtractReplyMessage.divideExtract(
+          message.requestId(), extract.content(), extract.releaseAction());
     } catch (QueryException failure) {
       // The requesting worker reads the files itself, and reports their errors to its query.
-      LOGGER.debug("cannot supply a slice: {}", failure.getMessage());
-      return SliceReplyMessage.divideSlice(message.requestId(), new byte[0], () -> {});
+      LOGGER.debug("cannot supply an extract: {}", failure.getMessage());
+      return ExtractReplyMessage.divideExtract(message.requestId(), new byte[0], () -> {});
     }
   }
 
-  private void handleReply(SliceReplyMessage reply) {
+  private void handleReply(ExtractReplyMessage reply) {
     PendingRequest pending = pendingRequests.get(reply.requestId());
     if (pending == null) {
       return;
@@ -140,10 +141,10 @@ public final class SliceService implements AutoCloseable {
     boolean isInSequence;
     synchronized (received) {
       // A link that was replaced may have lost a fragment.
-      isInSequence = received.writerIndex() == reply.offset() && reply.sliceBytes() > 0;
+      isInSequence = received.writerIndex() == reply.offset() && reply.extractBytes() > 0;
       if (isInSequence
           && received
-              .capacity(reply.sliceBytes())
+              .capacity(reply.extractBytes())
               .writeBytes(reply.content().duplicate())
               .isWritable()) {
         return;
@@ -169,7 +170,7 @@ public final class SliceService implements AutoCloseable {
       if (pending.isRetry()) {
         pending.content().complete(Optional.empty());
       } else {
-        var _ = requestSlice(pending.request(), true).thenAccept(pending.content()::complete);
+        var _ = requestExtract(pending.request(), true).thenAccept(pending.content()::complete);
       }
     });
   }

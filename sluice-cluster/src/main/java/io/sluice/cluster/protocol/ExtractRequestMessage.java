@@ -1,0 +1,24 @@
+package io.sluice.cluster.protocol;
+
+import io.netty.buffer.ByteBuf;
+import io.sluice.runtime.transport.Message;
+import io.sluice.runtime.transport.MessageType;
+import io.sluice.storage.segment.ExtractRequest;
+
+/** Asks another worker for an extract. */
+public record ExtractRequestMessage(long requestId, ExtractRequest request) implements Message {
+  public static final MessageType<ExtractRequestMessage> TYPE =
+      new MessageType<>(
+          MessageCodes.EXTRACT_REQUEST,
+          input -> new ExtractRequestMessage(input.readLong(), ExtractRequest.decode(input)));
+
+  @Override
+  public MessageType<?> getType() {
+    return TYPE;
+  }
+
+  @Override
+  public void encode(ByteBuf output) {
+    request.encode(output.writeLong(requestId));
+  }
+}
