@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ final class DirectoryListing<S> {
   static final class ListedFile<S> {
     @Nullable S state;
     private StoredObject object;
+    private long fingerprint;
     private int passNumber;
     private boolean isDeferred;
 
@@ -123,19 +125,29 @@ final class DirectoryListing<S> {
 
     @Override
     public void visitObject(StoredObject object, boolean isConcurrent) {
-      ListedFile<S> file = filesByLocation.get(object.location());
+      visitLazyObject(object.location(), 0, () -> object, isConcurrent);
+    }
+
+    @Override
+    public void visitLazyObject(
+        String location, long fingerprint, Supplier<StoredObject> object, boolean isConcurrent) {
+      ListedFile<S> file = filesByLocation.get(location);
       boolean isConcurrentAddition = file == null && isConcurrent;
       if (file == null) {
-        ForeignFormats.checkFile(context.location(), object.location());
+        ForeignFormats.checkFile(context.location(), location);
         context.reservation().setFileCount(files.size() + 1);
-        file = new ListedFile<>(object);
-        filesByLocation.put(object.location(), file);
+        file = new ListedFile<>(object.get());
+        filesByLocation.put(location, file);
         files.add(file);
         isSorted = false;
-      } else if (!file.object.equals(object)) {
-        file.object = object;
-        hasRemoval = true;
+      } else if (fingerprint == 0 || fingerprint != file.fingerprint) {
+        StoredObject listed = object.get();
+        if (!file.object.equals(listed)) {
+          file.object = listed;
+          hasRemoval = true;
+        }
       }
+      file.fingerprint = fingerprint;
       file.passNumber = passNumber;
       file.isDeferred = isConcurrentAddition && defersAdditions;
       hasConcurrentAddition |= isConcurrentAddition;

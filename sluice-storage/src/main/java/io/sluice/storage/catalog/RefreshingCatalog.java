@@ -2,6 +2,7 @@ package io.sluice.storage.catalog;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.Timer;
@@ -54,6 +55,10 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   private volatile @Nullable RefreshSchedule schedule;
 
   private volatile long lastCheckNanos;
+
+  /** The total duration of the pauses before {@link #lastCheckNanos}. */
+  @GuardedBy("this")
+  private long pausedNanos;
 
   /** The refresh after the last pause. It is set before {@link #lastCheckNanos} advances. */
   private volatile CompletableFuture<CatalogSnapshot> recovery =
@@ -163,9 +168,15 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
     return schedule != null && clock.getNanos() - lastCheckNanos > PAUSE_THRESHOLD.toNanos();
   }
 
+  /** Returns the total duration of all pauses, including one that no check has detected yet. */
+  private synchronized long getPausedNanos() {
+    return pausedNanos + (isCheckOverdue() ? clock.getNanos() - lastCheckNanos : 0);
+  }
+
   private synchronized void detectPause() {
     long nowNanos = clock.getNanos();
     if (isCheckOverdue()) {
+      pausedNanos += nowNanos - lastCheckNanos;
       Set<String> knownNames = Set.copyOf(trackers.keySet());
       recovery =
           limitWait(
@@ -241,7 +252,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
             reservation,
             new TableStateBuilder(location, assembler, reservation, footers, clock));
     return new TableTracker(
-        name, context, namespace.createReader(name, context), this::publishSnapshot);
+        name, context, namespace.createReader(name, context), this::publishSnapshot, this::getPausedNanos);
   }
 
   private synchronized void publishSnapshot() {

@@ -49,9 +49,8 @@ final class TableStateBuilder {
     DefectFinder finder =
         new DefectFinder(
             new FileBinder(TableLayout.createLayout(columns, -1), location, identities));
-    boolean hasSameSchema = finder.equals(defectFinder);
     IdentityHashMap<TableFile, List<FileDefect>> nextDefectsByFile =
-        new IdentityHashMap<>(files.size());
+        finder.equals(defectFinder) ? defectsByFile : new IdentityHashMap<>(files.size());
     List<CatalogFile> readableFiles = new ArrayList<>(files.size());
     List<FileDefect> defects = new ArrayList<>();
     for (TableFile file : files) {
@@ -59,9 +58,7 @@ final class TableStateBuilder {
           && (columns.isEmpty() || hasRecentReadError(unreadable))) {
         throw unreadable.failure();
       }
-      List<FileDefect> known = hasSameSchema ? defectsByFile.get(file) : null;
-      List<FileDefect> fileDefects = known != null ? known : findDefects(finder, file);
-      nextDefectsByFile.put(file, fileDefects);
+      List<FileDefect> fileDefects = nextDefectsByFile.computeIfAbsent(file, _ -> findDefects(finder, file));
       fileDefects.forEach(defects::add);
       if (file instanceof TableFile.Parsed readable
           && (fileDefects.isEmpty() || fileDefects.getFirst().getColumnName() != null)) {
@@ -71,6 +68,11 @@ final class TableStateBuilder {
     defectFinder = finder;
     lastBuildNanos = clock.getNanos();
     defectsByFile = nextDefectsByFile;
+    if (nextDefectsByFile.size() > files.size()) {
+      // Drops the entries of removed files.
+      defectsByFile = new IdentityHashMap<>(files.size());
+      files.forEach(file -> defectsByFile.put(file, nextDefectsByFile.get(file)));
+    }
     TableDefects tableDefects = new TableDefects(columns, defects);
     reservation.setBoundCount((long) tableDefects.getFileCount() * columns.size());
     return new TableState(

@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,19 +22,25 @@ final class TableTracker {
   /** A file can vanish between a listing and the read of its footer. */
   private static final int MAX_ATTEMPT_COUNT = 3;
 
+  /**
+   * A state ages during its own refresh and the next one, which takes twice as long if it finds a
+   * removed file.
+   */
+  private static final int REFRESH_TIME_FACTOR = 3;
+
   private static final Logger LOGGER = LoggerFactory.getLogger(TableTracker.class);
 
   private final String name;
   private final TableContext context;
   private final Supplier<TableState> reader;
   private final Runnable changeListener;
+  private final LongSupplier pausedNanos;
   private final RefreshTask task;
   private volatile TableState state = TableState.EMPTY;
   private volatile boolean isClosed;
 
-  /** The start of the last successful refresh. */
   @GuardedBy("this")
-  private long verifiedNanos;
+  private RefreshTiming lastSuccess;
 
   @GuardedBy("this")
   private @Nullable QueryException lastFailure;
@@ -41,14 +48,27 @@ final class TableTracker {
   @GuardedBy("this")
   private long failedRefreshCount;
 
-  /** Creates a tracker that calls {@code changeListener} after each change of its state. */
+  /**
+   * The start and the duration of one refresh.
+   *
+   * @param startPausedNanos the total pause time of the process at {@code startNanos}
+   * @param activeNanos the duration, excluding pauses of the process
+   */
+  private record RefreshTiming(long startNanos, long startPausedNanos, long activeNanos) {}
+
+  /**
+   * Creates a tracker that calls {@code changeListener} after each change of its state.
+   *
+   * @param pausedNanos returns the total time for which the process has been paused
+   */
   TableTracker(
-      String name, TableContext context, Supplier<TableState> reader, Runnable changeListener) {
+      String name, TableContext context, Supplier<TableState> reader, Runnable changeListener, LongSupplier pausedNanos) {
     this.name = name;
     this.context = context;
     this.reader = reader;
     this.changeListener = changeListener;
-    this.verifiedNanos = context.clock().getNanos();
+    this.pausedNanos = pausedNanos;
+    this.lastSuccess = new RefreshTiming(context.clock().getNanos(), 0, 0);
     this.task = new RefreshTask(this::refreshState, context.clock());
   }
 
@@ -62,20 +82,29 @@ final class TableTracker {
 
   synchronized TableStatus getStatus() {
     return new TableStatus(
-        Duration.ofNanos(context.clock().getNanos() - verifiedNanos),
+        Duration.ofNanos(context.clock().getNanos() - lastSuccess.startNanos()),
         getLastError(),
         failedRefreshCount,
         state.defects().getFileCount(),
         state.skippedFileCount());
   }
 
-  /** Makes scans fail with a retryable error if the state is older than {@code maxAge}. */
-  void expireState(Duration maxAge) {
+  /**
+   * Makes scans fail with a retryable error if the state is older than {@code baseMaxAge} plus a
+   * multiple of the refresh time. After a failed refresh, or pauses of more than {@code baseMaxAge},
+   * the limit is {@code baseMaxAge} alone.
+   */
+  void expireState(Duration baseMaxAge) {
+    long totalPausedNanos = pausedNanos.getAsLong();
     synchronized (this) {
+      Duration maxAge =
+          lastFailure != null || totalPausedNanos - lastSuccess.startPausedNanos() > baseMaxAge.toNanos()
+              ? baseMaxAge
+              : baseMaxAge.plusNanos(REFRESH_TIME_FACTOR * lastSuccess.activeNanos());
       TableSnapshot snapshot = state.snapshot();
       if (snapshot == null
           || !snapshot.isReadable()
-          || context.clock().getNanos() - verifiedNanos <= maxAge.toNanos()) {
+          || context.clock().getNanos() - lastSuccess.startNanos() <= maxAge.toNanos()) {
         return;
       }
       String message =
@@ -104,6 +133,7 @@ final class TableTracker {
       return;
     }
     long startNanos = context.clock().getNanos();
+    long startPausedNanos = pausedNanos.getAsLong();
     TableState nextState = null;
     QueryException failure = null;
     try {
@@ -111,7 +141,9 @@ final class TableTracker {
     } catch (RuntimeException | LinkageError exception) {
       failure = QueryException.wrapFailure(exception);
     }
-    if (recordOutcome(startNanos, nextState, failure)) {
+    long elapsedNanos = context.clock().getNanos() - startNanos;
+    long activeNanos = Math.max(0, elapsedNanos - (pausedNanos.getAsLong() - startPausedNanos));
+    if (recordOutcome(new RefreshTiming(startNanos, startPausedNanos, activeNanos), nextState, failure)) {
       changeListener.run();
     }
   }
@@ -130,13 +162,13 @@ final class TableTracker {
 
   /** Records {@code nextState} or else {@code failure}, and returns whether the state changed. */
   private synchronized boolean recordOutcome(
-      long startNanos, @Nullable TableState nextState, @Nullable QueryException failure) {
+      RefreshTiming timing, @Nullable TableState nextState, @Nullable QueryException failure) {
     TableState previousState = state;
     String previousError = getLastError();
     lastFailure = failure;
     if (failure == null) {
       state = requireNonNull(nextState);
-      verifiedNanos = startNanos;
+      lastSuccess = timing;
     } else {
       failedRefreshCount++;
       if (previousState.snapshot() == null || !TableFile.isTransient(failure)) {

@@ -2,6 +2,7 @@ package io.sluice.storage.store;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sluice.columnar.VectorHasher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -34,6 +35,12 @@ record FileStatus(
   static @Nullable FileStatus readStatus(Path path) {
     FileStatus status = readAttributes(path);
     return status != null ? status : readAttributes(path, LinkOption.NOFOLLOW_LINKS);
+  }
+
+  /** Returns a hash of all attributes that determine the file's listed size and version. */
+  long computeFingerprint() {
+    return VectorHasher.hashWords(
+        VectorHasher.hashWords(VectorHasher.hashWords(modificationNanos, inode), changeNanos), size);
   }
 
   /** Returns whether the change time may be that of a hard link under another name. */

@@ -170,9 +170,11 @@ final class LocalObjectStore implements ObjectStore {
           if (status.isDirectory()) {
             subdirectories.add(status.path());
           } else if (status.isRegularFile() || status.isDanglingLink()) {
-            LocalVersion version = volume.describeStatus(status);
-            visitor.visitObject(
-                version.describeObject(status.path().toString(), status.size()),
+            String location = status.path().toString();
+            visitor.visitLazyObject(
+                location,
+                status.computeFingerprint(),
+                () -> volume.describeStatus(status).describeObject(location, status.size()),
                 status.changeNanos() > startNanos);
           }
         });
@@ -183,8 +185,10 @@ final class LocalObjectStore implements ObjectStore {
       Path directory, Consumer<Path> consumer, ListingVisitor visitor) {
     try (DirectoryStream<Path> children = Files.newDirectoryStream(directory)) {
       for (Path child : children) {
-        if (ObjectStore.isHiddenName(child.getFileName().toString())) {
-          visitor.visitHidden(child.toString());
+        // The path caches its string, whereas getFileName() would parse and decode it again.
+        String location = child.toString();
+        if (ObjectStore.isHiddenName(location.substring(location.lastIndexOf('/') + 1))) {
+          visitor.visitHidden(location);
         } else {
           consumer.accept(child);
         }
