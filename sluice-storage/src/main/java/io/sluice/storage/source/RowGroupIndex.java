@@ -35,6 +35,9 @@ public final class RowGroupIndex {
   /** The tenant bounds of each block of row groups; null if those are few or sorted. */
   private final @Nullable ColumnBounds tenantBlocks;
 
+  /** The row groups that hold one tenant, the same as the next; empty without tenant blocks. */
+  private final BitSet repeatedTenants;
+
   /** Null in an index that was built from others, which no scan reads. */
   private final @Nullable StatisticsProvider provider;
 
@@ -64,6 +67,7 @@ public final class RowGroupIndex {
     }
     this.isSortedByTenant = hasAscendingTenants();
     this.tenantBlocks = coverTenantBlocks();
+    this.repeatedTenants = findRepeatedTenants();
     this.tenantReadShare = measureTenantReadShare();
   }
 
@@ -79,6 +83,7 @@ public final class RowGroupIndex {
     this.summaries = summaries;
     this.isSortedByTenant = hasAscendingTenants();
     this.tenantBlocks = coverTenantBlocks();
+    this.repeatedTenants = findRepeatedTenants();
     this.tenantReadShare = measureTenantReadShare();
   }
 
@@ -206,6 +211,7 @@ public final class RowGroupIndex {
     boolean isNull = tenants.isNull(row);
     boolean isSearchable = isSortedByTenant && !isNull;
     int rowGroup = isSearchable ? findFirstRowGroup(tenants, row) : 0;
+    int testedBlock = -1;
     for (; rowGroup < getRowGroupCount(); rowGroup++) {
       if (isNull
           ? tenantBounds.mayHaveNulls(rowGroup)
@@ -213,11 +219,14 @@ public final class RowGroupIndex {
         consumer.accept(rowGroup);
       } else if (isSearchable) {
         return;
-      } else if (!isNull
-          && tenantBlocks != null
-          && rowGroup % ROW_GROUPS_PER_BLOCK == 0
-          && !tenantBlocks.mayContain(rowGroup / ROW_GROUPS_PER_BLOCK, tenants, row)) {
-        rowGroup += ROW_GROUPS_PER_BLOCK - 1;
+      } else if (!isNull && tenantBlocks != null) {
+        int block = rowGroup / ROW_GROUPS_PER_BLOCK;
+        rowGroup = repeatedTenants.nextClearBit(rowGroup);
+        int lastInBlock = (block + 1) * ROW_GROUPS_PER_BLOCK - 1;
+        if (rowGroup < lastInBlock && block != testedBlock && !tenantBlocks.mayContain(block, tenants, row)) {
+          rowGroup = lastInBlock;
+        }
+        testedBlock = block;
       }
     }
   }
@@ -247,6 +256,19 @@ public final class RowGroupIndex {
             || getRowGroupCount() <= ROW_GROUPS_PER_BLOCK
         ? null
         : getTenantBounds().coverGroups(ROW_GROUPS_PER_BLOCK);
+  }
+
+  private BitSet findRepeatedTenants() {
+    BitSet rowGroups = new BitSet();
+    for (int next = 1; tenantBlocks != null && next < getRowGroupCount(); next++) {
+      ColumnBounds tenantBounds = getTenantBounds();
+      if (tenantBounds.isConstant(next - 1)
+          && tenantBounds.isConstant(next)
+          && tenantBounds.mayContain(next - 1, tenantBounds.getMins(), next)) {
+        rowGroups.set(next - 1);
+      }
+    }
+    return rowGroups;
   }
 
   private boolean hasAscendingTenants() {
