@@ -252,7 +252,11 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
             reservation,
             new TableStateBuilder(location, assembler, reservation, footers, clock));
     return new TableTracker(
-        name, context, namespace.createReader(name, context), this::publishSnapshot, this::getPausedNanos);
+        name,
+        context,
+        namespace.createReader(name, context),
+        this::publishSnapshot,
+        this::getPausedNanos);
   }
 
   private synchronized void publishSnapshot() {

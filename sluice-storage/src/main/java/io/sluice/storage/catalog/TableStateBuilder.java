@@ -58,7 +58,8 @@ final class TableStateBuilder {
           && (columns.isEmpty() || hasRecentReadError(unreadable))) {
         throw unreadable.failure();
       }
-      List<FileDefect> fileDefects = nextDefectsByFile.computeIfAbsent(file, _ -> findDefects(finder, file));
+      List<FileDefect> fileDefects =
+          nextDefectsByFile.computeIfAbsent(file, _ -> findDefects(finder, file));
       fileDefects.forEach(defects::add);
       if (file instanceof TableFile.Parsed readable
           && (fileDefects.isEmpty() || fileDefects.getFirst().getColumnName() != null)) {

@@ -62,7 +62,11 @@ final class TableTracker {
    * @param pausedNanos returns the total time for which the process has been paused
    */
   TableTracker(
-      String name, TableContext context, Supplier<TableState> reader, Runnable changeListener, LongSupplier pausedNanos) {
+      String name,
+      TableContext context,
+      Supplier<TableState> reader,
+      Runnable changeListener,
+      LongSupplier pausedNanos) {
     this.name = name;
     this.context = context;
     this.reader = reader;
@@ -91,14 +95,15 @@ final class TableTracker {
 
   /**
    * Makes scans fail with a retryable error if the state is older than {@code baseMaxAge} plus a
-   * multiple of the refresh time. After a failed refresh, or pauses of more than {@code baseMaxAge},
-   * the limit is {@code baseMaxAge} alone.
+   * multiple of the refresh time. After a failed refresh, or pauses of more than {@code
+   * baseMaxAge}, the limit is {@code baseMaxAge} alone.
    */
   void expireState(Duration baseMaxAge) {
     long totalPausedNanos = pausedNanos.getAsLong();
     synchronized (this) {
       Duration maxAge =
-          lastFailure != null || totalPausedNanos - lastSuccess.startPausedNanos() > baseMaxAge.toNanos()
+          lastFailure != null
+                  || totalPausedNanos - lastSuccess.startPausedNanos() > baseMaxAge.toNanos()
               ? baseMaxAge
               : baseMaxAge.plusNanos(REFRESH_TIME_FACTOR * lastSuccess.activeNanos());
       TableSnapshot snapshot = state.snapshot();
@@ -143,7 +148,8 @@ final class TableTracker {
     }
     long elapsedNanos = context.clock().getNanos() - startNanos;
     long activeNanos = Math.max(0, elapsedNanos - (pausedNanos.getAsLong() - startPausedNanos));
-    if (recordOutcome(new RefreshTiming(startNanos, startPausedNanos, activeNanos), nextState, failure)) {
+    if (recordOutcome(
+        new RefreshTiming(startNanos, startPausedNanos, activeNanos), nextState, failure)) {
       changeListener.run();
     }
   }

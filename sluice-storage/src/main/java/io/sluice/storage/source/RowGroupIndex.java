@@ -223,7 +223,9 @@ public final class RowGroupIndex {
         int block = rowGroup / ROW_GROUPS_PER_BLOCK;
         rowGroup = repeatedTenants.nextClearBit(rowGroup);
         int lastInBlock = (block + 1) * ROW_GROUPS_PER_BLOCK - 1;
-        if (rowGroup < lastInBlock && block != testedBlock && !tenantBlocks.mayContain(block, tenants, row)) {
+        if (rowGroup < lastInBlock
+            && block != testedBlock
+            && !tenantBlocks.mayContain(block, tenants, row)) {
           rowGroup = lastInBlock;
         }
         testedBlock = block;

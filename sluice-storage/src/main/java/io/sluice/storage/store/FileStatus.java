@@ -40,7 +40,8 @@ record FileStatus(
   /** Returns a hash of all attributes that determine the file's listed size and version. */
   long computeFingerprint() {
     return VectorHasher.hashWords(
-        VectorHasher.hashWords(VectorHasher.hashWords(modificationNanos, inode), changeNanos), size);
+        VectorHasher.hashWords(VectorHasher.hashWords(modificationNanos, inode), changeNanos),
+        size);
   }
 
   /** Returns whether the change time may be that of a hard link under another name. */

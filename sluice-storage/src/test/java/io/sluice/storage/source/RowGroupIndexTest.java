@@ -51,7 +51,10 @@ class RowGroupIndexTest {
     index.findTenantRowGroups(tenants, row, actual::add);
     List<Integer> expected =
         IntStream.range(0, index.getRowGroupCount())
-            .filter(rowGroup -> tenants.isNull(row) ? bounds.mayHaveNulls(rowGroup) : bounds.mayContain(rowGroup, tenants, row))
+            .filter(rowGroup ->
+                tenants.isNull(row)
+                    ? bounds.mayHaveNulls(rowGroup)
+                    : bounds.mayContain(rowGroup, tenants, row))
             .boxed()
             .toList();
     assertThat(actual).isEqualTo(expected);
