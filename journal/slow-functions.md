@@ -55,8 +55,23 @@ The exact count sets one bit for each code, and no sketch can beat that.
 | Choose by estimated rows | The result would depend on the plan. |
 | Exact if the statement selects one tenant | Chosen. It depends on the statement alone. |
 
-Across all tenants of 2 million rows, the sketch of an integer still takes 1.4 to 3 times as long as the exact count.
+Across tenants, the sketch of an integer still took up to 3 times as long as the exact count. The exact count drops repeated pairs of group and code with `CodeStamps`,
+where the sketch hashed every row. The sketch now uses the same filter. The final step also adopts a group's first sketch, where it merged 4,096 registers into an empty one.
+A sketch depends only on the set of values, and the sum of the estimates of each query below is unchanged.
 
-## Hash tables
+| 50 million rows, 4 threads, best of 3 to 5, ms | Before | With stamps | And adopting sketches | Exact |
+|---|---|---|---|---|
+| `user_id` | 110 | 56 | 48 | 75 |
+| by country | 254 | 168 | 132 | 183 |
+| by tenant | 176 | 117 | 63 | 62 |
+| `duration_ms` | 123 | 53 | 44 | 52 |
+| by country | 229 | 237 | 303 | 580 |
+| by tenant | 149 | 110 | 99 | 163 |
+| `page_path` | 351 | 84 | 111 | 1,025 |
+| by country | 455 | 421 | 601 | 3,354 |
+| by tenant | 367 | 137 | 151 | 888 |
 
-`StringCodes` looks like a copy of `KeyTable`, but threads read it without a lock while another adds to it, which a table that splits its pages cannot allow. It stays.
+The machine had other load, and repeats of one build differ by up to 1.8 times, so the gain of adoption by itself is uncertain; that build had also run longest.
+`user_id` by tenant is a tie with the exact count, and so was `user_id` by country in another repeat (155 against 147).
+Where a value occurs in many interleaved groups, the stamps remove few rows and are an extra pass: `duration_ms` by country took 226 to 338 ms, against 229 to 307 before.
+A faster register update was not tried.

@@ -13,10 +13,13 @@ import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.columnar.VectorRows;
 import io.sluice.columnar.order.ValueOrder;
+import io.sluice.execution.aggregate.grouping.CodeStamps;
 import io.sluice.execution.aggregate.grouping.GroupAssignment;
+import io.sluice.execution.aggregate.grouping.RowFilter;
 import io.sluice.execution.state.PagedObjects;
 import io.sluice.execution.state.StateArena;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@code approx_count_distinct}. A group is a sorted set of 32-bit hash tokens until it has too
@@ -41,11 +44,15 @@ public final class CardinalityAccumulator extends Accumulator {
   private boolean hasSketches;
   private long[] hashes = {};
 
+  /** Null after {@link #clearGroups}, which invalidates the stamps. */
+  private @Nullable CodeStamps stamps;
+
   public CardinalityAccumulator(DataType type, StateArena arena) {
     super(arena);
     this.type = type;
     this.tokenLists = new PagedObjects<>(arena);
     this.sketches = new PagedObjects<>(arena);
+    this.stamps = new CodeStamps(1, arena);
   }
 
   @Override
@@ -53,6 +60,7 @@ public final class CardinalityAccumulator extends Accumulator {
 
   @Override
   public void clearGroups(int groupCount) {
+    stamps = null;
     for (int group = 0; group < groupCount; group++) {
       removeTokens(group);
       if (sketches.getElement(group) != null) {
@@ -64,8 +72,19 @@ public final class CardinalityAccumulator extends Accumulator {
 
   @Override
   public void addRows(ColumnVector[] inputs, GroupAssignment groups) {
-    FlatVector values = VectorRows.getValues(inputs[0]);
-    int[] indexes = VectorRows.getIndexes(inputs[0]);
+    if (stamps == null) {
+      addValues(inputs[0], groups);
+      return;
+    }
+    RowFilter selection = stamps.removeRepeatedRows(inputs, groups);
+    if (selection.getRowCount() > 0) {
+      addValues(selection.selectColumns(inputs)[0], selection.selectGroups(groups));
+    }
+  }
+
+  private void addValues(ColumnVector column, GroupAssignment groups) {
+    FlatVector values = VectorRows.getValues(column);
+    int[] indexes = VectorRows.getIndexes(column);
     int[] ids = groups.getGroupIds();
     int rowCount = groups.getRowCount();
     hashes = arena.ensureBuffer(hashes, rowCount);
@@ -104,8 +123,7 @@ public final class CardinalityAccumulator extends Accumulator {
       int start = encoded.getOffset(row);
       int end = encoded.getOffset(row + 1);
       if (end - start == SKETCH_BYTES) {
-        getSketch(ids[row])
-            .add(UltraLogLog.wrap(Arrays.copyOfRange(encoded.getData(), start, end)));
+        mergeSketch(ids[row], UltraLogLog.wrap(Arrays.copyOfRange(encoded.getData(), start, end)));
       } else {
         for (int offset = start; offset < end; offset += Integer.BYTES) {
           addToken(ids[row], LittleEndian.readInt(encoded.getData(), offset));
@@ -184,7 +202,7 @@ public final class CardinalityAccumulator extends Accumulator {
       return;
     }
     if (tokens[0] == MAX_TOKEN_COUNT) {
-      getSketch(group).addToken(token);
+      mergeSketch(group, UltraLogLog.create(PRECISION).addToken(token));
       return;
     }
     if (end == tokens.length) {
@@ -197,20 +215,21 @@ public final class CardinalityAccumulator extends Accumulator {
     tokenLists.setElement(group, tokens);
   }
 
-  private UltraLogLog getSketch(int group) {
-    UltraLogLog sketch = sketches.getElement(group);
-    if (sketch == null) {
-      arena.reserveBytes(SKETCH_BYTES + OBJECT_BYTES);
-      sketch = UltraLogLog.create(PRECISION);
-      sketches.setElement(group, sketch);
-      hasSketches = true;
-      int[] tokens = tokenLists.getElement(group);
-      for (int index = 1; tokens != null && index <= tokens[0]; index++) {
-        sketch.addToken(tokens[index]);
-      }
-      removeTokens(group);
+  /** Merges {@code sketch} into {@code group}, which takes ownership of it if it has none. */
+  private void mergeSketch(int group, UltraLogLog sketch) {
+    UltraLogLog existing = sketches.getElement(group);
+    if (existing != null) {
+      existing.add(sketch);
+      return;
     }
-    return sketch;
+    arena.reserveBytes(SKETCH_BYTES + OBJECT_BYTES);
+    sketches.setElement(group, sketch);
+    hasSketches = true;
+    int[] tokens = tokenLists.getElement(group);
+    for (int index = 1; tokens != null && index <= tokens[0]; index++) {
+      sketch.addToken(tokens[index]);
+    }
+    removeTokens(group);
   }
 
   private void removeTokens(int group) {

@@ -2,6 +2,7 @@ package io.sluice.execution.aggregate.distinct;
 
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Layout;
+import io.sluice.execution.aggregate.grouping.CodeStamps;
 import io.sluice.execution.aggregate.grouping.GroupAssignment;
 import io.sluice.execution.aggregate.grouping.RowFilter;
 import io.sluice.execution.hash.KeyTable;

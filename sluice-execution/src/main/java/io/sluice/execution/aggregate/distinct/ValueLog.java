@@ -7,6 +7,7 @@ import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.RowSelector;
 import io.sluice.columnar.VectorRows;
+import io.sluice.execution.aggregate.grouping.CodeStamps;
 import io.sluice.execution.aggregate.grouping.GroupAssignment;
 import io.sluice.execution.aggregate.grouping.RowFilter;
 import io.sluice.execution.hash.KeyTable;

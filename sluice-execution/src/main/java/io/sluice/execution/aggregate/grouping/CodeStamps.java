@@ -1,9 +1,7 @@
-package io.sluice.execution.aggregate.distinct;
+package io.sluice.execution.aggregate.grouping;
 
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.RowKernels;
-import io.sluice.execution.aggregate.grouping.GroupAssignment;
-import io.sluice.execution.aggregate.grouping.RowFilter;
 import io.sluice.execution.hash.CodeCache;
 import io.sluice.execution.state.StateArena;
 
@@ -11,21 +9,21 @@ import io.sluice.execution.state.StateArena;
  * Stamps each dictionary code with the last group in which it occurred, which removes most
  * duplicate pairs of group and value with one array access.
  */
-final class CodeStamps {
+public final class CodeStamps {
   private final StateArena arena;
   private final CodeCache stamps;
   private final RowFilter changedRows;
   private int[] changes = {};
   private int[] rows = {};
 
-  CodeStamps(int columnCount, StateArena arena) {
+  public CodeStamps(int columnCount, StateArena arena) {
     this.arena = arena;
     this.stamps = new CodeCache(columnCount, arena);
     this.changedRows = new RowFilter(columnCount, arena);
   }
 
   /** Returns a selection without the rows whose pair is known to have occurred before. */
-  RowFilter removeRepeatedRows(ColumnVector[] columns, GroupAssignment groups) {
+  public RowFilter removeRepeatedRows(ColumnVector[] columns, GroupAssignment groups) {
     int rowCount = groups.getRowCount();
     if (stamps.coverBatch(columns, rowCount) || stamps.resetForBatch()) {
       changes = arena.ensureBuffer(changes, rowCount);
