@@ -1,0 +1,70 @@
+# Audit of the promises after the rewrites
+
+The segment cache, catalog refresh, query state machines, admission, exchanges, parallelism and reuse of partial results had all been rewritten since the first release.
+A model that wrote none of that code checked the promises against recorded histories. Runs used one virtual machine of 8 cores each, once each.
+
+## Promises
+
+| Promise | Check | Result |
+|---|---|---|
+| Complete or an error; order; damage costs no wrong row | The fault runs below | No wrong answer |
+| Freshness; one version of each file | `LEDGER` probes in those runs | At most 6.0 s stale, of 7 s. A run prints only its first 20 violations, so only those with fewer show that no answer mixed states. |
+| Failover within 30 s | The same | 8.5 s at most |
+| No query hangs | The same | Holds on static files. **Still fails** while 200,000 rows a second are replaced: light queries fall behind the open loop, whose backlog counts as their time. |
+| Memory cap | `bench cap`: 50 million rows, 3 workers of 256 MB, alone, eight at once, and with a client that stalls for 30 s | Correct; 403 of 482 MB resident |
+| Nothing crashes | `bench burst` on that cluster | **Failed** in 2 of 6 clusters, and fixed. Then 24 of 24 bursts passed. |
+| Cancellation within 2 s | `bench cancel` there | 124 cancellations: p50 16 ms, maximum 381 ms; 504 ms during warm-up. With `--copies 12`, 15: 378 ms at most |
+| Stalled queries take no thread or CPU | `bench stall` | 1,000 correct; 262,232 live instances; 55 threads, and 54 when idle. A worker used 42% of a core in that run, for an unknown reason, and 1.6% with 67,340 instances in another. |
+| No deadlock or leak; a tenant's concurrency limit | 40,000 simulator seeds from 1,000,000 | Seed 1,010,558 **failed**, and is fixed. The first 20,000 then passed. |
+| Reuse gives the same answer | 51 statements over 8 windows each, on and off: sorted and shuffled files, NULL times, -0.0, equal intervals, outer, semi and anti joins; 1 and 3 workers | 3 statements **failed** with an internal error, and are fixed. No wrong row |
+| Reuse keeps tenants apart | Equal statements under three values of `sluice.tenant` | Equal to the answers without reuse |
+
+Not checked: isolation within 3 times the idle latency, faults between separate machines, Iceberg and S3 under faults, and the refusals of the security page.
+`bench reuse` under kills and pauses ended after 3 faults, at a permitted 08006 of an unordered result: it tolerates no error.
+So only the small `ledger` table checks reuse with rows that change during faults.
+
+## Fault runs
+
+`bench faults` with TLS and 2 coordinators. Files change unless the row says otherwise.
+
+| Rows | Faults, seed | Workers | Reuse | Light queries/s, of 100 | Longest time without progress | Violations |
+|---|---|---|---|---|---|---|
+| 10 million, static | 40, 3 | 8 | Off | 101 | 8.1 s | None |
+| 10 million | 40, 3 | 8 | Off | 12; after the fix 101 | 336 s; 78 s | 2,517; 10,882 |
+| 10 million | 40, 2 | 4 of 3 threads | On | 26; after the fix 79 | 269 s; 74 s | 7,557; 7,632, among them two `LEDGER` probes with 58P01 and a query with 16 attempts |
+| 10 million | Rolling restart | 6 | On | 15; after the fix 95 | 178 s; 5.4 s | 1,612; 1, the long query with 58P01 |
+
+## Findings
+
+| Finding | Cause | Fix |
+|---|---|---|
+| Two of three workers exited with `OutOfMemoryError` in a burst | A scan that waited for storage still referred to its last run, whose pin had ended. In two heap dumps, 110 MB or more hung from such scans. | The scan drops the run when it blocks. A later burst takes 9 to 17 s, and took 21 to 53 s. |
+| Light throughput fell from 100 to 2 queries a second while files of 770,000 rows were replaced every 4 s | Each replacement rewrote a whole merged group. A sorted file of 6 row groups counted as unclustered, so light queries waited for loads of all tenants, which occupied the I/O threads. | Large files stay apart while they are replaced, and such files count as clustered. That raises the mean to 79 and 101 a second, but the check still fails. |
+| An aggregation over an outer or anti join failed from its second run on, if the other table had no splits | A state's computation opened a scan without splits. Found by reading. | Such a scan is an empty source. |
+| A tenant exceeded its concurrency limit after the only worker's restart | The transfer delay was skipped after an empty list of workers. | It is skipped only for the first worker. |
+| A node logged errors when it stopped | Its links reported their failure after the control event loop had terminated. | A closed transport reports none. |
+| `bench stall` stalled nothing | A `UNION ALL` with an ordered branch now has a blocking sort above it. | Its query has no ordered branch. The sort remains for users' queries. |
+
+Wrong guesses:
+
+- I took the stuck `bench stall` for execution slots that were not given up. On 50 million rows, the minimums of about 130 stalled queries had filled their tenant's memory budget, and the
+  command's own queries of `system.queries` queued behind the rest.
+- I expected a filter on grouping keys to merge -0.0 with 0.0 when it moves above a state. Such keys are normalized in a projection, which prevents the move.
+- Heap dumps of live workers showed 26 MB of released runs among much else. Only `-XX:+HeapDumpOnOutOfMemoryError` identified the cause.
+
+Open:
+
+- In that stuck run, about 140 queries scanned 6.8 billion rows although their `LIMIT` of 20,000 rows was satisfied. With a reading client, one scans 500,000. I did not find the cause.
+- Without memory, each stream keeps its own parsed footers outside the pool: about 15 MB on a worker of 256 MB in a burst.
+
+## Changes of fault tests and checkers since the release
+
+| Change | As strict? |
+|---|---|
+| `HistoryChecker` accepts 58P01 of a heavy request while files change | No: it returned before it consulted `--reliable`. It now does. All time limits and the bound on attempts are unchanged. |
+| `bench faults` changes files by default | Stricter, except that heavy requests now often end with 58P01 before a fault reaches them. `--no-changing-files` is the earlier workload, so run both. |
+| `RandomScenario` draws tenant limits and bursts, so a seed means another scenario | Yes: the same faults, timeouts and 300 seeds, and one more invariant. 53200 is also accepted for wide values under the new memory limit of a tenant. |
+| `MemoryCapTest` expects a stalled query to spill without a competitor, also in an aggregation | Stricter |
+| `DiskTierTest` lets dictionaries remain after a deletion, up to a quarter of the bytes | Weaker, as [storage.md](../docs/storage.md#limits) states. Its test of damaged files has the same assertions. |
+| `RefreshingCatalogTest` lets a worker answer an old snapshot from its cache | Yes: it checks those rows, and still expects the error from a cold worker. |
+| `AdmissionTest`, `FailureHandlingTest`, and the tests of the transport, scheduler and semaphore | Yes: additions and renames |
