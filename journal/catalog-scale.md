@@ -51,6 +51,33 @@ and invalidated the cached segments of all later tenants. No test had used files
 The catalog was outside the pool, so enough files would have exhausted the heap. It now reserves 512 bytes for each file, an estimate from the sizes
 of its objects, and may take half of the pool. A table that does not fit fails; keeping its old snapshot would hide new rows.
 
+## Slow refreshes
+
+A run on a busy machine had a p99 of 98 ms and snapshots of 30 s (table-refresh.md), 5 s short of their expiry.
+
+**Expiry.** A snapshot ages during its own refresh and the next, which lists twice if it finds a removal. The limit now grows by 3 times the
+duration of the last successful refresh. A failed refresh, or pauses that exceed the fixed limit, restore the fixed limit. A higher default
+would have delayed the error for every table, and would still have been too low for some.
+
+**Profile.** I expected the refresh to explain the latency. It had 38% of the Java samples, but 39% were planning, on the network threads. Files are packed in the order of
+their names (`tenant_id=1199`, `12`, `120`), so many manifests' bounds admit a tenant, and each query tested row groups of all of them.
+The search now skips a run of one tenant's row groups in one step. The collector caused no allocation stall.
+
+Single runs on 6 cores with a new file each second, in two series. The first started the new files during the warm-up and recorded a profile.
+The second is `experiments/catalog/run` with 40 s of queries before the new files instead of 80.
+
+| Series | Version | p50, p99, maximum in ms | Highest snapshot age |
+|---|---|---|---|
+| 1 | Before | 1.3, 5.5, 14 | 25 s |
+| 1 | No version strings for unchanged files; the map of defects is updated in place | 1.5, 6.9, 28 | 23 s |
+| 2 | Before | 1.5, 5.3, 156 | 25 s |
+| 2 | Both changes, and runs of row groups are skipped | 0.7, 2.2, 21 | 20 s |
+
+The two changes to the refresh alone gained no more than the noise: its threads had 820 samples against 830. The p99 of 98 ms did not recur with the old code
+on quieter cores, where only the p99.9 was high (37 ms, now 4.9). Contention for cores is the likely cause, but I did not test it.
+
+The JDK returns the status change time only in a map of attributes. Those maps were a quarter of all allocation with 200,000 files, and remain.
+
 ## Left as it is
 
 A refresh still lists every file. On S3 that is one request for each 1,000 files, in sequence, so a million files take longer than the
