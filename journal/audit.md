@@ -33,6 +33,19 @@ So only the small `ledger` table checks reuse with rows that change during fault
 | 10 million | 40, 3 | 8 | Off | 12; after the fix 101 | 336 s; 78 s | 2,517; 10,882 |
 | 10 million | 40, 2 | 4 of 3 threads | On | 26; after the fix 79 | 269 s; 74 s | 7,557; 7,632, among them two `LEDGER` probes with 58P01 and a query with 16 attempts |
 | 10 million | Rolling restart | 6 | On | 15; after the fix 95 | 178 s; 5.4 s | 1,612; 1, the long query with 58P01 |
+| 10 million, static | Rolling restart | 6 | On | 99 | 1.6 s | None |
+| 10 million, for 30 minutes, before the fixes | 210, 1 | 5 of 2 GB | On | 85 | 304 s | 33,230: backlog, `LEDGER` probes with 58P01, up to 17 attempts |
+
+In that soak, the worker that was never restarted had these medians by third. Its disk cache and descriptors were **not flat**. The cache stayed below its limit of 8 GB,
+and I did not find out whether it was only waiting for delayed rewrites of groups. The coordinator was flat.
+
+| Resource | Medians |
+|---|---|
+| Resident memory | 2,269, 2,237, 2,227 MB |
+| Heap outside the cache | 102, 166, 167 MB |
+| Threads | 41 |
+| File descriptors | 136, 142, 170 |
+| Disk cache | 472, 801, 1,862 MB |
 
 ## Findings
 
