@@ -164,7 +164,7 @@ final class OrderDerivation {
             Plans.concatenateLists(union.outputs(), keys.stream().map(SortKey::column).toList())),
         keys,
         branches.stream().allMatch(InputOrder::isUnique),
-        branches.stream().allMatch(InputOrder::isGuaranteed));
+        branches.stream().allMatch(branch -> branch.isGuaranteed() || branch.keys().isEmpty()));
   }
 
   /** A sort key of a union, which all branches with such a key share. */
