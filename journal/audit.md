@@ -47,6 +47,9 @@ and I did not find out whether it was only waiting for delayed rewrites of group
 | File descriptors | 136, 142, 170 |
 | Disk cache | 472, 801, 1,862 MB |
 
+The same soak on 6 workers of 256 MB served 6 light queries a second, with 10,653 violations and no crash. Its disk cache was flat, but the heap outside the cache **grew**: 38, 75, 93 MB.
+That build still retained released runs, which may be the cause. Neither soak was repeated after the fixes.
+
 ## Findings
 
 | Finding | Cause | Fix |
