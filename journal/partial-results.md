@@ -64,6 +64,8 @@ for the first seven queries of a version.
 | Live for 40 s, four workers | 1,040, 3,181, 2,655 | 3,308, 2,685, 4,381 | 1.2 | 2.5 |
 | A new literal in every query, one node | 5,552, 7,061, 8,170, 6,370 | 4,192, 7,081, 8,346, 6,222 | 0.99 | 0.95 |
 
+Warm builds without and with `JoinSplit` then alternated on the rolling windows: 3,108, 3,426 and 3,012 against 3,054, 3,935 and 3,499. Its gain on a changing table was not timed.
+
 With few groups (`hourly_events`, `country_by_device`, `cumulative_revenue`) and one client, the median latency is 0.76 to 0.84 ms at 200 million rows, against 2.4 to 2.8 ms without reuse.
 At 20 million rows it is 0.38 ms in the only run that nothing else disturbed. Ten times the rows thus cost 2.0 to 2.2 times as much; the target is 2.
 

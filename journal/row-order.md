@@ -55,3 +55,8 @@ About 125 statements were compared with PostgreSQL 18, on one and three partitio
 - The rows of one iteration of a recursion are ordered by their values, not by the anchor's order.
 - The value that represents a group of equal but different values is the least (for floats, the greatest), not the first.
 - A subquery behind `OR`, and an `IN` or uncorrelated subquery in an untaken `CASE` branch, can raise an error that PostgreSQL avoids.
+
+## A union with an unordered branch
+
+`SELECT city FROM cities WHERE ... UNION ALL SELECT 'default' LIMIT 1` returned the default in 121 of 5,000 runs with three partitions, and so passed its test nearly always.
+The union's order counted as guaranteed only if every branch had one. A branch without sort keys now does not count. The cost is a sort by branch, also of a large export below a header row.

@@ -102,6 +102,12 @@ class OptimizerRewriteTest {
   }
 
   @Test
+  void sortsByBranchBelowALimitOnTableRowsAndADefaultRow() {
+    QueryPlan plan = planQuery("SELECT k FROM dims UNION ALL SELECT -1 LIMIT 1");
+    assertThat(plan.getFinalStage().listNodes(PlanNode.Sort.class)).hasSize(1);
+  }
+
+  @Test
   void keepsALongListAboveAWideUnion() {
     String union = String.join(" UNION ALL ", Collections.nCopies(200, "SELECT k FROM dims"));
     String list =

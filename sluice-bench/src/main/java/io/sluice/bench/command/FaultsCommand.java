@@ -1,5 +1,8 @@
 package io.sluice.bench.command;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import io.sluice.bench.client.Credentials;
 import io.sluice.bench.client.NodeApi;
 import io.sluice.bench.fault.ChangingData;
@@ -26,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -102,6 +106,10 @@ final class FaultsCommand implements Callable<Integer> {
           spec.root().commandLine().getParseResult().originalArgs());
     }
     violations.stream().limit(MAX_PRINTED_VIOLATIONS).forEach(IO::println);
+    violations.stream()
+        .collect(
+            groupingBy(violation -> violation.split("[:=\\d]", 2)[0], TreeMap::new, counting()))
+        .forEach((kind, count) -> IO.println(count + " x " + kind));
     IO.println("violations: " + violations.size());
     return violations.isEmpty() ? 0 : 1;
   }
