@@ -236,6 +236,15 @@ public final class CachedTable {
     return obsoletePartIds.contains(part.id());
   }
 
+  /** Returns the current groups of those {@code parts} that are obsolete. */
+  List<FileGroup> findGroupsToRewrite(List<FilePart> parts) {
+    return parts.stream()
+        .filter(this::isObsolete)
+        .flatMap(part -> Stream.ofNullable(groupsByPart.get(part.id())))
+        .distinct()
+        .toList();
+  }
+
   /** Assigns the parts of the pinned {@code merged} group to it, and retires its inputs. */
   synchronized void replaceGroups(List<FileGroup> inputs, FileGroup merged) {
     long deleteBytes = 0;

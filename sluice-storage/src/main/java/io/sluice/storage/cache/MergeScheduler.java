@@ -57,10 +57,21 @@ final class MergeScheduler {
     }
   }
 
-  /** Replaces {@code group} by one without its obsolete parts. */
+  /**
+   * Replaces {@code group} by one without its obsolete parts. A merge that is already running keeps
+   * those parts, so a retry looks up their groups again.
+   */
   void rewriteGroup(FileGroup group) {
-    if (!group.isRetired() && startMerge(List.of(group)) == null) {
-      resources.timer().scheduleAction(MERGE_DELAY.toNanos(), () -> rewriteGroup(group));
+    if (group.isRetired() || startMerge(List.of(group)) == null) {
+      resources
+          .timer()
+          .scheduleAction(
+              MERGE_DELAY.toNanos(),
+              () ->
+                  group
+                      .getTable()
+                      .findGroupsToRewrite(group.getParts())
+                      .forEach(this::rewriteGroup));
     }
   }
 

@@ -126,6 +126,27 @@ class ChangingTableTest {
     }
   }
 
+  @Test
+  void removesPartsThatBecomeObsoleteDuringMerge() {
+    createTable(1, "tenant_id");
+    addFile(100);
+    addFile(100);
+    List<TableSnapshot> tables = List.of(snapshots.getFirst().table(), snapshots.getLast().table());
+    for (int trial = 0; trial < 100; trial++) {
+      worker = new TestWorker("unused", 1 << 28);
+      worker.readTable(tables.getFirst());
+      worker.readTable(tables.getLast());
+      for (int index = 0; index < 60; index++) {
+        if (index == trial % 20) {
+          worker.getCache().deleteParts(_ -> true);
+        }
+        worker.runRandomOperation(random);
+      }
+      worker.runOperations();
+      assertThat(worker.getCache().countGroups()).as("trial=%d", trial).isZero();
+    }
+  }
+
   private void createTable(long seed, String tenantColumn) {
     random.setSeed(seed);
     catalog = new MemoryCatalog(tenantColumn);
