@@ -50,6 +50,17 @@ and I did not find out whether it was only waiting for delayed rewrites of group
 The same soak on 6 workers of 256 MB served 6 light queries a second, with 10,653 violations and no crash. Its disk cache was flat, but the heap outside the cache **grew**: 38, 75, 93 MB.
 That build still retained released runs, which may be the cause. Neither soak was repeated after the fixes.
 
+Repeated after the fixes below:
+
+| Rows | Faults, seed | Reuse | Result |
+|---|---|---|---|
+| 2 million | 25, 1 | On | No violation among 49,434 requests; light p99 8.4 s |
+| 10 million, static | 20, 3 | On | No violation among 24,578 requests |
+| 10 million | 40, 3 | Off | **Fails** with 4,212 violations, of which the printed ones are hangs; the longest light query took 46 s. No request had two different answers. |
+| 2 million, a soak of 19 minutes | | | The heap is flat. **Fails** because a disk cache grew from 136 to 453 MB. |
+
+The simulator passed 100,000 further seeds, and 100,000 random queries had no mismatch with PostgreSQL, DuckDB or each other's plans.
+
 ## Findings
 
 | Finding | Cause | Fix |

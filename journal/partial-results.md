@@ -54,6 +54,8 @@ for the first seven queries of a version.
 
 ## Results
 
+`bench reuse` found no mismatch in 100,800 sequences with 16 seeds, half on one node and half on two workers of 384 MB.
+
 50 million rows, 4 cores of an 8-core virtual machine, 16 clients, three alternating runs, before `JoinSplit`. Queries a second.
 
 | Workload | Off | On | Ratio of medians | Target |
