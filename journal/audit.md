@@ -61,6 +61,33 @@ Repeated after the fixes below:
 
 The simulator passed 100,000 further seeds, and 100,000 random queries had no mismatch with PostgreSQL, DuckDB or each other's plans.
 
+### Retention for each replaced file
+
+Two clusters of two workers, of 256 MB and of 2 GB, read 2 million rows with `--refresh-interval 100ms` and an offered load of 50 light queries a second. A random file was
+replaced by rename about four times a second, 877 times. The class histograms of one worker of each show, before the fix below:
+
+| | 241 replacements | 679 | 869 | 30 s after the last |
+|---|---|---|---|---|
+| File groups, 256 MB / 2 GB | 65 / 66 | 61 / 56 | 84 / 65 | **38** for 15 files / 14 for 14 files |
+| Disk cache, MB | 75 / 51 | 77 / 62 | 124 / 59 | 44 / 15 |
+| Descriptors | 124 / 121 | 122 / 122 | 123 / 121 | 120 / 121 |
+| Footers | 175 / 178 | 511 / 517 | 668 / 677 | 675 / 682 |
+| Manifests | 30 / 19 | 46 / 49 | 109 / 55 | 54 / 51 |
+
+The heap outside the pool ended at 19 and 45 MB; the 2 GB worker began with a heap of 43 MB. So the soaks' growth of heap and descriptors was **not reproduced** and is unexplained.
+These runs had no faults and took four minutes. Up to 11 MB of the small worker's histogram are the collector's filler objects, which the soak also counts as live heap.
+
+**One leak, fixed.** If a part became obsolete while its group was being merged, the rewrite was retried on the merge's input, and ended when that was retired. The merged
+group kept the rows, in memory until eviction and on disk until the log wrapped. The retry now looks up the part's current group.
+`ChangingTableTest.removesPartsThatBecomeObsoleteDuringMerge` fails without that. With the fix and 746 replacements, both workers returned to 14 groups for 14 files and 14 MB on disk, and no query failed.
+That is no controlled comparison: only in the first run had the small worker served a `SELECT *`, which made it load all columns of arriving files. The leak may explain the soak's disk cache; the soak was not repeated.
+
+From reading the code, and left as it is:
+
+- Footers of replaced files stay, up to a sixteenth of the pool, and are accounted for. Manifests of start messages stay until the session's dictionary reaches its limit.
+- A group that is evicted while its rewrite waits keeps its disk records until the log wraps. `StoredGroups` keeps its part ids, unaccounted, until the worker restarts or joins a coordinator again.
+- A scan or load that uses a manifest more than 15 s after one of its files has left forms a group for that file again. The group is accounted for, and only eviction removes it.
+
 ## Findings
 
 | Finding | Cause | Fix |
