@@ -31,3 +31,19 @@ A mistake: the demo compared its queries with DuckDB right after the benchmark h
 | One node | 610 | 3.0 | 450 ms | 7.7 s | 0 of 500 |
 | Four workers | 19.6 | 7.6 | 6.2 s | 13.4 s | 0 of 53 |
 | DuckDB, inserting | 228 | 143 | 97 ms | 130 ms | 0 of 500 |
+
+## 16 cores
+
+200 million rows, 64 clients, no reuse of results, three alternating runs. Queries a second.
+
+| Figure | Commit 05161f3 | New cache | DuckDB |
+|---|---|---|---|
+| One node under arrivals, 90 s (dd8f6249) | 3,087, 3,418, 3,392 | 4,674, 5,484, 4,591 | 616, 693, 640 |
+| Its slowest query, s | 3.0, 2.7, 2.9 | 9.1, 9.1, 7.5 | 0.8, 0.7, 0.8 |
+| One node at rest, 20 s (dd8f6249) | | 7,121, 7,512, 7,461 | |
+| Four workers on static files, 20 s (e2ac1cf) | 6,843, 8,361, 8,132 | 6,827, 6,949, 8,056 | 873, 1,000, 1,108 |
+| The same with 64 forced partitions | 1,143, 1,161, 1,391 | 2,596, 2,414, 2,961 | |
+
+The runs on 4 cores and 50 million rows overstated the gain: 7.6 times there, 1.4 times here, and 88% of the speed at rest against 63%.
+The new cache stalls in every run, twice for a whole interval of 5 s, and 05161f3 does not. On static files a regression is possible, but the ranges overlap.
+Of 300 sampled answers under arrivals, 05161f3 had one wrong and the new cache none.
