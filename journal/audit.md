@@ -111,6 +111,16 @@ Open:
 - In that stuck run, about 140 queries scanned 6.8 billion rows although their `LIMIT` of 20,000 rows was satisfied. With a reading client, one scans 500,000. I did not find the cause.
 - Without memory, each stream keeps its own parsed footers outside the pool: about 15 MB on a worker of 256 MB in a burst.
 
+## Fault runs on 4895b1ac
+
+| Data | Faults | Requests | Violations |
+|---|---|---|---|
+| 2 million rows, changing files | 25 | 49,054 | 0 |
+| 10 million rows, static | 20 | 24,577 | 0 |
+| 10 million rows, changing files | 40 | 61,186 | 0 |
+
+The last row is no evidence of a fix: its slowest light request took 24.3 s of the permitted 30, and runs of that size just before that commit had 4,212 and 6,378 violations.
+
 ## Changes of fault tests and checkers since the release
 
 | Change | As strict? |

@@ -47,3 +47,15 @@ A mistake: the demo compared its queries with DuckDB right after the benchmark h
 The runs on 4 cores and 50 million rows overstated the gain: 7.6 times there, 1.4 times here, and 88% of the speed at rest against 63%.
 The new cache stalls in every run, twice for a whole interval of 5 s, and 05161f3 does not. On static files a regression is possible, but the ranges overlap.
 Of 300 sampled answers under arrivals, 05161f3 had one wrong and the new cache none.
+
+### The stall
+
+`MEMORY=48GB DURATION=70 BENCH_OPTIONS=--print-intervals bin/compare DATA live` reproduces it. On a machine that also ran a build, it lasted 20 s.
+Thread dumps every 2 s show that the node was still preloading. One thread was in `pwrite` under the monitor of `DiskTier`, and up to 15 waited for that monitor, loads of arriving files among them.
+The collector did not run.
+
+I guessed that one write was blocked by the disk. That was wrong: with the cache on tmpfs the stall lasted 23 s, the writing thread changes between dumps, and the log grew by 1.66 GB in 14 s.
+So all loads share one writer, of about 120 MB/s there, and each holds its claims until its records are written. I infer that the clients all end up waiting for such a claim.
+
+Not tried: release the claims before the write; reserve the extent under the monitor and write outside it; a bounded write-behind queue.
+A dropped record needs care, because a dictionary's records form a chain. Whether a fully warm node stalls is not measured.
