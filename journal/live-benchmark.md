@@ -59,3 +59,9 @@ So all loads share one writer, of about 120 MB/s there, and each holds its claim
 
 Not tried: release the claims before the write; reserve the extent under the monitor and write outside it; a bounded write-behind queue.
 A dropped record needs care, because a dictionary's records form a chain. Whether a fully warm node stalls is not measured.
+
+## 25 minutes at a fixed rate
+
+One run: a node with 16 GB, 50 million rows at the start, 3,200 light queries a second in an open loop, and four heavy clients.
+The node kept up for about nine minutes, with a median near 1 ms. Then its rate fell, to about 2,000 a second at the end, and the backlog grew to 230 s.
+There were no errors, and none of 60 sampled answers was wrong. I have no profile of it, so the table's growth and a cost of the cache are not separated.
