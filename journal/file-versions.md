@@ -24,6 +24,19 @@ data directory's inode, or one constant for network file systems. The directory'
 refused for good. A worker with another origin compares the tail and the footer, and remembers the change time of its copy. The cost: two coordinators with copies of their own no longer
 agree on versions, so workers cache the data twice. Leaving the inode out of the cache key would avoid that, but then a replacement while a node is down would revive its disk cache.
 
+### Closing two gaps
+
+Both compromises above could give a wrong answer: the hard-linked file that is rewritten in place, and a worker whose copy lags behind a replacement with the same size and tail.
+
+| Option | Outcome |
+|---|---|
+| Accept a new change time only together with a new link count | Narrower, but a rewrite and a link within one refresh still escape. |
+| Hash the content whenever size and tail are unchanged | Exact, but `chmod -R` or `cp -al` makes the coordinator read the whole table within the 30 s for which a snapshot may serve. |
+| Every new change time is a new version; hash the content if size and tail are unchanged, and either the inode or modification time moved or the file has at most 8 MB | Chosen. A write has cost at least as much as the hash. |
+
+The hash then also keeps the version through later links, so a table of links to one file settles after one reload. The price is that `cp -al` reloads large files.
+On one file system nothing escapes now. Copies that differ before a coordinator has seen either version still can: only reading all data at start would show that.
+
 ## Listings
 
 A pass over a directory can miss a compacted file that is created behind it, and the inputs that are deleted ahead of it.

@@ -19,13 +19,8 @@ import org.jspecify.annotations.Nullable;
  * time, but not the status change time.
  */
 record FileStatus(
-    Path path,
-    int mode,
-    long size,
-    long inode,
-    int linkCount,
-    long modificationNanos,
-    long changeNanos) {
+    Path path, int mode, long size, long inode, long modificationNanos, long changeNanos) {
+
   private static final int TYPE_MASK = 0xF000;
   private static final int DIRECTORY_TYPE = 0x4000;
   private static final int REGULAR_TYPE = 0x8000;
@@ -44,11 +39,6 @@ record FileStatus(
         size);
   }
 
-  /** Returns whether the change time may be that of a hard link under another name. */
-  boolean hasOtherLinks() {
-    return linkCount > 1;
-  }
-
   boolean isDirectory() {
     return (mode & TYPE_MASK) == DIRECTORY_TYPE;
   }
@@ -64,14 +54,13 @@ record FileStatus(
   private static @Nullable FileStatus readAttributes(Path path, LinkOption... options) {
     try {
       Map<String, Object> attributes =
-          Files.readAttributes(path, "unix:mode,size,ino,nlink,lastModifiedTime,ctime", options);
+          Files.readAttributes(path, "unix:mode,size,ino,lastModifiedTime,ctime", options);
       Function<String, Object> getter = name -> requireNonNull(attributes.get(name));
       return new FileStatus(
           path,
           (int) getter.apply("mode"),
           (long) getter.apply("size"),
           (long) getter.apply("ino"),
-          (int) getter.apply("nlink"),
           ((FileTime) getter.apply("lastModifiedTime")).to(TimeUnit.NANOSECONDS),
           ((FileTime) getter.apply("ctime")).to(TimeUnit.NANOSECONDS));
     } catch (NoSuchFileException _) {

@@ -2,6 +2,8 @@ package io.sluice.storage.store;
 
 import static java.util.Objects.requireNonNull;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.sluice.runtime.error.QueryException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -57,10 +59,21 @@ final class LocalObject implements ReadableObject {
   /** Returns the {@link LocalVersion#tailHash} of the opened version. */
   String hashTail() {
     byte[] tail = readTail();
-    if (isModified()) {
-      throw ObjectStore.createVanishedError(object.location());
-    }
+    checkUnmodified();
     return LocalVersion.hashBytes(tail);
+  }
+
+  /** Returns the {@link LocalVersion#contentHash} of the opened version. */
+  String hashContent() {
+    HashStream64 stream = Hashing.xxh3_64().hashStream();
+    byte[] buffer = new byte[PREFERRED_READ_BYTES];
+    for (long position = 0; position < object.size(); position += buffer.length) {
+      int length = (int) Math.min(buffer.length, object.size() - position);
+      readChannel(position, buffer, 0, length);
+      stream.putBytes(buffer, 0, length);
+    }
+    checkUnmodified();
+    return LocalVersion.formatHash(stream.getAsLong());
   }
 
   /** Fails with 58P01 unless the version's hash covers the whole file and matches it. */
@@ -99,13 +112,19 @@ final class LocalObject implements ReadableObject {
     }
   }
 
+  private void checkUnmodified() {
+    if (isModified()) {
+      throw ObjectStore.createVanishedError(object.location());
+    }
+  }
+
   /** An open file keeps its content after it is unlinked or another one takes its name. */
   private boolean isModified() {
     FileStatus status = object.isImmutable() ? null : FileStatus.readStatus(openedStatus.path());
     return status != null
         && status.inode() == openedStatus.inode()
         && (status.modificationNanos() != openedStatus.modificationNanos()
-            || (status.changeNanos() != openedStatus.changeNanos() && !status.hasOtherLinks()));
+            || status.changeNanos() != openedStatus.changeNanos());
   }
 
   private byte[] readTail() {

@@ -25,15 +25,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * The local file system. Symbolic links are followed.
  *
- * <p>A file is opened only in the {@link LocalVersion} that was listed. Each new hard link sets the
- * change time, so for a file with several links the hash of its tail stands in for that time. If
- * another node listed its own copy of the data, the file must end with the same bytes, and must not
+ * <p>A file is opened only in the {@link LocalVersion} that was listed: its status must be the
+ * listed one, or its content must have the version's hash. If another node listed its own copy of
+ * the data and the version has no such hash, the file must end with the same bytes, and must not
  * have changed since it was first opened as that version.
  */
 final class LocalObjectStore implements ObjectStore {
   private static final int STATUS_BATCH_SIZE = 256;
   private static final int CONCURRENT_STATUS_BATCHES = 4;
-  private static final int MAX_TRACKED_COPIES = 20_000;
+  private static final int MAX_TRACKED_FILES = 20_000;
+
+  /** A larger file is not hashed for a change of its status alone, as by {@code chmod -R}. */
+  private static final long MAX_REHASHED_BYTES = 8L << 20;
 
   /** A copy that has changed is accepted after this time, by which a changed original is listed. */
   private static final Duration COPY_TIMEOUT = Duration.ofSeconds(60);
@@ -41,7 +44,11 @@ final class LocalObjectStore implements ObjectStore {
   private final LocalVolume volume;
   private final LongAdder totalReadBytes = new LongAdder();
   private final Cache<StoredObject, Long> copyChangeTimes =
-      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_TRACKED_COPIES).build();
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_TRACKED_FILES).build();
+
+  /** By {@link FileStatus#computeFingerprint}, which all hard links of a file share. */
+  private final Cache<Long, String> contentHashes =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_TRACKED_FILES).build();
 
   LocalObjectStore(LocalVolume volume) {
     this.volume = volume;
@@ -84,12 +91,18 @@ final class LocalObjectStore implements ObjectStore {
       LocalVersion version = LocalVersion.parseVersion(listed).withTailHash(input.hashTail());
       if (previous != null && previous.size() == listed.size()) {
         LocalVersion known = LocalVersion.parseVersion(previous);
-        boolean hasNewLink =
-            input.getOpenedStatus().hasOtherLinks()
-                && known.statusHash().equals(version.statusHash());
-        if (known.tailHash().equals(version.tailHash())
-            && (hasNewLink || listed.size() <= LocalVersion.TAIL_BYTES)) {
-          return previous;
+        if (known.tailHash().equals(version.tailHash())) {
+          if (listed.size() <= LocalVersion.TAIL_BYTES) {
+            return previous;
+          }
+          boolean mayHaveOutdatedCopies =
+              !volume.isNetwork() && !known.statusHash().equals(version.statusHash());
+          if (mayHaveOutdatedCopies || listed.size() <= MAX_REHASHED_BYTES) {
+            version = version.withContentHash(getContentHash(input));
+            if (version.contentHash().equals(known.contentHash())) {
+              return previous;
+            }
+          }
         }
       }
       return version.describeObject(listed.location(), listed.size());
@@ -131,14 +144,24 @@ final class LocalObjectStore implements ObjectStore {
 
   private boolean hasVersion(LocalObject input, StoredObject object) {
     LocalVersion version = LocalVersion.parseVersion(object);
-    if (version.origin().equals(volume.origin())) {
-      LocalVersion opened = volume.describeStatus(input.getOpenedStatus());
-      return version.statusHash().equals(opened.statusHash())
-          && (version.changeTime().equals(opened.changeTime())
-              || (input.getOpenedStatus().hasOtherLinks()
-                  && (version.tailHash().isEmpty()
-                      || version.tailHash().equals(input.hashTail()))));
+    LocalVersion opened = volume.describeStatus(input.getOpenedStatus());
+    boolean hasSameOrigin = version.origin().equals(opened.origin());
+    if (hasSameOrigin
+        && version.statusHash().equals(opened.statusHash())
+        && version.changeTime().equals(opened.changeTime())) {
+      return true;
     }
+    return version.contentHash().isEmpty()
+        ? !hasSameOrigin && isUnchangedCopy(input, object, version)
+        : version.contentHash().equals(getContentHash(input));
+  }
+
+  private String getContentHash(LocalObject input) {
+    return contentHashes.get(
+        input.getOpenedStatus().computeFingerprint(), _ -> input.hashContent());
+  }
+
+  private boolean isUnchangedCopy(LocalObject input, StoredObject object, LocalVersion version) {
     Long changeNanos = input.getOpenedStatus().changeNanos();
     Long firstChangeNanos = copyChangeTimes.getIfPresent(object);
     if (changeNanos.equals(firstChangeNanos)) {

@@ -9,13 +9,16 @@ import io.sluice.columnar.VectorHasher;
  * @param statusHash of the inode and the modification time in that copy
  * @param changeTime the status change time in that copy
  * @param tailHash of the file's last {@link #TAIL_BYTES}; empty in a listing
+ * @param contentHash of all bytes, if the size and the tail equal those of the previous version and
+ *     the file was read to tell them apart; otherwise empty
  */
-record LocalVersion(String origin, String statusHash, String changeTime, String tailHash) {
+record LocalVersion(
+    String origin, String statusHash, String changeTime, String tailHash, String contentHash) {
   static final int TAIL_BYTES = 32 * 1024;
 
   static LocalVersion parseVersion(StoredObject object) {
     String[] parts = object.version().split("-", -1);
-    return new LocalVersion(parts[0], parts[1], parts[2], parts[3]);
+    return new LocalVersion(parts[0], parts[1], parts[2], parts[3], parts[4]);
   }
 
   static String formatHash(long hash) {
@@ -27,11 +30,15 @@ record LocalVersion(String origin, String statusHash, String changeTime, String 
   }
 
   LocalVersion withTailHash(String hash) {
-    return new LocalVersion(origin, statusHash, changeTime, hash);
+    return new LocalVersion(origin, statusHash, changeTime, hash, contentHash);
+  }
+
+  LocalVersion withContentHash(String hash) {
+    return new LocalVersion(origin, statusHash, changeTime, tailHash, hash);
   }
 
   StoredObject describeObject(String location, long size) {
     return new StoredObject(
-        location, size, String.join("-", origin, statusHash, changeTime, tailHash));
+        location, size, String.join("-", origin, statusHash, changeTime, tailHash, contentHash));
   }
 }

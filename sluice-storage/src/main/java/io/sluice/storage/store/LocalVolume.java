@@ -45,12 +45,19 @@ record LocalVolume(String origin) {
     }
   }
 
+  boolean isNetwork() {
+    return origin.equals(NETWORK_ORIGIN);
+  }
+
   /** Clients of a network file system may each assign their own inode numbers. */
   LocalVersion describeStatus(FileStatus status) {
     long hash =
-        VectorHasher.hashWords(
-            status.modificationNanos(), origin.equals(NETWORK_ORIGIN) ? 0 : status.inode());
+        VectorHasher.hashWords(status.modificationNanos(), isNetwork() ? 0 : status.inode());
     return new LocalVersion(
-        origin, LocalVersion.formatHash(hash), LocalVersion.formatHash(status.changeNanos()), "");
+        origin,
+        LocalVersion.formatHash(hash),
+        LocalVersion.formatHash(status.changeNanos()),
+        "",
+        "");
   }
 }

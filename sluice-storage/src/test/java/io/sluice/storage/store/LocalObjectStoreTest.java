@@ -55,17 +55,45 @@ class LocalObjectStoreTest {
   }
 
   @Test
-  void keepsVersionOfFileThatGainsHardLink() throws Exception {
-    Path path = writeFile("a", LARGE_SIZE, 1);
+  void rejectsWriteInPlaceToFileWithHardLinks() throws Exception {
+    Files.createLink(directory.resolve(".backup"), writeFile("a", LARGE_SIZE, 1));
     StoredObject object = identifyFile(null);
     waitForClockTick();
-    Files.createLink(directory.resolve(".backup"), path);
-    assertThat(identifyFile(object)).isEqualTo(object);
-    store.openObject(object).close();
-    Files.setLastModifiedTime(
-        Files.writeString(path, "x".repeat(LARGE_SIZE)), FileTime.fromMillis(1000));
-    assertThat(identifyFile(object)).isNotEqualTo(object);
+    writeFile("a", LARGE_SIZE, 2);
     assertThatThrownBy(() -> store.openObject(object)).hasMessageContaining("replaced");
+    assertThat(identifyFile(object)).isNotEqualTo(object);
+  }
+
+  @Test
+  void keepsVersionOfFileThatKeepsGainingHardLinks() throws Exception {
+    Path path = writeFile("a", LARGE_SIZE, 1);
+    StoredObject unlinked = identifyFile(null);
+    waitForClockTick();
+    Files.createLink(directory.resolve(".first"), path);
+    StoredObject object = identifyFile(unlinked);
+    waitForClockTick();
+    Files.createLink(directory.resolve(".second"), path);
+    assertThat(identifyFile(object)).isEqualTo(object);
+    try (ReadableObject opened = store.openObject(object)) {
+      assertThat(readFirstByte(opened)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void rejectsOutdatedCopyWithSameSizeAndTail() throws Exception {
+    writeFile("a", LARGE_SIZE, 1);
+    StoredObject outdated = identifyFile(null);
+    waitForClockTick();
+    writeFile("a", LARGE_SIZE, 2);
+    StoredObject object = identifyFile(outdated);
+    LocalObjectStore otherStore = new LocalObjectStore(new LocalVolume("second"));
+    writeFile("a", LARGE_SIZE, 1);
+    assertThatThrownBy(() -> otherStore.openObject(object)).hasMessageContaining("replaced");
+    waitForClockTick();
+    writeFile("a", LARGE_SIZE, 2);
+    try (ReadableObject opened = otherStore.openObject(object)) {
+      assertThat(readFirstByte(opened)).isEqualTo(2);
+    }
   }
 
   @Test
