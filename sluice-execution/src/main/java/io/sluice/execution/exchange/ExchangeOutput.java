@@ -3,6 +3,7 @@ package io.sluice.execution.exchange;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.columnar.Batch;
 import io.sluice.runtime.memory.QueryMemory;
+import io.sluice.runtime.scheduler.Waker;
 import io.sluice.runtime.stream.FrameSender;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +27,9 @@ final class ExchangeOutput {
   private final List<FreeBuffers> freeBuffers = new ArrayList<>(0);
 
   @GuardedBy("this")
+  private final List<Waker> producers = new ArrayList<>(0);
+
+  @GuardedBy("this")
   private int unfinishedSinkCount;
 
   @GuardedBy("this")
@@ -45,10 +49,22 @@ final class ExchangeOutput {
     this.memory = memory;
     this.unfinishedSinkCount = sinkCount;
     this.openSinkCount = sinkCount;
+    targets.setCloseListener(this::stopProducersIfClosed);
   }
 
   ExchangeTargets getTargets() {
     return targets;
+  }
+
+  /**
+   * Has {@code producer} woken when no consumer needs further rows. An instance that is parked on
+   * its own input would otherwise keep that input, and all stages below it, running.
+   */
+  void addProducer(Waker producer) {
+    synchronized (this) {
+      producers.add(producer);
+    }
+    stopProducersIfClosed();
   }
 
   void appendBatch(Batch batch) {
@@ -105,6 +121,18 @@ final class ExchangeOutput {
     if (sender != null) {
       sender.close();
     }
+  }
+
+  private void stopProducersIfClosed() {
+    if (!targets.isClosed()) {
+      return;
+    }
+    List<Waker> wakers;
+    synchronized (this) {
+      wakers = unfinishedSinkCount > 0 ? List.copyOf(producers) : List.of();
+      producers.clear();
+    }
+    wakers.forEach(Waker::wake);
   }
 
   /** Prefers the buffers that this thread used last, which are still in its core's cache. */

@@ -54,6 +54,16 @@ record ExchangeTargets(
     return (inbox == null || inbox.isClosed()) && (sender == null || sender.isComplete());
   }
 
+  /** Sets the listener that is called whenever {@link #isClosed} may have become true. */
+  void setCloseListener(Runnable listener) {
+    if (inbox != null) {
+      inbox.setCloseListener(listener);
+    }
+    if (sender != null) {
+      sender.setCompletionListener(listener);
+    }
+  }
+
   /** Returns whether every remote consumer has answered; if not, calls {@code waker} later. */
   boolean isDelivered(Waker waker) {
     return sender == null || sender.isComplete(waker);

@@ -68,6 +68,7 @@ final class Inbox implements FrameListener {
   private long remoteBytes;
 
   private volatile @Nullable FrameReceiver receiver;
+  private volatile Runnable closeListener = () -> {};
   private volatile int limitBytes;
   private volatile boolean closed;
 
@@ -99,6 +100,11 @@ final class Inbox implements FrameListener {
 
   void setReceiver(FrameReceiver receiver) {
     this.receiver = receiver;
+  }
+
+  /** Sets the listener that is called if {@link #isClosed} becomes true later. */
+  void setCloseListener(Runnable listener) {
+    closeListener = listener;
   }
 
   List<DataType> getTypes() {
@@ -262,6 +268,7 @@ final class Inbox implements FrameListener {
       openReceiver.close();
     }
     wakers.forEach(Waker::wake);
+    closeListener.run();
   }
 
   /** Returns whether {@code packet} was the last section of a frame. */

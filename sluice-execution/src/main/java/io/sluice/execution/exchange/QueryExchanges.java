@@ -83,14 +83,14 @@ public final class QueryExchanges implements AutoCloseable {
     int producerId = plan.getFirstInputId(instance.stageId());
     if (producerId < 0) {
       driver.start();
-      return;
+    } else {
+      driver.parkBeforeStart(WaitReason.EXCHANGE_DATA);
+      Inbox inbox = endsByStage.get(producerId).inboxes.getFirst();
+      inbox.awaitBatch(getQueueIndex(producerId, instance), driver.getWaker());
     }
-    driver.parkBeforeStart(WaitReason.EXCHANGE_DATA);
-    endsByStage
-        .get(producerId)
-        .inboxes
-        .getFirst()
-        .awaitBatch(getQueueIndex(producerId, instance), driver.getWaker());
+    if (instance.stageId() < definitions.size()) {
+      getOutput(instance).addProducer(driver.getWaker());
+    }
   }
 
   /** Releases buffers and streams. Call it after the last instance has ended. Idempotent. */
@@ -152,11 +152,8 @@ public final class QueryExchanges implements AutoCloseable {
     InstanceId instance = context.getInstanceId();
     Ends ends = endsByStage.get(instance.stageId());
     SortOrder order = definitions.get(instance.stageId()).order();
-    if (order == null) {
-      return new ExchangeSinkOperator(context, ends.outputs.getFirst());
-    }
-    Operator sink = new ExchangeSinkOperator(context, ends.outputs.get(instance.localIndex()));
-    return instance.localIndex() > 0 || ends.localRuns.isEmpty()
+    Operator sink = new ExchangeSinkOperator(context, getOutput(instance));
+    return order == null || instance.localIndex() > 0 || ends.localRuns.isEmpty()
         ? sink
         : new MergingSinkOperator(new RunMergeOperator(context, order, true, ends.localRuns), sink);
   }
@@ -169,6 +166,11 @@ public final class QueryExchanges implements AutoCloseable {
     }
     return new ExchangeSourceOperator(
         context, inboxes.getFirst(), getQueueIndex(producerStageId, context.getInstanceId()));
+  }
+
+  private ExchangeOutput getOutput(InstanceId producer) {
+    boolean isMerge = definitions.get(producer.stageId()).order() != null;
+    return endsByStage.get(producer.stageId()).outputs.get(isMerge ? producer.localIndex() : 0);
   }
 
   private int getQueueIndex(int producerStageId, InstanceId consumer) {

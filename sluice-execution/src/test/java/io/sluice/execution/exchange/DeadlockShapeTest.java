@@ -7,6 +7,7 @@ import io.sluice.plan.JoinType;
 import io.sluice.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,18 @@ class DeadlockShapeTest {
     Relation probe = builder.shuffleBatches(scanDistinctKeys(200_000));
     SimulatedAttempt attempt =
         assertSortedResult(builder.joinRows(JoinType.SEMI, probe, scanDistinctKeys(0), false));
+    assertThat(attempt.getScannedRowCount()).isLessThan(20_000);
+  }
+
+  /** Shape 14. Only one partition gets rows, so the others are parked when the limit is reached. */
+  @Test
+  void satisfiedLimitStopsTheScansBehindParkedPartitions() {
+    List<TestRow> oneKey = Collections.nCopies(200_000, new TestRow(1, 1));
+    Relation gathered = builder.gatherRows(builder.shuffleByKey(builder.scanRows(oneKey)));
+    SimulatedAttempt attempt = startAttempt(builder.keepFirstRows(gathered, 1_000));
+    waitForEnd(attempt);
+
+    assertThat(attempt.getResultRows()).hasSize(1_000);
     assertThat(attempt.getScannedRowCount()).isLessThan(20_000);
   }
 

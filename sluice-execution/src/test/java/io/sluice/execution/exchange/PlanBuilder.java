@@ -66,12 +66,16 @@ final class PlanBuilder {
 
   /** Keeps the least {@code rowCount} rows, which closes the merge early. */
   Relation limitRows(Relation input, int rowCount) {
-    Relation sorted = sortRows(input);
+    return keepFirstRows(sortRows(input), rowCount);
+  }
+
+  /** The input has one partition. */
+  Relation keepFirstRows(Relation input, int rowCount) {
     Expression limit = new Expression.Constant(new Value.Int64(rowCount), DataType.BIGINT);
     return new Relation(
-        new PlanNode.Limit(sorted.node(), null, limit),
+        new PlanNode.Limit(input.node(), null, limit),
         false,
-        sorted.rows().stream().limit(rowCount).toList());
+        input.rows().stream().limit(rowCount).toList());
   }
 
   /** Both inputs are parallel. */

@@ -31,6 +31,7 @@ public final class FrameSender extends Endpoint implements AutoCloseable {
   private final IntSupplier priority;
   private final @Nullable Stream[] streams;
   private final List<Waker> waiters = new ArrayList<>(0);
+  private Runnable completionListener = () -> {};
 
   FrameSender(StreamService service, ChannelEnd end, IntSupplier priority) {
     super(service, end);
@@ -69,6 +70,11 @@ public final class FrameSender extends Endpoint implements AutoCloseable {
     return checkOrWait(openPeers.isEmpty(), waker);
   }
 
+  /** Sets the listener that is called, without locks, if {@link #isComplete} becomes true later. */
+  public synchronized void setCompletionListener(Runnable listener) {
+    completionListener = listener;
+  }
+
   /** Drops the unsent frames. An unfinished stream never ends at its receiver. Idempotent. */
   @Override
   public void close() {
@@ -99,6 +105,9 @@ public final class FrameSender extends Endpoint implements AutoCloseable {
       streams[receiverIndex] = null;
       if (stream != null) {
         memory.release(stream.queuedOffset - stream.sentOffset);
+      }
+      if (openPeers.isEmpty()) {
+        deferCall(completionListener);
       }
       wakeWaiters();
     } else if (stream != null) {
