@@ -24,9 +24,9 @@ import org.slf4j.LoggerFactory;
  * Runs the cache's background work on the I/O executor, in steps that are short enough for the
  * reads of queries to run between them. Thread-safe.
  *
- * <p>Arrivals and merges each have a lane of their own. Other steps would slow down the queries
- * that stream, so during a short burst of cold scans none starts. Otherwise one runs at a time, and
- * more as cold scans continue.
+ * <p>Arrivals, merges and writes each have a lane of their own. Other steps would slow down the
+ * queries that stream, so during a short burst of cold scans none starts. Otherwise one runs at a
+ * time, and more as cold scans continue.
  */
 final class BackgroundQueue {
   static final CompletableFuture<Void> DONE = CompletableFuture.allOf();
@@ -45,6 +45,8 @@ final class BackgroundQueue {
     /** Loads new files, whose snapshot a coordinator is holding back. */
     ARRIVAL,
     MERGE,
+    /** Writes loaded segments to the disk tier. */
+    WRITE,
     /** Loads what a query has streamed. */
     REQUESTED,
     /** Loads the tenants whose queries this worker gets. */
@@ -215,6 +217,7 @@ final class BackgroundQueue {
     return switch (priority) {
       case ARRIVAL -> getLane(priority).runningCount < ioExecutor.getThreadCount();
       case MERGE -> getLane(priority).runningCount < Math.ceilDiv(ioExecutor.getThreadCount(), 2);
+      case WRITE -> getLane(priority).runningCount < Math.ceilDiv(ioExecutor.getThreadCount(), 4);
       case REQUESTED, OWNED, OVERFLOW -> countRunningLoads() < loadLimit;
       case STANDBY, STANDBY_OVERFLOW ->
           countRunningLoads() < (isUnrestricted ? loadLimit : Math.min(1, loadLimit))
@@ -226,7 +229,8 @@ final class BackgroundQueue {
   private int countRunningLoads() {
     return lanes.values().stream().mapToInt(lane -> lane.runningCount).sum()
         - getLane(LoadPriority.ARRIVAL).runningCount
-        - getLane(LoadPriority.MERGE).runningCount;
+        - getLane(LoadPriority.MERGE).runningCount
+        - getLane(LoadPriority.WRITE).runningCount;
   }
 
   private void runStep(Step step) {

@@ -43,6 +43,10 @@ abstract sealed class CacheItem permits Segment, FileGroup, SharedDictionary, Ca
     return pinCount.get() > 0;
   }
 
+  final long getReservedBytes() {
+    return reservedBytes.get();
+  }
+
   /** Takes over {@code bytes} that are already reserved. */
   final void addReservedBytes(long bytes) {
     reservedBytes.addAndGet(bytes);

@@ -62,29 +62,36 @@ final class ColumnStore implements ColumnTarget {
   /** Writes the column if the segment has it, and {@code diskTier} does not. */
   void storeColumn(int segmentIndex, DiskTier diskTier) {
     Segment segment = segments.get(segmentIndex);
-    if (segment.getRowCount() > 0
-        && segment.hasColumn(column)
-        && !isDerived(column, segment.getKey())
-        && !diskTier.hasRecord(createRecordKey(segment))) {
-      writeColumn(segment, segment.getColumn(column), diskTier);
+    if (segment.getRowCount() == 0
+        || !segment.hasColumn(column)
+        || findConstant(column, segment.getKey()) != null) {
+      return;
+    }
+    RecordKey key = createRecordKey(segment);
+    if (!diskTier.hasRecord(key)) {
+      try (ScopedBudget scratch = new ScopedBudget(budget)) {
+        diskTier.writeRecord(key, encodeColumn(segment, diskTier, scratch));
+      }
     }
   }
 
-  /** Returns whether the values of {@code column} follow from {@code key}. */
-  static boolean isDerived(CachedColumn column, SegmentKey key) {
-    return column.isTenantColumn() && key instanceof SegmentKey.Tenant;
+  /** Returns the value of {@code column} if it follows from {@code key}, or else null. */
+  static @Nullable Value findConstant(CachedColumn column, SegmentKey key) {
+    return column.isTenantColumn() && key instanceof SegmentKey.Tenant(Value tenant)
+        ? tenant
+        : null;
   }
 
   /** Adds the column if it follows from the segment's key, and returns whether it does. */
   boolean tryDeriveColumn(int segmentIndex) {
     Segment segment = segments.get(segmentIndex);
-    if (column.isTenantColumn() && segment.getKey() instanceof SegmentKey.Tenant(Value tenant)) {
+    Value tenant = findConstant(column, segment.getKey());
+    if (tenant != null) {
       addColumn(
           segmentIndex,
           SegmentBuilder.buildTenantColumn(family.getType(), tenant, segment.getRowCount()));
-      return true;
     }
-    return false;
+    return tenant != null;
   }
 
   /** Adds the column if the disk tier has it, and returns whether it does. */
@@ -109,22 +116,24 @@ final class ColumnStore implements ColumnTarget {
     segment.addColumn(column, encoded, isUndecided && DictionaryDomain.mayBeKey(encoded));
   }
 
-  private void writeColumn(Segment segment, EncodedColumn encoded, DiskTier diskTier) {
-    try (ScopedBudget scratch = new ScopedBudget(budget)) {
-      scratch.reserve(encoded.getRetainedBytes());
-      ByteBuffer content = SegmentCodec.allocateBuffer(encoded.getRetainedBytes());
-      DictionaryDomain domain = encoded.getDomain();
-      if (domain == null) {
-        content.putInt(NO_GENERATION);
-      } else {
-        SharedDictionary dictionary = segment.getDictionary(domain);
-        content
-            .putInt(dictionary.getKey().generation())
-            .putLong(dictionary.saveEntries(diskTier, scratch));
-      }
-      SegmentCodec.encodeColumn(encoded, content);
-      diskTier.writeRecord(createRecordKey(segment), content.flip());
+  /**
+   * Returns the content of a column's record, after storing the dictionary entries that it uses.
+   */
+  private ByteBuffer encodeColumn(Segment segment, DiskTier diskTier, ScopedBudget scratch) {
+    EncodedColumn encoded = segment.getColumn(column);
+    scratch.reserve(encoded.getRetainedBytes());
+    ByteBuffer content = SegmentCodec.allocateBuffer(encoded.getRetainedBytes());
+    DictionaryDomain domain = encoded.getDomain();
+    if (domain == null) {
+      content.putInt(NO_GENERATION);
+    } else {
+      SharedDictionary dictionary = segment.getDictionary(domain);
+      content
+          .putInt(dictionary.getKey().generation())
+          .putLong(dictionary.saveEntries(diskTier, scratch));
     }
+    SegmentCodec.encodeColumn(encoded, content);
+    return content.flip();
   }
 
   private @Nullable EncodedColumn decodeColumn(Segment segment, ByteBuffer input) {

@@ -30,8 +30,9 @@ import org.slf4j.LoggerFactory;
  * Records on a worker's local disk, in a log of a few large files that is kept across restarts.
  * When the log is full, its oldest file is deleted. A file that is mostly obsolete is deleted once
  * its other records have been appended again. Thread-safe. Calls block, except {@link #hasRecord}.
+ * Only writers take the monitor.
  *
- * <p>No failure of this tier fails a query: a damaged file is deleted, and the caller decodes
+ * <p>No failure of this tier fails a query: a damaged record is forgotten, and the caller decodes
  * Parquet instead.
  */
 public final class DiskTier implements AutoCloseable {
@@ -149,7 +150,9 @@ public final class DiskTier implements AutoCloseable {
       readBytes.add(extent.length());
       return content == null ? null : decoder.apply(content);
     } catch (IOException failure) {
-      discardFile(file, failure);
+      // The file may just have been deleted. Deleting a damaged one here would wait for a writer.
+      LOGGER.debug("discarding a cache record: " + failure);
+      index.removeExtent(key.computeHash(), extent);
       return null;
     } finally {
       if (pooled != null) {
@@ -160,13 +163,13 @@ public final class DiskTier implements AutoCloseable {
 
   /** Stores {@code content}, in place of any earlier record with that key. */
   void writeRecord(RecordKey key, ByteBuffer content) {
-    appendRecord(key, content);
-    enforceCapacity();
+    appendRecord(key, LogFile.createHeader(key, content), content);
   }
 
   /** Forgets a record that is of no use, so that it is written again. */
   void removeRecord(RecordKey key) {
-    index.removeExtent(key.computeHash());
+    long hash = key.computeHash();
+    index.removeExtent(hash, index.findExtent(hash));
   }
 
   /** Deletes the records of the file groups in {@code groupIds}. */
@@ -209,18 +212,16 @@ public final class DiskTier implements AutoCloseable {
 
   private synchronized void copyRecord(LogFile source, RecordKey key, RecordIndex.Extent extent)
       throws IOException {
-    index.putExtent(key.computeHash(), prepareFile().copyRecord(source, key, extent));
-    advanceLog(extent.length());
+    commitRecord(key, prepareFile().copyRecord(source, key, extent));
   }
 
-  private synchronized void appendRecord(RecordKey key, ByteBuffer content) {
+  private synchronized void appendRecord(RecordKey key, ByteBuffer header, ByteBuffer content) {
     try {
-      RecordIndex.Extent extent = prepareFile().appendRecord(key, content);
-      index.putExtent(key.computeHash(), extent);
-      advanceLog(extent.length());
+      commitRecord(key, prepareFile().appendRecord(key, header, content));
     } catch (IOException failure) {
       abandonOpenFile(failure);
     }
+    enforceCapacity();
   }
 
   @GuardedBy("this")
@@ -231,6 +232,12 @@ public final class DiskTier implements AutoCloseable {
       files.put(endPosition, openFile);
     }
     return openFile;
+  }
+
+  @GuardedBy("this")
+  private void commitRecord(RecordKey key, RecordIndex.Extent extent) {
+    index.putExtent(key.computeHash(), extent);
+    advanceLog(extent.length());
   }
 
   @GuardedBy("this")

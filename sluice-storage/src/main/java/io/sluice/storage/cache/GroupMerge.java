@@ -103,7 +103,7 @@ final class GroupMerge {
     List<Segment> pinned = new ArrayList<>();
     try {
       inputs.forEach(input -> restoreBucket(input.group(), bucket, pinned));
-      loader.writeGroup(
+      GroupWriter.writeGroup(
           merged,
           LoadCause.DEMAND,
           (writer, budget) -> {
@@ -115,7 +115,7 @@ final class GroupMerge {
               assignSources(sources)
                   .forEach((key, keySources) -> mergeSegment(key, keySources, writer, budget));
               merged.recordLoad(buckets, columns);
-              writer.storeSegments(columns);
+              writer.storeSegments();
             }
             return sources != null;
           });

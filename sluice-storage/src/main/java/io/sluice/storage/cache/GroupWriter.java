@@ -1,11 +1,13 @@
 package io.sluice.storage.cache;
 
 import io.netty.buffer.Unpooled;
+import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.SegmentBuilder;
 import io.sluice.storage.segment.SegmentCodec;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.SourceRows;
+import io.sluice.storage.source.TenantBuckets;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -30,10 +33,33 @@ final class GroupWriter implements AutoCloseable {
   private final LoadBudget budget;
   private List<Segment> segments = new ArrayList<>();
 
-  GroupWriter(FileGroup group, LoadBudget budget) {
+  private GroupWriter(FileGroup group, LoadBudget budget) {
     this.group = group;
     this.diskTier = group.findDiskTier();
     this.budget = budget;
+  }
+
+  /** Returns the result of {@code action}, or null if the memory does not suffice. */
+  static <T> @Nullable T writeGroup(
+      FileGroup group, LoadCause cause, BiFunction<GroupWriter, LoadBudget, T> action) {
+    if (!group.tryPin()) {
+      return null;
+    }
+    try (LoadBudget budget =
+            new LoadBudget(
+                group.getResources().queue(),
+                cause.mayEvict(),
+                SegmentLoader.LOAD_CAPACITY_DIVISOR);
+        GroupWriter writer = new GroupWriter(group, budget)) {
+      return action.apply(writer, budget);
+    } catch (QueryException failure) {
+      if (LoadBudget.isRefusal(failure)) {
+        return null;
+      }
+      throw failure;
+    } finally {
+      group.releasePin();
+    }
   }
 
   /** Reads the stored directories of {@code buckets}, and returns the buckets that have none. */
@@ -67,10 +93,6 @@ final class GroupWriter implements AutoCloseable {
           BucketDirectory.divideTenants(
               bucket, rowCountsByBucket.getOrDefault(bucket, Map.of()), isSeparate);
       group.addDirectory(bucket, directory, budget);
-      writeRecord(
-          () -> RecordKey.forDirectory(group, bucket),
-          directory.estimateRetainedBytes(),
-          () -> ByteBuffer.wrap(directory.encode()));
     }
   }
 
@@ -88,7 +110,8 @@ final class GroupWriter implements AutoCloseable {
    */
   void loadSegments(
       List<SegmentKey> keys, List<CachedColumn> columns, Supplier<SegmentBuilder> builder) {
-    List<SegmentKey> absentKeys = keys.stream().filter(key -> !tryOpenSegment(key)).toList();
+    List<SegmentKey> absentKeys =
+        keys.stream().filter(key -> !tryPinSegment(key) && !tryRestoreSegment(key)).toList();
     if (!absentKeys.isEmpty()) {
       Iterator<SourceRows> located =
           builder.get().locateSegments(absentKeys, group::locateKey).iterator();
@@ -101,19 +124,42 @@ final class GroupWriter implements AutoCloseable {
     columns.forEach(column -> loadColumn(column, builder));
   }
 
-  /** Writes what the disk tier lacks of the segments and their {@code columns}. */
-  void storeSegments(List<CachedColumn> columns) {
-    if (diskTier == null) {
+  /** Adds the segment of {@code key} if it is in memory, and returns whether it is. */
+  boolean tryPinSegment(SegmentKey key) {
+    Segment segment = group.tryPinSegment(key, List.of());
+    return segment != null && segments.add(segment);
+  }
+
+  /** Writes what the disk tier lacks of the segments. The caller holds no claim. */
+  void storeSegments() {
+    if (diskTier == null || group.isRetired()) {
       return;
     }
-    for (Segment segment : segments) {
-      RecordKey key = RecordKey.forSegment(group, segment.getKey(), null);
-      SourceRows rows = segment.getSourceRows();
-      if (!diskTier.hasRecord(key)) {
-        writeRecord(() -> key, rows.getRetainedBytes(), () -> SegmentCodec.encodeRows(rows));
+    group.getResources().storedGroups().addGroup(group);
+    for (int bucket = 0; bucket < TenantBuckets.COUNT; bucket++) {
+      BucketDirectory directory = group.findDirectory(bucket);
+      if (directory != null) {
+        storeRecord(
+            diskTier,
+            RecordKey.forDirectory(group, bucket),
+            directory.estimateRetainedBytes(),
+            () -> ByteBuffer.wrap(directory.encode()));
       }
-      for (CachedColumn column : columns) {
-        new ColumnStore(column, List.of(segment), budget).storeColumn(0, diskTier);
+    }
+    List<ColumnStore> stores =
+        group.listLoadedColumns().stream()
+            .map(column -> new ColumnStore(column, segments, budget))
+            .toList();
+    for (int index = 0; index < segments.size(); index++) {
+      Segment segment = segments.get(index);
+      SourceRows rows = segment.getSourceRows();
+      storeRecord(
+          diskTier,
+          RecordKey.forSegment(group, segment.getKey(), null),
+          rows.getRetainedBytes(),
+          () -> SegmentCodec.encodeRows(rows));
+      for (ColumnStore store : stores) {
+        store.storeColumn(index, diskTier);
       }
     }
   }
@@ -130,14 +176,10 @@ final class GroupWriter implements AutoCloseable {
     segments.forEach(Segment::releasePin);
   }
 
-  private boolean tryOpenSegment(SegmentKey key) {
-    Segment segment = group.tryPinSegment(key, List.of());
-    if (segment == null) {
-      SourceRows rows =
-          readRecord(() -> RecordKey.forSegment(group, key, null), SegmentCodec::decodeRows);
-      segment = rows == null ? null : group.createSegment(key, rows, budget);
-    }
-    return segment != null && segments.add(segment);
+  private boolean tryRestoreSegment(SegmentKey key) {
+    SourceRows rows =
+        readRecord(() -> RecordKey.forSegment(group, key, null), SegmentCodec::decodeRows);
+    return rows != null && segments.add(group.createSegment(key, rows, budget));
   }
 
   private void loadColumn(CachedColumn column, Supplier<SegmentBuilder> builder) {
@@ -160,11 +202,11 @@ final class GroupWriter implements AutoCloseable {
     }
   }
 
-  private void writeRecord(Supplier<RecordKey> key, long byteCount, Supplier<ByteBuffer> encoder) {
-    if (diskTier != null) {
-      group.getResources().storedGroups().addGroup(group);
+  private void storeRecord(
+      DiskTier target, RecordKey key, long byteCount, Supplier<ByteBuffer> encoder) {
+    if (!target.hasRecord(key)) {
       budget.reserve(byteCount);
-      diskTier.writeRecord(key.get(), encoder.get());
+      target.writeRecord(key, encoder.get());
       budget.release(byteCount);
     }
   }

@@ -126,10 +126,15 @@ final class LogFile {
         : null;
   }
 
-  RecordIndex.Extent appendRecord(RecordKey key, ByteBuffer content) throws IOException {
-    int length = HEADER_BYTES + key.name().length + content.remaining();
-    ByteBuffer header = encodeHeader(key, length);
-    header.putInt(0, computeChecksum(header.duplicate().position(LENGTH_OFFSET), content));
+  /** Returns what precedes {@code content} in its record, with the checksum of both. */
+  static ByteBuffer createHeader(RecordKey key, ByteBuffer content) {
+    ByteBuffer header = encodeHeader(key, HEADER_BYTES + key.name().length + content.remaining());
+    return header.putInt(0, computeChecksum(header.duplicate().position(LENGTH_OFFSET), content));
+  }
+
+  RecordIndex.Extent appendRecord(RecordKey key, ByteBuffer header, ByteBuffer content)
+      throws IOException {
+    int length = header.remaining() + content.remaining();
     long offset = getSize();
     for (ByteBuffer buffer : List.of(header, content)) {
       while (buffer.hasRemaining()) {

@@ -46,9 +46,10 @@ final class RecordIndex {
     lengths[slot] = extent.length();
   }
 
-  synchronized void removeExtent(long hash) {
-    int slot = findSlot(hash);
-    if (hashes[slot] == hash) {
+  /** Forgets the record of {@code hash}, unless it has moved away from {@code extent}. */
+  synchronized void removeExtent(long hash, @Nullable Extent extent) {
+    if (extent != null && extent.equals(findExtent(hash))) {
+      int slot = findSlot(hash);
       hashes[slot] = 0;
       endPositions[slot] = 0;
     }

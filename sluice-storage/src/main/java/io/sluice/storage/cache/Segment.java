@@ -2,6 +2,7 @@ package io.sluice.storage.cache;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
@@ -45,7 +46,7 @@ public final class Segment extends CacheItem {
   private volatile @Nullable KnownMask latestMask;
   private volatile @Nullable KnownMask previousMask;
 
-  /** Written by loads, which hold a pin, and read after eviction. */
+  @GuardedBy("this")
   private final List<SharedDictionary> dictionaries = new ArrayList<>(0);
 
   /** Creates a pinned segment of the pinned {@code group}, and reserves its memory. */
@@ -140,14 +141,14 @@ public final class Segment extends CacheItem {
   }
 
   /** Takes over one pin of {@code dictionary} until the segment is evicted, and returns it. */
-  SharedDictionary attachDictionary(SharedDictionary dictionary) {
+  synchronized SharedDictionary attachDictionary(SharedDictionary dictionary) {
     dictionaries.add(dictionary);
     dictionary.addAttachedRows(getRowCount());
     return dictionary;
   }
 
   /** Returns the attached dictionary of {@code domain}. */
-  SharedDictionary getDictionary(DictionaryDomain domain) {
+  synchronized SharedDictionary getDictionary(DictionaryDomain domain) {
     return dictionaries.stream().filter(each -> each.getDomain() == domain).findAny().orElseThrow();
   }
 
@@ -188,7 +189,7 @@ public final class Segment extends CacheItem {
   }
 
   /** Returns the bytes of the dictionaries that no other segment uses. */
-  private long detachDictionaries(Predicate<SharedDictionary> filter) {
+  private synchronized long detachDictionaries(Predicate<SharedDictionary> filter) {
     long evictedBytes = 0;
     for (SharedDictionary dictionary : dictionaries) {
       if (filter.test(dictionary)) {

@@ -13,7 +13,6 @@ import io.sluice.storage.segment.SourceChunk;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +31,7 @@ public final class SegmentLoader {
   private final Predicate<SegmentKey> hasDictionary;
   private final long maxScratchBytes;
   private final LoadClaims claims;
+  private final SegmentWriter segmentWriter;
   private volatile ExtractSource peers = ExtractSource.NONE;
   private volatile int peerCount;
 
@@ -47,6 +47,7 @@ public final class SegmentLoader {
     this.hasDictionary = hasDictionary;
     this.maxScratchBytes = queue.getCapacityBytes() / SCRATCH_CAPACITY_DIVISOR;
     this.claims = new LoadClaims(maxScratchBytes);
+    this.segmentWriter = new SegmentWriter(queue, steps);
   }
 
   /** Sets the {@code peerCount} workers, this one included, that decode chunks for each other. */
@@ -75,7 +76,8 @@ public final class SegmentLoader {
     BitSet allBuckets = SegmentLoad.forKeys(group, keys, columns, 0).buckets();
     allBuckets.or(buckets);
     if (!group.findUnknownBuckets(allBuckets).isEmpty()) {
-      writeGroup(group, LoadCause.DEMAND, (writer, _) -> writer.restoreDirectories(allBuckets));
+      GroupWriter.writeGroup(
+          group, LoadCause.DEMAND, (writer, _) -> writer.restoreDirectories(allBuckets));
     }
     return group.findUnknownBuckets(buckets).isEmpty()
         && Stream.concat(
@@ -91,7 +93,7 @@ public final class SegmentLoader {
       return true;
     }
     synchronized (group.directoryLock) {
-      return writeGroup(
+      return GroupWriter.writeGroup(
               group,
               cause,
               (writer, budget) ->
@@ -161,55 +163,40 @@ public final class SegmentLoader {
     if (scratchBytes > queue.getCapacityBytes() / LOAD_CAPACITY_DIVISOR) {
       return new LoadOutcome.Refused();
     }
-    return claims.runClaimed(
-        load,
-        scratchBytes,
-        () -> {
-          List<Segment> segments =
-              writeGroup(
-                  load.group(),
-                  cause,
-                  (writer, budget) -> {
-                    LazyBuilder builder = new LazyBuilder(load, cause, budget);
-                    if (load.keys().isEmpty()) {
-                      readDirectories(writer, load.buckets(), builder);
-                    }
-                    load.group().recordLoad(load.buckets(), load.columns());
-                    writer.loadSegments(load.listKeys(), load.columns(), builder::getBuilder);
-                    // While memory is being filled, the writes are left to the pass that follows.
-                    if (cause == LoadCause.OVERFLOW
-                        || (builder.builder != null
-                            && !(steps.isBusy(BackgroundQueue.LoadPriority.OWNED)
-                                && queue.hasFreeBytes(0)))) {
-                      writer.storeSegments(load.columns());
-                    }
-                    return writer.takeSegments();
-                  });
-          return segments == null ? new LoadOutcome.Refused() : new LoadOutcome.Loaded(segments);
-        });
+    LoadOutcome outcome = claims.runClaimed(load, scratchBytes, () -> runLoad(load, cause));
+    // No query waits for such a load, and its writes limit the rate of the following ones.
+    if (cause == LoadCause.OVERFLOW && outcome instanceof LoadOutcome.Loaded) {
+      SegmentWriter.writeSegments(load.group(), load.listKeys());
+    }
+    return outcome;
   }
 
   boolean hasDictionary(SegmentKey key) {
     return hasDictionary.test(key);
   }
 
-  /** Returns the result of {@code action}, or null if the memory does not suffice. */
-  <T> @Nullable T writeGroup(
-      FileGroup group, LoadCause cause, BiFunction<GroupWriter, LoadBudget, T> action) {
-    if (!group.tryPin()) {
-      return null;
-    }
-    try (LoadBudget budget = new LoadBudget(queue, cause.mayEvict(), LOAD_CAPACITY_DIVISOR);
-        GroupWriter writer = new GroupWriter(group, budget)) {
-      return action.apply(writer, budget);
-    } catch (QueryException failure) {
-      if (LoadBudget.isRefusal(failure)) {
-        return null;
-      }
-      throw failure;
-    } finally {
-      group.releasePin();
-    }
+  private LoadOutcome runLoad(SegmentLoad load, LoadCause cause) {
+    List<Segment> segments =
+        GroupWriter.writeGroup(
+            load.group(),
+            cause,
+            (writer, budget) -> {
+              LazyBuilder builder = new LazyBuilder(load, cause, budget);
+              if (load.keys().isEmpty()) {
+                readDirectories(writer, load.buckets(), builder);
+              }
+              load.group().recordLoad(load.buckets(), load.columns());
+              writer.loadSegments(load.listKeys(), load.columns(), builder::getBuilder);
+              List<Segment> loaded = writer.takeSegments();
+              // While memory is being filled, the writes are left to the pass that follows.
+              if (cause != LoadCause.OVERFLOW
+                  && builder.builder != null
+                  && !(steps.isBusy(BackgroundQueue.LoadPriority.OWNED) && queue.hasFreeBytes(0))) {
+                segmentWriter.scheduleWrite(load.group(), loaded);
+              }
+              return loaded;
+            });
+    return segments == null ? new LoadOutcome.Refused() : new LoadOutcome.Loaded(segments);
   }
 
   private static boolean isStored(
@@ -221,7 +208,7 @@ public final class SegmentLoader {
     return diskTier.hasRecord(RecordKey.forSegment(group, key, null))
         && columns.stream()
             .allMatch(column ->
-                ColumnStore.isDerived(column, key)
+                ColumnStore.findConstant(column, key) != null
                     || isExempt.test(column)
                     || diskTier.hasRecord(RecordKey.forSegment(group, key, column)));
   }

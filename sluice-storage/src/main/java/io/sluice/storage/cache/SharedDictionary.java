@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,11 +39,13 @@ final class SharedDictionary extends CacheItem {
   private final Key key;
   private final DictionaryDomain domain;
 
-  /** Begins with that of the empty dictionary. */
-  @GuardedBy("this")
-  private long[] checkpoints;
+  /** Held while entries are written. Loads, which take the monitor, never wait for it. */
+  private final Object saveLock = new Object();
 
-  @GuardedBy("this")
+  /** Begins with that of the empty dictionary. Replaced under {@link #saveLock}. */
+  private volatile long[] checkpoints;
+
+  @GuardedBy("saveLock")
   private int savedCount;
 
   /** Whether a small group has been adopted since the last sweep. */
@@ -154,29 +157,32 @@ final class SharedDictionary extends CacheItem {
   }
 
   /** Stores the entries that are not on disk yet, and returns the checkpoint of all. Blocks. */
-  synchronized long saveEntries(DiskTier diskTier, MemoryBudget scratch) {
-    FlatVector entries = domain.getDictionary().getValues();
-    long checkpoint = checkpoints[checkpoints.length - 1];
-    int addedCount = entries.getRowCount() - savedCount;
-    if (addedCount == 0) {
-      return checkpoint;
+  long saveEntries(DiskTier diskTier, MemoryBudget scratch) {
+    synchronized (saveLock) {
+      FlatVector entries = domain.getDictionary().getValues();
+      long checkpoint = checkpoints[checkpoints.length - 1];
+      int addedCount = entries.getRowCount() - savedCount;
+      if (addedCount == 0) {
+        return checkpoint;
+      }
+      scratch.reserve(2 * entries.getUsedBytes() * addedCount / entries.getRowCount());
+      FlatVector added = family.getType().createVector();
+      added.appendRange(entries, savedCount, addedCount);
+      ByteBuffer content = SegmentCodec.allocateBuffer(added.getRetainedBytes());
+      SegmentCodec.encodeVector(added, content.putLong(checkpoint));
+      long nextCheckpoint =
+          VectorHasher.computeFingerprint(
+              content.array(), content.arrayOffset(), content.position());
+      diskTier.writeRecord(
+          createRecordKey(family, key, checkpoint), content.putLong(0, nextCheckpoint).flip());
+      checkpoints =
+          LongStream.concat(Arrays.stream(checkpoints), LongStream.of(nextCheckpoint)).toArray();
+      savedCount += addedCount;
+      return nextCheckpoint;
     }
-    scratch.reserve(2 * entries.getUsedBytes() * addedCount / entries.getRowCount());
-    FlatVector added = family.getType().createVector();
-    added.appendRange(entries, savedCount, addedCount);
-    ByteBuffer content = SegmentCodec.allocateBuffer(added.getRetainedBytes());
-    SegmentCodec.encodeVector(added, content.putLong(checkpoint));
-    long nextCheckpoint =
-        VectorHasher.computeFingerprint(content.array(), content.arrayOffset(), content.position());
-    diskTier.writeRecord(
-        createRecordKey(family, key, checkpoint), content.putLong(0, nextCheckpoint).flip());
-    checkpoints = Arrays.copyOf(checkpoints, checkpoints.length + 1);
-    checkpoints[checkpoints.length - 1] = nextCheckpoint;
-    savedCount += addedCount;
-    return nextCheckpoint;
   }
 
-  synchronized boolean hasCheckpoint(long checkpoint) {
+  boolean hasCheckpoint(long checkpoint) {
     return Arrays.stream(checkpoints).anyMatch(known -> known == checkpoint);
   }
 

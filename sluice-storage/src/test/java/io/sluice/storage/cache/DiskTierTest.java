@@ -53,9 +53,21 @@ class DiskTierTest {
   }
 
   @Test
+  void writesSegmentsOnlyAfterTheirScanHasItsRows() {
+    TestWorker worker = startWorker(1 << 30);
+
+    TestWorker.assertSameRows(worker.readTable(table), expectedRows);
+    assertThat(worker.getCache().getDiskBytes()).isZero();
+    worker.runOperations();
+    assertThat(worker.getCache().getDiskBytes()).isPositive();
+  }
+
+  @Test
   void keepsStoredGroupAfterRestartAlthoughFileHasArrived() throws IOException {
     Path second = Files.copy(parquetFile, parquetFile.resolveSibling("b.parquet"));
-    startWorker(1 << 30).readTable(openTable());
+    TestWorker first = startWorker(1 << 30);
+    first.readTable(openTable());
+    first.runOperations();
     Files.copy(parquetFile, parquetFile.resolveSibling("ab.parquet"));
     TableSnapshot extended = openTable();
     Files.delete(parquetFile);
@@ -111,6 +123,7 @@ class DiskTierTest {
   private TestWorker fillDiskTier(long capacityBytes) {
     TestWorker worker = startWorker(capacityBytes);
     TestWorker.assertSameRows(worker.readTable(table), expectedRows);
+    worker.runOperations();
     return worker;
   }
 
