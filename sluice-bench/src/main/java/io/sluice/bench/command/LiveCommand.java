@@ -51,6 +51,11 @@ final class LiveCommand implements Callable<Integer> {
   boolean isAtRest;
 
   @Option(
+      names = "--start-second",
+      description = "Resume a longer run at this second: the earlier files are added at once.")
+  int startSecond;
+
+  @Option(
       names = "--freshness",
       description = "Seconds after which an answer must include a file: refresh interval plus 2.")
   int freshnessSeconds = 7;
@@ -112,7 +117,9 @@ final class LiveCommand implements Callable<Integer> {
   private void runLoad(LiveTables tables, Target target, AnswerLog answers) throws Exception {
     Workload workload = options.loadWorkload();
     int secondCount =
-        (int) (clients.load.warmupSeconds + clients.load.durationSeconds / (isAtRest ? 2 : 1));
+        startSecond
+            + (int)
+                (clients.load.warmupSeconds + clients.load.durationSeconds / (isAtRest ? 2 : 1));
     Arrivals arrivals =
         Arrivals.generateFiles(
             options.workload.findDirectory(),
@@ -121,22 +128,21 @@ final class LiveCommand implements Callable<Integer> {
             rowsPerSecond,
             secondCount,
             options.duckDb.createParallelLimits());
+    int firstLiveSecond = isAtRest ? secondCount : startSecond;
+    for (int second = 0; second < firstLiveSecond; second++) {
+      tables.addFiles(arrivals.getFiles(second), history);
+    }
+    Thread.sleep(Duration.ofSeconds(firstLiveSecond > 0 ? freshnessSeconds : 0));
     try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
-      long startNanos = System.nanoTime();
+      long startNanos = System.nanoTime() - TimeUnit.SECONDS.toNanos(startSecond);
       Future<?> publication =
           executor.submit(() -> {
-            for (int second = 0; second < secondCount; second++) {
-              if (!isAtRest) {
-                LoadGenerator.waitUntil(startNanos + TimeUnit.SECONDS.toNanos(second + 1L));
-              }
+            for (int second = firstLiveSecond; second < secondCount; second++) {
+              LoadGenerator.waitUntil(startNanos + TimeUnit.SECONDS.toNanos(second + 1L));
               tables.addFiles(arrivals.getFiles(second), history);
             }
             return null;
           });
-      if (isAtRest) {
-        publication.get();
-        Thread.sleep(Duration.ofSeconds(freshnessSeconds));
-      }
       clients.runClients(
           workload,
           target,
