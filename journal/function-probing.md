@@ -40,15 +40,29 @@ for most practical patterns that backtracking already has PostgreSQL's order: 0.
 ## What still differs
 
 - Trailing zeros, where one column or array holds decimals of several scales.
-- The JDK had the rules 2026a and PostgreSQL 2026c, so 7 zone names differ for January 2027.
-  In 6 more, Joda-Time's rules differ from the JDK's then, so `TZ` prints the offset.
 - Two malformed number templates.
 - `to_char(..., 'TZ')` at 741 instants from 1840 to 2024 matches in 589 of 597 zones. Windhoek has WAT for CAT in
   1990, and Dublin and Eire are error 0A000 in the summer of 1925. In five zones, PostgreSQL's copy of the rules differs;
   for the three that we checked, the operating system's copy agrees with Sluice.
-- `ORDER BY` of two equal items that are separate keys of grouping sets. PostgreSQL sorts only by the first.
 - Ties in windows, which PostgreSQL's unstable sort decides.
 - `pg_typeof` and the result's type for `regclass` and `current_time`; the order of `oid::regclass`.
+
+## Current zone rules
+
+The JDK had the rules 2026a. From late 2026 on, they give a wrong offset for 13 zone names, Vancouver and Casablanca among them.
+
+| Source | Version | Result |
+|---|---|---|
+| ThreeTen-Backport | 2026e | Converts to the JDK's rules without loss, but is a second library and lacks the latest version. |
+| Joda-Time for all years | 2026f | Keeps regions apart that PostgreSQL merges, so times before 1970 would differ. |
+| Joda-Time from 1970 on, the JDK before | 2026f | Chosen. Sampled every five days from 1970 to 2096, the two differ only for those 13 names. |
+
+Our PostgreSQL has 2026c, so it is now the one that is wrong for Winnipeg, Inuvik and Havana.
+
+## Equal keys of grouping sets
+
+We took `SELECT g a, g b ... GROUP BY GROUPING SETS (a, b) ORDER BY a, b` for a mere tie, which it is: PostgreSQL sorts by `a` alone.
+But it also sorts by `a` for `ORDER BY b`, and `DISTINCT` drops rows that differ in `b`. Copying that would break the promise of ordered output, so those forms are refused.
 
 ## Types without a representation
 

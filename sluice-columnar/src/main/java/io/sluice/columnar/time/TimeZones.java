@@ -4,7 +4,6 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.time.zone.ZoneRulesProvider;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -37,11 +36,6 @@ public final class TimeZones {
   }
 
   private TimeZones() {}
-
-  /** Returns the version of the JDK's time zone database, such as {@code 2026a}. */
-  public static String getRulesVersion() {
-    return ZoneRulesProvider.getVersions("UTC").lastKey();
-  }
 
   /**
    * Resolves a region, an abbreviation, or a POSIX offset, in any letter case. POSIX offsets count

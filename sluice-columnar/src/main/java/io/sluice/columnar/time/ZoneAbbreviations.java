@@ -1,5 +1,7 @@
 package io.sluice.columnar.time;
 
+import static io.sluice.columnar.time.ZoneDatabase.hasHistory;
+
 import io.sluice.runtime.error.QueryException;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Time zone abbreviations, such as CEST. The JDK's rules do not record them, so the names of a
- * region's periods come from Joda-Time's copy of the time zone database.
+ * region's periods come from {@link ZoneDatabase}.
  */
 public final class ZoneAbbreviations {
   /** An offset in minutes, and the abbreviations that have it unless the session's zone differs. */
@@ -78,7 +80,7 @@ public final class ZoneAbbreviations {
           isHistorical
               ? MERGED_HISTORIES.computeIfAbsent(zone, ZoneAbbreviations::findMergedHistory)
               : DateTimeZone.forID(zone.getId());
-      if (hasOffset(history, instant, offset)) {
+      if (!isHistorical || hasOffset(history, instant, offset)) {
         return history.getNameKey(instant.toEpochMilli());
       }
     }
@@ -128,7 +130,7 @@ public final class ZoneAbbreviations {
       }
     }
     if (rules != null) {
-      return new ZoneConverter(rules, true);
+      return new ZoneConverter(rules);
     }
     ZoneOffset offset = findDefaultOffset(key);
     return offset == null ? null : new ZoneConverter(offset);
@@ -142,10 +144,6 @@ public final class ZoneAbbreviations {
     return hasHistory(zone)
         ? HISTORIES.computeIfAbsent(zone.getId(), ZoneAbbreviations::readHistory).get(key)
         : null;
-  }
-
-  private static boolean hasHistory(ZoneId zone) {
-    return !(zone instanceof ZoneOffset) && DateTimeZone.getAvailableIDs().contains(zone.getId());
   }
 
   /** An abbreviation has the offset of its latest use, and before any use that of its first. */

@@ -4,11 +4,15 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
+import org.joda.time.DateTimeZone;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Converts between UTC and the local time of one zone. It caches the periods between offset
  * transitions that it has seen last, so a conversion is a table look-up. Not thread-safe.
+ *
+ * <p>Offsets from 1970 on are those of {@link ZoneDatabase}. Earlier ones are the JDK's, which,
+ * like PostgreSQL, merges the regions that agree since 1970.
  */
 public final class ZoneConverter {
   private static final int SLOT_COUNT = 256;
@@ -27,16 +31,20 @@ public final class ZoneConverter {
   private final boolean abbreviated;
 
   private final ZoneRules rules;
+  private final @Nullable DateTimeZone history;
   private Period period = new Period(0, 0, 0);
   private @Nullable Period @Nullable [] slots;
 
   public ZoneConverter(ZoneId zone) {
-    this(zone.getRules(), false);
+    rules = zone.getRules();
+    history = ZoneDatabase.findHistory(zone);
+    abbreviated = false;
   }
 
-  ZoneConverter(ZoneRules rules, boolean abbreviated) {
-    this.rules = rules;
-    this.abbreviated = abbreviated;
+  ZoneConverter(ZoneRules abbreviationRules) {
+    rules = abbreviationRules;
+    history = null;
+    abbreviated = true;
   }
 
   public boolean isFixedOffset() {
@@ -86,15 +94,33 @@ public final class ZoneConverter {
         return cached;
       }
     }
-    Instant time = Instant.ofEpochSecond(Math.floorDiv(instant, Dates.MICROS_PER_SECOND));
-    Period found =
-        new Period(
-            getMicros(rules.previousTransition(time.plusSeconds(1)), Long.MIN_VALUE),
-            getMicros(rules.nextTransition(time), Long.MAX_VALUE),
-            getOffsetMicros(time));
+    Period found = history == null ? readPeriod(instant) : readRegionPeriod(history, instant);
     boolean startsInSlot = found.start() >> SLOT_SHIFT == instant >> SLOT_SHIFT;
     slots[(startsInSlot ? slot + 1 : slot) & (SLOT_COUNT - 1)] = found;
     return found;
+  }
+
+  private Period readPeriod(long instant) {
+    Instant time = Instant.ofEpochSecond(Math.floorDiv(instant, Dates.MICROS_PER_SECOND));
+    return new Period(
+        getMicros(rules.previousTransition(time.plusSeconds(1)), Long.MIN_VALUE),
+        getMicros(rules.nextTransition(time), Long.MAX_VALUE),
+        getOffsetMicros(time));
+  }
+
+  private Period readRegionPeriod(DateTimeZone region, long instant) {
+    Period early = readPeriod(Math.min(instant, 0));
+    if (early.end() <= 0) {
+      return early;
+    }
+    // Joda-Time returns its argument where no transition exists.
+    long millis = Math.max(instant, 0) / 1_000;
+    long previousEnd = region.previousTransition(millis);
+    long end = region.nextTransition(millis);
+    return new Period(
+        previousEnd == millis || previousEnd < 0 ? early.start() : (previousEnd + 1) * 1_000,
+        end == millis || end > Long.MAX_VALUE / 1_000 ? Long.MAX_VALUE : end * 1_000,
+        region.getOffset(millis) * 1_000L);
   }
 
   private long getOffsetMicros(Instant time) {

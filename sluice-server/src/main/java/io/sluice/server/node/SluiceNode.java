@@ -3,7 +3,7 @@ package io.sluice.server.node;
 import io.sluice.cluster.ClusterNode;
 import io.sluice.cluster.ClusterNodeConfig;
 import io.sluice.cluster.config.NodeSettings;
-import io.sluice.columnar.time.TimeZones;
+import io.sluice.columnar.time.ZoneDatabase;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.transport.TransportConfig;
 import io.sluice.server.config.CommonOptions;
@@ -69,7 +69,7 @@ public final class SluiceNode implements AutoCloseable {
         .addKeyValue("internal_address", cluster.getInternalAddress())
         .addKeyValue("thread_count", options.threadCount)
         .addKeyValue("memory", options.getMemoryCap())
-        .addKeyValue("tzdata_version", TimeZones.getRulesVersion())
+        .addKeyValue("tzdata_version", ZoneDatabase.readVersion())
         .log("node started");
   }
 

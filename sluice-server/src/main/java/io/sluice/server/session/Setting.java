@@ -1,7 +1,7 @@
 package io.sluice.server.session;
 
 import io.sluice.cluster.api.SessionState;
-import io.sluice.columnar.time.TimeZones;
+import io.sluice.columnar.time.ZoneDatabase;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.server.config.Durations;
@@ -106,7 +106,7 @@ public record Setting(
     define("max_identifier_length", "63", null);
     define("max_index_keys", "32", null);
     define("default_table_access_method", "parquet", null);
-    define("sluice.tzdata_version", TimeZones.getRulesVersion(), null);
+    define("sluice.tzdata_version", ZoneDatabase.readVersion(), null);
     define("lc_collate", "C", null);
     define("lc_ctype", "C.UTF-8", null);
   }

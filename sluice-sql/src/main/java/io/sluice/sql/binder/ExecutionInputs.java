@@ -6,6 +6,8 @@ import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
 import io.sluice.columnar.text.TextFormatter;
 import io.sluice.columnar.text.TextParser;
+import io.sluice.columnar.time.Dates;
+import io.sluice.columnar.time.ZoneConverter;
 import io.sluice.expression.ConstantEvaluator;
 import io.sluice.plan.Expression;
 import io.sluice.runtime.error.QueryException;
@@ -13,9 +15,7 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.ast.ExpressionNode.Literal;
 import io.sluice.sql.catalog.TenantValues;
 import io.sluice.sql.session.SessionContext;
-import java.time.Instant;
 import java.time.LocalDate;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -111,9 +111,9 @@ public record ExecutionInputs(
    * Returns the text of a date or time that is relative to the start of the transaction, or null.
    */
   private @Nullable String resolveRelativeTime(String text) {
-    LocalDate today =
-        LocalDate.ofInstant(
-            Instant.EPOCH.plus(getTransactionStartMicros(), ChronoUnit.MICROS), session.timeZone());
+    long localTime =
+        new ZoneConverter(session.timeZone()).convertToLocal(getTransactionStartMicros());
+    LocalDate today = LocalDate.ofEpochDay(Math.floorDiv(localTime, Dates.MICROS_PER_DAY));
     return switch (text.strip().toLowerCase(Locale.ROOT)) {
       case "now" ->
           TextFormatter.formatValue(

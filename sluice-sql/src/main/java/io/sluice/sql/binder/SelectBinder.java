@@ -85,6 +85,9 @@ final class SelectBinder {
             .map(key -> selectList.bindKey(key, Clause.SELECT, "DISTINCT ON"))
             .toList();
 
+    List<Expression> orderExpressions = order.stream().map(BoundSortItem::expression).toList();
+    selectList.rejectRepeatedKeys(
+        orderExpressions, select.distinct() ? outputs : distinctOn, select.position());
     boolean grouped = block.grouping().isGrouped() || having != null;
     if (block.grouping().hasCalls()
         && block.environment().findRecursion() instanceof RecursionBinder recursion) {
@@ -96,7 +99,7 @@ final class SelectBinder {
     if (having != null) {
       builder.addFilter(having);
     }
-    block.windowCalls().addNodes(order.stream().map(BoundSortItem::expression).toList());
+    block.windowCalls().addNodes(orderExpressions);
     SetReturningCalls functions = block.setReturningCalls();
     boolean sortsBeforeFunctions =
         !order.isEmpty()

@@ -1,6 +1,7 @@
 package io.sluice.sql.binder;
 
 import static io.sluice.sql.binder.BindErrors.createError;
+import static io.sluice.sql.binder.BindErrors.createUnsupported;
 
 import io.sluice.columnar.DataType;
 import io.sluice.plan.Expression;
@@ -36,6 +37,9 @@ final class SelectList {
 
   /** By grouping key, the index of the first item that it denotes. */
   private final Map<Expression, Integer> firstKeyItems = new HashMap<>();
+
+  /** For the column of each repeated key of grouping sets, the key that it repeats. */
+  private final Map<Expression, Expression> repeatedKeys = new HashMap<>();
 
   SelectList(QueryBlock block, List<SelectItem> items) {
     this.block = block;
@@ -99,7 +103,26 @@ final class SelectList {
     ColumnReference column = block.environment().context().allocateColumn(key);
     block.builder().assignColumn(column, isConstant ? key : block.builder().projectExpression(key));
     expressions.put(index, column);
+    if (!isConstant) {
+      repeatedKeys.put(column, key);
+    }
     return column;
+  }
+
+  /**
+   * Refuses to sort or deduplicate by a repeated key of grouping sets. PostgreSQL reads the first
+   * of the equal keys instead, so its result is not in the requested order. After that first key in
+   * {@code sortKeys}, a repeated key only breaks PostgreSQL's ties.
+   */
+  void rejectRepeatedKeys(List<Expression> sortKeys, List<Expression> distinctKeys, int position) {
+    repeatedKeys.forEach((column, key) -> {
+      int index = sortKeys.indexOf(column);
+      if (distinctKeys.contains(column)
+          || (index >= 0 && !sortKeys.subList(0, index).contains(key))) {
+        throw createUnsupported(
+            "ORDER BY or DISTINCT on a key of grouping sets that equals an earlier key", position);
+      }
+    });
   }
 
   /** Returns the index of the item that the GROUP BY key {@code node} denotes, or -1. */

@@ -4,12 +4,14 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.PostgresType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Values;
+import io.sluice.columnar.time.Dates;
 import io.sluice.columnar.time.ZoneAbbreviations;
+import io.sluice.columnar.time.ZoneConverter;
+import io.sluice.columnar.time.ZoneDatabase;
 import io.sluice.sql.parser.SqlParsing;
 import io.sluice.sql.session.SessionContext;
 import java.time.Instant;
 import java.time.ZoneId;
-import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -158,16 +160,18 @@ public final class CatalogRows {
   }
 
   private Map<String, Object> describeZone(String name) {
-    ZonedDateTime time = now.atZone(ZoneId.of(name));
+    ZoneId zone = ZoneId.of(name);
+    long offsetMicros =
+        new ZoneConverter(zone).getOffset(now.getEpochSecond() * Dates.MICROS_PER_SECOND);
     return Map.of(
         "name",
         name,
         "abbrev",
-        ZoneAbbreviations.getAbbreviation(time.getZone(), now),
+        ZoneAbbreviations.getAbbreviation(zone, now),
         "utc_offset",
-        time.getOffset().getTotalSeconds() + " seconds",
+        offsetMicros / Dates.MICROS_PER_SECOND + " seconds",
         "is_dst",
-        time.getZone().getRules().isDaylightSavings(now));
+        ZoneDatabase.isDaylightSavingTime(zone, now));
   }
 
   private static Map<String, Object> describeType(PostgresType type) {
