@@ -67,6 +67,11 @@ final class TargetOptions {
   boolean endMarkerOptional;
 
   @Option(
+      names = "--duckdb-parquet",
+      description = "With --url duckdb, query the Parquet files instead of sorted tables.")
+  private boolean readsParquet;
+
+  @Option(
       names = "--duckdb-file",
       description =
           "Database file of DuckDB's sorted tables. Default: _tables.duckdb in the data directory.")
@@ -82,8 +87,12 @@ final class TargetOptions {
 
   /** Opens the target. The caller closes it before it opens the same DuckDB file again. */
   Target openTarget() throws IOException, SQLException {
+    if (!urls.contains(Target.EMBEDDED_DUCKDB_URL)) {
+      return createTarget(null);
+    }
+    DuckDb.Limits limits = duckDb.createLimits();
     return createTarget(
-        urls.contains(Target.EMBEDDED_DUCKDB_URL) ? openSortedTables(duckDb.createLimits()) : null);
+        readsParquet ? DuckDb.openParquetViews(dataDirectory, limits) : openSortedTables(limits));
   }
 
   Target createTarget(@Nullable DuckDb embedded) throws IOException {
