@@ -53,7 +53,8 @@ class CalendarTest {
       ZoneId zone = ZoneId.of(name);
       ZoneConverter converter = new ZoneConverter(zone);
       for (int iteration = 0; iteration < 50_000; iteration++) {
-        long seconds = 1_800 * random.nextLong(-100_000, 1_200_000);
+        // The JDK may lack the rules of later years than 2025.
+        long seconds = 1_800 * random.nextLong(-100_000, 980_000);
         long micros = seconds * Dates.MICROS_PER_SECOND;
         assertThat(converter.getOffset(micros) / Dates.MICROS_PER_SECOND)
             .isEqualTo(zone.getRules().getOffset(Instant.ofEpochSecond(seconds)).getTotalSeconds());
