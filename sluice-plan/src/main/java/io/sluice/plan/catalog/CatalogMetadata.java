@@ -16,6 +16,12 @@ public interface CatalogMetadata {
   /** Returns the tables in the order of their names. */
   List<? extends TableMetadata> listTables();
 
-  /** Returns a hash of all table names and columns. Adding or removing files does not change it. */
+  /**
+   * Returns the position of the column by whose hash a large tenant's rows of the table are divided
+   * into shards, or -1 if they are not divided.
+   */
+  int getShardKeyIndex(String tableName);
+
+  /** Returns a hash of all table names, columns and shard keys. */
   long getSchemaVersion();
 }

@@ -20,6 +20,7 @@ public final class CatalogSnapshot implements CatalogMetadata {
   private final Map<String, TableSnapshot> tablesByName = new HashMap<>();
   private final List<TableSnapshot> tables;
   private final Map<String, TableDefects> defectsByTable;
+  private final Map<String, Integer> shardKeyIndexes;
   private final long schemaVersion;
 
   public CatalogSnapshot(List<TableSnapshot> tables) {
@@ -29,10 +30,14 @@ public final class CatalogSnapshot implements CatalogMetadata {
   CatalogSnapshot(List<TableSnapshot> tables, Map<String, TableDefects> defectsByTable) {
     this.defectsByTable = defectsByTable;
     this.tables = tables.stream().sorted(Comparator.comparing(TableSnapshot::getName)).toList();
+    this.shardKeyIndexes = ShardKeySelector.selectKeys(this.tables);
     StringBuilder schemas = new StringBuilder();
     for (TableSnapshot table : this.tables) {
       tablesByName.put(table.getName(), table);
-      schemas.append(table.getName()).append(table.getColumns());
+      schemas
+          .append(table.getName())
+          .append(table.getColumns())
+          .append(getShardKeyIndex(table.getName()));
     }
     this.schemaVersion = VectorHasher.hashValue(Value.fromText(schemas.toString()));
   }
@@ -62,6 +67,11 @@ public final class CatalogSnapshot implements CatalogMetadata {
   @Override
   public List<TableSnapshot> listTables() {
     return tables;
+  }
+
+  @Override
+  public int getShardKeyIndex(String tableName) {
+    return shardKeyIndexes.getOrDefault(tableName, -1);
   }
 
   @Override

@@ -138,6 +138,10 @@ public final class TableSnapshot implements TableMetadata {
         : splitByTenant(selected, tenants, timeRange, constraints, columnIndexes);
   }
 
+  boolean isClusteredByTenant() {
+    return layout.tenantColumnIndex() >= 0 && !summaries.isEmpty();
+  }
+
   List<ManifestSummary> getManifests() {
     return summaries;
   }

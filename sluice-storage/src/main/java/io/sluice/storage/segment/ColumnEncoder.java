@@ -9,7 +9,6 @@ import io.sluice.columnar.Value;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.MemoryBudget;
 import java.util.function.DoubleSupplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses and builds the encoding of each segment's rows of one staged column. */
@@ -36,9 +35,6 @@ final class ColumnEncoder {
    * too sparse to index directly. Measures keep their packed form, which is faster to sum.
    */
   private static final long MIN_IDENTIFIER_DICTIONARY_RANGE = 1 << 16;
-
-  private static final Pattern IDENTIFIER_NAME =
-      Pattern.compile("(?i:(.*_)?(id|key))|.*[a-z]I[dD]");
 
   private final DataType type;
   private final StagedColumn staged;
@@ -81,7 +77,7 @@ final class ColumnEncoder {
     }
     boolean isIdentifier =
         table.tenantColumnIndex() >= 0
-            && IDENTIFIER_NAME.matcher(table.getColumn(columnIndex).name()).matches();
+            && TableLayout.isIdentifierName(table.getColumn(columnIndex).name());
     return integerRange.getAsDouble()
         > (isIdentifier ? MIN_IDENTIFIER_DICTIONARY_RANGE : MIN_DICTIONARY_RANGE);
   }

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,9 @@ public record TableLayout(
     int tenantColumnIndex,
     int timeColumnIndex,
     DerivedColumns derivedColumns) {
+  private static final Pattern IDENTIFIER_NAME =
+      Pattern.compile("(?i:(.*_)?(id|key))|.*[a-z]I[dD]");
+
   public TableLayout(List<Column> columns, int tenantColumnIndex, int timeColumnIndex) {
     this(columns, tenantColumnIndex, timeColumnIndex, new DerivedColumns());
   }
@@ -55,6 +59,11 @@ public record TableLayout(
       }
     }
     return foundIndex;
+  }
+
+  /** Returns whether {@code columnName} ends in the word "id" or "key". */
+  public static boolean isIdentifierName(String columnName) {
+    return IDENTIFIER_NAME.matcher(columnName).matches();
   }
 
   public Column getColumn(int columnIndex) {
