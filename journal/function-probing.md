@@ -39,13 +39,11 @@ for most practical patterns that backtracking already has PostgreSQL's order: 0.
 
 ## What still differs
 
-- Trailing zeros, where one column or array holds decimals of several scales.
 - Two malformed number templates.
 - `to_char(..., 'TZ')` at 741 instants from 1840 to 2024 matches in 589 of 597 zones. Windhoek has WAT for CAT in
   1990, and Dublin and Eire are error 0A000 in the summer of 1925. In five zones, PostgreSQL's copy of the rules differs;
   for the three that we checked, the operating system's copy agrees with Sluice.
 - Ties in windows, which PostgreSQL's unstable sort decides.
-- `pg_typeof` and the result's type for `regclass` and `current_time`; the order of `oid::regclass`.
 
 ## Current zone rules
 

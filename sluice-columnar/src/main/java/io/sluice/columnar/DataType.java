@@ -18,26 +18,31 @@ public record DataType(
   public static final int MAX_DECIMAL_PRECISION = 38;
   public static final int MAX_INT64_DECIMAL_PRECISION = 18;
 
-  public static final DataType BOOLEAN = new DataType(TypeKind.BOOLEAN, 0, 0, null);
-  public static final DataType SMALLINT = new DataType(TypeKind.SMALLINT, 0, 0, null);
-  public static final DataType INTEGER = new DataType(TypeKind.INTEGER, 0, 0, null);
-  public static final DataType BIGINT = new DataType(TypeKind.BIGINT, 0, 0, null);
-  public static final DataType REAL = new DataType(TypeKind.REAL, 0, 0, null);
-  public static final DataType DOUBLE = new DataType(TypeKind.DOUBLE, 0, 0, null);
-  public static final DataType DATE = new DataType(TypeKind.DATE, 0, 0, null);
-  public static final DataType TIME = new DataType(TypeKind.TIME, 0, 0, null);
-  public static final DataType TIMESTAMP = new DataType(TypeKind.TIMESTAMP, 0, 0, null);
-  public static final DataType TIMESTAMPTZ = new DataType(TypeKind.TIMESTAMPTZ, 0, 0, null);
-  public static final DataType INTERVAL = new DataType(TypeKind.INTERVAL, 0, 0, null);
-  public static final DataType UUID = new DataType(TypeKind.UUID, 0, 0, null);
-  public static final DataType TEXT = new DataType(TypeKind.TEXT, 0, 0, null);
-  public static final DataType BYTEA = new DataType(TypeKind.BYTEA, 0, 0, null);
-  public static final DataType JSON = new DataType(TypeKind.JSON, 0, 0, null);
-  public static final DataType JSONB = new DataType(TypeKind.JSONB, 0, 0, null);
-  public static final DataType UNKNOWN = new DataType(TypeKind.UNKNOWN, 0, 0, null);
+  public static final DataType BOOLEAN = createScalar(TypeKind.BOOLEAN);
+  public static final DataType SMALLINT = createScalar(TypeKind.SMALLINT);
+  public static final DataType INTEGER = createScalar(TypeKind.INTEGER);
+  public static final DataType BIGINT = createScalar(TypeKind.BIGINT);
+  public static final DataType REAL = createScalar(TypeKind.REAL);
+  public static final DataType DOUBLE = createScalar(TypeKind.DOUBLE);
+  public static final DataType DATE = createScalar(TypeKind.DATE);
+  public static final DataType TIME = createScalar(TypeKind.TIME);
+  public static final DataType TIMESTAMP = createScalar(TypeKind.TIMESTAMP);
+  public static final DataType TIMESTAMPTZ = createScalar(TypeKind.TIMESTAMPTZ);
+  public static final DataType INTERVAL = createScalar(TypeKind.INTERVAL);
+  public static final DataType UUID = createScalar(TypeKind.UUID);
+  public static final DataType TEXT = createScalar(TypeKind.TEXT);
+  public static final DataType BYTEA = createScalar(TypeKind.BYTEA);
+  public static final DataType JSON = createScalar(TypeKind.JSON);
+  public static final DataType JSONB = createScalar(TypeKind.JSONB);
+  public static final DataType UNKNOWN = createScalar(TypeKind.UNKNOWN);
+  public static final DataType NUMERIC_TEXT = createScalar(TypeKind.NUMERIC_TEXT);
 
   public DataType(TypeKind kind, int precision, int scale, @Nullable DataType element) {
     this(kind, precision, scale, element, scale);
+  }
+
+  public static DataType createScalar(TypeKind kind) {
+    return new DataType(kind, 0, 0, null);
   }
 
   public static DataType createDecimal(int precision, int scale) {
@@ -73,6 +78,16 @@ public record DataType(
   /** Returns the element type of this array type. */
   public DataType getElementType() {
     return Objects.requireNonNull(element, "type is not an array");
+  }
+
+  /** Returns the type of the innermost elements of an array, and otherwise this type. */
+  public DataType getScalarType() {
+    return element == null ? this : element.getScalarType();
+  }
+
+  /** Returns the type that has the dimensions of this one, and {@code scalarType} within them. */
+  public DataType withScalarType(DataType scalarType) {
+    return element == null ? scalarType : createArray(element.withScalarType(scalarType));
   }
 
   public FlatVector createVector() {

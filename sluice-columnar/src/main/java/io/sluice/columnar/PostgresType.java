@@ -1,8 +1,10 @@
 package io.sluice.columnar;
 
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,16 +40,24 @@ public enum PostgresType {
   NAME(19, 1003, 64, 'S', DataType.TEXT, "name"),
   OID(26, 1028, 4, 'N', DataType.BIGINT, "oid"),
   BPCHAR(1042, 1014, -1, 'S', DataType.TEXT, "character"),
-  VARCHAR(1043, 1015, -1, 'S', DataType.TEXT, "character varying");
+  VARCHAR(1043, 1015, -1, 'S', DataType.TEXT, "character varying"),
+  TIMETZ(1266, 1270, 12, 'D', DataType.createScalar(TypeKind.TIMETZ)),
+  REGCLASS(2205, 2210, 4, 'N', DataType.createScalar(TypeKind.REGCLASS)),
+  REGTYPE(2206, 2211, 4, 'N', DataType.createScalar(TypeKind.REGTYPE)),
+  REGNAMESPACE(4089, 4090, 4, 'N', DataType.createScalar(TypeKind.REGNAMESPACE));
 
   /** The bytes of a variable-length header, which a type modifier includes. */
   private static final int HEADER_LENGTH = 4;
 
-  private static final PostgresType[] TYPES = values();
+  /** The types of casts and parameters. */
+  private static final List<PostgresType> TYPES =
+      Stream.of(values()).filter(type -> !type.dataType.kind().isResultOnly()).toList();
+
   private static final Map<TypeKind, PostgresType> TYPES_BY_KIND = new EnumMap<>(TypeKind.class);
 
   static {
-    for (PostgresType type : TYPES) {
+    TYPES_BY_KIND.put(TypeKind.NUMERIC_TEXT, NUMERIC);
+    for (PostgresType type : values()) {
       TYPES_BY_KIND.putIfAbsent(type.dataType.kind(), type);
     }
   }

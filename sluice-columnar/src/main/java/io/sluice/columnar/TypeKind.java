@@ -35,7 +35,17 @@ public enum TypeKind {
   /** See {@link ArrayCodec}. */
   ARRAY("array", Layout.BYTES),
   /** A string literal, NULL or parameter whose type the binder has not resolved; UTF-8. */
-  UNKNOWN("unknown", Layout.BYTES);
+  UNKNOWN("unknown", Layout.BYTES),
+  /**
+   * The text of a decimal that has its own scale. This and the later kinds exist only in results.
+   */
+  NUMERIC_TEXT("numeric", Layout.BYTES),
+  /** The text of a time and its offset. */
+  TIMETZ("time with time zone", Layout.BYTES),
+  /** The digits of an OID, a space and the object's name, as for the later kinds. */
+  REGCLASS("regclass", Layout.BYTES),
+  REGTYPE("regtype", Layout.BYTES),
+  REGNAMESPACE("regnamespace", Layout.BYTES);
 
   private final String sqlName;
   private final Layout layout;
@@ -47,6 +57,15 @@ public enum TypeKind {
 
   public String getSqlName() {
     return sqlName;
+  }
+
+  /** Returns whether no expression computes with values of this kind. */
+  public boolean isResultOnly() {
+    return compareTo(NUMERIC_TEXT) >= 0;
+  }
+
+  public boolean isObjectIdentifier() {
+    return compareTo(REGCLASS) >= 0;
   }
 
   Layout getLayout() {

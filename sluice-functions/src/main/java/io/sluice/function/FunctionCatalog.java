@@ -25,6 +25,7 @@ import io.sluice.function.number.MathFunctions;
 import io.sluice.function.number.NumberTemplateFormatter;
 import io.sluice.function.number.NumberTemplateParser;
 import io.sluice.function.number.RoundingFunctions;
+import io.sluice.function.number.ScaleFunctions;
 import io.sluice.function.number.SizeFormatting;
 import io.sluice.function.string.BitEncoding;
 import io.sluice.function.string.Collations;
@@ -63,6 +64,7 @@ public final class FunctionCatalog {
     MathFunctions.registerFunctions(REGISTRY);
     DecimalMath.registerFunctions(REGISTRY);
     TypeModifiers.registerFunctions(REGISTRY);
+    ScaleFunctions.registerFunctions(REGISTRY);
     RoundingFunctions.registerFunctions(REGISTRY);
     SeriesFunctions.registerFunctions(REGISTRY);
     TimeFunctions.registerFunctions(REGISTRY);

@@ -44,6 +44,10 @@ public record AggregateCall(
     return new AggregateCall(name, arguments, distinct, filter, keys, type);
   }
 
+  public AggregateCall withType(DataType resultType) {
+    return new AggregateCall(name, arguments, distinct, filter, orderKeys, resultType);
+  }
+
   public AggregateCall withoutDistinct() {
     return new AggregateCall(name, arguments, false, filter, orderKeys, type);
   }

@@ -8,7 +8,7 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 
 /** Formats decimals, and floating-point numbers with the shortest digits that identify them. */
-final class NumberFormatter {
+public final class NumberFormatter {
   private static final int WORD_DIGITS = DataType.MAX_INT64_DECIMAL_PRECISION;
   private static final int MIN_PLAIN_EXPONENT = -4;
   private static final int DOUBLE_PLAIN_DIGITS = 15;
@@ -19,7 +19,7 @@ final class NumberFormatter {
 
   private final int extraFloatDigits;
 
-  NumberFormatter(int extraFloatDigits) {
+  public NumberFormatter(int extraFloatDigits) {
     this.extraFloatDigits = extraFloatDigits;
   }
 
@@ -38,7 +38,11 @@ final class NumberFormatter {
     appendFloatingPoint(value, true, target);
   }
 
-  void appendDecimal(long high, long low, int scale, TextBuffer target) {
+  /**
+   * Appends a decimal without trailing zeros after {@code minScale} fractional digits, and returns
+   * the number of those digits.
+   */
+  public int appendDecimal(long high, long low, int scale, int minScale, TextBuffer target) {
     magnitude.set(high, low);
     if (high < 0) {
       target.appendByte('-');
@@ -53,6 +57,13 @@ final class NumberFormatter {
       appendMagnitude(scale + 1, target);
       insertPoint(scale, target);
     }
+    int digitCount = scale;
+    for (;
+        digitCount > minScale && target.getBytes()[target.getLength() - 1] == '0';
+        digitCount--) {
+      target.setLength(target.getLength() - (digitCount == 1 ? ".0" : "0").length());
+    }
+    return digitCount;
   }
 
   private void appendMagnitude(int minDigitCount, TextBuffer target) {

@@ -104,6 +104,13 @@ public final class TextFormatter {
           target.appendHex(data[index], 2);
         }
       }
+      case REGCLASS, REGTYPE, REGNAMESPACE -> {
+        int nameOffset = offset + 1;
+        while (data[nameOffset - 1] != ' ') {
+          nameOffset++;
+        }
+        target.appendBytes(data, nameOffset, offset + length - nameOffset);
+      }
       case ARRAY -> {
         if (arrayText == null) {
           arrayText = new ArrayText(type.getElementType(), settings);
@@ -125,12 +132,7 @@ public final class TextFormatter {
   }
 
   private void appendDecimal(long high, long low, TextBuffer target) {
-    getNumberFormatter().appendDecimal(high, low, type.scale(), target);
-    for (int scale = type.scale();
-        scale > type.padding() && target.getBytes()[target.getLength() - 1] == '0';
-        scale--) {
-      target.setLength(target.getLength() - (scale == 1 ? ".0" : "0").length());
-    }
+    getNumberFormatter().appendDecimal(high, low, type.scale(), type.padding(), target);
   }
 
   private static void appendUuidGroup(long bits, int digitCount, TextBuffer target) {

@@ -52,6 +52,8 @@ public final class TextParser {
         yield value;
       }
       case JSONB -> Value.fromText(JsonTree.formatJsonb(JsonTree.parseJson(text)));
+      case NUMERIC_TEXT, TIMETZ, REGCLASS, REGTYPE, REGNAMESPACE ->
+          throw QueryException.createUnsupported("input of type " + type);
       case ARRAY -> ArrayParser.parseArray(type, text, zone);
     };
   }

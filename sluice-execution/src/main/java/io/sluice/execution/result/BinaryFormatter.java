@@ -16,8 +16,11 @@ import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.text.FormatSettings;
 import io.sluice.columnar.text.TextBuffer;
 import io.sluice.columnar.text.TextFormatter;
+import io.sluice.columnar.text.TextParser;
 import io.sluice.columnar.time.Dates;
 import io.sluice.runtime.error.QueryException;
+import java.math.BigDecimal;
+import java.time.ZoneOffset;
 
 /** Writes values in PostgreSQL's binary format. */
 public final class BinaryFormatter {
@@ -46,6 +49,8 @@ public final class BinaryFormatter {
       case Int128Vector words -> appendInt128(type, words, row, target);
       case BytesVector arrays when type.kind() == TypeKind.ARRAY ->
           appendArray(type.getElementType(), arrays, row, target);
+      case BytesVector texts when type.kind().isResultOnly() ->
+          appendParsed(type.kind(), texts.getText(row), target);
       case BytesVector strings when type.isBlankPadded() ->
           TextFormatter.create(type, FormatSettings.DEFAULT).appendValue(strings, row, target);
       case BytesVector strings -> {
@@ -56,6 +61,26 @@ public final class BinaryFormatter {
       }
     }
     BigEndian.fillLength(target, lengthOffset, 0);
+  }
+
+  /** Appends a value of a kind that is stored as {@code text}. */
+  private static void appendParsed(TypeKind kind, String text, TextBuffer target) {
+    if (kind.isObjectIdentifier()) {
+      appendInt(target, (int) Long.parseLong(text, 0, text.indexOf(' '), 10));
+    } else if (kind == TypeKind.TIMETZ) {
+      int signIndex = Math.max(text.indexOf('+'), text.indexOf('-'));
+      appendLong(
+          target,
+          TextParser.parseValue(DataType.TIME, text.substring(0, signIndex), ZoneOffset.UTC)
+              .toLong());
+      appendInt(target, -ZoneOffset.of(text.substring(signIndex)).getTotalSeconds());
+    } else {
+      BigDecimal number = new BigDecimal(text);
+      appendNumeric(
+          number.unscaledValue().toString(),
+          DataType.createDecimal(DataType.MAX_DECIMAL_PRECISION, number.scale()),
+          target);
+    }
   }
 
   private static void appendInt64(TypeKind kind, long value, TextBuffer target) {

@@ -40,7 +40,7 @@ public final class Casts {
 
   /** Returns the conversion, or null if PostgreSQL has none. */
   public static @Nullable Implementation findCast(DataType source, DataType target) {
-    if (source.equals(target)) {
+    if (source.equals(target) || target.getScalarType().kind().isResultOnly()) {
       return IDENTITY;
     }
     if (source.isNumeric() && target.isNumeric()) {

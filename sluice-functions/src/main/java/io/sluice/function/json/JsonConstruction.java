@@ -52,7 +52,10 @@ public final class JsonConstruction {
       boolean isKey = object && index % 2 == 0;
       if (isKey && row.isNull(index)) {
         throw new QueryException(
-            SqlState.NULL_VALUE_NOT_ALLOWED, "null value not allowed for object key");
+            row.getCall().getResultType().kind() == TypeKind.JSONB
+                ? SqlState.INVALID_PARAMETER_VALUE
+                : SqlState.NULL_VALUE_NOT_ALLOWED,
+            "null value not allowed for object key");
       }
       if (isKey
           && (row.getType(index).hasStructuralOrder()

@@ -2,12 +2,10 @@ package io.sluice.function.kernel;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.text.TextFormatter;
-import io.sluice.columnar.text.TextParser;
 import io.sluice.columnar.text.Utf8;
 import io.sluice.columnar.time.Dates;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import java.math.RoundingMode;
 import java.time.ZoneOffset;
 import java.util.List;
 
@@ -20,11 +18,8 @@ public final class TypeModifiers {
   public static final String TO_BYTE = "cast.char";
   public static final String TO_OID = "cast.oid";
 
-  /** The number of fractional digits in the text of a number. */
-  public static final String PARSE_SCALE = "text.scale";
-
-  /** The text of a decimal with a given number of fractional digits. */
-  public static final String FORMAT_DECIMAL = "numeric.text";
+  /** Before the name of a type that computes as another one: the identity that declares it. */
+  public static final String DECLARE_PREFIX = "cast.";
 
   /** The text of a value within a map or struct, which no session setting affects. */
   public static final String FORMAT_STORED = "stored.text";
@@ -55,6 +50,14 @@ public final class TypeModifiers {
         row ->
             row.returnText(
                 TextFormatter.formatValue(row.getType(0), row.getValue(0), ZoneOffset.UTC)));
+    for (String signature :
+        List.of(
+            "regclass(int8) int8",
+            "regtype(int8) int8",
+            "regnamespace(int8) int8",
+            "timetz(time) time")) {
+      registry.addOverload(DECLARE_PREFIX + signature, null, new Implementation.Identity());
+    }
     registry.addRowFunction(TO_NAME + "(text) text", TypeModifiers::truncateName);
     registry.addRowFunction(
         TO_NAME + "(text[]) text[]",
@@ -67,10 +70,7 @@ public final class TypeModifiers {
     registry.addRowFunction(
         TO_OID + "(int8, int8) int8",
         row -> row.returnLong(narrowOid(row.getLong(0), row.getLong(1))));
-    registry.addRowFunction(
-        PARSE_SCALE + "(text) int4",
-        row -> row.returnLong(Math.max(TextParser.parseDecimal(row.getText(0)).scale(), 0)));
-    registry.addRowFunction(FORMAT_DECIMAL + "(numeric, int4) text", TypeModifiers::formatDecimal);
+
     registry.addRowFunction(REQUIRE_UNPADDED + "(text) text", TypeModifiers::requireUnpadded);
     registry.addRowFunction(
         REQUIRE_UNPADDED + "(text[]) text[]",
@@ -85,11 +85,6 @@ public final class TypeModifiers {
               + " type or length; cast the operands to one type");
     }
     row.returnBytes(row.getData(0), row.getStart(0), row.getEnd(0));
-  }
-
-  private static void formatDecimal(Row row) {
-    int scale = Math.clamp(row.getInt(1), 0, DataType.MAX_DECIMAL_PRECISION);
-    row.returnText(row.getDecimal(0).setScale(scale, RoundingMode.HALF_UP).toPlainString());
   }
 
   private static void truncateName(Row row) {

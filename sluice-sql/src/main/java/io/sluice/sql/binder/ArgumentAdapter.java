@@ -37,13 +37,22 @@ final class ArgumentAdapter {
   private static final Set<String> SELECTING_FUNCTIONS =
       Set.of(FunctionNames.COALESCE, "greatest", "least");
 
-  private static final Set<String> TEXT_FUNCTIONS =
-      Set.of("||", "concat", "concat_ws", "format", "quote_literal", "quote_nullable");
+  /** The functions that convert their arguments to text, if they return text. */
+  static final Set<String> TEXT_FUNCTIONS =
+      Set.of(
+          "||",
+          "concat",
+          "concat_ws",
+          "format",
+          "quote_literal",
+          "quote_nullable",
+          "array_to_string");
 
-  private static final Set<String> JSON_FUNCTIONS =
+  static final Set<String> JSON_FUNCTIONS =
       Set.of(
           "to_json",
           "to_jsonb",
+          "array_to_json",
           "json_build_array",
           "jsonb_build_array",
           "json_build_object",
@@ -63,14 +72,16 @@ final class ArgumentAdapter {
     String operator = quantified ? name.substring("any ".length()) : name;
     boolean formats =
         TEXT_FUNCTIONS.contains(name)
-            && arguments.stream().noneMatch(argument -> argument.type().kind() == TypeKind.ARRAY);
+            && !(name.equals("||") && arguments.stream().anyMatch(DecimalScales::isArray));
+    boolean comparesWithName =
+        COMPARISONS.contains(name)
+            && arguments.stream().anyMatch(types.getDisplayForms()::hasForm)
+            && arguments.stream().anyMatch(this::isObjectName);
     List<Expression> adapted = new ArrayList<>(arguments);
-    if (formats || JSON_FUNCTIONS.contains(name)) {
+    if (formats || comparesWithName || JSON_FUNCTIONS.contains(name)) {
       adapted.replaceAll(types.getDisplayForms()::formatValue);
     }
-    if (formats) {
-      adapted.replaceAll(types.getDecimalScales()::formatValue);
-    }
+
     if (NUMERIC_ONLY_FUNCTIONS.contains(name)
         && arguments.size() == 2
         && TypeResolver.isUntyped(arguments.getFirst())) {
@@ -80,12 +91,7 @@ final class ArgumentAdapter {
       adapted.replaceAll(
           value -> value.type().isBlankPadded() ? types.convertType(value, DataType.TEXT) : value);
     }
-    if (JSON_FUNCTIONS.contains(name)) {
-      int stride = name.endsWith("_object") ? 2 : 1;
-      for (int index = stride - 1; index < adapted.size(); index += stride) {
-        adapted.set(index, convertJsonNumber(adapted.get(index)));
-      }
-    }
+
     if (quantified || ELEMENT_FUNCTIONS.contains(name)) {
       adapted.replaceAll(this::flattenArray);
     }
@@ -123,8 +129,10 @@ final class ArgumentAdapter {
         : value;
   }
 
-  private Expression convertJsonNumber(Expression value) {
-    Expression text = types.getDecimalScales().formatValue(value);
-    return text.type().equals(value.type()) ? value : types.convertType(text, DataType.JSON);
+  /** Returns whether {@code value} is a string literal that is no OID or time. */
+  private boolean isObjectName(Expression value) {
+    return TypeResolver.isUntyped(value)
+        && types.readLiteral(value) instanceof String text
+        && text.chars().anyMatch(Character::isLetter);
   }
 }

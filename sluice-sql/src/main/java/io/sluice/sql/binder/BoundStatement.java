@@ -47,7 +47,8 @@ public record BoundStatement(
     Relation relation =
         signal != null
             ? SignalStatement.createResult(query, context)
-            : formatColumns(new QueryBinder(environment).bindQuery(query), context);
+            : ScalePropagation.propagateScales(
+                formatColumns(new QueryBinder(environment).bindQuery(query), context), context);
     SessionFunctions.checkSettingChanges(
         query, relation.plan(), parameters.getSettingChangeCount());
     SelectList.checkColumnCount(relation.columns().size());
@@ -64,13 +65,13 @@ public record BoundStatement(
         signal);
   }
 
-  /** Converts the result columns that {@link DisplayForms} tracks to their text. */
+  /** Converts the result columns that {@link DisplayForms} tracks to their declared types. */
   private static Relation formatColumns(Relation relation, BindContext context) {
     PlanBuilder builder = new PlanBuilder(context, relation.plan());
     List<Expression.ColumnReference> columns =
         builder.projectExpressions(
             relation.columns().stream()
-                .map(context.getTypes().getDisplayForms()::formatValue)
+                .map(context.getTypes().getDisplayForms()::convertResult)
                 .toList());
     return new Relation(builder.buildPlan(), columns, relation.names());
   }

@@ -78,7 +78,7 @@ final class CastBinder {
     operand =
         baseType.getDataType().kind() == TypeKind.TEXT
             ? types.getDisplayForms().formatValue(operand)
-            : types.getDisplayForms().detachFormatter(operand);
+            : types.getDisplayForms().detachForm(operand);
     if (types.getNameValues().isName(operand)) {
       // The identity call distinguishes the result from the name.
       operand = Expressions.createCall(FunctionNames.CAST, DataType.TEXT, operand);
@@ -131,16 +131,8 @@ final class CastBinder {
       return types.resolveCall(
           "left", types.convertType(operand, type), TypeResolver.createInteger(1));
     }
-    Expression value =
-        type.kind() == TypeKind.TEXT ? types.getDecimalScales().formatValue(operand) : operand;
-    Expression result = type.kind() == TypeKind.UNKNOWN ? value : types.convertType(value, type);
-    if (source.kind() == TypeKind.JSONB && type.omitsTrailingZeros()) {
-      types
-          .getDecimalScales()
-          .recordParsing(types.resolveCall("->>", operand, TypeResolver.createInteger(0)), result);
-    } else if (source.kind() == TypeKind.TEXT && type.omitsTrailingZeros()) {
-      types.getDecimalScales().recordParsing(operand, result);
-    }
+    Expression result =
+        type.kind() == TypeKind.UNKNOWN ? operand : types.convertType(operand, type);
     return applyModifier(result, name, baseType);
   }
 
@@ -158,6 +150,9 @@ final class CastBinder {
         || name.name().equals("character")) {
       throw BindErrors.createUnsupported(
           "a length or precision for the elements of type " + name.name() + "[]", name.position());
+    }
+    if (baseType == PostgresType.NUMERIC && !name.modifiers().isEmpty()) {
+      return DecimalScales.fixScale(array);
     }
     return baseType == PostgresType.NAME ? types.resolveCall(TypeModifiers.TO_NAME, array) : array;
   }
@@ -232,7 +227,8 @@ final class CastBinder {
           MAX_PADDED_LENGTH);
     }
     return switch (baseType) {
-      case NUMERIC, FLOAT8 -> value;
+      case NUMERIC -> DecimalScales.fixScale(value);
+      case FLOAT8 -> value;
       case VARCHAR -> types.resolveCall("left", value, TypeResolver.createInteger(modifier));
       case BPCHAR -> padText(value, modifier);
       case TIMESTAMP, TIMESTAMPTZ, TIME, INTERVAL -> roundTimestamp(types, value, modifier);

@@ -2,6 +2,8 @@ package io.sluice.sql.binder;
 
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.PostgresType;
+import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Constant;
@@ -13,7 +15,9 @@ import io.sluice.sql.ast.ExpressionNode;
 import io.sluice.sql.binder.ParameterSource.SessionValue;
 import io.sluice.sql.catalog.VisibleCatalog;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -23,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * The system information functions that clients use with {@code pg_catalog}. A plan is valid for
  * one schema and one visibility, so each is a constant or a lookup in constant arrays.
  *
- * <p>Object identifier types have no representation of their own: a cast of a name to {@code
- * regclass} gives the OID, which is displayed as the name, and a cast of an OID gives the name.
+ * <p>Object identifier types compute as their OID, and are displayed as the name. A {@code regproc}
+ * or {@code regrole} is only its name.
  */
 final class CatalogFunctions {
   private static final Set<String> OBJECT_IDENTIFIER_TYPES =
@@ -59,7 +63,10 @@ final class CatalogFunctions {
     return switch (name) {
       case "format_type" -> formatType(first, arguments.getLast());
       case "pg_typeof" ->
-          TypeResolver.createText(first.type().toString().replaceAll("\\(.*\\)|(?<=])\\[]", ""));
+          displayAsName(
+              Expressions.createBigint(
+                  PostgresType.findOid(types.getDisplayForms().getDeclaredType(first))),
+              "regtype");
       case "to_regclass", "to_regtype", "to_regnamespace" -> {
         String typeName = name.substring("to_".length());
         yield displayAsName(
@@ -129,27 +136,34 @@ final class CatalogFunctions {
   }
 
   Expression castObjectIdentifier(Expression operand, String typeName) {
-    if (operand.type().isInteger()) {
-      Map<Long, String> names = catalog.mapOidsToNames(typeName);
-      return types.resolveCall(
-          FunctionNames.COALESCE,
-          types.findEntry(
-              types.convertType(operand, DataType.BIGINT),
-              createArray(DataType.BIGINT, names.keySet(), Value::fromLong),
-              createArray(DataType.TEXT, names.values(), Value::fromText)),
-          types.convertType(context.copyExpression(operand), DataType.TEXT));
-    }
-    Expression name = types.requireType(operand, DataType.TEXT, typeName);
+    boolean isOid = operand.type().isInteger();
+    Expression value =
+        types.requireType(operand, isOid ? DataType.BIGINT : DataType.TEXT, typeName);
     if (typeName.equals("regproc") || typeName.equals("regrole")) {
-      return name;
+      return isOid ? findName(value, typeName) : value;
     }
-    return displayAsName(requireOid(name, typeName), typeName);
+    return displayAsName(isOid ? value : requireOid(value, typeName), typeName);
   }
 
   private Expression displayAsName(Expression oid, String typeName) {
     return types
         .getDisplayForms()
-        .attachFormatter(oid, value -> castObjectIdentifier(value, typeName));
+        .attachForm(
+            oid,
+            TypeKind.valueOf(typeName.toUpperCase(Locale.ROOT)),
+            value -> findName(value, typeName));
+  }
+
+  private Expression findName(Expression oid, String typeName) {
+    Map<Long, String> names = new LinkedHashMap<>(catalog.mapOidsToNames(typeName));
+    names.put(0L, "-");
+    return types.resolveCall(
+        FunctionNames.COALESCE,
+        types.findEntry(
+            oid,
+            createArray(DataType.BIGINT, names.keySet(), Value::fromLong),
+            createArray(DataType.TEXT, names.values(), Value::fromText)),
+        types.convertType(context.copyExpression(oid), DataType.TEXT));
   }
 
   /** Returns the OID of {@code name}, which must exist if it is a constant. */
@@ -196,8 +210,7 @@ final class CatalogFunctions {
 
   /** Only a decimal has a modifier, which packs its precision and scale. */
   private Expression formatType(Expression oid, Expression modifier) {
-    Expression name =
-        castObjectIdentifier(types.requireType(oid, DataType.BIGINT, "format_type"), "regtype");
+    Expression name = findName(types.requireType(oid, DataType.BIGINT, "format_type"), "regtype");
     Expression digits =
         types.resolveCall(
             "-",

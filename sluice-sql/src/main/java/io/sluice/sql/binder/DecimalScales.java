@@ -2,118 +2,295 @@ package io.sluice.sql.binder;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
-import io.sluice.function.kernel.TypeModifiers;
+import io.sluice.function.number.ScaleFunctions;
 import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.Call;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expression.Constant;
+import io.sluice.plan.Expression.Parameter;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks the number of fractional digits that PostgreSQL gives each value of a decimal expression,
- * where it is not the scale of the type. A conversion to text within the same expression uses it.
+ * Derives the trailing zeros that PostgreSQL prints for each value of a decimal expression.
+ *
+ * <p>An expression whose values do not all print as its type says has a <em>companion</em>. That of
+ * a decimal is its display scale, an integer that is undefined where the decimal is NULL. That of
+ * an array has the same elements as jsonb numbers. Only conversions to text or JSON read
+ * companions.
  */
 final class DecimalScales {
+  private final BindContext context;
   private final TypeResolver types;
-  private final UnaryOperator<Expression> copier;
+  private final Map<ColumnReference, Expression> companions = new HashMap<>();
 
-  /** By decimal expression, the integer expression of its scale. */
-  private final IdentityHashMap<Expression, Supplier<Expression>> scales = new IdentityHashMap<>();
-
-  /** Creates a tracker; {@code copier} counts a further use of an expression. */
-  DecimalScales(TypeResolver types, UnaryOperator<Expression> copier) {
-    this.types = types;
-    this.copier = copier;
+  DecimalScales(BindContext context) {
+    this.context = context;
+    this.types = context.getTypes();
   }
 
-  /** Notes that {@code result} is the unconstrained cast of {@code text}. */
-  void recordParsing(Expression text, Expression result) {
-    scales.put(result, () -> types.resolveCall(TypeModifiers.PARSE_SCALE, copier.apply(text)));
+  /** Marks {@code value} as the result of an explicit cast, which has the scale of its type. */
+  static Expression fixScale(Expression value) {
+    return Expressions.createCall(FunctionNames.CAST, value.type(), value);
   }
 
-  /**
-   * Notes that {@code result} is a call whose arguments, before conversion, were {@code arguments}.
-   */
-  void recordCall(List<Expression> arguments, Expression.Call result) {
-    if (result.type().kind() != TypeKind.DECIMAL) {
-      return;
+  /** Returns {@code value} without the mark of {@link #fixScale}. */
+  static Expression removeMark(Expression value) {
+    return isMarked(value) ? ((Call) value).getArgument(0) : value;
+  }
+
+  /** Returns whether {@code value} is a decimal or an array of them. */
+  static boolean hasDecimals(Expression value) {
+    return value.type().getScalarType().kind() == TypeKind.DECIMAL;
+  }
+
+  static boolean isArray(Expression value) {
+    return value.type().kind() == TypeKind.ARRAY;
+  }
+
+  void defineCompanion(ColumnReference column, Expression companion) {
+    companions.put(column, companion);
+  }
+
+  boolean hasCompanion(Expression value) {
+    return findCompanion(value) != null;
+  }
+
+  /** Returns whether {@code value} has display scales other than the scale of its type. */
+  boolean hasOwnScale(Expression value) {
+    return value.type().getScalarType().omitsTrailingZeros() || hasCompanion(value);
+  }
+
+  /** Returns the companion of {@code value}, or null if its type determines its text. */
+  @Nullable Expression findCompanion(Expression value) {
+    if (!hasDecimals(value)) {
+      return null;
     }
-    boolean varies = arguments.stream().anyMatch(scales::containsKey);
-    Supplier<Expression> scale =
-        switch (result.name()) {
-          case "+", "-", "%", "mod", "abs" ->
-              varies ? () -> types.resolveCall("greatest", buildScales(arguments)) : null;
-          case "*" -> varies ? () -> types.resolveCall("+", buildScales(arguments)) : null;
-          case "round", "trunc" ->
-              arguments.size() == 2 && !Expressions.isRowIndependent(arguments.getLast())
-                  ? () -> copier.apply(result.getArgument(1))
-                  : null;
-          case FunctionNames.CASE, FunctionNames.COALESCE, "greatest", "least" ->
-              () -> buildChosenScale(arguments, result);
-          default -> null;
+    Expression companion =
+        switch (value) {
+          case ColumnReference column -> companions.get(column);
+          case Constant _ -> null;
+          case Parameter parameter -> findLiteralCompanion(parameter);
+          case Call call -> Expressions.isVolatile(call) ? null : findCallCompanion(call);
         };
-    if (scale != null && arguments.stream().allMatch(this::hasKnownScale)) {
-      scales.put(result, scale);
+    return !value.type().omitsTrailingZeros() && getTypeScale(value).equals(companion)
+        ? null
+        : companion;
+  }
+
+  /** Returns the companion of a number or an array of numbers, also if its type determines it. */
+  Expression buildCompanion(Expression value) {
+    return Objects.requireNonNullElseGet(findCompanion(value), () -> buildDefault(value));
+  }
+
+  /** Returns {@code value} as a jsonb number, or as an array of them. */
+  Expression convertToNumbers(Expression value) {
+    return convertToNumbers(value, buildCompanion(value));
+  }
+
+  /** Returns {@code expression}, with companions if it is a call that reads a decimal's text. */
+  Expression rewriteConversion(Expression expression) {
+    if (!(expression instanceof Call(String name, List<Expression> operands, DataType type))) {
+      return expression;
     }
+    if (name.equals(ScaleFunctions.SCALE)) {
+      return restrictScale(operands.getFirst());
+    }
+    boolean buildsJson = ArgumentAdapter.JSON_FUNCTIONS.contains(name);
+    boolean buildsText =
+        type.getScalarType().kind() == TypeKind.TEXT
+            && (name.equals(FunctionNames.CAST) || ArgumentAdapter.TEXT_FUNCTIONS.contains(name));
+    if (!buildsJson && !buildsText) {
+      return expression;
+    }
+    List<Expression> arguments = new ArrayList<>(operands);
+    for (int index = 0; index < arguments.size(); index++) {
+      if (findCompanion(arguments.get(index)) instanceof Expression companion) {
+        Expression numbers = convertToNumbers(arguments.get(index), companion);
+        boolean isKey = name.endsWith("_object") && index % 2 == 0;
+        arguments.set(
+            index,
+            (buildsText || isKey) && !isArray(numbers)
+                ? types.convertType(numbers, DataType.TEXT)
+                : numbers);
+      }
+    }
+    return new Call(name, arguments, type);
   }
 
-  /** Returns the text of {@code value} if its scale varies, and otherwise {@code value} itself. */
-  Expression formatValue(Expression value) {
-    return scales.containsKey(value) && !Expressions.isVolatile(value)
-        ? types.resolveCall(TypeModifiers.FORMAT_DECIMAL, value, buildScale(value))
-        : value;
+  /** Returns the display scale of {@code value}, or NULL where that is NULL. */
+  Expression restrictScale(Expression value) {
+    return restrictCompanion(value, buildCompanion(value));
   }
 
-  /** Undoes {@link #formatValue} if the scale depends on the arguments of a grouping key. */
-  static Expression discardScale(Expression expression, Predicate<Expression> isKey) {
-    return expression instanceof Expression.Call call
-            && call.name().equals(TypeModifiers.FORMAT_DECIMAL)
-            && containsKey(call.getArgument(0), isKey)
-        ? Expressions.createCall(FunctionNames.CAST, DataType.TEXT, call.getArgument(0))
-        : expression;
+  /** Returns {@code companion}, or NULL where {@code value} is NULL. */
+  static Expression restrictCompanion(Expression value, Expression companion) {
+    return Expressions.createCall(
+        FunctionNames.CASE,
+        companion.type(),
+        testNotNull(value),
+        companion,
+        Expressions.createNull(companion.type()));
   }
 
-  private static boolean containsKey(Expression value, Predicate<Expression> isKey) {
-    return value instanceof Expression.Call call
-        && call.type().kind() == TypeKind.DECIMAL
-        && (isKey.test(call)
-            || call.arguments().stream().anyMatch(argument -> containsKey(argument, isKey)));
+  /** Returns the display scale of a number in text or JSON. */
+  Expression parseScale(Expression number) {
+    return types.resolveCall(ScaleFunctions.PARSE_SCALE, types.convertType(number, DataType.TEXT));
   }
 
-  private boolean hasKnownScale(Expression value) {
-    return TypeResolver.isUntyped(value)
-        ? value instanceof Expression.Constant
-        : !value.type().omitsTrailingZeros() || scales.containsKey(value);
+  private Expression convertToNumbers(Expression value, Expression companion) {
+    return context.copyExpression(
+        isArray(value) ? companion : types.resolveCall(ScaleFunctions.TO_NUMBER, value, companion));
   }
 
-  private Expression buildChosenScale(List<Expression> arguments, Expression.Call choice) {
-    List<Expression> branches = new ArrayList<>();
+  private Expression buildDefault(Expression value) {
+    if (isArray(value)) {
+      return types.convertType(
+          types.convertType(value, value.type().withScalarType(DataType.TEXT)),
+          value.type().withScalarType(DataType.JSONB));
+    }
+    return value.type().omitsTrailingZeros()
+        ? types.resolveCall(ScaleFunctions.SCALE, value)
+        : getTypeScale(value);
+  }
+
+  private @Nullable Expression findLiteralCompanion(Parameter parameter) {
+    ParameterTable parameters = context.getParameters();
+    if (!isArray(parameter)) {
+      DataType type = parameters.findNumberType(parameter);
+      return type == null || type.isFloatingPoint()
+          ? null
+          : TypeResolver.createInteger(type.scale());
+    }
+    String text = parameters.readText(parameter);
+    return text == null ? null : parseNumbers(TypeResolver.createText(text), parameter.type());
+  }
+
+  private @Nullable Expression findCallCompanion(Call call) {
+    context.countExpression();
+    return switch (call.name()) {
+      case FunctionNames.CAST -> isMarked(call) ? null : findCastCompanion(call);
+      case "nullif" -> buildCompanion(call.getArgument(0));
+      case "round", "trunc" ->
+          call.arguments().size() == 2
+                  && context.getParameters().readConstant(call.getArgument(1)) == null
+              ? limitScale(
+                  types.resolveCall("greatest", call.getArgument(1), TypeResolver.createInteger(0)),
+                  call)
+              : null;
+      case "+", "-", "%", "mod", "gcd", "lcm", "abs", "@", "*" -> combineScales(call);
+      case FunctionNames.CASE, FunctionNames.COALESCE, "greatest", "least" -> chooseCompanion(call);
+      default -> isArray(call) || call.name().equals("subscript") ? moveElements(call) : null;
+    };
+  }
+
+  private @Nullable Expression findCastCompanion(Call cast) {
+    Expression source = cast.getArgument(0);
+    DataType sourceType = source.type().getScalarType();
+    DataType targetType = cast.type().getScalarType();
+    if (sourceType.isFloatingPoint()) {
+      return null;
+    }
+    if (sourceType.isNumeric()) {
+      return sourceType.padding() == targetType.padding()
+          ? findCompanion(source)
+          : buildCompanion(source);
+    }
+    if (!targetType.omitsTrailingZeros()) {
+      return null;
+    }
+    return isArray(cast) ? parseNumbers(source, cast.type()) : parseScale(source);
+  }
+
+  private @Nullable Expression parseNumbers(Expression texts, DataType arrayType) {
+    return arrayType.getElementType().kind() == TypeKind.ARRAY
+        ? null
+        : types.resolveCall(
+            ScaleFunctions.PARSE_NUMBERS,
+            types.convertType(texts, DataType.createArray(DataType.TEXT)));
+  }
+
+  private Expression combineScales(Call call) {
+    List<Expression> scales = call.arguments().stream().map(this::buildCompanion).toList();
+    Expression scale =
+        call.name().equals("*")
+            ? limitScale(types.resolveCall("+", scales), call)
+            : types.resolveCall("greatest", scales);
+    if (!scales.stream().allMatch(Constant.class::isInstance)) {
+      return scale;
+    }
+    LongStream values = scales.stream().mapToLong(each -> ((Constant) each).value().toLong());
+    long value = call.name().equals("*") ? values.sum() : values.max().orElseThrow();
+    return TypeResolver.createInteger((int) Math.min(value, call.type().scale()));
+  }
+
+  private Expression limitScale(Expression scale, Expression value) {
+    return types.resolveCall("least", scale, getTypeScale(value));
+  }
+
+  /** Returns the companion of the argument that {@code choice} returns. */
+  private @Nullable Expression chooseCompanion(Call choice) {
     int stride = choice.name().equals(FunctionNames.CASE) ? 2 : 1;
-    for (int index = 0; index < arguments.size() - 1; index += stride) {
-      Expression argument = choice.getArgument(index);
-      branches.add(
-          copier.apply(
-              stride == 2
-                  ? argument
-                  : Expressions.createPredicate(FunctionNames.EQUAL, argument, choice)));
-      branches.add(buildScale(arguments.get(index + stride - 1)));
+    int lastIndex = choice.arguments().size() - 1;
+    List<Expression> branches = new ArrayList<>();
+    boolean varies = false;
+    for (int index = 0; index <= lastIndex; index += stride) {
+      Expression first = choice.getArgument(index);
+      if (index < lastIndex) {
+        branches.add(
+            switch (choice.name()) {
+              case FunctionNames.CASE -> first;
+              case FunctionNames.COALESCE -> testNotNull(first);
+              default -> Expressions.createPredicate(FunctionNames.EQUAL, first, choice);
+            });
+      }
+      Expression result = choice.getArgument(Math.min(index + stride - 1, lastIndex));
+      Expression companion = findCompanion(result);
+      varies |= companion != null;
+      branches.add(companion != null ? companion : buildDefault(result));
     }
-    branches.add(buildScale(arguments.getLast()));
-    return branches.size() == 1
-        ? branches.getFirst()
-        : new Expression.Call(FunctionNames.CASE, branches, DataType.INTEGER);
+    if (!varies || branches.size() == 1) {
+      return varies ? branches.getFirst() : null;
+    }
+    return context.copyExpression(
+        new Call(FunctionNames.CASE, branches, branches.getLast().type()));
   }
 
-  private List<Expression> buildScales(List<Expression> values) {
-    return values.stream().map(this::buildScale).toList();
+  /** Applies an array function, which only moves and compares elements, to the jsonb numbers. */
+  private @Nullable Expression moveElements(Call call) {
+    List<Expression> arguments = new ArrayList<>();
+    boolean varies = false;
+    for (Expression argument : call.arguments()) {
+      Expression companion = findCompanion(argument);
+      varies |= companion != null;
+      arguments.add(
+          hasDecimals(argument)
+              ? convertToNumbers(argument, companion != null ? companion : buildDefault(argument))
+              : argument);
+    }
+    Call numbers = new Call(call.name(), arguments, call.type().withScalarType(DataType.JSONB));
+    return !varies ? null : isArray(call) ? numbers : parseScale(numbers);
   }
 
-  private Expression buildScale(Expression value) {
-    Supplier<Expression> scale = scales.get(value);
-    return scale != null ? scale.get() : TypeResolver.createInteger(value.type().scale());
+  private static Expression testNotNull(Expression value) {
+    return Expressions.createPredicate(FunctionNames.IS_NOT_NULL, value);
+  }
+
+  private static Expression getTypeScale(Expression value) {
+    return TypeResolver.createInteger(value.type().scale());
+  }
+
+  private static boolean isMarked(Expression value) {
+    return hasDecimals(value)
+        && value instanceof Call call
+        && call.name().equals(FunctionNames.CAST)
+        && call.getArgument(0).type().equals(call.type());
   }
 }

@@ -1,13 +1,17 @@
 package io.sluice.sql.binder;
 
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.TypeKind;
+import io.sluice.function.kernel.TypeModifiers;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
 import io.sluice.runtime.error.QueryException;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +29,12 @@ final class DisplayForms {
           "nullif",
           "greatest",
           "least",
+          "array",
+          "subscript",
+          "slice",
+          "unnest",
+          "||",
+          "array_agg",
           "any_value",
           "first_value",
           "last_value",
@@ -35,81 +45,91 @@ final class DisplayForms {
   /** The further functions whose result has the zone offset of a time argument. */
   private static final Set<String> TIME_FUNCTIONS = Set.of("+", "-", "min", "max");
 
+  /** A declared type, and the function that builds the text of its values. */
+  private record Form(TypeKind kind, UnaryOperator<Expression> formatter) {}
+
   private final TypeResolver types;
-  private final Map<Expression, UnaryOperator<Expression>> formatters = new HashMap<>();
+  private final Map<Expression, Form> forms = new HashMap<>();
 
   DisplayForms(TypeResolver types) {
     this.types = types;
   }
 
-  /** Returns {@code value} as an expression whose text {@code formatter} builds. */
-  Expression attachFormatter(Expression value, UnaryOperator<Expression> formatter) {
-    // The identity call distinguishes it from equal expressions without a formatter.
-    Expression tracked = types.resolveCall("greatest", value);
-    formatters.put(tracked, formatter);
+  /**
+   * Returns {@code value} as an expression of type {@code kind}, whose text {@code formatter}
+   * builds.
+   */
+  Expression attachForm(Expression value, TypeKind kind, UnaryOperator<Expression> formatter) {
+    // The identity call distinguishes it from equal expressions with another form or none.
+    Expression tracked =
+        Expressions.createCall(
+            TypeModifiers.DECLARE_PREFIX + kind.name().toLowerCase(Locale.ROOT),
+            value.type(),
+            value);
+    forms.put(tracked, new Form(kind, formatter));
     return tracked;
   }
 
   /** Returns {@code value} as an expression that has the text of its data type. */
-  Expression detachFormatter(Expression value) {
-    return findFormatter(value) == null
-        ? value
-        : Expressions.createCall(FunctionNames.CAST, value.type(), value);
+  Expression detachForm(Expression value) {
+    return hasForm(value) ? Expressions.createCall(FunctionNames.CAST, value.type(), value) : value;
   }
 
   /** Notes that {@code target} has the values of {@code source}. */
-  void copyFormatter(Expression source, Expression target) {
-    UnaryOperator<Expression> formatter = findFormatter(source);
-    if (formatter != null) {
-      formatters.put(target, formatter);
+  void copyForm(Expression source, Expression target) {
+    if (findForm(source) instanceof Form form) {
+      forms.put(target, form);
     }
   }
 
   /** Notes that {@code result} is that of an aggregate or window function. */
-  void deriveFormatter(String function, List<Expression> arguments, Expression result) {
-    UnaryOperator<Expression> formatter = findResultFormatter(function, arguments, result.type());
-    if (formatter != null) {
-      formatters.put(result, formatter);
-    }
+  void deriveForm(String function, List<Expression> arguments, Expression result) {
+    copyForm(new Expression.Call(function, arguments, result.type()), result);
   }
 
-  /** Returns the text of {@code value} if it has a formatter, and otherwise {@code value}. */
+  boolean hasForm(Expression value) {
+    return findForm(value) != null;
+  }
+
+  /** Returns the type that PostgreSQL gives {@code value}. */
+  DataType getDeclaredType(Expression value) {
+    return findForm(value) instanceof Form form
+        ? value.type().withScalarType(DataType.createScalar(form.kind()))
+        : value.type();
+  }
+
+  /** Returns the text of {@code value} if it has a form, and otherwise {@code value}. */
   Expression formatValue(Expression value) {
-    UnaryOperator<Expression> formatter = findFormatter(value);
-    return formatter == null ? value : formatter.apply(value);
-  }
-
-  boolean hasFormatter(Expression value) {
-    return findFormatter(value) != null;
-  }
-
-  private @Nullable UnaryOperator<Expression> findFormatter(Expression value) {
-    if (formatters.isEmpty()) {
-      return null;
+    Form form = findForm(value);
+    if (form != null && value.type().kind() == TypeKind.ARRAY) {
+      throw QueryException.createUnsupported("the text of type " + getDeclaredType(value));
     }
-    UnaryOperator<Expression> formatter = formatters.get(value);
-    return formatter == null && value instanceof Expression.Call call
-        ? findResultFormatter(call.name(), call.arguments(), call.type())
-        : formatter;
+    return form == null ? value : form.formatter().apply(detachForm(value));
   }
 
-  private @Nullable UnaryOperator<Expression> findResultFormatter(
-      String function, List<Expression> arguments, DataType resultType) {
-    boolean buildsArray = function.equals("array") || function.equals("array_agg");
-    boolean keepsOffset = resultType.equals(DataType.TIME) && TIME_FUNCTIONS.contains(function);
-    if (buildsArray || keepsOffset || SELECTING_FUNCTIONS.contains(function)) {
-      for (Expression argument : arguments) {
-        UnaryOperator<Expression> formatter = findFormatter(argument);
-        if (formatter != null) {
-          return buildsArray
-              ? _ -> {
-                throw QueryException.createUnsupported(
-                    "the text of an array of object identifiers or of current_time");
-              }
-              : formatter;
-        }
-      }
+  /** Returns {@code value} in the representation that its declared type has in a result. */
+  Expression convertResult(Expression value) {
+    DataType type = getDeclaredType(value);
+    Expression text = formatValue(value);
+    if (type.kind().isObjectIdentifier()) {
+      Expression oid = types.resolveCall("||", detachForm(value), TypeResolver.createText(" "));
+      text = types.resolveCall("||", oid, text);
     }
-    return null;
+    return types.convertType(text, type);
+  }
+
+  private @Nullable Form findForm(Expression value) {
+    Form form = forms.isEmpty() ? null : forms.get(value);
+    if (form != null || forms.isEmpty() || !(value instanceof Expression.Call call)) {
+      return form;
+    }
+    boolean keepsOffset = call.type().equals(DataType.TIME) && TIME_FUNCTIONS.contains(call.name());
+    return keepsOffset || SELECTING_FUNCTIONS.contains(call.name())
+        ? call.arguments().stream()
+            .map(this::findForm)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null)
+        : null;
   }
 }

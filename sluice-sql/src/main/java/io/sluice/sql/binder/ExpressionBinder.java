@@ -282,11 +282,8 @@ final class ExpressionBinder {
         types.convertAll(
             results, Collections.nCopies(results.size(), types.findCommonType("CASE", candidates)));
 
-    Call call =
-        new Call(
-            FunctionNames.CASE, interleaveBranches(conditions, unified), unified.getLast().type());
-    types.getDecimalScales().recordCall(interleaveBranches(conditions, results), call);
-    return call;
+    return new Call(
+        FunctionNames.CASE, interleaveBranches(conditions, unified), unified.getLast().type());
   }
 
   private static List<Expression> interleaveBranches(

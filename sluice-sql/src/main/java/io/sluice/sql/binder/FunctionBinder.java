@@ -250,7 +250,7 @@ final class FunctionBinder {
             .addCall(
                 new Grouping.BoundCall(
                     name, arguments, modifiers.distinct() && !isSelection, filter, order, type));
-    types.getDisplayForms().deriveFormatter(name, arguments, result);
+    types.getDisplayForms().deriveForm(name, arguments, result);
     return context
         .getNestedValues()
         .deriveType(isSelection ? "any_value" : name, arguments, result);

@@ -238,7 +238,7 @@ final class Grouping {
     if (key != null && !Expressions.isRowIndependent(expression)) {
       return key;
     }
-    if (DecimalScales.discardScale(expression, keyColumns::containsKey) instanceof Call call) {
+    if (expression instanceof Call call) {
       List<Expression> arguments = new ArrayList<>();
       call.arguments().forEach(argument -> arguments.add(replaceKeys(argument, droppedColumns)));
       return new Call(call.name(), arguments, call.type());

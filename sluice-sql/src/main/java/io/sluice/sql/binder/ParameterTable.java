@@ -166,6 +166,20 @@ final class ParameterTable {
     return exact ? addParameter(new LiteralToken(index, type), type) : null;
   }
 
+  /**
+   * Returns the narrowest type of the number in the literal {@code expression}, or null for
+   * anything else.
+   */
+  @Nullable DataType findNumberType(Expression expression) {
+    if (!(findSource(expression) instanceof LiteralToken(int index, _))) {
+      return null;
+    }
+    // The type of a number token is part of the statement's shape, so it needs no pin.
+    Literal literal = literals.get(index);
+    return NumericLiterals.inferType(
+        literal.numeric() ? literal.text() : readLiteral(literal).strip());
+  }
+
   /** Pins and returns the text of the literal {@code expression}, or null for anything else. */
   @Nullable String readText(Expression expression) {
     return findSource(expression) instanceof LiteralToken(int index, _)

@@ -1,6 +1,7 @@
 package io.sluice.sql.binder;
 
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
 import io.sluice.plan.Expression;
@@ -124,14 +125,15 @@ final class SessionFunctions {
         types.resolveCall("to_char", bindNow(DataType.TIMESTAMPTZ), TypeResolver.createText("OF"));
     return types
         .getDisplayForms()
-        .attachFormatter(
+        .attachForm(
             time,
+            TypeKind.TIMETZ,
             value -> types.resolveCall("||", types.convertType(value, DataType.TEXT), offset));
   }
 
   /** Returns the epoch of a value of {@code current_time}, or null for another field or value. */
   private @Nullable Expression bindZonedEpoch(String function, Expression field, Expression time) {
-    if (!time.type().equals(DataType.TIME) || !types.getDisplayForms().hasFormatter(time)) {
+    if (!time.type().equals(DataType.TIME) || !types.getDisplayForms().hasForm(time)) {
       return null;
     }
     Value fieldName = parameters.readConstant(types.requireType(field, DataType.TEXT, function));

@@ -114,6 +114,7 @@ final class SubqueryBinder {
   private Expression collectArray(Relation relation) {
     ColumnReference element = relation.columns().getFirst();
     ColumnReference array = context.allocateColumn(DataType.createArray(element.type()));
+    context.getTypes().getDisplayForms().copyForm(element, array);
     AggregateCall call = AggregateCall.createPlain("array_agg", array.type(), element);
     deferScalar(
         new LogicalPlan.Aggregate(

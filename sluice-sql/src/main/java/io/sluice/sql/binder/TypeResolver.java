@@ -18,13 +18,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves overloads and inserts the conversions that they need. */
 final class TypeResolver {
   private final ParameterTable parameters;
 
   private final UnaryOperator<Expression> copier;
-  private final DecimalScales decimalScales;
+
   private final NameValues nameValues = new NameValues();
   private final PaddedText paddedText = new PaddedText(this);
   private final DisplayForms displayForms = new DisplayForms(this);
@@ -32,11 +33,6 @@ final class TypeResolver {
   TypeResolver(ParameterTable parameters, UnaryOperator<Expression> copier) {
     this.parameters = parameters;
     this.copier = copier;
-    this.decimalScales = new DecimalScales(this, copier);
-  }
-
-  DecimalScales getDecimalScales() {
-    return decimalScales;
   }
 
   NameValues getNameValues() {
@@ -53,8 +49,13 @@ final class TypeResolver {
 
   /** Gives {@code column} the part of the SQL type of {@code source} that a data type omits. */
   void copyDeclaredType(Expression source, Expression column) {
-    displayForms.copyFormatter(source, column);
+    displayForms.copyForm(source, column);
     nameValues.copyType(source, column);
+  }
+
+  /** Pins and returns the text of the literal {@code expression}, or null for anything else. */
+  @Nullable String readLiteral(Expression expression) {
+    return parameters.readText(expression);
   }
 
   static boolean isUntyped(Expression expression) {
@@ -85,13 +86,8 @@ final class TypeResolver {
     if (!typed.equals(arguments)) {
       return resolveCall(name, typed);
     }
-    Call call =
-        new Call(
-            function.name(),
-            convertAll(arguments, function.argumentTypes()),
-            function.resultType());
-    decimalScales.recordCall(arguments, call);
-    return call;
+    return new Call(
+        function.name(), convertAll(arguments, function.argumentTypes()), function.resultType());
   }
 
   /**
@@ -161,16 +157,7 @@ final class TypeResolver {
             .anyMatch(branch -> branch.type().isBlankPadded())) {
       return PaddedText.UNBOUNDED;
     }
-    // Constants such as 1.5 and 2.25 keep their own digits in text, unless those end in a zero.
-    return type.kind() == TypeKind.DECIMAL
-            && branches.stream().allMatch(Expressions::isRowIndependent)
-        ? type.withPadding(
-            branches.stream()
-                .filter(branch -> !isUntyped(branch))
-                .mapToInt(branch -> branch.type().padding())
-                .min()
-                .orElseThrow())
-        : type;
+    return type;
   }
 
   private boolean isUntypedOfOtherLength(Expression branch, int length) {

@@ -100,7 +100,7 @@ final class WindowCalls {
         modifiers.ignoresNulls()
             ? new NullSkipping(this, partitioning, bound).lowerCall()
             : addBoundCall(partitioning, bound);
-    types.getDisplayForms().deriveFormatter(call.name(), arguments, result);
+    types.getDisplayForms().deriveForm(call.name(), arguments, result);
     return context.getNestedValues().deriveType(call.name(), arguments, result);
   }
 

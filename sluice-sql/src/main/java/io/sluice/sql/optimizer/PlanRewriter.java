@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Rebuilds one plan node with other inputs and expressions. This is the only code in the optimizer
  * that lists every field of every node.
  */
-final class PlanRewriter {
+public final class PlanRewriter {
   private final UnaryOperator<LogicalPlan> inputMapper;
   private final UnaryOperator<Expression> expressionMapper;
   private final UnaryOperator<ColumnReference> columnMapper;
@@ -49,19 +49,19 @@ final class PlanRewriter {
     this.columnMapper = columnMapper;
   }
 
-  static LogicalPlan mapInputs(LogicalPlan plan, UnaryOperator<LogicalPlan> mapper) {
+  public static LogicalPlan mapInputs(LogicalPlan plan, UnaryOperator<LogicalPlan> mapper) {
     return new PlanRewriter(mapper, UnaryOperator.identity(), UnaryOperator.identity())
         .rewriteNode(plan);
   }
 
   /** Rewrites the expressions of {@code plan} itself, not those of its inputs. */
-  static LogicalPlan mapExpressions(LogicalPlan plan, UnaryOperator<Expression> mapper) {
+  public static LogicalPlan mapExpressions(LogicalPlan plan, UnaryOperator<Expression> mapper) {
     return new PlanRewriter(UnaryOperator.identity(), mapper, UnaryOperator.identity())
         .rewriteNode(plan);
   }
 
   /** Rewrites the expressions of {@code plan} and of its descendants. */
-  static LogicalPlan mapAllExpressions(LogicalPlan plan, UnaryOperator<Expression> mapper) {
+  public static LogicalPlan mapAllExpressions(LogicalPlan plan, UnaryOperator<Expression> mapper) {
     return new PlanRewriter(
             input -> mapAllExpressions(input, mapper), mapper, UnaryOperator.identity())
         .rewriteNode(plan);
