@@ -39,7 +39,6 @@ for most practical patterns that backtracking already has PostgreSQL's order: 0.
 
 ## What still differs
 
-- Two malformed number templates.
 - `to_char(..., 'TZ')` at 741 instants from 1840 to 2024 matches in 589 of 597 zones. Windhoek has WAT for CAT in
   1990, and Dublin and Eire are error 0A000 in the summer of 1925. In five zones, PostgreSQL's copy of the rules differs;
   for the three that we checked, the operating system's copy agrees with Sluice.
@@ -62,6 +61,24 @@ Our PostgreSQL has 2026c, so it is now the one that is wrong for Winnipeg, Inuvi
 We took `SELECT g a, g b ... GROUP BY GROUPING SETS (a, b) ORDER BY a, b` for a mere tie, which it is: PostgreSQL sorts by `a` alone.
 But it also sorts by `a` for `ORDER BY b`, and `DISTINCT` drops rows that differ in `b`. Copying that would break the promise of ordered output, so those forms are refused.
 
+## Input that PostgreSQL rejects
+
+The first comparison ignored statements that only PostgreSQL rejects. There were 727, and we expected harmless leniency. Over half are now errors.
+
+| Cause | Statements | Example | Now |
+|---|---|---|---|
+| A year read as a compact time, or a partial or invalid date ignored, in a `time` | 165 | `'Jun 13 1957'::time` was 19:57 | Error, unless the date is complete and valid |
+| A number without a unit anywhere in an interval; no field at all | 130 | `'2020-01-01 00:00'::interval` was 2020 days less 13 months | Error; the unit `quarter` is documented |
+| Date fields in another order, repeated, or `T` without a time | 106 | `'Sept 2024-07-01'` was September 7 at offset -1 | Error; unambiguous orders are documented |
+| `TH` without a digit | 121 | | Error |
+| An offset or century out of range in a template | 9 | | Error |
+| A field repeated with the same value in a template | 94 | `YYYY` and `YY` | Right value, documented |
+| A JSON value as the key of `json_object_agg` | 7 | | Error |
+| Ragged arrays | 24 | | Documented |
+| PostgreSQL's intermediate overflows and limits | 71 | `avg` of 1e308 and 0 | Right value, documented |
+
+One of the two "malformed" number templates was a general fault: a 9 after `V` does not count for the position of the first 0.
+
 ## Types without a representation
 
 | Fault | Options | Chosen |
@@ -69,7 +86,7 @@ But it also sorts by `a` for `ORDER BY b`, and `DISTINCT` drops rows that differ
 | `regclass` printed its OID, and `current_time` no offset | A `TypeKind` for each reaches every switch. Refusing them breaks clients' catalog queries. | `DisplayForms` tracks such expressions in the binder, and converts them where text is needed. Plans and workers see only `bigint` and `time`. |
 | `character(n)` with other strings | PostgreSQL keeps each value's padding but ignores it in equality, which needs a type without bitwise equality. Refusing by type rejects `code::char(2) = $1` from JDBC, which declares `varchar`. | An error only for a value with trailing spaces, the only kind whose answer can differ. |
 | A literal took the padding of `character(n)` in `coalesce` | Making every such result `bpchar` refuses `coalesce(code::char(3), 'n/a')` for a short code. | A literal of length `n` keeps the type. Any other gives `bpchar`, with the error for trailing spaces. |
-| `a[1]` of two dimensions | NULL everywhere leaves no way to read an inner list of Parquet. | NULL unless the array may come from a table's list of lists. An untracked origin keeps the list, so stored data never turns into NULL. |
+| `a[1]` of two dimensions | NULL everywhere leaves no way to read an inner list of Parquet. | NULL unless the array may come from a table's list of lists. An untracked origin is an error. At first it kept the list, which was a wrong value for `VALUES` and `ARRAY(subquery)`. |
 | `TZ` before 1970 | The JDK merges regions that agree since 1970, and Joda-Time does not, so Amsterdam had Brussels's offsets and its own names. | The names come from the region whose history in Joda-Time has all the JDK's offsets. Comparing only at transitions missed Monaco, which differs from Paris before the JDK's first one. |
 
 We expected `text` to win when it meets `character(n)` in `coalesce`. It does in a comparison, but among

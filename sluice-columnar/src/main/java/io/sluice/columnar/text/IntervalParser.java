@@ -28,6 +28,7 @@ final class IntervalParser {
               + ")\\s*(?!ago)(?<unit>[a-z]*)|(?<ago>ago$))[\\s,]*");
   private static final Pattern ISO_FIELD = Pattern.compile("(t?)(" + NUMBER + ")([ymwdhs])");
 
+  private static final Pattern TIME_AFTER_DAYS = Pattern.compile("(?:[\\s,]+[+-]?|\\+)\\d+:");
   private static final Pattern DETACHED_SIGN = Pattern.compile("([+-])\\s+");
 
   private final String text;
@@ -42,13 +43,17 @@ final class IntervalParser {
 
   static Value parseInterval(String text) {
     IntervalParser parser = new IntervalParser(text);
-    String fields = DETACHED_SIGN.matcher(text.strip().toLowerCase(Locale.ROOT)).replaceAll("$1");
+    String fields =
+        DETACHED_SIGN
+            .matcher(TextParser.trimSpaces(text).toLowerCase(Locale.ROOT))
+            .replaceAll("$1");
     parser.requireSyntax(!fields.isEmpty() && fields.length() <= MAX_TEXT_LENGTH);
     try {
       if (fields.startsWith("p")) {
         parser.readIsoFields(fields);
       } else {
         parser.readFields(fields.startsWith("@") ? fields.substring(1) : fields);
+        parser.requireSyntax(!parser.units.isEmpty());
       }
       if (Intervals.isInfinite(parser.months, parser.days, parser.micros)) {
         throw QueryException.createUnsupported("an infinite interval");
@@ -70,7 +75,7 @@ final class IntervalParser {
         days = -days;
         micros = Math.negateExact(micros);
       } else if (matcher.group("number") != null) {
-        TimeField unit = findUnit(matcher.group("unit"), fields.substring(matcher.end()));
+        TimeField unit = findUnit(matcher.group("unit"), fields.substring(matcher.end("number")));
         BigDecimal amount = new BigDecimal(matcher.group("number"));
         addField(amount, unit);
         if (unit == TimeField.SECOND && amount.stripTrailingZeros().scale() > 0) {
@@ -90,8 +95,11 @@ final class IntervalParser {
     if (!name.isEmpty()) {
       return TimeField.findField(name);
     }
-    requireSyntax(remainder.isEmpty() || remainder.equals("ago") || remainder.contains(":"));
-    return remainder.contains(":") ? TimeField.DAY : TimeField.SECOND;
+    if (TIME_AFTER_DAYS.matcher(remainder).lookingAt()) {
+      return TimeField.DAY;
+    }
+    requireSyntax(remainder.replace(',', ' ').isBlank());
+    return TimeField.SECOND;
   }
 
   private void readIsoFields(String fields) {

@@ -60,7 +60,7 @@ public final class TextParser {
 
   /** Parses a numeric literal and keeps its scale. */
   public static BigDecimal parseDecimal(String text) {
-    String number = normalizeDigits(text.strip());
+    String number = normalizeDigits(trimSpaces(text));
     if (!isNumber(number)) {
       if (parseNonFinite(number) != null) {
         throw QueryException.createUnsupported("numeric value \"" + number + "\"");
@@ -89,7 +89,7 @@ public final class TextParser {
   }
 
   private static boolean parseBoolean(String text) {
-    String word = text.strip().toLowerCase(Locale.ROOT);
+    String word = trimSpaces(text).toLowerCase(Locale.ROOT);
     if (!word.isEmpty()) {
       if ("true".startsWith(word) || "yes".startsWith(word) || word.matches("on|1")) {
         return true;
@@ -102,7 +102,7 @@ public final class TextParser {
   }
 
   private static long parseInteger(DataType type, String text) {
-    String number = normalizeDigits(text.strip());
+    String number = normalizeDigits(trimSpaces(text));
     int start = number.startsWith("-") || number.startsWith("+") ? 1 : 0;
     boolean valid = number.length() > start;
     for (int index = start; index < number.length(); index++) {
@@ -137,7 +137,7 @@ public final class TextParser {
   }
 
   private static double parseFloatingPoint(DataType type, String text) {
-    String number = text.strip();
+    String number = trimSpaces(text);
     if (!isNumber(number)) {
       Double nonFinite = parseNonFinite(number);
       if (nonFinite == null) {
@@ -176,6 +176,19 @@ public final class TextParser {
   /** Returns whether {@code character} is whitespace in the C locale. */
   public static boolean isSpace(int character) {
     return character == ' ' || (character >= '\t' && character <= '\r');
+  }
+
+  /** Removes the ASCII whitespace at both ends of {@code text}. */
+  static String trimSpaces(String text) {
+    int start = 0;
+    int end = text.length();
+    while (start < end && isSpace(text.charAt(start))) {
+      start++;
+    }
+    while (start < end && isSpace(text.charAt(end - 1))) {
+      end--;
+    }
+    return text.substring(start, end);
   }
 
   public static boolean isDigit(int character) {

@@ -37,6 +37,15 @@ final class TimestampParser {
   private boolean shortYear;
   private boolean namedMonth;
   private boolean hasMeridiem;
+  private boolean hasEra;
+  private boolean hasWeekday;
+
+  /** The position after the last space or comma, or 0. */
+  private int tokenStart;
+
+  /** The value of {@link #tokenStart} when the first date field was read. */
+  private int dateTokenStart;
+
   private @Nullable ZoneOffset offset;
   private @Nullable String zoneName;
 
@@ -56,7 +65,7 @@ final class TimestampParser {
 
   static long parseTemporal(DataType type, String text, ZoneId sessionZone) {
     int infinitySign =
-        switch (text.strip().toLowerCase(Locale.ROOT)) {
+        switch (TextParser.trimSpaces(text).toLowerCase(Locale.ROOT)) {
           case "infinity", "+infinity" -> 1;
           case "-infinity" -> -1;
           default -> 0;
@@ -72,15 +81,20 @@ final class TimestampParser {
   private void readFields() {
     while (position < text.length()) {
       char character = peekCharacter();
+      if (!hasDateField()) {
+        dateTokenStart = tokenStart;
+      }
       if (TextParser.isDigit(character)) {
         readNumericField();
-      } else if (Character.isWhitespace(character) || character == ',') {
-        position++;
+      } else if (TextParser.isSpace(character) || character == ',') {
+        tokenStart = ++position;
       } else if (character == '-'
           && (year == ABSENT || month == ABSENT || day == ABSENT)
           && timeOfDay == ABSENT
           && position > 0
           && Character.isLetterOrDigit(text.charAt(position - 1))) {
+        // A date with hyphens is one token.
+        requireSyntax(tokenStart == dateTokenStart);
         position++;
       } else if (character == '+' || character == '-') {
         requireSyntax(offset == null && zoneName == null);
@@ -91,17 +105,20 @@ final class TimestampParser {
     }
   }
 
+  private boolean hasDateField() {
+    return year != ABSENT || month != ABSENT;
+  }
+
   private long computeValue() {
     if (type.kind() == TypeKind.TIME) {
       requireSyntax(timeOfDay != ABSENT);
+      if (hasDateField() || hasWeekday || hasEra) {
+        // The date is not part of the value, but must be valid.
+        computeEpochDay();
+      }
       return timeOfDay;
     }
-    requireSyntax(year != ABSENT && month != ABSENT && day != ABSENT);
-    if (shortYear && !beforeCommonEra) {
-      year += year < 70 ? 2000 : 1900;
-    }
-    requireRange(year > 0);
-    long epochDay = Dates.createDate(beforeCommonEra ? 1L - year : year, month, day);
+    long epochDay = computeEpochDay();
     if (type.kind() == TypeKind.DATE) {
       return epochDay;
     }
@@ -116,6 +133,13 @@ final class TimestampParser {
     return Dates.checkTimestamp(zone.convertToInstant(localTime));
   }
 
+  private long computeEpochDay() {
+    requireSyntax(year != ABSENT && month != ABSENT && day != ABSENT);
+    int fullYear = shortYear && !beforeCommonEra ? year + (year < 70 ? 2000 : 1900) : year;
+    requireRange(fullYear > 0);
+    return Dates.createDate(beforeCommonEra ? 1L - fullYear : fullYear, month, day);
+  }
+
   private void readNumericField() {
     int start = position;
     int number = readNumber();
@@ -128,7 +152,8 @@ final class TimestampParser {
         && TextParser.isDigit(peekCharacter(1))) {
       readDate(number, digitCount, separator);
     } else if ((digitCount == 6 || digitCount == 4)
-        && ((day != ABSENT && year != ABSENT) || type.kind() == TypeKind.TIME)) {
+        && ((day != ABSENT && year != ABSENT)
+            || (type.kind() == TypeKind.TIME && !hasDateField()))) {
       int digits = digitCount == 4 ? 100 * number : number;
       setTime(digits / 10_000, digits / 100 % 100, digits % 100);
     } else if (digitCount >= 6) {
@@ -227,8 +252,13 @@ final class TimestampParser {
     }
     String word = text.substring(start, position).toLowerCase(Locale.ROOT);
     switch (word) {
-      case "t", "ad", "at" -> {}
-      case "bc" -> beforeCommonEra = true;
+      case "at" -> {}
+      case "t" -> readDesignatedTime();
+      case "ad", "bc" -> {
+        requireSyntax(!hasEra);
+        hasEra = true;
+        beforeCommonEra = word.equals("bc");
+      }
       case "am", "pm" -> {
         requireSyntax(!hasMeridiem);
         hasMeridiem = true;
@@ -237,7 +267,7 @@ final class TimestampParser {
         timeOfDay = timeOfDay % halfDay + (word.equals("pm") ? halfDay : 0);
       }
       case "epoch" -> {
-        requireSyntax(text.strip().length() == word.length());
+        requireSyntax(TextParser.trimSpaces(text).length() == word.length());
         setDate(1970, 1, 1);
         offset = ZoneOffset.UTC;
       }
@@ -245,6 +275,16 @@ final class TimestampParser {
           throw QueryException.createUnsupported("%s value \"%s\"".formatted(type, text));
       default -> readName(word, start);
     }
+  }
+
+  /** Reads the time that must follow ISO 8601's designator T. */
+  private void readDesignatedTime() {
+    while (TextParser.isSpace(peekCharacter())) {
+      position++;
+    }
+    requireSyntax(timeOfDay == ABSENT);
+    readNumericField();
+    requireSyntax(timeOfDay != ABSENT);
   }
 
   private void readName(String word, int start) {
@@ -261,6 +301,8 @@ final class TimestampParser {
         }
       }
       if (Arrays.stream(DayOfWeek.values()).anyMatch(name -> name.name().startsWith(prefix))) {
+        requireSyntax(!hasWeekday);
+        hasWeekday = true;
         return;
       }
     }

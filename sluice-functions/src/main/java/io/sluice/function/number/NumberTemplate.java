@@ -18,7 +18,8 @@ import java.util.regex.Pattern;
  * @param tokens keywords in upper case except for {@code th}, and single literal characters after a
  *     double quote
  * @param shift the power of ten by which V multiplies
- * @param firstZero the index among the digits of the first 0 before the point, or -1
+ * @param firstZero the index among the digits of the first 0 before the point, or -1. A 9 after V
+ *     does not count.
  * @param lastZero the index among the digits of the last 0, or -1
  */
 record NumberTemplate(
@@ -52,9 +53,13 @@ record NumberTemplate(
     StringBuilder digits = new StringBuilder();
     int point = -1;
     int shift = 0;
+    int firstZero = -1;
     for (String token : tokens) {
       checkToken(token, keywords);
       keywords.add(token);
+      if (token.equals("0") && firstZero < 0 && point < 0) {
+        firstZero = digits.length() - shift;
+      }
       digits.append(isDigit(token) ? token : "");
       point = token.equals(".") ? digits.length() : point;
       shift += token.equals("9") && keywords.contains("V") ? 1 : 0;
@@ -66,7 +71,7 @@ record NumberTemplate(
         integerDigitCount,
         digits.length() - integerDigitCount,
         shift,
-        digits.substring(0, integerDigitCount).indexOf('0'),
+        firstZero,
         digits.lastIndexOf("0"));
   }
 
@@ -98,7 +103,7 @@ record NumberTemplate(
           case "." -> List.of(".", "V");
           case "V" -> List.of(".");
           case "S" -> List.of("S", "MI", "PL", "SG", "PR");
-          case "MI", "PL", "SG" -> List.of("S");
+          case "MI", "PL", "SG" -> List.of("S", "PR");
           case "PR" -> List.of("S", "MI", "PL", "SG");
           default -> List.of();
         };

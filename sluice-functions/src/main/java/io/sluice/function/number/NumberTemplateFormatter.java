@@ -5,6 +5,7 @@ import io.sluice.function.kernel.Registry;
 import io.sluice.function.kernel.Row;
 import io.sluice.function.kernel.TemplateText;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -149,14 +150,25 @@ public final class NumberTemplateFormatter {
       case "MI" -> negative ? "-" : getPadding();
       case "PL" -> negative ? getPadding() : "+";
       case "SG" -> getSign();
-      case "TH", "th" ->
-          negative || template.hasKeyword(".") || digits.contains(".")
-              ? ""
-              : TemplateText.getOrdinalSuffix(
-                  Long.parseLong(digits.substring(Math.max(digits.length() - 2, 0))), token);
+      case "TH", "th" -> formatOrdinalSuffix(token);
       case "FM", "B", "C", "SP", "S", "PR", "V" -> "";
       default -> token.substring(1);
     };
+  }
+
+  private String formatOrdinalSuffix(String token) {
+    if (negative || template.hasKeyword(".")) {
+      return "";
+    }
+    if (template.integerDigitCount() == 0) {
+      throw new QueryException(
+          SqlState.INVALID_TEXT_REPRESENTATION,
+          "a number template with \"%s\" needs a digit position".formatted(token));
+    }
+    return digits.contains(".")
+        ? ""
+        : TemplateText.getOrdinalSuffix(
+            Long.parseLong(digits.substring(Math.max(digits.length() - 2, 0))), token);
   }
 
   private String getLeadingSign() {

@@ -180,12 +180,17 @@ final class RegexParser {
     }
     if (character == 'x' || character == 'u' || character == 'U') {
       int start = position;
-      int end = Math.min(source.length(), start + (character == 'u' ? 4 : 8));
+      int maxDigitCount = character == 'u' ? 4 : 8;
+      int end = Math.min(source.length(), start + maxDigitCount);
       while (position < end && HexFormat.isHexDigit(source.charAt(position))) {
         position++;
       }
-      requireSyntax(position > start, "invalid escape sequence");
-      return HexFormat.fromHexDigits(source, start, position);
+      long codePoint = HexFormat.fromHexDigitsToLong(source, start, position);
+      requireSyntax(
+          (character == 'x' ? position > start : position - start == maxDigitCount)
+              && codePoint < Integer.MAX_VALUE,
+          "invalid escape sequence");
+      return (int) codePoint;
     }
     int controlIndex = CONTROL_ESCAPES.indexOf(character);
     requireSyntax(

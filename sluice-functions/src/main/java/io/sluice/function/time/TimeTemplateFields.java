@@ -92,19 +92,25 @@ final class TimeTemplateFields {
   }
 
   long computeDate() {
+    // The offset is not part of a date, but must be valid.
+    computeOffset();
     return Dates.getEpochDay(computeLocalTime());
   }
 
   long computeInstant(ZoneConverter sessionZone) {
     long local = computeLocalTime();
-    long offset =
-        getBoundedField(Keyword.TZH, 15) * Dates.MICROS_PER_HOUR
-            + getBoundedField(Keyword.TZM, 59) * Dates.MICROS_PER_MINUTE;
+    long offset = computeOffset();
     long instant =
         zone == null && (values.containsKey(Keyword.TZH) || values.containsKey(Keyword.TZM))
-            ? local - offsetSign * offset
+            ? local - offset
             : Objects.requireNonNullElse(zone, sessionZone).convertToInstant(local);
     return Dates.roundTimestamp(Dates.checkTimestamp(instant), precision);
+  }
+
+  private long computeOffset() {
+    return offsetSign
+        * (getBoundedField(Keyword.TZH, 15) * Dates.MICROS_PER_HOUR
+            + getBoundedField(Keyword.TZM, 59) * Dates.MICROS_PER_MINUTE);
   }
 
   private long computeLocalTime() {
@@ -164,6 +170,7 @@ final class TimeTemplateFields {
   private long computeYear() {
     long eraSign = getField(Keyword.BC) == 0 ? 1 : -1;
     long century = eraSign * getField(Keyword.CC);
+    checkRange(Math.abs(century), Integer.MAX_VALUE / 100);
     long year = eraSign * getField(Keyword.YYYY);
     if (century != 0 && year == 0) {
       year = century > 0 ? 100 * century - 99 : 100 * century;

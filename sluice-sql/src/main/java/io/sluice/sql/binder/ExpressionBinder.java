@@ -158,6 +158,7 @@ final class ExpressionBinder {
       return expression;
     }
     ColumnReference column = context.allocateColumn(expression.type());
+    context.getNestedValues().copyOrigins(List.of(expression), column);
     block
         .builder()
         .deferColumn(

@@ -300,9 +300,18 @@ final class FunctionBinder {
             .map(new ColumnResolver(binder)::resolveJsonArgument)
             .map(binder.getContext().getTypes().getDisplayForms()::formatValue)
             .toList();
-    if (!call.name().endsWith("_object_agg")
-        || arguments.size() != 2
-        || !arguments.getFirst().type().isDateOrTimestamp()) {
+    if (!call.name().endsWith("_object_agg") || arguments.size() != 2) {
+      return arguments;
+    }
+    DataType keyType = arguments.getFirst().type();
+    if (keyType.kind() == TypeKind.ARRAY
+        || keyType.kind() == TypeKind.JSON
+        || keyType.kind() == TypeKind.JSONB) {
+      throw new QueryException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the key of %s must be scalar, not %s".formatted(call.name(), keyType));
+    }
+    if (!keyType.isDateOrTimestamp()) {
       return arguments;
     }
     // A key has the form of a JSON string, which for a timestamp is not its cast to text.

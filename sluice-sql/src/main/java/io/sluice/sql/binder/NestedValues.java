@@ -13,12 +13,11 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.sql.parser.Identifiers;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +29,14 @@ final class NestedValues {
   private final TypeResolver types;
   private final Map<Expression, NestedType> knownTypes = new HashMap<>();
 
-  /** The arrays of arrays that the statement builds, as opposed to a table's lists of lists. */
-  private final Set<Expression> constructedArrays = new HashSet<>();
+  /** Where an array of arrays comes from. A combination of arrays has the last of their origins. */
+  private enum Origin {
+    CONSTRUCTED,
+    UNTRACKED,
+    STORED
+  }
+
+  private final Map<Expression, Origin> origins = new HashMap<>();
 
   private boolean readsNestedLists;
 
@@ -40,7 +45,10 @@ final class NestedValues {
   }
 
   void declareTableColumn(ColumnReference column, @Nullable NestedType type) {
-    readsNestedLists |= hasArrayElements(column);
+    if (hasArrayElements(column)) {
+      readsNestedLists = true;
+      origins.put(column, Origin.STORED);
+    }
     declareType(column, type);
   }
 
@@ -52,13 +60,44 @@ final class NestedValues {
     if (!hasArrayElements(value)) {
       return false;
     }
-    return !readsNestedLists
-        || constructedArrays.contains(value)
-        || (value instanceof Expression.Call call
-            && (call.name().equals("array")
-                || call.arguments().stream()
-                    .filter(NestedValues::hasArrayElements)
-                    .allMatch(this::isMultidimensional)));
+    Origin origin = findOrigin(value);
+    if (origin == Origin.UNTRACKED) {
+      throw QueryException.createUnsupported(
+          "one subscript of an array that may be two-dimensional or a table's list of lists");
+    }
+    return origin == Origin.CONSTRUCTED;
+  }
+
+  private Origin findOrigin(Expression value) {
+    if (!readsNestedLists || !hasArrayElements(value)) {
+      return Origin.CONSTRUCTED;
+    }
+    return switch (value) {
+      case ColumnReference _ -> origins.getOrDefault(value, Origin.UNTRACKED);
+      case Expression.Call call when !call.name().equals("array") ->
+          combineOrigins(call.arguments());
+      default -> Origin.CONSTRUCTED;
+    };
+  }
+
+  private Origin combineOrigins(List<? extends Expression> sources) {
+    return sources.stream().map(this::findOrigin).max(Origin::compareTo).orElse(Origin.CONSTRUCTED);
+  }
+
+  /** Notes that {@code columns} have the values of {@code rows}, column by column. */
+  void copyRowOrigins(
+      List<? extends List<? extends Expression>> rows, List<ColumnReference> columns) {
+    IntStream.range(0, columns.size())
+        .filter(index -> hasArrayElements(columns.get(index)))
+        .forEach(index ->
+            copyOrigins(rows.stream().map(row -> row.get(index)).toList(), columns.get(index)));
+  }
+
+  /** Notes that each value of {@code column} is a value of one of {@code sources}. */
+  void copyOrigins(List<? extends Expression> sources, Expression column) {
+    if (hasArrayElements(column)) {
+      origins.put(column, combineOrigins(sources));
+    }
   }
 
   private static boolean hasArrayElements(Expression value) {
@@ -74,15 +113,13 @@ final class NestedValues {
   /** Notes that {@code column} has the values of {@code source}. */
   void copyType(Expression source, ColumnReference column) {
     declareType(column, findType(source));
-    if (isMultidimensional(source)) {
-      constructedArrays.add(column);
-    }
+    copyOrigins(List.of(source), column);
   }
 
   /** Notes the type of the {@code result} of an aggregate or window function, and returns it. */
   Expression deriveType(String function, List<Expression> arguments, Expression result) {
+    copyOrigins(function.equals("array_agg") ? List.of() : arguments, result);
     if (function.equals("array_agg")) {
-      constructedArrays.add(result);
       declareType(
           result,
           findType(arguments.getFirst()) instanceof NestedType element

@@ -196,6 +196,7 @@ final class RecursionBinder {
       removeKnownRows(stepBuilder, stepColumns);
     }
     List<ColumnReference> outputs = allocateColumns(columnTypes);
+    context.getNestedValues().copyRowOrigins(List.of(anchorColumns, stepColumns), outputs);
     return new Relation(
         new LogicalPlan.Recursion(
             anchorBuilder.buildPlan(),
