@@ -6,11 +6,16 @@ import java.util.Map;
 
 /** Where the rows of a stage go. */
 public sealed interface Distribution {
+  /** Returns whether rows go only to the partitions of their own worker. */
+  default boolean isLocal() {
+    return false;
+  }
+
   /**
    * Each row goes to the consumer partition that the hash of its key columns selects. Without keys,
    * whole batches go to any partition.
    */
-  record Hash(List<Integer> keyIndexes) implements Distribution {}
+  record Hash(List<Integer> keyIndexes, boolean isLocal) implements Distribution {}
 
   /**
    * For the output of a PARTIAL aggregation, whose first {@code keyCount} columns are its keys.
@@ -19,7 +24,8 @@ public sealed interface Distribution {
    *
    * @param lists the layout of the values in each column that holds lists
    */
-  record DistinctValues(int keyCount, Map<Integer, Layout> lists) implements Distribution {}
+  record DistinctValues(int keyCount, Map<Integer, Layout> lists, boolean isLocal)
+      implements Distribution {}
 
   /** Each row goes once to every node of the consumer stage, where any instance may take it. */
   record Broadcast() implements Distribution {}

@@ -64,7 +64,7 @@ public final class PlanValidator {
       case PlanNode.Join join -> {
         boolean isBroadcast = join.scope() == TableScope.BROADCAST;
         checkRule(
-            join.scope() == TableScope.STAGE || !join.left().hasStageTable(),
+            join.scope() != TableScope.INSTANCE || !join.left().hasStageTable(),
             stage,
             "lets some instances skip a join whose table all of them build");
         checkRule(

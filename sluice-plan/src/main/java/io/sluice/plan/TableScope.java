@@ -11,8 +11,8 @@ public enum TableScope {
    */
   BROADCAST,
   /**
-   * All instances of the stage run on one node, and each adds its right rows to one table. They
-   * wait for each other, so every instance must reach the join unless the stage's consumer closes.
+   * Matching rows are on one node, whose instances add their right rows to one table. They wait for
+   * each other, so every instance must reach the join unless the stage's consumer closes.
    */
   STAGE
 }

@@ -26,7 +26,8 @@ public final class QueryOptimizer {
           Topology.createParallel(1, 1),
           Topology.createParallel(64, 64),
           Topology.createParallel(4, 4),
-          Topology.createParallel(4, 1));
+          Topology.createParallel(4, 1),
+          Topology.createSharded(4));
 
   /**
    * Only large tenants get parallel plans, and only this many of their rows get a further worker.
@@ -56,8 +57,13 @@ public final class QueryOptimizer {
     plans.put(Topology.SINGLE_INSTANCE, singleStagePlan);
     QueryPlan previous = null;
     for (Topology topology : PARALLEL_TOPOLOGIES) {
+      if (topology.isSharded() && !readsShardKey(singleStagePlan, catalog)) {
+        continue;
+      }
       QueryPlan plan =
-          previous == null || dependsOnWorkerCounts(singleStagePlan.getFinalStage())
+          previous == null
+                  || topology.isSharded()
+                  || dependsOnWorkerCounts(singleStagePlan.getFinalStage())
               ? planStages(
                   query,
                   root,
@@ -69,6 +75,11 @@ public final class QueryOptimizer {
       plans.put(topology, previous);
     }
     return new OptimizedQuery(plans);
+  }
+
+  private static boolean readsShardKey(QueryPlan plan, CatalogMetadata catalog) {
+    return plan.listScans().stream()
+        .anyMatch(scan -> catalog.findShardKey(scan.tableName(), scan.columns()) >= 0);
   }
 
   private static boolean dependsOnWorkerCounts(Stage stage) {

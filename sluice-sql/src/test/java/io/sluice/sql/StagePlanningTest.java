@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
+import io.sluice.plan.Stage;
 import io.sluice.sql.catalog.CatalogSettings;
 import io.sluice.sql.stage.Topology;
 import io.sluice.storage.catalog.MemoryCatalog;
@@ -39,21 +40,54 @@ class StagePlanningTest {
           4   | 4   | hash gather                 | SELECT category, count(*) FROM facts GROUP BY 1 ORDER BY 1
           4   | 4   | hash gather                 | SELECT date_trunc('hour', event_time), count(*) FROM facts GROUP BY 1 ORDER BY 1
           4   | 4   | hash merge                  | SELECT date_trunc('minute', event_time), count(*) FROM facts GROUP BY 1 ORDER BY 1
+          4   | 4   | hash hash gather            | SELECT count(*) FROM visits JOIN purchases USING (user_id)
           4   | 4   | hash merge                  | SELECT id, count(*) FROM facts GROUP BY 1 ORDER BY 1
           """)
   void choosesExchanges(int workerCount, int scanWorkerCount, String expected, String sql) {
+    assertExchanges(Topology.createParallel(workerCount, scanWorkerCount), expected, sql);
+  }
+
+  /** The shard key of visits and purchases is user_id. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          gather                                | SELECT count(*) FROM visits JOIN purchases USING (user_id)
+          gather                                | SELECT count(*) FROM visits FULL JOIN purchases USING (user_id, item)
+          hash hash gather                      | SELECT count(*) FROM visits v JOIN purchases p ON v.user_id = p.item
+          hash hash gather                      | SELECT count(*) FROM visits v JOIN purchases p ON v.user_id = p.user_id + 1
+          local-hash gather                     | SELECT user_id, item, count(*) FROM visits GROUP BY 1, 2
+          hash gather                           | SELECT item, count(*) FROM visits GROUP BY 1
+          local-hash gather                     | SELECT v.user_id, count(p.item) FROM visits v LEFT JOIN purchases p USING (user_id, item) GROUP BY 1
+          hash gather                           | SELECT p.user_id, count(v.item) FROM visits v LEFT JOIN purchases p USING (user_id, item) GROUP BY 1
+          hash gather                           | SELECT user_id, count(*) FROM visits GROUP BY GROUPING SETS (user_id, item)
+          local-hash gather                     | SELECT lag(item) OVER (PARTITION BY user_id ORDER BY item) FROM visits
+          local-distinctvalues gather           | SELECT count(DISTINCT user_id), sum(item) FROM visits
+          distinctvalues gather                 | SELECT count(DISTINCT user_id), count(DISTINCT item) FROM visits
+          local-hash hash gather                | SELECT item, count(DISTINCT user_id) FROM visits GROUP BY 1
+          broadcast local-hash gather           | SELECT user_id, max(label) FROM visits JOIN dimensions ON key = item WHERE key < 100 GROUP BY 1
+          local-hash hash hash gather           | SELECT sum(n), max(id) FROM (SELECT user_id, count(*) AS n FROM visits GROUP BY 1) v FULL JOIN facts ON key = user_id
+          """)
+  void keepsRowsOfAShardOnTheirWorker(String expected, String sql) {
+    assertExchanges(Topology.createSharded(8), expected, sql);
+  }
+
+  private static void assertExchanges(Topology topology, String expected, String sql) {
     PlanRequest<?> request =
         new PlanRequest<>(
             sql, List.of(), List.of(), StatementPlannerTest.UNRESTRICTED, CATALOG.getSnapshot(), 0);
-
     OptimizedQuery query =
         new StatementPlanner<OptimizedQuery>(CatalogSettings.DEFAULT, 1 << 20, Function.identity())
             .planStatement(request)
             .plan();
 
     assertThat(query.selectPlan(Topology.SINGLE_INSTANCE).stages()).hasSize(1);
-    assertThat(query.selectPlan(Topology.createParallel(workerCount, scanWorkerCount)).stages())
-        .map(stage -> stage.output().getClass().getSimpleName().toLowerCase(Locale.ROOT))
+    assertThat(query.selectPlan(topology).stages())
+        .map(Stage::output)
+        .map(output ->
+            (output.isLocal() ? "local-" : "")
+                + output.getClass().getSimpleName().toLowerCase(Locale.ROOT))
         .containsExactly((expected + " result").split(" "));
   }
 
@@ -81,6 +115,21 @@ class StagePlanningTest {
             .mapToObj(key -> List.<Value>of(Value.fromLong(key), Value.fromText("label " + key)))
             .toList(),
         12_000);
+    for (String name : List.of("visits", "purchases")) {
+      catalog.putTable(
+          name,
+          Stream.of("tenant_id", "user_id", "item")
+              .map(column -> new Column(column, DataType.BIGINT))
+              .toList(),
+          LongStream.range(0, 50_000)
+              .mapToObj(row ->
+                  List.<Value>of(
+                      Value.fromLong(1),
+                      Value.fromLong(row % 15_000),
+                      Value.fromLong(row % 11_000)))
+              .toList(),
+          50_000);
+    }
     return catalog;
   }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the plan determines about the exchange that carries one stage's output.
  *
+ * @param isLocal whether rows stay on their node
  * @param broadcastScan the scan whose columns are broadcast unchanged, or null. Its rows for the
  *     same node keep their dictionaries, which belong to storage
  * @param keyIndexes the columns to hash; empty unless the distribution is by hash
@@ -22,6 +23,7 @@ record ExchangeDefinition(
     List<DataType> types,
     int consumerStageId,
     boolean isScanDriven,
+    boolean isLocal,
     boolean broadcast,
     PlanNode.@Nullable Scan broadcastScan,
     int[] keyIndexes,
@@ -37,6 +39,7 @@ record ExchangeDefinition(
         types,
         consumer.id(),
         !Stage.listDrivingScans(producer.root()).isEmpty(),
+        output.isLocal(),
         output instanceof Distribution.Broadcast,
         producer.findBroadcastScan(),
         output instanceof Distribution.Hash hash

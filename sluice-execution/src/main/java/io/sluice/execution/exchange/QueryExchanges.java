@@ -134,7 +134,8 @@ public final class QueryExchanges implements AutoCloseable {
       StageLocation producers = locations.get(definition.stageId());
       StageLocation consumers = locations.get(definition.consumerStageId());
       PlanNode.Scan scan = definition.broadcastScan();
-      if (scan != null && placement.scans().get(scan.scanId()).isReplicated()) {
+      if (definition.isLocal()
+          || (scan != null && placement.scans().get(scan.scanId()).isReplicated())) {
         producers = producers.withoutRemoteNodes();
         consumers = consumers.withoutRemoteNodes();
       }

@@ -27,6 +27,6 @@ record StageLocation(List<NodeAddress> nodes, int partitionCount, int ownIndex, 
   StageLocation withoutRemoteNodes() {
     return isLocal()
         ? new StageLocation(List.of(nodes.get(ownIndex)), localCount, 0, localCount)
-        : this;
+        : new StageLocation(List.of(), 0, -1, 0);
   }
 }

@@ -46,11 +46,15 @@ final class PlanBuilder {
   }
 
   Relation shuffleByKey(Relation input) {
-    return addStage(input, new Distribution.Hash(List.of(0)), true);
+    return addStage(input, new Distribution.Hash(List.of(0), false), true);
   }
 
   Relation shuffleBatches(Relation input) {
-    return addStage(input, new Distribution.Hash(List.of()), true);
+    return addStage(input, new Distribution.Hash(List.of(), false), true);
+  }
+
+  Relation shuffleLocally(Relation input) {
+    return addStage(input, new Distribution.Hash(List.of(0), true), true);
   }
 
   Relation gatherRows(Relation input) {
@@ -117,12 +121,14 @@ final class PlanBuilder {
     }
     Relation input = createRandomRelation(random, random.nextInt(depth));
     JoinType joinType = random.nextBoolean() ? JoinType.SEMI : JoinType.ANTI;
-    return switch (random.nextInt(8)) {
+    return switch (random.nextInt(10)) {
       case 0 -> shuffleByKey(input);
       case 1 -> shuffleBatches(gatherRows(input));
       case 2 -> shuffleByKey(limitRows(input, random.nextInt(50)));
       case 3 -> uniteRows(input, createRandomRelation(random, depth - 1));
       case 4, 5 -> joinRows(joinType, input, createRandomRelation(random, depth - 1), true);
+      case 6 -> shuffleLocally(input);
+      case 7 -> shuffleLocally(gatherRows(input));
       default -> joinRows(joinType, input, createRandomRelation(random, depth - 1), false);
     };
   }

@@ -1,7 +1,9 @@
 package io.sluice.plan.catalog;
 
+import io.sluice.columnar.Column;
 import io.sluice.runtime.error.QueryException;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The tables at one moment. Immutable. */
@@ -21,6 +23,14 @@ public interface CatalogMetadata {
    * into shards, or -1 if they are not divided.
    */
   int getShardKeyIndex(String tableName);
+
+  /** Returns the position of the table's shard key among the {@code columns} of a scan, or -1. */
+  default int findShardKey(String tableName, List<Column> columns) {
+    int keyIndex = getShardKeyIndex(tableName);
+    return keyIndex < 0
+        ? -1
+        : columns.indexOf(Objects.requireNonNull(findTable(tableName)).getColumns().get(keyIndex));
+  }
 
   /** Returns a hash of all table names, columns and shard keys. */
   long getSchemaVersion();

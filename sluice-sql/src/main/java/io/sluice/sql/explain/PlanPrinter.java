@@ -68,11 +68,14 @@ public final class PlanPrinter {
   }
 
   private static String describeOutput(Distribution output) {
+    String scope = output.isLocal() ? "local " : "";
     return switch (output) {
-      case Distribution.Hash hash -> "hash " + NodeDescriptions.describeIndexes(hash.keyIndexes());
+      case Distribution.Hash hash ->
+          scope + "hash " + NodeDescriptions.describeIndexes(hash.keyIndexes());
       case Distribution.Broadcast _ -> "broadcast";
       case Distribution.DistinctValues values ->
-          "hash of values in "
+          scope
+              + "hash of values in "
               + NodeDescriptions.describeIndexes(List.copyOf(values.lists().keySet()));
       case Distribution.Gather _ -> "gather";
       case Distribution.Merge merge -> "merge " + NodeDescriptions.describeOrder(merge.keys());

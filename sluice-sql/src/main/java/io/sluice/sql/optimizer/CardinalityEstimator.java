@@ -98,6 +98,11 @@ public final class CardinalityEstimator {
         catalog, sampleParameters, LARGE_TENANT_SHARE, minScannedRowCount);
   }
 
+  /** Returns the position of its table's shard key among the columns of {@code scan}, or -1. */
+  public int findShardKeyIndex(Scan scan) {
+    return catalog.findShardKey(scan.tableName(), scan.columns());
+  }
+
   public double estimateRowCount(LogicalPlan plan) {
     return estimatePlan(plan).rowCount();
   }

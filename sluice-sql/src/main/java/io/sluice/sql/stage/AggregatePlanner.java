@@ -5,6 +5,7 @@ import static io.sluice.plan.Expressions.collectColumns;
 import io.sluice.columnar.Layout;
 import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.plan.AggregateCall;
+import io.sluice.plan.Distribution;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
@@ -158,8 +159,13 @@ final class AggregatePlanner {
     List<AggregateCall> resolved = resolveCalls(input);
     Fragment states = addStateStep(input, firstStep, resolved);
     boolean hasLists = firstStep == AggregateStep.PARTIAL;
-    if (hasLists && isWorthPartitioningValues()) {
-      states = addStateStep(partitionValues(states), AggregateStep.DISJOINT_MERGE, resolved);
+    boolean isLocal = hasShardedDistinctValues(input.partitioning());
+    if (hasLists && (isLocal || isWorthPartitioningValues())) {
+      Fragment disjointLists =
+          hasFewGroups()
+              ? partitionValues(states, isLocal)
+              : planner.getStages().partitionRowsLocally(states, keys);
+      states = addStateStep(disjointLists, AggregateStep.DISJOINT_MERGE, resolved);
       hasLists = false;
     }
     return addResultStep(
@@ -168,7 +174,16 @@ final class AggregatePlanner {
         hasLists ? resolved : resolved.stream().map(AggregateCall::withoutDistinct).toList());
   }
 
-  private Fragment partitionValues(Fragment states) {
+  /** Returns whether a group spans workers, but each of its DISTINCT values is on only one. */
+  private boolean hasShardedDistinctValues(Partitioning input) {
+    List<AggregateCall> distinctCalls =
+        calls.stream().filter(AggregateCatalog::removesDuplicates).toList();
+    return !distinctCalls.isEmpty()
+        && !input.hasShardKeyAmong(keys)
+        && distinctCalls.stream().allMatch(call -> input.hasShardKeyAmong(call.arguments()));
+  }
+
+  private Fragment partitionValues(Fragment states, boolean isLocal) {
     Map<Integer, Layout> lists = new LinkedHashMap<>();
     int index = keys.size();
     for (AggregateCall call : calls) {
@@ -177,7 +192,10 @@ final class AggregatePlanner {
       }
       index += AggregateCatalog.getStateTypes(call).size();
     }
-    return planner.getStages().partitionDistinctValues(states, keys.size(), lists);
+    return planner
+        .getStages()
+        .partitionDistinctValues(
+            states, new Distribution.DistinctValues(keys.size(), lists, isLocal));
   }
 
   private static Layout getArgumentLayout(AggregateCall call) {
@@ -201,7 +219,9 @@ final class AggregatePlanner {
     PlanNode node =
         new PlanNode.Aggregate(
             input.node(), step, input.getIndexes(keys), resolved, Expressions.getTypes(columns));
-    return new Fragment(node, columns, Partitioning.ARBITRARY);
+    List<ColumnReference> shardKeys =
+        input.partitioning().shardKeys().stream().filter(keys::contains).toList();
+    return new Fragment(node, columns, Partitioning.createSharded(shardKeys));
   }
 
   private Fragment addResultStep(Fragment input, AggregateStep step, List<AggregateCall> resolved) {

@@ -46,7 +46,20 @@ final class JoinPlanner {
 
     /** Returns the positions in {@code keys} of the columns that partition the input, if any do. */
     @Nullable List<Integer> findPartitionKeys() {
-      return fragment.partitioning().hashKeys().stream()
+      return findPositions(fragment.partitioning().getGlobalHashKeys());
+    }
+
+    /** Like {@link #findPartitionKeys}, for the partitions of one worker. */
+    @Nullable List<Integer> findLocalPartitionKeys() {
+      return findPositions(fragment.partitioning().hashKeys());
+    }
+
+    boolean isShardKey(int position) {
+      return fragment.partitioning().shardKeys().contains(keys.get(position));
+    }
+
+    private @Nullable List<Integer> findPositions(List<List<ColumnReference>> hashKeys) {
+      return hashKeys.stream()
           .filter(keys::containsAll)
           .findFirst()
           .map(columns -> columns.stream().map(keys::indexOf).toList())
@@ -97,7 +110,7 @@ final class JoinPlanner {
     } else if (equalities.isEmpty() || runsInOnePartition(join, left, right)) {
       left = left.withFragment(stages.gatherRows(left.fragment()));
       right = right.withFragment(stages.gatherRows(right.fragment()));
-    } else {
+    } else if (!left.fragment().isParallel() || !areMatchesOnOneWorker(left, right)) {
       List<Integer> positions = choosePartitionKeys(left, right);
       left = partitionSide(left, positions);
       right = partitionSide(right, positions);
@@ -148,14 +161,20 @@ final class JoinPlanner {
   }
 
   private TableScope chooseScope(Join join, Side left, Side right) {
-    if (planner.getTopology().workerCount() > 1 || !left.fragment().isParallel()) {
+    if (!areMatchesOnOneWorker(left, right) || !left.fragment().isParallel()) {
       return isBroadcast(join, left, right) ? TableScope.BROADCAST : TableScope.INSTANCE;
     }
-    List<Integer> positions = left.findPartitionKeys();
-    boolean isCopartitioned = positions != null && positions.equals(right.findPartitionKeys());
+    List<Integer> positions = left.findLocalPartitionKeys();
+    boolean isCopartitioned = positions != null && positions.equals(right.findLocalPartitionKeys());
     return isCopartitioned && !left.fragment().node().hasStageTable()
         ? TableScope.INSTANCE
         : TableScope.STAGE;
+  }
+
+  private boolean areMatchesOnOneWorker(Side left, Side right) {
+    return planner.getTopology().workerCount() == 1
+        || IntStream.range(0, left.keys().size())
+            .anyMatch(position -> left.isShardKey(position) && right.isShardKey(position));
   }
 
   private boolean isBroadcast(Join join, Side left, Side right) {
@@ -204,24 +223,27 @@ final class JoinPlanner {
 
   private Side partitionSide(Side side, List<Integer> positions) {
     List<ColumnReference> keys = positions.stream().map(side.keys()::get).toList();
-    return side.fragment().partitioning().hashKeys().contains(keys)
+    return side.fragment().partitioning().getGlobalHashKeys().contains(keys)
         ? side
         : side.withFragment(planner.getStages().partitionRows(side.fragment(), keys));
   }
 
-  /** An input's hash keys still hold unless the join fills them with NULLs. */
+  /** An input's shard and hash keys still hold unless the join fills them with NULLs. */
   private static Partitioning derivePartitioning(
       JoinType type, TableScope scope, Side left, Side right) {
-    List<List<ColumnReference>> hashKeys = new ArrayList<>();
+    Partitioning result =
+        left.fragment().isParallel() ? Partitioning.ARBITRARY : Partitioning.SINGLE;
     if (type.outputsLeftColumns() && !type.keepsUnmatchedRightRows()) {
-      hashKeys.addAll(left.fragment().partitioning().hashKeys());
+      result = left.fragment().partitioning();
     }
-    if (scope == TableScope.INSTANCE
-        && type.outputsRightColumns()
-        && !type.keepsUnmatchedLeftRows()) {
-      hashKeys.addAll(right.fragment().partitioning().hashKeys());
+    if (scope == TableScope.BROADCAST
+        || !type.outputsRightColumns()
+        || type.keepsUnmatchedLeftRows()) {
+      return result;
     }
-    return new Partitioning(left.fragment().isParallel(), hashKeys);
+    Partitioning build = right.fragment().partitioning();
+    return result.combineWith(
+        scope == TableScope.INSTANCE ? build : Partitioning.createSharded(build.shardKeys()));
   }
 
   /**

@@ -18,14 +18,20 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 
 /** Plans scans, and separates the conjuncts that storage can enforce from the others. */
 final class ScanPlanner {
   private final Partitioning partitioning;
+  private final ToIntFunction<Scan> shardKeyIndexes;
   private int scanCount;
 
-  ScanPlanner(Partitioning partitioning) {
+  /**
+   * {@code shardKeyIndexes} returns the position of a scan's shard key among its columns, or -1.
+   */
+  ScanPlanner(Partitioning partitioning, ToIntFunction<Scan> shardKeyIndexes) {
     this.partitioning = partitioning;
+    this.shardKeyIndexes = shardKeyIndexes;
   }
 
   Fragment planScan(Scan scan, Expression predicate, Set<ColumnReference> required) {
@@ -60,7 +66,13 @@ final class ScanPlanner {
             predicates,
             residual.isEmpty() ? null : combineConjuncts(residual),
             List.of());
-    return new Fragment(node, outputs, partitioning);
+    int keyIndex = shardKeyIndexes.applyAsInt(scan);
+    return new Fragment(
+        node,
+        outputs,
+        keyIndex < 0
+            ? partitioning
+            : Partitioning.createSharded(List.of(scan.outputs().get(keyIndex))));
   }
 
   /**

@@ -1,7 +1,6 @@
 package io.sluice.sql.stage;
 
 import io.sluice.columnar.Column;
-import io.sluice.columnar.Layout;
 import io.sluice.plan.Distribution;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
@@ -11,7 +10,6 @@ import io.sluice.plan.SortKey;
 import io.sluice.plan.Stage;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The finished stages of a plan. Each method ends a stage and returns the start of its consumer.
@@ -24,17 +22,30 @@ final class StageList {
     if (input.partitioning().colocates(keys)) {
       return input;
     }
+    if (input.partitioning().hasShardKeyAmong(keys)) {
+      return addExchange(
+          input,
+          new Distribution.Hash(input.getIndexes(keys), true),
+          input.partitioning().withHashKeys(keys));
+    }
     return keys.isEmpty() ? gatherRows(input) : partitionRows(input, keys);
   }
 
   Fragment partitionRows(Fragment input, List<ColumnReference> keys) {
     return addExchange(
-        input, new Distribution.Hash(input.getIndexes(keys)), Partitioning.createHashed(keys));
+        input,
+        new Distribution.Hash(input.getIndexes(keys), false),
+        Partitioning.ARBITRARY.withHashKeys(keys));
   }
 
-  Fragment partitionDistinctValues(Fragment input, int keyCount, Map<Integer, Layout> lists) {
+  /** Brings the rows of each worker that agree on {@code keys} to one of its partitions. */
+  Fragment partitionRowsLocally(Fragment input, List<ColumnReference> keys) {
     return addExchange(
-        input, new Distribution.DistinctValues(keyCount, lists), Partitioning.ARBITRARY);
+        input, new Distribution.Hash(input.getIndexes(keys), true), Partitioning.ARBITRARY);
+  }
+
+  Fragment partitionDistinctValues(Fragment input, Distribution.DistinctValues output) {
+    return addExchange(input, output, Partitioning.ARBITRARY);
   }
 
   Fragment broadcastRows(Fragment input) {

@@ -69,7 +69,9 @@ public final class StagePlanner {
     this.copartitioning = new Copartitioning(estimator);
     Partitioning leafPartitioning =
         topology.isParallel() ? Partitioning.ARBITRARY : Partitioning.SINGLE;
-    this.scans = new ScanPlanner(leafPartitioning);
+    this.scans =
+        new ScanPlanner(
+            leafPartitioning, topology.isSharded() ? estimator::findShardKeyIndex : _ -> -1);
     this.spools = new SpoolPlanner(this, leafPartitioning);
   }
 
