@@ -1,0 +1,1 @@
+SELECT 'events_' || i AS table_name FROM range(6) t(i)

@@ -1,0 +1,3 @@
+-- class: light
+-- weight: 1
+SELECT payload->'geo'->>'country' AS country_name, count(*) FROM ${table_name} WHERE tenant_id = 1 GROUP BY 1 ORDER BY 1

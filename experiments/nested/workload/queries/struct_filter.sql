@@ -1,0 +1,3 @@
+-- class: light
+-- weight: 1
+SELECT count(*) FROM ${table_name} WHERE tenant_id = 1 AND context.plan = 'pro'
