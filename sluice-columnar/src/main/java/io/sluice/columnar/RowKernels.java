@@ -53,6 +53,24 @@ public final class RowKernels {
     return count;
   }
 
+  /**
+   * Lists the rows whose code, which is below 32, is a set bit of {@code bits}, and returns their
+   * number.
+   */
+  public static int listRowsInSet(int[] codes, int rowCount, int bits, int[] rows) {
+    int reversedBits = Integer.reverse(bits);
+    int row = 0;
+    for (; IS_ENABLED && row <= rowCount - LANES; row += LANES) {
+      IntVector.broadcast(INTS, reversedBits)
+          .lanewise(VectorOperators.LSHL, IntVector.fromArray(INTS, codes, row))
+          .intoArray(rows, row);
+    }
+    for (; row < rowCount; row++) {
+      rows[row] = reversedBits << codes[row];
+    }
+    return listNegativeRows(rows, rowCount, rows);
+  }
+
   /** Lists the rows whose flag is false, and returns their number. */
   public static int listFalseRows(boolean[] flags, int rowCount, int[] rows) {
     int count = 0;

@@ -6,6 +6,7 @@ import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.TypeKind;
 
 /** Keeps the 64-bit result for each code that has occurred, so other entries never raise errors. */
@@ -77,13 +78,19 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
       return rowEvaluator.selectRows(batch, rows);
     }
     int[] codes = column.getCodes();
+    int rowCount = batch.getRowCount();
     byte[] codeStates = states;
-    int selectedCount = 0;
-    for (int row = 0, rowCount = batch.getRowCount(); row < rowCount; row++) {
-      rows[selectedCount] = row;
-      selectedCount += codeStates[codes[row]] & 1;
+    if (codeStates.length <= Integer.SIZE) {
+      int trueBits = 0;
+      for (int code = 0; code < codeStates.length; code++) {
+        trueBits |= (codeStates[code] & 1) << code;
+      }
+      return RowKernels.listRowsInSet(codes, rowCount, trueBits, rows);
     }
-    return selectedCount;
+    for (int row = 0; row < rowCount; row++) {
+      rows[row] = codeStates[codes[row]] << (Integer.SIZE - 1);
+    }
+    return RowKernels.listNegativeRows(rows, rowCount, rows);
   }
 
   @Override

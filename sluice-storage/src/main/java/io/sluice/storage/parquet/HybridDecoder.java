@@ -5,6 +5,9 @@ import java.util.Arrays;
 
 /** Decodes the RLE/bit-packing hybrid that holds levels, dictionary codes and booleans. */
 final class HybridDecoder {
+  /** Four values of this width lie in one word, at any offset within its first byte. */
+  private static final int MAX_QUADRUPLE_WIDTH = 14;
+
   private final ByteInput input;
   private int bitWidth;
   private long runLength;
@@ -95,7 +98,16 @@ final class HybridDecoder {
     int endBit = bitOffset + count * width;
     int offset = input.requireBytes((endBit + 7) / 8);
     byte[] bytes = input.getBuffer();
-    for (int index = 0, bit = bitOffset; index < count; index++, bit += width) {
+    int index = 0;
+    int bit = bitOffset;
+    for (; width <= MAX_QUADRUPLE_WIDTH && index < count - 3; index += 4, bit += 4 * width) {
+      long word = LittleEndian.readLong(bytes, offset + (bit >>> 3)) >>> (bit & 7);
+      target[targetOffset + index] = (int) (word & mask);
+      target[targetOffset + index + 1] = (int) ((word >>> width) & mask);
+      target[targetOffset + index + 2] = (int) ((word >>> (2 * width)) & mask);
+      target[targetOffset + index + 3] = (int) ((word >>> (3 * width)) & mask);
+    }
+    for (; index < count; index++, bit += width) {
       long word = LittleEndian.readLong(bytes, offset + (bit >>> 3));
       target[targetOffset + index] = (int) ((word >>> (bit & 7)) & mask);
     }

@@ -115,6 +115,11 @@ final class LeafReader implements ColumnReader {
     return leaf.repetitionLevel() > 0 ? repetitionLevels[row] : 0;
   }
 
+  /** Returns the repetition levels of the last call of {@link #readRows}, for a leaf in a list. */
+  int[] getRepetitionLevels() {
+    return repetitionLevels;
+  }
+
   /** Returns the definition level of a row that the last call of {@link #readRows} returned. */
   int getDefinitionLevel(int row) {
     return isFullyDefined ? leaf.definitionLevel() : definitionLevels[row];
@@ -265,6 +270,8 @@ final class LeafReader implements ColumnReader {
         int code = codes[valueIndexes[row]];
         codes[row] = definitionLevels[row] == maxLevel ? code : nullCode;
       }
+    } else {
+      encodedValues.setCodeBounds(0, nullCode - 1);
     }
     return encodedValues;
   }

@@ -25,6 +25,7 @@ final class MapEntryReader implements ColumnReader {
   private final byte[] expectedKey;
   private final ScopedBudget budget;
   private final FlatVector flatOutput;
+  private final DictionaryVector encodedOutput = new DictionaryVector();
 
   /** For each row of a call, the number of its matching entry within the row group. */
   private final long[] matches = new long[MAX_ROW_COUNT];
@@ -34,7 +35,7 @@ final class MapEntryReader implements ColumnReader {
   private ColumnVector keyBatch = new BytesVector();
   private int keyRow;
   private int keyCount;
-  private long nextKeyEntry;
+  private long keyStart;
   private ColumnVector valueBatch = new BytesVector();
   private long valueStart;
   private long valueEnd;
@@ -56,14 +57,44 @@ final class MapEntryReader implements ColumnReader {
     keys.openRowGroup(rowGroup);
     values.openRowGroup(rowGroup);
     nextMatch = matchCount;
-    keyRow = keyCount;
-    nextKeyEntry = 0;
+    keyRow = 0;
+    keyCount = 0;
+    keyStart = 0;
     valueEnd = 0;
   }
 
   @Override
   public ColumnVector readRows(int maxRowCount) {
     int endMatch = prepareMatches(maxRowCount);
+    for (int match = nextMatch; match < endMatch; match++) {
+      if (matches[match] != NO_ENTRY) {
+        loadValue(matches[match]);
+        break;
+      }
+    }
+    return valueEnd > 0 && valueBatch instanceof DictionaryVector encoded
+        ? gatherCodes(encoded, endMatch)
+        : gatherValues(endMatch);
+  }
+
+  /** Stops at the first match beyond {@code source}, whose dictionary ends with NULL. */
+  private ColumnVector gatherCodes(DictionaryVector source, int endMatch) {
+    int firstMatch = nextMatch;
+    int nullCode = source.getDictionary().getEntryCount() - 1;
+    int[] sourceCodes = source.getCodes();
+    int[] codes = encodedOutput.resetRows(source.getDictionary(), endMatch - firstMatch);
+    int match = firstMatch;
+    for (; match < endMatch && matches[match] < valueEnd; match++) {
+      long entry = matches[match];
+      codes[match - firstMatch] =
+          entry == NO_ENTRY ? nullCode : sourceCodes[(int) (entry - valueStart)];
+    }
+    nextMatch = match;
+    encodedOutput.resetRows(source.getDictionary(), match - firstMatch);
+    return encodedOutput;
+  }
+
+  private ColumnVector gatherValues(int endMatch) {
     flatOutput.clear();
     for (;
         nextMatch < endMatch && flatOutput.getUsedBytes() < Batch.TARGET_BYTE_COUNT;
@@ -111,21 +142,26 @@ final class MapEntryReader implements ColumnReader {
         loadKeys();
       }
       int[] codes = keyBatch instanceof DictionaryVector encoded ? encoded.getCodes() : null;
-      for (; keyRow < keyCount; keyRow++, nextKeyEntry++) {
-        if (keys.getRepetitionLevel(keyRow) == 0 && ++row == matchCount) {
+      int[] levels = keys.getRepetitionLevels();
+      for (int index = keyRow; index < keyCount; index++) {
+        row += (levels[index] - 1) >>> (Integer.SIZE - 1);
+        if (row == matchCount) {
+          keyRow = index;
           return;
         }
         if (codes != null
-            ? matchingCodes[codes[keyRow]]
-            : isExpectedKey((BytesVector) keyBatch, keyRow)) {
-          matches[row] = nextKeyEntry;
+            ? matchingCodes[codes[index]]
+            : isExpectedKey((BytesVector) keyBatch, index)) {
+          matches[row] = keyStart + index;
         }
       }
+      keyRow = keyCount;
     }
   }
 
   private void loadKeys() {
     keyBatch = keys.readRows(MAX_ROW_COUNT);
+    keyStart += keyCount;
     keyRow = 0;
     keyCount = keyBatch.getRowCount();
     if (keyBatch instanceof DictionaryVector encoded && encoded.getDictionary() != keyDictionary) {

@@ -13,6 +13,7 @@ final class SnappyPageStream extends InputStream {
 
   private static final int MAX_COPY_BYTES = 64;
   private static final int MAX_INLINE_LITERAL_BYTES = 60;
+  private static final int INPUT_WINDOW_BYTES = 4096;
   private static final int FILL_LIMIT = 3 * HISTORY_BYTES;
   static final int BUFFER_BYTES = FILL_LIMIT + MAX_COPY_BYTES + Long.BYTES;
 
@@ -53,31 +54,54 @@ final class SnappyPageStream extends InputStream {
       if (pendingLiteralBytes > 0) {
         appendLiteral();
       } else {
-        decodeElement();
+        decodeElements();
       }
     }
     return limit > position;
   }
 
-  private void decodeElement() {
-    int tag = source.readUnsignedByte();
-    int length = (tag >>> 2) + 1;
-    switch (tag & 3) {
-      case 0 ->
-          pendingLiteralBytes =
-              length <= MAX_INLINE_LITERAL_BYTES
-                  ? length
-                  : readNumber(length - MAX_INLINE_LITERAL_BYTES) + 1;
-      case 1 -> appendCopy(((tag >>> 5) << Byte.SIZE) | readNumber(1), 4 + ((tag >>> 2) & 7));
-      case 2 -> appendCopy(readNumber(Short.BYTES), length);
-      default -> appendCopy(readNumber(Integer.BYTES), length);
+  /** Decodes the elements in one window of the source, up to the tag of a long literal. */
+  private void decodeElements() {
+    long remainingBytes = source.getRemainingBytes() - sourceEndBytes;
+    int windowBytes = (int) Math.min(remainingBytes, INPUT_WINDOW_BYTES);
+    int start = source.requireBytes(windowBytes);
+    int end = start + windowBytes - (windowBytes < remainingBytes ? MAX_INLINE_LITERAL_BYTES : 0);
+    byte[] input = source.getBuffer();
+    int offset = start;
+    while (offset < end && limit < FILL_LIMIT && pendingLiteralBytes == 0) {
+      long word = LittleEndian.readLong(input, offset++);
+      int tag = (int) word & 0xFF;
+      long operand = word >>> Byte.SIZE;
+      int length = (tag >>> 2) + 1;
+      switch (tag & 3) {
+        case 0 -> {
+          if (length <= MAX_INLINE_LITERAL_BYTES) {
+            appendWords(input, offset, length);
+            offset += length;
+          } else {
+            int byteCount = length - MAX_INLINE_LITERAL_BYTES;
+            pendingLiteralBytes = (operand & ((1L << (Byte.SIZE * byteCount)) - 1)) + 1;
+            offset += byteCount;
+          }
+        }
+        case 1 -> {
+          appendCopy(((tag >>> 5) << Byte.SIZE) | (operand & 0xFF), 4 + ((tag >>> 2) & 7));
+          offset++;
+        }
+        case 2 -> {
+          appendCopy(operand & 0xFFFF, length);
+          offset += Short.BYTES;
+        }
+        default -> {
+          appendCopy(operand & 0xFFFF_FFFFL, length);
+          offset += Integer.BYTES;
+        }
+      }
     }
-  }
-
-  private long readNumber(int byteCount) {
-    int offset = source.consumeBytes(byteCount);
-    return LittleEndian.readLong(source.getBuffer(), offset)
-        & ((1L << (Byte.SIZE * byteCount)) - 1);
+    if (offset - start > windowBytes) {
+      throw new MalformedParquetException("Snappy block ends within an element");
+    }
+    source.consumeBytes(offset - start);
   }
 
   private void appendLiteral() {
@@ -95,14 +119,20 @@ final class SnappyPageStream extends InputStream {
     }
     int start = limit - (int) distance;
     if (distance >= Long.BYTES) {
-      for (int index = 0; index < length; index += Long.BYTES) {
-        LittleEndian.writeLong(output, limit + index, LittleEndian.readLong(output, start + index));
-      }
+      appendWords(output, start, length);
     } else {
       for (int index = 0; index < length; index++) {
-        output[limit + index] = output[start + index];
+        output[limit++] = output[start + index];
       }
     }
-    limit += length;
+  }
+
+  /** Copies whole words, for which both arrays have padding. */
+  private void appendWords(byte[] bytes, int start, int length) {
+    int end = limit;
+    for (int index = 0; index < length; index += Long.BYTES) {
+      LittleEndian.writeLong(output, end + index, LittleEndian.readLong(bytes, start + index));
+    }
+    limit = end + length;
   }
 }

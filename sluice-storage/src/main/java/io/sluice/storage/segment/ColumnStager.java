@@ -102,7 +102,7 @@ final class ColumnStager {
     int[] destinations = placement.destinations();
     if (chunk instanceof DictionaryVector encoded) {
       boolean[] flags = encoded.getDictionary().getValues().getNulls();
-      if (entries.mayHaveNulls() || hasAnyFlag(flags, encoded.getCodes(), count)) {
+      if (entries.mayHaveNulls() || hasAnyFlag(flags, encoded)) {
         scatterFlags(
             flags, encoded.getCodes(), count, destinations, start, entries.getWritableNulls());
       }
@@ -120,7 +120,11 @@ final class ColumnStager {
     int count = chunk.getRowCount();
     int[] destinations = placement.destinations();
     if (chunk instanceof DictionaryVector encoded && tryCopyDictionary(encoded.getDictionary())) {
-      scatterIndexes(encoded.getCodes(), dictionaryStart, count, destinations, start, target);
+      if (placement.isInOrder() && dictionaryStart == 0) {
+        System.arraycopy(encoded.getCodes(), 0, target, start, count);
+      } else {
+        scatterIndexes(encoded.getCodes(), dictionaryStart, count, destinations, start, target);
+      }
     } else {
       if (start == 0) {
         // A column that starts without a dictionary usually has an entry for every row.
@@ -159,9 +163,15 @@ final class ColumnStager {
     }
   }
 
-  private static boolean hasAnyFlag(boolean[] flags, int[] codes, int count) {
+  private static boolean hasAnyFlag(boolean[] flags, DictionaryVector rows) {
+    int count = rows.getRowCount();
+    boolean mayHaveFlag = rows.getMaxCode() >= count;
+    for (int code = 0; !mayHaveFlag && code <= rows.getMaxCode(); code++) {
+      mayHaveFlag = flags[code];
+    }
+    int[] codes = rows.getCodes();
     boolean hasFlag = false;
-    for (int index = 0; index < count; index++) {
+    for (int index = 0; mayHaveFlag && index < count; index++) {
       hasFlag |= flags[codes[index]];
     }
     return hasFlag;

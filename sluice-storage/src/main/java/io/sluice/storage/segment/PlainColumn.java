@@ -3,6 +3,7 @@ package io.sluice.storage.segment;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.plan.ScanPredicate.Comparison;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.Int64Range;
 
@@ -60,7 +61,25 @@ final class PlainColumn extends EncodedColumn {
 
   @Override
   public RowFilter createFilter(ColumnConstraint constraint) {
-    return CodeFilters.createDecodingFilter(this, constraint);
+    FlatVector operands = constraint.getOperands();
+    boolean expectsEqual = constraint.isEnumeration();
+    boolean comparesBits =
+        (expectsEqual || constraint.getComparison() == Comparison.NOT_EQUAL)
+            && operands.getRowCount() == 1
+            && constraint.getColumn().type().hasBitwiseEquality();
+    return selection -> {
+      int[] matches = selection.getScratch();
+      for (int index = 0; index < selection.getRowCount(); index++) {
+        int row = selection.getRow(index);
+        boolean isMatch =
+            comparesBits
+                ? !values.isNull(row)
+                    && ValueInterner.areEqual(values, row, operands, 0) == expectsEqual
+                : constraint.matchesRow(values, row);
+        matches[index] = isMatch ? 1 : 0;
+      }
+      selection.retainCodeRange(matches, 1, 1);
+    };
   }
 
   @Override
@@ -75,7 +94,7 @@ final class PlainColumn extends EncodedColumn {
       } else if (min < range.low() || max > range.high() || values.mayHaveNulls()) {
         int[] matches = selection.getScratch();
         for (int index = 0; index < selection.getRowCount(); index++) {
-          int row = selection.isRange() ? firstRow + index : selection.getRows()[index];
+          int row = selection.getRow(index);
           matches[index] = range.containsValue(words[row]) && !values.isNull(row) ? 1 : 0;
         }
         selection.retainCodeRange(matches, 1, 1);

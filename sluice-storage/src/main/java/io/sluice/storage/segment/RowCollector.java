@@ -35,7 +35,14 @@ final class RowCollector implements TenantConsumer {
   public void addCodes(int firstRow, int count) {
     assignSlots();
     ensureCapacity(rowCount + count);
-    selectRows(coder.getCodes(), firstRow, count);
+    int[] codes = coder.getCodes();
+    if (count < 2 || !Arrays.equals(codes, 0, count - 1, codes, 1, count)) {
+      selectRows(codes, firstRow, count);
+    } else if (slotsByCode[codes[0]] >= 0) {
+      RowPlacement.fillAscending(rows, rowCount, firstRow, count);
+      Arrays.fill(slots, rowCount, rowCount + count, slotsByCode[codes[0]]);
+      rowCount += count;
+    }
   }
 
   @Override

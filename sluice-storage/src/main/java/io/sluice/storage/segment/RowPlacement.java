@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Rows to read from a file group: row {@code sourceRows[i]} goes to {@code destinations[i]}, for
@@ -22,10 +23,16 @@ record RowPlacement(int[] sourceRows, int[] destinations, int rowCount, boolean 
   /** They are also sorted if the group has this many rows for each of them. */
   private static final int MIN_SORTED_RUN_DISTANCE = 4096;
 
+  /** The destinations of all small placements in order. */
+  private static final int[] IDENTITY = IntStream.range(0, 1 << 15).toArray();
+
   private record Run(int sourceRow, int destination, int length) {}
 
   /** Places ascending {@code sourceRows} in their own order. */
   static RowPlacement placeInOrder(int[] sourceRows, int rowCount, MemoryBudget budget) {
+    if (rowCount <= IDENTITY.length) {
+      return new RowPlacement(sourceRows, IDENTITY, rowCount, true);
+    }
     budget.reserve((long) Integer.BYTES * rowCount);
     int[] destinations = new int[rowCount];
     fillAscending(destinations, 0, 0, rowCount);

@@ -29,6 +29,10 @@ public final class RowSelection {
     return rowCount;
   }
 
+  int getRow(int index) {
+    return isRange ? firstRow + index : rows[index];
+  }
+
   /** Returns the first row, which must exist. */
   public int getFirstRow() {
     return isRange ? firstRow : rows[0];

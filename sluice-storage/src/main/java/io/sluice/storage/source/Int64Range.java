@@ -28,7 +28,8 @@ public record Int64Range(long low, long high) {
   }
 
   public boolean containsValue(long value) {
-    return value >= low && value <= high;
+    // One unsigned comparison compiles to a conditional move.
+    return low <= high && Long.compareUnsigned(value - low, high - low) <= 0;
   }
 
   public Int64Range intersectRange(Int64Range other) {
