@@ -44,15 +44,8 @@ public final class CodedColumn implements StoredColumn {
     return codes.getInt(row);
   }
 
-  /** Returns whether {@code rows[0, count)} all have the same value. */
-  public boolean areEqual(int[] rows, int count) {
-    int code = codes.getInt(rows[0]);
-    int index = 1;
-    while (index < count && codes.getInt(rows[index]) == code) {
-      index++;
-    }
-    return index == count;
-  }
+  /** Returns whether {@code rows[start, end)} all have the same value. */
+public boolean areEqual(int[] rows, int start, int end) { int code = codes.getInt(rows[start]); int index = start + 1; while (index < end && codes.getInt(rows[index]) == code) { index++; } return index == end; }
 
   /** Returns whether {@code vector} has codes of this column's dictionary. */
   public boolean sharesDictionary(ColumnVector vector) {

@@ -1,5 +1,6 @@
 package io.sluice.execution.sort;
 
+import io.sluice.columnar.RowKernels;
 import io.sluice.execution.rows.CodedColumn;
 import io.sluice.execution.rows.RowStore;
 import io.sluice.execution.rows.StoredColumn;
@@ -14,19 +15,17 @@ import java.util.Arrays;
  *
  * <p>A stack holds the ranges of positions that are still unsorted, the lowest on top, each with
  * the {@link SortWord} at which its rows may first differ. A large range is split by a radix pass
- * on the highest bits in which its words differ. A small range is sorted as plain longs that
- * combine the word with a position. Rows that tie return to the stack.
+ * on the highest bits in which its words differ. Small ranges load their words together, so that
+ * the cache misses overlap, and go to a {@link WordSorter}. Rows that tie return to the stack.
  */
 public final class RowSorter {
   /** The memory that sorting a large input needs for each row. */
   public static final int BYTES_PER_ROW = 2 * (Integer.BYTES + Long.BYTES);
 
-  private static final int POSITION_BITS = 12;
-  private static final int STEP_ROW_COUNT = 1 << POSITION_BITS;
+  private static final int STEP_ROW_COUNT = 4096;
   private static final int MAX_RADIX_BITS = 10;
 
-  /** The cost of taking a range from the stack, in rows. */
-  private static final int RANGE_COST = 4;
+  /** The fixed cost of sorting some small ranges together, in rows. */ private static final int GROUP_COST = 4;
 
   private static final int RANGE_FIELD_COUNT = 5;
   private static final int[] NO_BUCKETS = {};
@@ -53,9 +52,11 @@ public final class RowSorter {
   private final PagedLongs scatteredWords;
 
   private final int[] rows;
-  private final int[] permutedRows;
+  
   private final long[] words;
-  private final long[] packedWords;
+  private final WordSorter wordSorter; private final int[] pivotRows;
+
+/** The start and the end of each small range in progress. */ private final int[] smallRanges;
   private int[] stack = new int[8 * RANGE_FIELD_COUNT];
   private int stackSize;
 
@@ -78,7 +79,7 @@ public final class RowSorter {
   }
 
   RowSorter(SortWord[] sortWords, RowStore store, int limit, StateArena arena) {
-    this.sortWords = sortWords;
+    this.sortWords = Arrays.stream(sortWords).filter(word -> word.kind() != SortWord.Kind.NULL_FLAG || store.getColumn(word.columnIndex()).mayHaveNulls()).toArray(SortWord[]::new);
     this.store = store;
     this.arena = arena;
     this.limit = limit;
@@ -88,11 +89,11 @@ public final class RowSorter {
     this.scatteredWords = new PagedLongs(arena, 0);
     this.end = store.getRowCount();
     int bufferLength = Math.min(end, STEP_ROW_COUNT);
-    arena.reserveBytes(2L * (Integer.BYTES + Long.BYTES) * bufferLength);
+    arena.reserveBytes((3L * Integer.BYTES + Long.BYTES + WordSorter.BYTES_PER_ROW) * bufferLength);
     this.rows = new int[bufferLength];
-    this.permutedRows = new int[bufferLength];
+    this.smallRanges = new int[bufferLength]; this.pivotRows = new int[Arrays.stream(sortWords).anyMatch(SortWord::needsPivot) ? bufferLength : 0];
     this.words = new long[bufferLength];
-    this.packedWords = new long[bufferLength];
+    this.wordSorter = new WordSorter(words, rows);
   }
 
   /** Returns the row at each position, which is final before {@link #getSortedCount}. */
@@ -122,8 +123,7 @@ public final class RowSorter {
       depth = stack[stackSize + 3];
       hasScatteredWords = stack[stackSize + 4] != 0;
       if (end - start <= STEP_ROW_COUNT) {
-        sortSmallRange();
-        cost += end - start + RANGE_COST;
+        cost += sortSmallRanges() + GROUP_COST;
       } else {
         minWord = Long.MAX_VALUE;
         maxWord = Long.MIN_VALUE;
@@ -132,57 +132,61 @@ public final class RowSorter {
     }
   }
 
-  private void sortSmallRange() {
-    int count = end - start;
-    minWord = Long.MAX_VALUE;
-    maxWord = Long.MIN_VALUE;
-    loadWords(start, count);
-    if (minWord == maxWord) {
-      if (store.getColumn(sortWords[wordIndex].columnIndex()) instanceof CodedColumn coded
-          && coded.areEqual(rows, count)) {
-        pushRange(start, end, wordIndex + 1, 0);
+  /** Sorts the current range and the next ones at the same word, and returns their row count. */
+private int sortSmallRanges() {
+  int boundCount = takeSmallRanges();
+  int count = 0;
+  for (int bound = 0; bound < boundCount; bound += 2) {
+    start = smallRanges[bound];
+    end = smallRanges[bound + 1];
+    loadRows(start, end - start, count);
+    count += end - start;
+  }
+  loadWords(count);
+  for (int bound = boundCount - 2, offset = count; bound >= 0; bound -= 2) {
+    int length = smallRanges[bound + 1] - smallRanges[bound];
+    offset -= length;
+    wordSorter.sortRange(offset, offset + length);
+    sortedRows.writeRange(smallRanges[bound], length, rows, offset);
+    pushRuns(offset, offset + length, smallRanges[bound] - offset);
+  }
+  return count;
+}
+
+/** Fills {@link #smallRanges}, and returns the number of its entries. */
+private int takeSmallRanges() {
+  smallRanges[0] = start;
+  smallRanges[1] = end;
+  int boundCount = 2;
+  int rowCount = end - start;
+  for (int top = stackSize - RANGE_FIELD_COUNT; top >= 0; top -= RANGE_FIELD_COUNT) {
+    rowCount += stack[top + 1] - stack[top];
+    if (rowCount > STEP_ROW_COUNT || stack[top + 2] != wordIndex || stack[top + 3] != depth || (stack[top + 4] != 0) != hasScatteredWords) {
+      break;
+    }
+    smallRanges[boundCount++] = stack[top];
+    smallRanges[boundCount++] = stack[top + 1];
+    stackSize = top;
+  }
+  return boundCount;
+}
+
+/** Pushes the runs of equal {@code words[from, to)}. Adding {@code bias} gives a position. */
+private void pushRuns(int from, int to, int bias) {
+  for (int runEnd = to, index = to - 1; index >= from; index--) {
+    if (index > from && words[index] == words[index - 1]) { continue; }
+    if (runEnd - index > 1) {
+      if (sortWords[wordIndex].isRepeated(words[index]) && store.getColumn(sortWords[wordIndex].columnIndex()) instanceof CodedColumn coded && coded.areEqual(rows, index, runEnd)) {
+        pushRange(index + bias, runEnd + bias, wordIndex + 1, 0);
       } else {
-        pushTies(start, end, minWord);
-      }
-      return;
-    }
-    int droppedBits = Math.max(0, getDifferingBitCount() - (Long.SIZE - 1 - POSITION_BITS));
-    for (int index = 0; index < count; index++) {
-      packedWords[index] = ((words[index] - minWord) >>> droppedBits << POSITION_BITS) | index;
-    }
-    Arrays.sort(packedWords, 0, count);
-    for (int index = 0; index < count; index++) {
-      permutedRows[index] = rows[getPackedIndex(index)];
-    }
-    sortedRows.writeRange(start, count, permutedRows);
-    int runEnd = count;
-    for (int index = count - 1; index >= 0; index--) {
-      if (index == 0 || (packedWords[index] ^ packedWords[index - 1]) >= STEP_ROW_COUNT) {
-        if (runEnd - index > 1) {
-          pushRun(index, runEnd);
-        }
-        runEnd = index;
+        pushTies(index + bias, runEnd + bias, words[index]);
       }
     }
+    runEnd = index;
   }
+}
 
-  /** Pushes a run of the sorted small range whose packed words are equal. */
-  private void pushRun(int runStart, int runEnd) {
-    long word = words[getPackedIndex(runStart)];
-    for (int index = runStart + 1; index < runEnd; index++) {
-      if (words[getPackedIndex(index)] != word) {
-        pushRange(start + runStart, start + runEnd, wordIndex, depth);
-        return;
-      }
-    }
-    pushTies(start + runStart, start + runEnd, word);
-  }
-
-  private int getPackedIndex(int index) {
-    return (int) packedWords[index] & (STEP_ROW_COUNT - 1);
-  }
-
-  /** Applies the current pass to the next positions of a large range, and returns their count. */
+/** Applies the current pass to the next positions of a large range, and returns their count. */
   private int continuePass() {
     int count = Math.min(end - position, STEP_ROW_COUNT);
     switch (pass) {
@@ -194,7 +198,7 @@ public final class RowSorter {
         sortedRows.writeRange(position, count, rows);
       }
       case LOAD_WORDS -> {
-        loadWords(position, count);
+        loadRows(position, count, 0); loadWords(count); minWord = Math.min(minWord, ~RowKernels.findGreatest(words, 0, count, -1)); maxWord = Math.max(maxWord, RowKernels.findGreatest(words, 0, count, 0));
         rangeWords.ensureLength(position - start + count);
         scatteredRows.ensureLength(position - start + count);
         rangeWords.writeRange(position - start, count, words);
@@ -264,7 +268,7 @@ public final class RowSorter {
 
   /** Chooses the radix digit so that a bucket of uniform words is about 1/8 of a small range. */
   private void prepareBuckets() {
-    int sizeBits = Integer.SIZE - Integer.numberOfLeadingZeros((end - start) >>> POSITION_BITS);
+    int sizeBits = Integer.SIZE - Integer.numberOfLeadingZeros((end - start) / STEP_ROW_COUNT);
     shift = Math.max(0, getDifferingBitCount() - Math.min(MAX_RADIX_BITS, sizeBits + 3));
     if (bucketOffsets.length == 0) {
       bucketOffsets = arena.ensureBuffer(bucketOffsets, 1 << MAX_RADIX_BITS);
@@ -292,25 +296,22 @@ public final class RowSorter {
     return Long.SIZE - Long.numberOfLeadingZeros(maxWord - minWord);
   }
 
-  /** Reads the rows and words of {@code count} positions, and includes the words in the bounds. */
-  private void loadWords(int firstPosition, int count) {
-    SortWord sortWord = sortWords[wordIndex];
-    sortedRows.copyRange(firstPosition, count, rows, 0);
-    if (hasScatteredWords) {
-      scatteredWords.copyRange(firstPosition, count, words, 0);
-    } else {
-      StoredColumn column = store.getColumn(sortWord.columnIndex());
-      sortWord.loadWords(column, rows, count, depth, sortedRows.getInt((start + end) >>> 1), words);
-    }
-    long min = minWord;
-    long max = maxWord;
-    for (int index = 0; index < count; index++) {
-      min = Math.min(min, words[index]);
-      max = Math.max(max, words[index]);
-    }
-    minWord = min;
-    maxWord = max;
+  /** Reads {@code count} positions of the current range into the buffers, from {@code offset}. */
+private void loadRows(int firstPosition, int count, int offset) {
+  sortedRows.copyRange(firstPosition, count, rows, offset);
+  if (hasScatteredWords) {
+    scatteredWords.copyRange(firstPosition, count, words, offset);
+  } else if (sortWords[wordIndex].needsPivot()) {
+    Arrays.fill(pivotRows, offset, offset + count, sortedRows.getInt((start + end) >>> 1));
   }
+}
+
+private void loadWords(int count) {
+  if (!hasScatteredWords) {
+    SortWord sortWord = sortWords[wordIndex];
+    sortWord.loadWords(store.getColumn(sortWord.columnIndex()), rows, count, depth, pivotRows, words);
+  }
+}
 
   /** Pushes a range in which the current word of every row is {@code word}. */
   private void pushTies(int rangeStart, int rangeEnd, long word) {
@@ -327,16 +328,7 @@ public final class RowSorter {
 
   private void pushRange(
       int rangeStart, int rangeEnd, int firstWordIndex, int rangeDepth, boolean isScattered) {
-    if (rangeEnd - rangeStart < 2 || rangeStart >= limit) {
-      return;
-    }
-    int index = firstWordIndex;
-    while (index < sortWords.length
-        && sortWords[index].kind() == SortWord.Kind.NULL_FLAG
-        && !store.getColumn(sortWords[index].columnIndex()).mayHaveNulls()) {
-      index++;
-    }
-    if (index == sortWords.length) {
+    if (rangeEnd - rangeStart < 2 || rangeStart >= limit || firstWordIndex == sortWords.length) {
       return;
     }
     if (stackSize == stack.length) {
@@ -345,7 +337,7 @@ public final class RowSorter {
     }
     stack[stackSize++] = rangeStart;
     stack[stackSize++] = rangeEnd;
-    stack[stackSize++] = index;
+    stack[stackSize++] = firstWordIndex;
     stack[stackSize++] = rangeDepth;
     stack[stackSize++] = isScattered ? 1 : 0;
   }

@@ -1,5 +1,7 @@
 package io.sluice.execution.sort;
 
+import io.sluice.execution.sort.SortWord.Kind;
+import java.util.stream.Stream;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
@@ -64,14 +66,11 @@ public final class SortOrder {
     }
     List<SortWord> chosen = new ArrayList<>();
     for (SortKey key : listKeys().subList(0, partitionKeyCount)) {
-      StoredColumn column = store.getColumn(key.column().index());
-      if (column instanceof CodedColumn || column instanceof BytesColumn) {
-        chosen.add(
-            new SortWord(SortWord.Kind.PARTITION, key.column().index(), key.column().type(), 0));
-      }
-      if (!(column instanceof CodedColumn)) {
-        chosen.addAll(SortWord.listWords(List.of(key)));
-      }
+      int index = key.column().index(); DataType type = key.column().type();
+switch (store.getColumn(index)) {
+case CodedColumn _ -> chosen.add(new SortWord(Kind.PARTITION, index, type, 0));
+case BytesColumn _ -> Stream.of(Kind.PARTITION, Kind.NULL_FLAG, Kind.PIVOT).forEach(kind -> chosen.add(new SortWord(kind, index, type, 0)));
+default -> chosen.addAll(SortWord.listWords(List.of(key))); }
     }
     chosen.addAll(SortWord.listWords(listKeys().subList(partitionKeyCount, keys.length)));
     return chosen.toArray(SortWord[]::new);

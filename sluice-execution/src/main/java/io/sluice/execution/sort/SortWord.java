@@ -88,7 +88,9 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
     return (Long.reverseBytes(word) | Math.min(length, STRING_BYTES_PER_WORD + 1)) ^ Long.MIN_VALUE;
   }
 
-  /** Returns whether rows that share {@code word} may still differ in this column. */
+  boolean needsPivot() { return kind == Kind.PIVOT; }
+
+/** Returns whether rows that share {@code word} may still differ in this column. */
   boolean isRepeated(long word) {
     long plainWord = word ^ inversionMask;
     return kind == Kind.STRING
@@ -100,14 +102,14 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
    * Writes the words of {@code rows[0, count)} to {@code words}.
    *
    * @param depth how often this word has been repeated for these rows
-   * @param pivotRow any one row of the range that is being sorted
+   * @param pivotRows if the word {@link #needsPivot}, one row that is the same throughout a range
    */
   void loadWords(
-      StoredColumn column, int[] rows, int count, int depth, int pivotRow, long[] words) {
+      StoredColumn column, int[] rows, int count, int depth, int[] pivotRows, long[] words) {
     if (column instanceof CodedColumn coded) {
-      loadCodedWords(coded, rows, count, depth, pivotRow, words);
+      loadCodedWords(coded, rows, count, depth, pivotRows, words);
     } else {
-      loadPlainWords((PlainColumn) column, rows, count, depth, pivotRow, words);
+      loadPlainWords((PlainColumn) column, rows, count, depth, pivotRows, words);
     }
     if (inversionMask != 0) {
       for (int index = 0; index < count; index++) {
@@ -117,7 +119,7 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
   }
 
   private void loadCodedWords(
-      CodedColumn column, int[] rows, int count, int depth, int pivotRow, long[] words) {
+      CodedColumn column, int[] rows, int count, int depth, int[] pivotRows, long[] words) {
     // In separate loops, the cache misses of different rows overlap.
     for (int index = 0; index < count; index++) {
       words[index] = column.getCode(rows[index]);
@@ -126,10 +128,10 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
       return;
     }
     FlatVector entries = column.getDictionary().getValues();
-    int pivotCode = column.getCode(pivotRow);
+    
     long nullWord = kind == Kind.NULL_FLAG ? 1 : 0;
     for (int index = 0; index < count; index++) {
-      int code = (int) words[index];
+      int code = (int) words[index]; int pivotCode = needsPivot() ? column.getCode(pivotRows[index]) : 0;
       words[index] =
           entries.isNull(code) ? nullWord : getEntryWord(entries, code, depth, pivotCode);
     }
@@ -161,7 +163,7 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
   }
 
   private void loadPlainWords(
-      PlainColumn column, int[] rows, int count, int depth, int pivotRow, long[] words) {
+      PlainColumn column, int[] rows, int count, int depth, int[] pivotRows, long[] words) {
     switch (kind) {
       case NULL_FLAG -> {
         for (int index = 0; index < count; index++) {
@@ -180,7 +182,7 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
       case SPAN_DAYS, SPAN_MICROS -> loadSpans((Int128Column) column, rows, count, words);
       case PARTITION -> hashStrings((BytesColumn) column, rows, count, words);
       case STRING -> loadStrings((BytesColumn) column, rows, count, depth, words);
-      case PIVOT -> compareWithPivot((BytesColumn) column, rows, count, pivotRow, words);
+      case PIVOT -> compareWithPivot((BytesColumn) column, rows, count, pivotRows, words);
     }
   }
 
@@ -241,13 +243,12 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
   }
 
   private void compareWithPivot(
-      BytesColumn column, int[] rows, int count, int pivotRow, long[] words) {
-    long pivot = column.getAddresses().getLong(pivotRow);
-    for (int index = 0; index < count; index++) {
+      BytesColumn column, int[] rows, int count, int[] pivotRows, long[] words) {
+    for (int index = 0; index < count; index++) { long pivot = column.getAddresses().getLong(pivotRows[index]);
       long address = column.getAddresses().getLong(rows[index]);
       // Rows that tie on the NULL flag are either all NULL or all values.
       words[index] =
-          column.isNull(pivotRow)
+          column.isNull(pivotRows[index])
               ? 0
               : Integer.signum(
                   ValueOrder.compareBytes(
