@@ -45,7 +45,14 @@ public final class CodedColumn implements StoredColumn {
   }
 
   /** Returns whether {@code rows[start, end)} all have the same value. */
-public boolean areEqual(int[] rows, int start, int end) { int code = codes.getInt(rows[start]); int index = start + 1; while (index < end && codes.getInt(rows[index]) == code) { index++; } return index == end; }
+  public boolean areEqual(int[] rows, int start, int end) {
+    int code = codes.getInt(rows[start]);
+    int index = start + 1;
+    while (index < end && codes.getInt(rows[index]) == code) {
+      index++;
+    }
+    return index == end;
+  }
 
   /** Returns whether {@code vector} has codes of this column's dictionary. */
   public boolean sharesDictionary(ColumnVector vector) {

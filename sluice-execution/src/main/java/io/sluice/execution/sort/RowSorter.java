@@ -3,7 +3,6 @@ package io.sluice.execution.sort;
 import io.sluice.columnar.RowKernels;
 import io.sluice.execution.rows.CodedColumn;
 import io.sluice.execution.rows.RowStore;
-import io.sluice.execution.rows.StoredColumn;
 import io.sluice.execution.state.PagedInts;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
@@ -25,7 +24,8 @@ public final class RowSorter {
   private static final int STEP_ROW_COUNT = 4096;
   private static final int MAX_RADIX_BITS = 10;
 
-  /** The fixed cost of sorting some small ranges together, in rows. */ private static final int GROUP_COST = 4;
+  /** The fixed cost of sorting some small ranges together, in rows. */
+  private static final int GROUP_COST = 4;
 
   private static final int RANGE_FIELD_COUNT = 5;
   private static final int[] NO_BUCKETS = {};
@@ -52,11 +52,14 @@ public final class RowSorter {
   private final PagedLongs scatteredWords;
 
   private final int[] rows;
-  
-  private final long[] words;
-  private final WordSorter wordSorter; private final int[] pivotRows;
 
-/** The start and the end of each small range in progress. */ private final int[] smallRanges;
+  private final long[] words;
+  private final WordSorter wordSorter;
+  private final int[] pivotRows;
+
+  /** The start and the end of each small range in progress. */
+  private final int[] smallRanges;
+
   private int[] stack = new int[8 * RANGE_FIELD_COUNT];
   private int stackSize;
 
@@ -79,7 +82,12 @@ public final class RowSorter {
   }
 
   RowSorter(SortWord[] sortWords, RowStore store, int limit, StateArena arena) {
-    this.sortWords = Arrays.stream(sortWords).filter(word -> word.kind() != SortWord.Kind.NULL_FLAG || store.getColumn(word.columnIndex()).mayHaveNulls()).toArray(SortWord[]::new);
+    this.sortWords =
+        Arrays.stream(sortWords)
+            .filter(word ->
+                word.kind() != SortWord.Kind.NULL_FLAG
+                    || store.getColumn(word.columnIndex()).mayHaveNulls())
+            .toArray(SortWord[]::new);
     this.store = store;
     this.arena = arena;
     this.limit = limit;
@@ -91,7 +99,9 @@ public final class RowSorter {
     int bufferLength = Math.min(end, STEP_ROW_COUNT);
     arena.reserveBytes((3L * Integer.BYTES + Long.BYTES + WordSorter.BYTES_PER_ROW) * bufferLength);
     this.rows = new int[bufferLength];
-    this.smallRanges = new int[bufferLength]; this.pivotRows = new int[Arrays.stream(sortWords).anyMatch(SortWord::needsPivot) ? bufferLength : 0];
+    this.smallRanges = new int[bufferLength];
+    this.pivotRows =
+        new int[Arrays.stream(sortWords).anyMatch(SortWord::needsPivot) ? bufferLength : 0];
     this.words = new long[bufferLength];
     this.wordSorter = new WordSorter(words, rows);
   }
@@ -133,60 +143,67 @@ public final class RowSorter {
   }
 
   /** Sorts the current range and the next ones at the same word, and returns their row count. */
-private int sortSmallRanges() {
-  int boundCount = takeSmallRanges();
-  int count = 0;
-  for (int bound = 0; bound < boundCount; bound += 2) {
-    start = smallRanges[bound];
-    end = smallRanges[bound + 1];
-    loadRows(start, end - start, count);
-    count += end - start;
-  }
-  loadWords(count);
-  for (int bound = boundCount - 2, offset = count; bound >= 0; bound -= 2) {
-    int length = smallRanges[bound + 1] - smallRanges[bound];
-    offset -= length;
-    wordSorter.sortRange(offset, offset + length);
-    sortedRows.writeRange(smallRanges[bound], length, rows, offset);
-    pushRuns(offset, offset + length, smallRanges[bound] - offset);
-  }
-  return count;
-}
-
-/** Fills {@link #smallRanges}, and returns the number of its entries. */
-private int takeSmallRanges() {
-  smallRanges[0] = start;
-  smallRanges[1] = end;
-  int boundCount = 2;
-  int rowCount = end - start;
-  for (int top = stackSize - RANGE_FIELD_COUNT; top >= 0; top -= RANGE_FIELD_COUNT) {
-    rowCount += stack[top + 1] - stack[top];
-    if (rowCount > STEP_ROW_COUNT || stack[top + 2] != wordIndex || stack[top + 3] != depth || (stack[top + 4] != 0) != hasScatteredWords) {
-      break;
+  private int sortSmallRanges() {
+    int boundCount = takeSmallRanges();
+    int count = 0;
+    for (int bound = 0; bound < boundCount; bound += 2) {
+      start = smallRanges[bound];
+      end = smallRanges[bound + 1];
+      loadRows(start, end - start, count);
+      count += end - start;
     }
-    smallRanges[boundCount++] = stack[top];
-    smallRanges[boundCount++] = stack[top + 1];
-    stackSize = top;
+    loadWords(count);
+    for (int bound = boundCount - 2, offset = count; bound >= 0; bound -= 2) {
+      int length = smallRanges[bound + 1] - smallRanges[bound];
+      offset -= length;
+      wordSorter.sortRange(offset, offset + length);
+      sortedRows.writeRange(smallRanges[bound], length, rows, offset);
+      pushRuns(offset, offset + length, smallRanges[bound] - offset);
+    }
+    return count;
   }
-  return boundCount;
-}
 
-/** Pushes the runs of equal {@code words[from, to)}. Adding {@code bias} gives a position. */
-private void pushRuns(int from, int to, int bias) {
-  for (int runEnd = to, index = to - 1; index >= from; index--) {
-    if (index > from && words[index] == words[index - 1]) { continue; }
-    if (runEnd - index > 1) {
-      if (sortWords[wordIndex].isRepeated(words[index]) && store.getColumn(sortWords[wordIndex].columnIndex()) instanceof CodedColumn coded && coded.areEqual(rows, index, runEnd)) {
-        pushRange(index + bias, runEnd + bias, wordIndex + 1, 0);
-      } else {
-        pushTies(index + bias, runEnd + bias, words[index]);
+  /** Fills {@link #smallRanges}, and returns the number of its entries. */
+  private int takeSmallRanges() {
+    smallRanges[0] = start;
+    smallRanges[1] = end;
+    int boundCount = 2;
+    int rowCount = end - start;
+    for (int top = stackSize - RANGE_FIELD_COUNT; top >= 0; top -= RANGE_FIELD_COUNT) {
+      rowCount += stack[top + 1] - stack[top];
+      if (rowCount > STEP_ROW_COUNT
+          || stack[top + 2] != wordIndex
+          || stack[top + 3] != depth
+          || (stack[top + 4] != 0) != hasScatteredWords) {
+        break;
       }
+      smallRanges[boundCount++] = stack[top];
+      smallRanges[boundCount++] = stack[top + 1];
+      stackSize = top;
     }
-    runEnd = index;
+    return boundCount;
   }
-}
 
-/** Applies the current pass to the next positions of a large range, and returns their count. */
+  /** Pushes the runs of equal {@code words[from, to)}. Adding {@code bias} gives a position. */
+  private void pushRuns(int from, int to, int bias) {
+    for (int runEnd = to, index = to - 1; index >= from; index--) {
+      if (index > from && words[index] == words[index - 1]) {
+        continue;
+      }
+      if (runEnd - index > 1) {
+        if (sortWords[wordIndex].isRepeated(words[index])
+            && store.getColumn(sortWords[wordIndex].columnIndex()) instanceof CodedColumn coded
+            && coded.areEqual(rows, index, runEnd)) {
+          pushRange(index + bias, runEnd + bias, wordIndex + 1, 0);
+        } else {
+          pushTies(index + bias, runEnd + bias, words[index]);
+        }
+      }
+      runEnd = index;
+    }
+  }
+
+  /** Applies the current pass to the next positions of a large range, and returns their count. */
   private int continuePass() {
     int count = Math.min(end - position, STEP_ROW_COUNT);
     switch (pass) {
@@ -198,7 +215,10 @@ private void pushRuns(int from, int to, int bias) {
         sortedRows.writeRange(position, count, rows);
       }
       case LOAD_WORDS -> {
-        loadRows(position, count, 0); loadWords(count); minWord = Math.min(minWord, ~RowKernels.findGreatest(words, 0, count, -1)); maxWord = Math.max(maxWord, RowKernels.findGreatest(words, 0, count, 0));
+        loadRows(position, count, 0);
+        loadWords(count);
+        minWord = Math.min(minWord, ~RowKernels.findGreatest(words, 0, count, -1));
+        maxWord = Math.max(maxWord, RowKernels.findGreatest(words, 0, count, 0));
         rangeWords.ensureLength(position - start + count);
         scatteredRows.ensureLength(position - start + count);
         rangeWords.writeRange(position - start, count, words);
@@ -297,21 +317,22 @@ private void pushRuns(int from, int to, int bias) {
   }
 
   /** Reads {@code count} positions of the current range into the buffers, from {@code offset}. */
-private void loadRows(int firstPosition, int count, int offset) {
-  sortedRows.copyRange(firstPosition, count, rows, offset);
-  if (hasScatteredWords) {
-    scatteredWords.copyRange(firstPosition, count, words, offset);
-  } else if (sortWords[wordIndex].needsPivot()) {
-    Arrays.fill(pivotRows, offset, offset + count, sortedRows.getInt((start + end) >>> 1));
+  private void loadRows(int firstPosition, int count, int offset) {
+    sortedRows.copyRange(firstPosition, count, rows, offset);
+    if (hasScatteredWords) {
+      scatteredWords.copyRange(firstPosition, count, words, offset);
+    } else if (sortWords[wordIndex].needsPivot()) {
+      Arrays.fill(pivotRows, offset, offset + count, sortedRows.getInt((start + end) >>> 1));
+    }
   }
-}
 
-private void loadWords(int count) {
-  if (!hasScatteredWords) {
-    SortWord sortWord = sortWords[wordIndex];
-    sortWord.loadWords(store.getColumn(sortWord.columnIndex()), rows, count, depth, pivotRows, words);
+  private void loadWords(int count) {
+    if (!hasScatteredWords) {
+      SortWord sortWord = sortWords[wordIndex];
+      sortWord.loadWords(
+          store.getColumn(sortWord.columnIndex()), rows, count, depth, pivotRows, words);
+    }
   }
-}
 
   /** Pushes a range in which the current word of every row is {@code word}. */
   private void pushTies(int rangeStart, int rangeEnd, long word) {

@@ -1,7 +1,5 @@
 package io.sluice.execution.sort;
 
-import io.sluice.execution.sort.SortWord.Kind;
-import java.util.stream.Stream;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
@@ -16,11 +14,12 @@ import io.sluice.columnar.order.ValueOrder;
 import io.sluice.execution.rows.BytesColumn;
 import io.sluice.execution.rows.CodedColumn;
 import io.sluice.execution.rows.RowStore;
-import io.sluice.execution.rows.StoredColumn;
+import io.sluice.execution.sort.SortWord.Kind;
 import io.sluice.plan.SortKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A compiled sort order. Rows whose keys are all equal are ordered by the keys' representations,
@@ -66,11 +65,15 @@ public final class SortOrder {
     }
     List<SortWord> chosen = new ArrayList<>();
     for (SortKey key : listKeys().subList(0, partitionKeyCount)) {
-      int index = key.column().index(); DataType type = key.column().type();
-switch (store.getColumn(index)) {
-case CodedColumn _ -> chosen.add(new SortWord(Kind.PARTITION, index, type, 0));
-case BytesColumn _ -> Stream.of(Kind.PARTITION, Kind.NULL_FLAG, Kind.PIVOT).forEach(kind -> chosen.add(new SortWord(kind, index, type, 0)));
-default -> chosen.addAll(SortWord.listWords(List.of(key))); }
+      int index = key.column().index();
+      DataType type = key.column().type();
+      switch (store.getColumn(index)) {
+        case CodedColumn _ -> chosen.add(new SortWord(Kind.PARTITION, index, type, 0));
+        case BytesColumn _ ->
+            Stream.of(Kind.PARTITION, Kind.NULL_FLAG, Kind.PIVOT)
+                .forEach(kind -> chosen.add(new SortWord(kind, index, type, 0)));
+        default -> chosen.addAll(SortWord.listWords(List.of(key)));
+      }
     }
     chosen.addAll(SortWord.listWords(listKeys().subList(partitionKeyCount, keys.length)));
     return chosen.toArray(SortWord[]::new);

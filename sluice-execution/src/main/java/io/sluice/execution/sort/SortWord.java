@@ -88,9 +88,11 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
     return (Long.reverseBytes(word) | Math.min(length, STRING_BYTES_PER_WORD + 1)) ^ Long.MIN_VALUE;
   }
 
-  boolean needsPivot() { return kind == Kind.PIVOT; }
+  boolean needsPivot() {
+    return kind == Kind.PIVOT;
+  }
 
-/** Returns whether rows that share {@code word} may still differ in this column. */
+  /** Returns whether rows that share {@code word} may still differ in this column. */
   boolean isRepeated(long word) {
     long plainWord = word ^ inversionMask;
     return kind == Kind.STRING
@@ -128,10 +130,11 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
       return;
     }
     FlatVector entries = column.getDictionary().getValues();
-    
+
     long nullWord = kind == Kind.NULL_FLAG ? 1 : 0;
     for (int index = 0; index < count; index++) {
-      int code = (int) words[index]; int pivotCode = needsPivot() ? column.getCode(pivotRows[index]) : 0;
+      int code = (int) words[index];
+      int pivotCode = needsPivot() ? column.getCode(pivotRows[index]) : 0;
       words[index] =
           entries.isNull(code) ? nullWord : getEntryWord(entries, code, depth, pivotCode);
     }
@@ -244,7 +247,8 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
 
   private void compareWithPivot(
       BytesColumn column, int[] rows, int count, int[] pivotRows, long[] words) {
-    for (int index = 0; index < count; index++) { long pivot = column.getAddresses().getLong(pivotRows[index]);
+    for (int index = 0; index < count; index++) {
+      long pivot = column.getAddresses().getLong(pivotRows[index]);
       long address = column.getAddresses().getLong(rows[index]);
       // Rows that tie on the NULL flag are either all NULL or all values.
       words[index] =

@@ -48,15 +48,18 @@ public final class PagedInts {
   }
 
   /** Copies {@code source[0, count)} to the elements from {@code startIndex}. */
-  public void writeRange(int startIndex, int count, int[] source) { writeRange(startIndex, count, source, 0); }
+  public void writeRange(int startIndex, int count, int[] source) {
+    writeRange(startIndex, count, source, 0);
+  }
 
-/** Copies {@code count} elements, from {@code sourceOffset}, to those from {@code startIndex}. */
-public void writeRange(int startIndex, int count, int[] source, int sourceOffset) {
+  /** Copies {@code count} elements, from {@code sourceOffset}, to those from {@code startIndex}. */
+  public void writeRange(int startIndex, int count, int[] source, int sourceOffset) {
     for (int copiedCount = 0; copiedCount < count; ) {
       int index = startIndex + copiedCount;
       int offset = index & PAGE_MASK;
       int length = Math.min(count - copiedCount, PAGE_LENGTH - offset);
-      System.arraycopy(source, sourceOffset + copiedCount, pages[index >>> PAGE_SHIFT], offset, length);
+      System.arraycopy(
+          source, sourceOffset + copiedCount, pages[index >>> PAGE_SHIFT], offset, length);
       copiedCount += length;
     }
   }

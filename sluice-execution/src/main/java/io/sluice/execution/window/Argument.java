@@ -36,11 +36,13 @@ final class Argument {
     return ((Int64Vector) getValues(block)).getLong(getIndex(block, offset));
   }
 
-  void appendValue(WindowBlock block, int offset, FlatVector target) {
-    if (target instanceof Int64Vector longs && !isNull(block, offset)) {
-      longs.appendLong(getLong(block, offset));
+  void appendValue(WindowBlock block, int offset, WindowResults target) {
+    if (constant == null) {
+      target.appendRow(block.getBatch().getColumn(columnIndex), offset);
+    } else if (constant.isNull(0)) {
+      target.appendNull();
     } else {
-      target.appendRow(getValues(block), getIndex(block, offset));
+      target.appendRow(constant, 0);
     }
   }
 

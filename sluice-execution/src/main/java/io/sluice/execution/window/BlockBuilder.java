@@ -6,61 +6,68 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
-import io.sluice.columnar.RowSelector;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.VectorRows;
 import io.sluice.columnar.order.ValueOrder;
 import io.sluice.execution.rows.CodedColumn;
 import io.sluice.execution.window.WindowBlock.Position;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Copies input batches into blocks, and finds where partitions and peer groups begin. */
 final class BlockBuilder {
+  private static final long MAX_SPARE_BYTES = 256 << 10;
+
   private final List<DataType> types;
+  private final List<DataType> blockTypes;
   private final int[] partitionIndexes;
   private final int[] orderIndexes;
   private final BatchBuilder lastRow;
+  private @Nullable Batch spareBatch;
+  private int[] partitionChanges = {};
+  private int[] peerChanges = {};
   private long rowCount;
   private long partitionStart;
   private long peerStart;
   private long peerGroup;
 
-  BlockBuilder(List<DataType> types, int[] partitionIndexes, int[] orderIndexes) {
-    this.types = types;
-    this.partitionIndexes = partitionIndexes;
-    this.orderIndexes = orderIndexes;
+  BlockBuilder(WindowFactory window) {
+    this.types = window.inputTypes;
+    this.blockTypes = window.blockTypes;
+    this.partitionIndexes = window.partitionIndexes;
+    this.orderIndexes = window.orderIndexes;
     this.lastRow = new BatchBuilder(types);
+  }
+
+  /** Offers the vectors of a discarded block for the next one. */
+  void recycleBatch(Batch batch) {
+    spareBatch = batch.getRetainedBytes() <= MAX_SPARE_BYTES ? batch : null;
   }
 
   WindowBlock createBlock(Batch input) {
     int count = input.getRowCount();
-    Batch batch = new Batch(types.size() + WindowBlock.POSITION_COUNT);
+    Batch batch = new Batch(blockTypes.size());
+    Batch spare = spareBatch != null ? spareBatch : new BatchBuilder(blockTypes).viewBatch();
+    spareBatch = null;
     batch.setRowCount(count);
     for (int index = 0; index < types.size(); index++) {
-      batch.setColumn(index, copyColumn(input.getColumn(index), types.get(index), count));
+      batch.setColumn(
+          index,
+          copyColumn(input.getColumn(index), types.get(index), count, spare.getColumn(index)));
     }
-    boolean[] startsPartition = findChanges(batch, partitionIndexes);
-    boolean[] startsPeers = findChanges(batch, orderIndexes);
-    long[] rows = addPositions(batch, Position.ROW);
-    long[] partitionStarts = addPositions(batch, Position.PARTITION_START);
-    long[] peerStarts = addPositions(batch, Position.PEER_START);
-    long[] peerGroups = addPositions(batch, Position.PEER_GROUP);
-    for (int offset = 0; offset < count; offset++) {
-      long row = rowCount + offset;
-      if (startsPartition[offset]) {
-        partitionStart = row;
-        peerStart = row;
-        peerGroup = 0;
-      } else if (startsPeers[offset]) {
-        peerStart = row;
-        peerGroup++;
-      }
-      rows[offset] = row;
-      partitionStarts[offset] = partitionStart;
-      peerStarts[offset] = peerStart;
-      peerGroups[offset] = peerGroup;
+    for (int index = types.size(); index < blockTypes.size(); index++) {
+      batch.setColumn(index, spare.getColumn(index));
     }
+    if (peerChanges.length < count) {
+      partitionChanges = new int[count];
+      peerChanges = new int[count];
+    }
+    findChanges(batch, partitionIndexes, partitionChanges);
+    findChanges(batch, orderIndexes, peerChanges);
+    writePositions(batch);
     lastRow.clear();
     lastRow.appendRange(input, count - 1, 1);
     WindowBlock block = new WindowBlock(rowCount, batch);
@@ -69,48 +76,82 @@ final class BlockBuilder {
   }
 
   /** Keeps codes, except those of decimals, which frame bounds read directly. */
-  private static ColumnVector copyColumn(ColumnVector source, DataType type, int count) {
+  private static ColumnVector copyColumn(
+      ColumnVector source, DataType type, int count, ColumnVector spare) {
     if (type.kind() != TypeKind.DECIMAL && CodedColumn.hasShortDistinctValues(source)) {
-      return new RowSelector().selectRows(source, VectorRows.getIdentity(), 0, count);
+      DictionaryVector codes =
+          spare instanceof DictionaryVector encoded ? encoded : new DictionaryVector();
+      codes.selectRows((DictionaryVector) source, VectorRows.getIdentity(), 0, count);
+      return codes;
     }
-    FlatVector column = type.createVector();
+    FlatVector column = spare instanceof FlatVector flat ? flat : type.createVector();
+    column.clear();
     column.appendRange(source, 0, count);
     return column;
   }
 
-  private long[] addPositions(Batch batch, Position position) {
-    long[] values = new long[batch.getRowCount()];
-    batch.setColumn(types.size() + position.ordinal(), new Int64Vector(values));
-    return values;
+  private void writePositions(Batch batch) {
+    long[] rows = resetPositions(batch, Position.ROW);
+    long[] partitionStarts = resetPositions(batch, Position.PARTITION_START);
+    long[] peerStarts = resetPositions(batch, Position.PEER_START);
+    long[] peerGroups = resetPositions(batch, Position.PEER_GROUP);
+    for (int offset = 0, count = batch.getRowCount(); offset < count; offset++) {
+      // Masks take the place of branches, which short partitions would make unpredictable.
+      long partitionMask = -partitionChanges[offset];
+      long peerMask = -peerChanges[offset] | partitionMask;
+      long row = rowCount + offset;
+      partitionStart += (row - partitionStart) & partitionMask;
+      peerStart += (row - peerStart) & peerMask;
+      peerGroup = (peerGroup - peerMask) & ~partitionMask;
+      rows[offset] = row;
+      partitionStarts[offset] = partitionStart;
+      peerStarts[offset] = peerStart;
+      peerGroups[offset] = peerGroup;
+    }
   }
 
-  /** Returns for each row whether it has a predecessor that differs in one of the columns. */
-  private boolean[] findChanges(Batch batch, int[] columnIndexes) {
-    boolean[] changes = new boolean[batch.getRowCount()];
+  private long[] resetPositions(Batch batch, Position position) {
+    return ((Int64Vector) batch.getColumn(types.size() + position.ordinal()))
+        .resetRows(batch.getRowCount());
+  }
+
+  /** Writes 1 for each row whose predecessor differs in one of the columns, and otherwise 0. */
+  private void findChanges(Batch batch, int[] columnIndexes, int[] changes) {
+    int count = batch.getRowCount();
+    Arrays.fill(changes, 0, count, 0);
     for (int index : columnIndexes) {
       DataType type = types.get(index);
-      FlatVector column = VectorRows.getValues(batch.getColumn(index));
-      int[] rows = VectorRows.getIndexes(batch.getColumn(index));
-      changes[0] |=
-          rowCount > 0
-              && ValueOrder.compareRows(type, lastRow.getColumn(index), 0, column, rows[0]) != 0;
-      if (batch.getColumn(index) instanceof DictionaryVector && type.hasBitwiseEquality()) {
-        for (int offset = 1; offset < changes.length; offset++) {
-          changes[offset] |= rows[offset] != rows[offset - 1];
+      ColumnVector column = batch.getColumn(index);
+      FlatVector values = VectorRows.getValues(column);
+      int[] rows = VectorRows.getIndexes(column);
+      if (rowCount > 0
+          && ValueOrder.compareRows(type, lastRow.getColumn(index), 0, values, rows[0]) != 0) {
+        changes[0] = 1;
+      }
+      boolean comparesWords = type.hasBitwiseEquality() && !column.mayHaveNulls();
+      if (column instanceof DictionaryVector && type.hasBitwiseEquality()) {
+        for (int offset = 1; offset < count; offset++) {
+          changes[offset] |= -(rows[offset] ^ rows[offset - 1]) >>> 31;
         }
-      } else if (column instanceof Int64Vector longs && !longs.mayHaveNulls()) {
-        long[] values = longs.getValues();
-        for (int offset = 1; offset < changes.length; offset++) {
-          changes[offset] |=
-              ValueOrder.compareInt64(type, values[rows[offset]], values[rows[offset - 1]]) != 0;
-        }
+      } else if (comparesWords && column instanceof Int64Vector longs) {
+        addChanges(longs.getValues(), count, changes);
+      } else if (comparesWords && column instanceof Int128Vector words) {
+        addChanges(words.getHighWords(), count, changes);
+        addChanges(words.getLowWords(), count, changes);
       } else {
-        for (int offset = 1; offset < changes.length; offset++) {
+        for (int offset = 1; offset < count; offset++) {
           changes[offset] |=
-              ValueOrder.compareRows(type, column, rows[offset - 1], column, rows[offset]) != 0;
+              Integer.signum(
+                      ValueOrder.compareRows(type, values, rows[offset - 1], values, rows[offset]))
+                  & 1;
         }
       }
     }
-    return changes;
+  }
+
+  private static void addChanges(long[] words, int count, int[] changes) {
+    for (int offset = 1; offset < count; offset++) {
+      changes[offset] |= Long.signum(words[offset] ^ words[offset - 1]) & 1;
+    }
   }
 }

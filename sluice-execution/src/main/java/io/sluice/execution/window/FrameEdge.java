@@ -16,6 +16,7 @@ import io.sluice.plan.WindowCall.FrameBound;
 import io.sluice.plan.WindowCall.FrameUnit;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +43,10 @@ final class FrameEdge {
   private final int rangeBoundIndex;
   private long position;
 
-  /** The start of the partition in which a search last ended. */
-  private long endedPartitionStart = -1;
+  /** By offset in their block, the edges of the last rows before {@link #knownEndRow}. */
+  private long[] edges = {};
+
+  private long knownEndRow;
 
   FrameEdge(
       FrameUnit unit,
@@ -102,25 +105,103 @@ final class FrameEdge {
 
   /** Returns the edge for row {@code offset} of {@code block}, or {@link #SUSPENDED}. */
   long findEdge(WindowBlock block, int offset) {
-    long partitionStart = block.getPosition(Position.PARTITION_START, offset);
-    position = Math.max(position, partitionStart);
-    if (kind == BoundKind.UNBOUNDED_PRECEDING) {
-      return position;
-    }
-    long row = block.startRow + offset;
-    if (unit == FrameUnit.ROWS && kind != BoundKind.UNBOUNDED_FOLLOWING && distance <= 1) {
-      position = Math.max(position, row + distance);
-      return position;
-    }
-    if (rangeKey != null) {
-      checkRangeBound(rangeKey, block, offset);
-    } else if (kind == BoundKind.UNBOUNDED_FOLLOWING && partitionStart == endedPartitionStart) {
-      return position;
-    }
-    return searchEdge(block, offset, partitionStart);
+    return block.startRow + offset < knownEndRow ? edges[offset] : findEdges(block, offset);
   }
 
-  private long searchEdge(WindowBlock block, int offset, long partitionStart) {
+  /** Finds the edge of one row, and of the next ones that need no other block. */
+  private long findEdges(WindowBlock block, int offset) {
+    if (edges.length < block.getRowCount()) {
+      edges = new long[block.getRowCount()];
+    }
+    if (kind == BoundKind.UNBOUNDED_PRECEDING
+        || (unit == FrameUnit.ROWS && kind != BoundKind.UNBOUNDED_FOLLOWING && distance <= 1)) {
+      long[] partitionStarts = block.getPositions(Position.PARTITION_START);
+      long origin = block.startRow + (isPartitionStart() ? -MAX_OFFSET : distance);
+      for (int index = offset, count = block.getRowCount(); index < count; index++) {
+        edges[index] = Math.max(partitionStarts[index], origin + index);
+      }
+      knownEndRow = block.endRow;
+    } else {
+      edges[offset] = searchEdge(block, offset);
+      if (edges[offset] == SUSPENDED) {
+        return SUSPENDED;
+      }
+      knownEndRow = block.startRow + searchNextEdges(block, offset + 1);
+    }
+    position = edges[block.getOffset(knownEndRow) - 1];
+    return edges[offset];
+  }
+
+  /**
+   * Continues a search in the block where it ended, and returns the first offset without an edge.
+   */
+  private int searchNextEdges(WindowBlock block, int offset) {
+    if (rangeKey == null && buffer.isBeyondEnd(position)) {
+      Arrays.fill(edges, offset, block.getRowCount(), position);
+      return block.getRowCount();
+    }
+    WindowBlock candidates = cursor.findCurrentBlock(position);
+    if (candidates == null) {
+      return offset;
+    }
+    if (rangeKey == null) {
+      Position key = unit == FrameUnit.ROWS ? Position.ROW : Position.PEER_GROUP;
+      return mergeEdges(
+          block, offset, block.getPositions(key), candidates, candidates.getPositions(key));
+    }
+    int keyIndex = rangeKey.column().index();
+    long[] keys = block.findIntegers(keyIndex);
+    long[] bounds = block.findIntegers(rangeBoundIndex);
+    long[] candidateKeys = candidates.findIntegers(keyIndex);
+
+    return keys == null
+            || bounds == null
+            || candidateKeys == null
+            || rangeKey.column().type().isFloatingPoint()
+        ? offset
+        : mergeEdges(block, offset, bounds, candidates, candidateKeys);
+  }
+
+  private int mergeEdges(
+      WindowBlock block, int firstOffset, long[] bounds, WindowBlock candidates, long[] keys) {
+    long[] partitions = block.getPositions(Position.PARTITION_START);
+    long[] candidatePartitions = candidates.getPositions(Position.PARTITION_START);
+    long mask = rangeKey != null && rangeKey.descending() ? -1 : 0;
+    long addend =
+        kind == BoundKind.UNBOUNDED_FOLLOWING ? MAX_OFFSET : rangeKey == null ? distance : 0;
+    long[] rowKeys = rangeKey == null ? null : block.findIntegers(rangeKey.column().index());
+    boolean passesEqualKeys = rangeKey != null && isEnd;
+    int candidateCount = candidates.getRowCount();
+    int candidate = candidates.getOffset(position);
+    int offset = firstOffset;
+    for (int count = block.getRowCount(); offset < count; offset++) {
+      long partition = partitions[offset];
+      long bound = (bounds[offset] ^ mask) + addend;
+      if (rowKeys != null) {
+        checkBoundOrder(Long.compare(rowKeys[offset] ^ mask, bound));
+      }
+      candidate = Math.clamp(partition - candidates.startRow, candidate, candidateCount);
+      while (candidate < candidateCount
+          && candidatePartitions[candidate] == partition
+          && (passesEqualKeys
+              ? (keys[candidate] ^ mask) <= bound
+              : (keys[candidate] ^ mask) < bound)) {
+        candidate++;
+      }
+      if (candidate == candidateCount) {
+        break;
+      }
+      edges[offset] = candidates.startRow + candidate;
+    }
+    return offset;
+  }
+
+  private long searchEdge(WindowBlock block, int offset) {
+    long partitionStart = block.getPosition(Position.PARTITION_START, offset);
+    position = Math.max(position, partitionStart);
+    if (rangeKey != null) {
+      checkRangeBound(rangeKey, block, offset);
+    }
     while (!buffer.isBeyondEnd(position)) {
       WindowBlock candidates = cursor.moveTo(position);
       if (candidates == null) {
@@ -142,7 +223,7 @@ final class FrameEdge {
         return SUSPENDED;
       }
     }
-    endedPartitionStart = partitionStart;
+
     return position;
   }
 
@@ -185,7 +266,11 @@ final class FrameEdge {
         && !block.getBatch().getColumn(key.column().index()).isNull(offset)) {
       throw createNullOffsetError();
     }
-    int order = compareWithBound(key, block, offset, block, offset);
+    checkBoundOrder(compareWithBound(key, block, offset, block, offset));
+  }
+
+  /** {@code order} compares the key of a row with its own bound. */
+  private void checkBoundOrder(int order) {
     if (kind == BoundKind.PRECEDING ? order < 0 : order > 0) {
       throw new QueryException(
           SqlState.INVALID_PRECEDING_OR_FOLLOWING_SIZE,

@@ -1,6 +1,5 @@
 package io.sluice.execution.window;
 
-import io.sluice.columnar.FlatVector;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.WindowCall;
@@ -34,21 +33,20 @@ final class FrameValueFunction implements WindowFunction {
 
   @Override
   public boolean appendResults(WindowBlock block, WindowResults target) {
-    FlatVector results = target.getValues();
     for (int offset = target.getEndOffset(); target.needsResult(block); offset++) {
-      if (!buffer.chargeCost(3) || !FrameFinder.findParts(parts, block, offset)) {
+      if (!buffer.chargeCost(1) || !FrameFinder.findParts(parts, block, offset)) {
         return false;
       }
       long row = ordinal.isNull(block, offset) ? NO_ROW : findRow(readOrdinal(block, offset));
       if (row == NO_ROW) {
-        results.appendNull();
+        target.appendNull();
         continue;
       }
       WindowBlock source = cursor.moveTo(row);
       if (source == null) {
         return false;
       }
-      value.appendValue(source, source.getOffset(row), results);
+      value.appendValue(source, source.getOffset(row), target);
     }
     return true;
   }

@@ -1,6 +1,7 @@
 package io.sluice.execution.window;
 
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.WindowCall;
@@ -8,13 +9,16 @@ import org.jspecify.annotations.Nullable;
 
 /** An aggregate that adds the rows that enter its frame, and removes those that leave it. */
 final class IncrementalAggregate implements WindowFunction {
+  private static final int IGNORED = -1;
+  private static final int SUSPENDED = -2;
+
   private final IncrementalState state;
   private final Argument value;
   private final @Nullable Argument filter;
   private final FrameFinder frames;
   private final WindowBuffer buffer;
-  private final WindowBuffer.Cursor startCursor;
-  private final WindowBuffer.Cursor endCursor;
+  private final RowReader leavingRows;
+  private final RowReader enteringRows;
 
   /** The state has the rows in {@code [start, end)}. */
   private long start;
@@ -34,8 +38,8 @@ final class IncrementalAggregate implements WindowFunction {
     this.filter = call.filter() == null ? null : new Argument(call.filter(), query);
     this.frames = frames;
     this.buffer = buffer;
-    this.startCursor = buffer.createCursor();
-    this.endCursor = buffer.createCursor();
+    this.leavingRows = new RowReader(buffer.createCursor());
+    this.enteringRows = new RowReader(buffer.createCursor());
   }
 
   /** Returns the function of {@code call}, or null if it has no incremental state. */
@@ -76,44 +80,60 @@ final class IncrementalAggregate implements WindowFunction {
       start = newStart;
       end = newStart;
     }
-    while (start < newStart) {
-      WindowBlock block = startCursor.moveTo(start);
-      if (block == null || !updateState(block, start, newStart, false)) {
+    for (; start < newStart; start++) {
+      int index = leavingRows.findIndex(start);
+      if (index >= 0) {
+        state.removeValue(leavingRows.values, index);
+      } else if (index == SUSPENDED) {
         return false;
       }
-      start = Math.min(newStart, block.endRow);
     }
-    while (end < newEnd) {
-      WindowBlock block = endCursor.moveTo(end);
-      if (block == null || !updateState(block, end, newEnd, true)) {
+    for (; end < newEnd; end++) {
+      int index = enteringRows.findIndex(end);
+      if (index >= 0) {
+        state.addValue(enteringRows.values, index);
+      } else if (index == SUSPENDED) {
         return false;
       }
-      end = Math.min(newEnd, block.endRow);
     }
     return true;
   }
 
-  /** Adds or removes the rows of {@code block} in {@code [fromRow, toRow)}, unless it suspends. */
-  private boolean updateState(WindowBlock block, long fromRow, long toRow, boolean adds) {
-    int startOffset = block.getOffset(fromRow);
-    int endOffset = block.getOffset(Math.min(toRow, block.endRow));
-    if (!buffer.chargeCost(endOffset - startOffset)) {
-      return false;
+  /** Reads the values of ascending rows. */
+  private final class RowReader {
+    private final WindowBuffer.Cursor cursor;
+    private @Nullable WindowBlock block;
+    private long endRow;
+    FlatVector values = new Int64Vector();
+
+    RowReader(WindowBuffer.Cursor cursor) {
+      this.cursor = cursor;
     }
-    FlatVector values = value.getValues(block);
-    for (int offset = startOffset; offset < endOffset; offset++) {
-      int index = value.getIndex(block, offset);
-      if (values.isNull(index)
-          || (filter != null
-              && (filter.isNull(block, offset) || filter.getLong(block, offset) == 0))) {
-        continue;
+
+    /** Returns the index in {@link #values} of {@code row}, or else IGNORED or SUSPENDED. */
+    int findIndex(long row) {
+      WindowBlock current = row < endRow ? block : enterBlock(row);
+      if (current == null) {
+        return SUSPENDED;
       }
-      if (adds) {
-        state.addValue(values, index);
-      } else {
-        state.removeValue(values, index);
-      }
+      int offset = current.getOffset(row);
+      int index = value.getIndex(current, offset);
+      return values.isNull(index)
+              || (filter != null
+                  && (filter.isNull(current, offset) || filter.getLong(current, offset) == 0))
+          ? IGNORED
+          : index;
     }
-    return true;
+
+    private @Nullable WindowBlock enterBlock(long row) {
+      WindowBlock next = cursor.moveTo(row);
+      if (next == null || !buffer.chargeCost(next.getRowCount())) {
+        return null;
+      }
+      block = next;
+      endRow = next.endRow;
+      values = value.getValues(next);
+      return next;
+    }
   }
 }

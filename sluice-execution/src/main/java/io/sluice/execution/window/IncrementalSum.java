@@ -24,6 +24,9 @@ final class IncrementalSum implements IncrementalState {
   private final MutableInt128 number = new MutableInt128();
   private long count;
 
+  /** Whether {@link #number} is the result for the current values. */
+  private boolean hasResult;
+
   IncrementalSum(WindowCall call) {
     this.onlyCounts = call.name().equals("count");
     this.averages = call.name().equals("avg");
@@ -50,6 +53,7 @@ final class IncrementalSum implements IncrementalState {
   @Override
   public void addValue(FlatVector values, int index) {
     count++;
+    hasResult = false;
     if (!onlyCounts) {
       number.loadRow(values, index);
       sum.add(number.getHigh(), number.getLow());
@@ -59,6 +63,7 @@ final class IncrementalSum implements IncrementalState {
   @Override
   public void removeValue(FlatVector values, int index) {
     count--;
+    hasResult = false;
     if (!onlyCounts) {
       number.loadRow(values, index);
       number.negate();
@@ -73,7 +78,10 @@ final class IncrementalSum implements IncrementalState {
     } else if (count == 0) {
       results.appendNull();
     } else {
-      computeResult();
+      if (!hasResult) {
+        computeResult();
+        hasResult = true;
+      }
       number.storeRow(results, results.extendRows(1));
     }
   }

@@ -1,6 +1,5 @@
 package io.sluice.execution.window;
 
-import io.sluice.columnar.FlatVector;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.window.WindowBlock.Position;
 import io.sluice.plan.Expression;
@@ -32,19 +31,18 @@ final class OffsetFunction implements WindowFunction {
 
   @Override
   public boolean appendResults(WindowBlock block, WindowResults target) {
-    FlatVector results = target.getValues();
     for (int offset = target.getEndOffset(); target.needsResult(block); offset++) {
-      if (!buffer.chargeCost(2)) {
+      if (!buffer.chargeCost(1)) {
         return false;
       }
       if (rowOffset.isNull(block, offset)) {
-        results.appendNull();
+        target.appendNull();
         continue;
       }
       long partitionStart = block.getPosition(Position.PARTITION_START, offset);
       long row = getSourceRow(block, offset);
       if (row < partitionStart || buffer.isBeyondEnd(row)) {
-        defaultValue.appendValue(block, offset, results);
+        defaultValue.appendValue(block, offset, target);
         continue;
       }
       WindowBlock source = cursor.moveTo(row);
@@ -52,9 +50,9 @@ final class OffsetFunction implements WindowFunction {
         return false;
       }
       if (source.getPosition(Position.PARTITION_START, source.getOffset(row)) == partitionStart) {
-        value.appendValue(source, source.getOffset(row), results);
+        value.appendValue(source, source.getOffset(row), target);
       } else {
-        defaultValue.appendValue(block, offset, results);
+        defaultValue.appendValue(block, offset, target);
       }
     }
     return true;

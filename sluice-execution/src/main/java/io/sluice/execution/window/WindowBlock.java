@@ -71,6 +71,17 @@ final class WindowBlock {
     return (int) (row - startRow);
   }
 
+  /** Returns the values of a flat 64-bit column without NULLs, or null for any other. */
+  long @Nullable [] findIntegers(int columnIndex) {
+    return getBatch().getColumn(columnIndex) instanceof Int64Vector longs && !longs.mayHaveNulls()
+        ? longs.getValues()
+        : null;
+  }
+
+  long[] getPositions(Position position) {
+    return positions[position.ordinal()];
+  }
+
   long getPosition(Position position, int offset) {
     return positions[position.ordinal()][offset];
   }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,10 +51,15 @@ final class WindowBuffer {
   final class Cursor {
     private @Nullable WindowBlock block;
 
+    /** Returns the block on which the cursor stands, if that has {@code row}. */
+    @Nullable WindowBlock findCurrentBlock(long row) {
+      return block != null && row >= block.startRow && row < block.endRow ? block : null;
+    }
+
     /** Returns the block that has {@code row}, or null if the caller must suspend. */
     @Nullable WindowBlock moveTo(long row) {
-      WindowBlock current = block;
-      if (current != null && row >= current.startRow && row < current.endRow) {
+      WindowBlock current = findCurrentBlock(row);
+      if (current != null) {
         return current;
       }
       if (row >= rowCount) {
@@ -113,14 +119,17 @@ final class WindowBuffer {
     return suspension;
   }
 
-  /** Drops the blocks that end at or before {@code row}. */
-  void discardBefore(long row) {
+  /**
+   * Drops the blocks that end at or before {@code row}, and passes their rows to {@code recycler}.
+   */
+  void discardBefore(long row, Consumer<Batch> recycler) {
     for (Map.Entry<Long, WindowBlock> first = blocksByStartRow.firstEntry();
         first != null && first.getValue().endRow <= row;
         first = blocksByStartRow.firstEntry()) {
       WindowBlock block = first.getValue();
       blocksByStartRow.pollFirstEntry();
       if (block.isResident()) {
+        recycler.accept(block.getBatch());
         removeResidentBlock(block);
       }
     }

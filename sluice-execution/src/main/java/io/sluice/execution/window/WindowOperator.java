@@ -5,8 +5,8 @@ import io.sluice.execution.operator.BatchSlicer;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
-import io.sluice.execution.state.StateArena;
 import io.sluice.runtime.memory.MemoryAccount;
+import io.sluice.runtime.memory.PagePool;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -68,8 +68,7 @@ final class WindowOperator implements Operator {
     final int inputColumnCount = window.inputTypes.size();
     final WindowBuffer buffer = new WindowBuffer(window.blockTypes, context);
     final WindowBuffer.Cursor cursor = buffer.createCursor();
-    final BlockBuilder blockBuilder =
-        new BlockBuilder(window.inputTypes, window.partitionIndexes, window.orderIndexes);
+    final BlockBuilder blockBuilder = new BlockBuilder(window);
     final MemoryAccount resultMemory = context.createMemoryAccount();
     final List<WindowFunction> functions = new ArrayList<>();
     final List<WindowResults> results = new ArrayList<>();
@@ -82,11 +81,10 @@ final class WindowOperator implements Operator {
     @Nullable WindowBlock emittedBlock;
 
     void createFunctions() {
-      StateArena arena =
-          new StateArena(resultMemory, context.getQuery().getMemory().getPool().getPagePool());
+      PagePool pagePool = context.getQuery().getMemory().getPool().getPagePool();
       for (int index = 0; index < window.resultTypes.size(); index++) {
         functions.add(window.functionFactories.get(index).apply(buffer, context.getQuery()));
-        results.add(new WindowResults(window.resultTypes.get(index), arena));
+        results.add(new WindowResults(window.resultTypes.get(index), resultMemory, pagePool));
       }
     }
 
@@ -158,7 +156,7 @@ final class WindowOperator implements Operator {
       for (WindowFunction function : functions) {
         firstNeededRow = Math.min(firstNeededRow, function.getFirstNeededRow(block));
       }
-      buffer.discardBefore(firstNeededRow);
+      buffer.discardBefore(firstNeededRow, blockBuilder::recycleBatch);
     }
   }
 }

@@ -1,0 +1,125 @@
+package io.sluice.execution.window;
+
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.VectorRows;
+import io.sluice.execution.rows.NullableDictionary;
+import io.sluice.execution.state.StateArena;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Results that are NULL or values of one vector. They are copied together, or stay codes. */
+final class ValueReferences {
+  private final StateArena arena;
+  private final DictionaryVector codes = new DictionaryVector();
+  private @Nullable FlatVector values;
+  private @Nullable Dictionary dictionary;
+  private @Nullable NullableDictionary nullable;
+  private int[] indexes = {};
+  private int[] nullRows = {};
+  private int rowCount;
+  private int nullCount;
+  private long stringBytes;
+
+  /** The rows that were decoded for lack of a code for NULL. */
+  private long decodedRowCount;
+
+  /** {@code arena} must hold nothing else. */
+  ValueReferences(StateArena arena) {
+    this.arena = arena;
+  }
+
+  int getRowCount() {
+    return rowCount;
+  }
+
+  long getStringBytes() {
+    return stringBytes;
+  }
+
+  /** Adds a row of {@code column}, after moving the rows of another vector to {@code target}. */
+  void addValue(ColumnVector column, int row, FlatVector target) {
+    FlatVector source = VectorRows.getValues(column);
+    if (source != values) {
+      if (nullCount < rowCount) {
+        moveRows(target);
+      }
+      values = source;
+      dictionary = column instanceof DictionaryVector encoded ? encoded.getDictionary() : null;
+    }
+    int index = VectorRows.getIndex(column, row);
+    if (source instanceof BytesVector strings) {
+      stringBytes += strings.getLength(index);
+    }
+    addIndex(index);
+  }
+
+  void addNull() {
+    addIndex(0);
+    nullRows[nullCount++] = rowCount - 1;
+  }
+
+  /** Returns all rows as dictionary codes, if that is possible. */
+  @Nullable DictionaryVector tryEncodeRows() {
+    if (dictionary == null) {
+      return null;
+    }
+    if (nullable == null || nullable.source() != dictionary) {
+      arena.releaseAll();
+      decodedRowCount += rowCount;
+      nullable =
+          nullCount == 0 ? null : NullableDictionary.tryCreate(dictionary, decodedRowCount, arena);
+      if (nullable == null && nullCount > 0) {
+        return null;
+      }
+      decodedRowCount = 0;
+    }
+    int[] target = codes.resetRows(nullable == null ? dictionary : nullable.dictionary(), rowCount);
+    System.arraycopy(indexes, 0, target, 0, rowCount);
+    for (int index = 0; nullable != null && index < nullCount; index++) {
+      target[nullRows[index]] = nullable.nullCode();
+    }
+    return codes;
+  }
+
+  void moveRows(FlatVector target) {
+    if (values == null || nullCount == rowCount) {
+      if (rowCount > 0) {
+        target.appendNulls(rowCount);
+      }
+    } else if (values instanceof BytesVector) {
+      // The placeholder of a NULL could be a long string.
+      int start = 0;
+      for (int index = 0; index < nullCount; index++) {
+        target.appendRows(values, indexes, start, nullRows[index] - start);
+        target.appendNull();
+        start = nullRows[index] + 1;
+      }
+      target.appendRows(values, indexes, start, rowCount - start);
+    } else {
+      int firstRow = target.getRowCount();
+      target.appendRows(values, indexes, 0, rowCount);
+      for (int index = 0; index < nullCount; index++) {
+        target.setNull(firstRow + nullRows[index]);
+      }
+    }
+    clear();
+  }
+
+  void clear() {
+    rowCount = 0;
+    nullCount = 0;
+    stringBytes = 0;
+  }
+
+  private void addIndex(int index) {
+    if (rowCount == indexes.length) {
+      indexes = Arrays.copyOf(indexes, Math.max(16, 2 * rowCount));
+      nullRows = Arrays.copyOf(nullRows, indexes.length);
+    }
+    indexes[rowCount++] = index;
+  }
+}
