@@ -41,14 +41,13 @@ public final class ExtractService implements AutoCloseable {
   /** Extracts precede the exchanges of long queries. */
   private static final int PRIORITY = 1;
 
-  static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
-
   /** A worker that has failed to answer gets no requests for this long. */
   private static final Duration BACKOFF_TIME = Duration.ofSeconds(30);
 
   private record PendingRequest(
       NodeAddress peer,
       ExtractRequest request,
+      Duration timeout,
       boolean isRetry,
       ByteBuf receivedBytes,
       CompletableFuture<Optional<byte[]>> content) {}
@@ -82,30 +81,33 @@ public final class ExtractService implements AutoCloseable {
 
   void setPeers(List<NodeAddress> current) {
     peers = current;
-    cache.getLoader().setPeers(request -> requestExtract(request, false), current.size());
+    cache
+        .getLoader()
+        .setPeers((request, timeout) -> requestExtract(request, timeout, false), current.size());
     endRequests(peer -> !current.contains(peer));
   }
 
   private CompletableFuture<Optional<byte[]>> requestExtract(
-      ExtractRequest request, boolean isRetry) {
+      ExtractRequest request, Duration timeout, boolean isRetry) {
     NodeAddress peer = chooseDecoder(request.chunk().computeId());
     if (peer == null) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     long requestId = lastRequestId.incrementAndGet();
     PendingRequest pending =
-        new PendingRequest(peer, request, isRetry, Unpooled.buffer(0), new CompletableFuture<>());
+        new PendingRequest(
+            peer, request, timeout, isRetry, Unpooled.buffer(0), new CompletableFuture<>());
     pendingRequests.put(requestId, pending);
-    Timer.Timeout timeout =
+    Timer.Timeout expiry =
         timer.scheduleAction(
-            REQUEST_TIMEOUT.toNanos(),
+            timeout.toNanos(),
             () -> {
               if (pendingRequests.containsKey(requestId)) {
                 abandonPeer(peer);
               }
             });
     transport.send(peer, PRIORITY, new ExtractRequestMessage(requestId, request));
-    return pending.content().whenComplete((_, _) -> timeout.cancel());
+    return pending.content().whenComplete((_, _) -> expiry.cancel());
   }
 
   private @Nullable NodeAddress chooseDecoder(long chunkId) {
@@ -170,7 +172,9 @@ public final class ExtractService implements AutoCloseable {
       if (pending.isRetry()) {
         pending.content().complete(Optional.empty());
       } else {
-        var _ = requestExtract(pending.request(), true).thenAccept(pending.content()::complete);
+        var _ =
+            requestExtract(pending.request(), pending.timeout(), true)
+                .thenAccept(pending.content()::complete);
       }
     });
   }

@@ -1,6 +1,7 @@
 package io.sluice.storage.cache;
 
 import io.sluice.storage.source.FilePart;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -20,6 +21,15 @@ public final class CachePolicy {
 
   /** Fewer workers each decode everything, which costs less than shipping (journal/extracts.md). */
   private static final int MIN_PEER_COUNT = 5;
+
+  /** Coordinators publish a snapshot after as long, and queries then wait for its loads. */
+  private static final Duration SHORT_PEER_TIMEOUT = Duration.ofSeconds(1);
+
+  /** On a cold cluster, every worker has a queue of chunks to decode. */
+  private static final Duration LONG_PEER_TIMEOUT = Duration.ofSeconds(10);
+
+  /** One thread decodes this many rows well within the short timeout. */
+  private static final int MAX_SHORT_TIMEOUT_ROW_COUNT = 512 * 1024;
 
   /** A group is merged with the smaller ones once it has at most this many times their rows. */
   private static final int MERGE_RATIO = 1;
@@ -89,6 +99,13 @@ public final class CachePolicy {
     return isArrival
         ? peerCount > 1
         : peerCount >= MIN_PEER_COUNT && !isBelowLoadCostLimit.getAsBoolean();
+  }
+
+  /** Returns how long a load of a group waits for a worker before it asks another one. */
+  static Duration getPeerTimeout(boolean isArrival, int groupRowCount) {
+    return isArrival || groupRowCount <= MAX_SHORT_TIMEOUT_ROW_COUNT
+        ? SHORT_PEER_TIMEOUT
+        : LONG_PEER_TIMEOUT;
   }
 
   /**

@@ -265,6 +265,7 @@ public final class SegmentLoader {
           load.buckets(),
           CachedColumn.listIndexes(load.findMissingColumns()),
           usesPeers ? peers : ExtractSource.NONE,
+          CachePolicy.getPeerTimeout(cause == LoadCause.ARRIVAL, group.getRowCount()),
           request -> decodeLocally(group, request),
           budget);
     }

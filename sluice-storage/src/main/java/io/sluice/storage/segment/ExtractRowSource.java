@@ -47,6 +47,7 @@ public final class ExtractRowSource extends RowSource {
   private final TableLayout layout;
   private final BitSet buckets;
   private final ExtractSource peers;
+  private final Duration peerTimeout;
   private final Function<ExtractRequest, byte[]> localDecoder;
   private final MemoryBudget keptBudget;
 
@@ -77,12 +78,14 @@ public final class ExtractRowSource extends RowSource {
       BitSet buckets,
       int[] columnIndexes,
       ExtractSource peers,
+      Duration peerTimeout,
       Function<ExtractRequest, byte[]> localDecoder,
       MemoryBudget budget) {
     this.chunks = chunks;
     this.layout = chunks.getFirst().table().getLayout();
     this.buckets = buckets;
     this.peers = peers;
+    this.peerTimeout = peerTimeout;
     this.localDecoder = localDecoder;
     this.keptBudget = budget;
     List<Integer> columns =
@@ -184,7 +187,8 @@ public final class ExtractRowSource extends RowSource {
           window.add(
               new PendingExtract(
                   request,
-                  (remainingWaitNanos > 0 ? peers : ExtractSource.NONE).requestExtract(request)));
+                  (remainingWaitNanos > 0 ? peers : ExtractSource.NONE)
+                      .requestExtract(request, peerTimeout)));
         }
         PendingExtract next = window.remove();
         byte[] content = awaitContent(next).orElseGet(() -> localDecoder.apply(next.request()));

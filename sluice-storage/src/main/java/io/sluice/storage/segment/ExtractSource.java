@@ -1,5 +1,6 @@
 package io.sluice.storage.segment;
 
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -7,11 +8,13 @@ import java.util.concurrent.CompletableFuture;
 @FunctionalInterface
 public interface ExtractSource {
   /** The source of a worker that decodes all chunks itself. */
-  ExtractSource NONE = _ -> CompletableFuture.completedFuture(Optional.empty());
+  ExtractSource NONE = (_, _) -> CompletableFuture.completedFuture(Optional.empty());
 
   /**
    * Returns the encoded extract, or an empty optional if its worker cannot supply it, for whatever
    * reason. The future completes within a bounded time, and never exceptionally.
+   *
+   * @param timeout after which a worker that has not answered gets no requests for a while
    */
-  CompletableFuture<Optional<byte[]>> requestExtract(ExtractRequest request);
+  CompletableFuture<Optional<byte[]>> requestExtract(ExtractRequest request, Duration timeout);
 }

@@ -118,9 +118,9 @@ class SharedDecodingTest {
   /** Lets the workers answer each other's requests, in their wire form, if they are available. */
   private void connectWorkers(BooleanSupplier isAvailable) {
     ExtractSource peers =
-        request -> {
+        (request, timeout) -> {
           if (!isAvailable.getAsBoolean()) {
-            return ExtractSource.NONE.requestExtract(request);
+            return ExtractSource.NONE.requestExtract(request, timeout);
           }
           ByteBuf encoded = Unpooled.buffer();
           request.encode(encoded);
