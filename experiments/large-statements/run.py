@@ -1,78 +1,41 @@
 #!/usr/bin/env python3
-"""Runs statements with very large values on the dashboard data, beside one light client.
+"""Runs each of statements.py alone, and then from eight clients beside another tenant's light queries.
 
-Usage: run.py PORT STATE_DIRECTORY LARGE_TENANT LIGHT_TENANT [NAME_REGEX]
-Prints each statement's seconds, the light client's p99 and maximum, the peak resident memory, and the answer.
+Usage: LARGE_TENANT=ID run.py PORT STATE_DIRECTORY LIGHT_TENANT [NAME_REGEX]
+Prints the seconds alone; the light queries' p50, p99 and maximum; the seconds from cancelling the eight
+clients until no query holds memory or a thread; the peak resident memory; and the answer.
 """
 
+import multiprocessing
 import pathlib
 import re
-import subprocess
 import sys
 import threading
 import time
 
-PORT, STATE_DIRECTORY, LARGE_TENANT, LIGHT_TENANT = sys.argv[1:5]
-PSQL = ["psql", "-h", "127.0.0.1", "-p", PORT, "-d", "sluice", "-Atq"]
-TIMEOUT_SECONDS = 6
-ROWS = f"FROM events WHERE tenant_id = {LARGE_TENANT}"
+from client import Client
+from statements import LARGE_TENANT, STATEMENTS
+
+PORT, STATE_DIRECTORY, LIGHT_TENANT = int(sys.argv[1]), sys.argv[2], sys.argv[3]
+TIMEOUT = "SET statement_timeout = '8s'"
+CLIENT_COUNT = 8
+LOAD_SECONDS = 4
+LIGHT_QUERY = "SELECT country, count(*) FROM events GROUP BY 1 ORDER BY 2 DESC LIMIT 5"
+# The probe itself is one instance.
+OTHER_INSTANCES = "SELECT sum(live_instance_count) > 1 OR sum(query_memory_bytes) > 16000000 FROM system.nodes"
 
 
-def join_items(template: str, count: int, separator: str = ", ") -> str:
-    return separator.join(template.replace("#", str(index)) for index in range(count))
-
-
-def list_numbers(count: int) -> str:
-    return f"(SELECT n, n * 7 AS m FROM generate_series(1, {count}) n)"
-
-
-STATEMENTS = {
-    "window_string_agg": f"SELECT length(s) FROM (SELECT string_agg(page_path, ',') OVER (PARTITION BY country) s {ROWS} LIMIT 10) t",
-    "window_all_rows": f"SELECT sum(length(s)) FROM (SELECT string_agg(page_path, ',') OVER (PARTITION BY country) s {ROWS}) t",
-    "window_growing_array": f"SELECT sum(cardinality(s)) FROM (SELECT array_agg(event_id) OVER (ORDER BY event_id) s {ROWS}) t",
-    "lag_default": f"SELECT sum(length(s)) FROM (SELECT lag(page_path, 5000, repeat('x', 3000000)) OVER (ORDER BY event_id) s {ROWS}) t",
-    "in_8_constants": f"SELECT count(*) {ROWS} AND country IN ({join_items('md5(repeat(chr(120), 30000000 + #))', 8)})",
-    "in_100_constants": f"SELECT count(*) {ROWS} AND country IN ({join_items('repeat(chr(120), 30000000 + #)', 100)})",
-    "select_100_constants": f"SELECT {join_items('md5(repeat(chr(120), 30000000 + #))', 100)}",
-    "union_under_in": f"SELECT count(*) FROM ({join_items(f'SELECT user_id {ROWS} AND duration_ms > #', 200, ' UNION ALL ')}) t"
-    f" WHERE user_id IN ({join_items('#', 10000)})",
-    "json_contains": f"SELECT a @> b FROM (SELECT jsonb_agg(n) a, jsonb_agg(n ORDER BY n DESC) b FROM {list_numbers(100000)} s) t",
-    "json_contains_objects": f"SELECT a @> a FROM (SELECT jsonb_agg(jsonb_build_object('k', n)) a FROM {list_numbers(100000)} s) t",
-    "cast_array": "SELECT cardinality(('{' || repeat('a,', 15000000) || 'a}')::text[])",
-    "cast_jsonb": "SELECT jsonb_array_length(('[' || repeat('1,', 15000000) || '1]')::jsonb)",
-    "cast_jsonb_exponents": "SELECT length(('[' || repeat('1e1000,', 1000000) || '1]')::jsonb::text)",
-    "array_agg_2m": f"SELECT cardinality(array_agg(n)) FROM {list_numbers(2000000)} s",
-    "array_agg_20m": f"SELECT cardinality(array_agg(n)) FROM {list_numbers(20000000)} s",
-    "jsonb_agg_5m": f"SELECT jsonb_array_length(jsonb_agg(n)) FROM {list_numbers(5000000)} s",
-    "not_in_100k": f"SELECT count(*) FROM {list_numbers(100000)} a WHERE (n, m) NOT IN (SELECT m, n FROM {list_numbers(100000)} b)",
-    "not_in_1m": f"SELECT count(*) FROM {list_numbers(1000000)} a WHERE (n, m) NOT IN (SELECT m, n FROM {list_numbers(1000000)} b)",
-    "or_join_100k": f"SELECT count(*) FROM {list_numbers(100000)} a JOIN {list_numbers(100000)} b ON a.n = b.m OR a.m = b.n",
-    "or_join_1m": f"SELECT count(*) FROM {list_numbers(1000000)} a JOIN {list_numbers(1000000)} b ON a.n = b.m OR a.m = b.n",
-    "in_join_100k": f"SELECT count(*) FROM {list_numbers(100000)} a JOIN {list_numbers(100000)} b ON a.n IN (b.m, b.n)",
-    "any_join_100k": f"SELECT count(*) FROM {list_numbers(100000)} a JOIN {list_numbers(100000)} b ON a.n = ANY (ARRAY[b.m, b.n])",
-    "sort_wide_constant": f"SELECT length(w) FROM (SELECT repeat('x', 3000000) w {ROWS} ORDER BY event_id OFFSET 500 LIMIT 1) t",
-    "group_wide_case": f"SELECT count(*) FROM (SELECT DISTINCT event_id % 3000, CASE WHEN is_error THEN repeat('x', 3000000) END {ROWS}) t",
-    "join_wide_row": f"SELECT sum(strpos(w, page_path)) FROM events, (SELECT string_agg(page_path, '') w {ROWS}) t",
-    "wide_result_row": f"SELECT {join_items('w', 30)} FROM (SELECT repeat(country, 10000000) w {ROWS} LIMIT 1) t",
-    "nested_array_text": "SELECT length(" + "ARRAY[" * 30 + "'\"'" + "]::text" * 30 + ")",
-    "unnest_wide": f"SELECT count(*) FROM (SELECT array_agg(page_path) a {ROWS}) t, unnest(a) u WHERE u = ANY (a)",
-    "subscript_loop": f"SELECT count(a[n]) FROM (SELECT array_agg(event_id) a {ROWS}) t, generate_series(1, 100000) n",
-    "recursive_doubling": "WITH RECURSIVE r (a) AS (SELECT ARRAY[1] UNION ALL SELECT a || a FROM r) SELECT max(cardinality(a)) FROM r",
-    "many_distinct": f"SELECT {join_items('count(DISTINCT event_id + #)', 300)} {ROWS}",
-    "many_patterns": f"SELECT count(*) {ROWS} AND ({join_items('page_path || event_id ~ $$x#.*y$$', 900, ' OR ')})",
-    "empty_sets": f"SELECT count(*) FROM events, regexp_matches(repeat(page_path, 2000), '(z)q', 'g') WHERE tenant_id = {LARGE_TENANT}",
-    "wide_cube": f"SELECT count(*) FROM (SELECT 1 {ROWS} GROUP BY CUBE ({join_items('event_id % (2 + #)', 12)})) t",
-}
-
-
-def measure_light_latencies(stopped: threading.Event, latencies: list[float]) -> None:
-    with subprocess.Popen(PSQL, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True) as client:
-        assert client.stdin and client.stdout
-        while not stopped.wait(0.01) or not latencies:
-            start = time.monotonic()
-            print(f"SELECT count(*) FROM events WHERE tenant_id = {LIGHT_TENANT} \\g /dev/null\n\\echo", file=client.stdin, flush=True)
-            client.stdout.readline()
-            latencies.append(1000 * (time.monotonic() - start))
+def measure_light_latencies(seconds: float, pause_seconds: float = 0.003) -> str:
+    client = Client(PORT, LIGHT_TENANT)
+    latencies = []
+    end = time.monotonic() + seconds
+    while (start := time.monotonic()) < end:
+        if (answer := client.run_query(LIGHT_QUERY)).startswith("ERROR"):
+            return answer
+        latencies.append(1000 * (time.monotonic() - start))
+        time.sleep(pause_seconds)
+    latencies.sort()
+    return f"{latencies[len(latencies) // 2]:5.1f} {latencies[len(latencies) * 99 // 100]:6.1f} {latencies[-1]:5.0f} ms"
 
 
 def read_peak_megabytes() -> int:
@@ -80,23 +43,42 @@ def read_peak_megabytes() -> int:
     return max(int(status.read_text().split("VmHWM:")[1].split()[0]) for status in statuses) // 1024
 
 
+def repeat_statement(client: Client, statement: str, stopped: threading.Event) -> None:
+    while not stopped.is_set():
+        # A new alias makes a new shape, which misses the plan cache.
+        client.run_query(f"SELECT * FROM ({statement}) t{time.monotonic_ns()}")
+
+
 def run_statement(name: str, statement: str) -> None:
-    stopped = threading.Event()
-    latencies: list[float] = []
-    light_client = threading.Thread(target=measure_light_latencies, args=(stopped, latencies))
-    light_client.start()
-    time.sleep(0.2)
+    clients = [Client(PORT, LARGE_TENANT) for _ in range(CLIENT_COUNT)]
+    clients[0].run_query(TIMEOUT)
     start = time.monotonic()
-    script = f"SET statement_timeout = '{TIMEOUT_SECONDS}s'; {statement}"
-    result = subprocess.run(PSQL, input=script, capture_output=True, text=True, check=False)
+    answer = clients[0].run_query(statement)
     seconds = time.monotonic() - start
+
+    stopped = threading.Event()
+    threads = [threading.Thread(target=repeat_statement, args=(client, statement, stopped)) for client in clients]
+    pending_latencies = light_process.apply_async(measure_light_latencies, (LOAD_SECONDS,))
+    for thread in threads:
+        thread.start()
+    latencies = pending_latencies.get()
+
     stopped.set()
-    light_client.join()
-    ordered = sorted(latencies[1:] or latencies)
-    answer = (result.stdout or result.stderr)[:110].split("\n")[0]
-    print(f"{name:22} {seconds:5.2f} s {ordered[len(ordered) * 99 // 100]:4.0f} {ordered[-1]:4.0f} ms {read_peak_megabytes()} MB {answer}", flush=True)
+    start = time.monotonic()
+    while active_clients := [client for client, thread in zip(clients, threads) if thread.is_alive()]:
+        for client in active_clients:
+            client.cancel_query()
+        time.sleep(0.02)
+    while monitor.run_query(OTHER_INSTANCES) != "f" and time.monotonic() - start < 10:
+        time.sleep(0.01)
+    cancel_seconds = time.monotonic() - start
+    print(f"{name:22} {seconds:5.2f} s {latencies} {cancel_seconds:5.2f} s {read_peak_megabytes()} MB {answer[:70]}", flush=True)
 
 
-for statement_name, statement_text in STATEMENTS.items():
-    if re.search("".join(sys.argv[5:]), statement_name):
-        run_statement(statement_name, statement_text)
+with multiprocessing.get_context("fork").Pool(1) as light_process:
+    monitor = Client(PORT)
+    measure_light_latencies(15, 0)
+    print(f"{'idle':30} {measure_light_latencies(LOAD_SECONDS)}", flush=True)
+    for statement_name, statement_text in STATEMENTS.items():
+        if re.search("".join(sys.argv[4:]), statement_name):
+            run_statement(statement_name, statement_text)

@@ -1,5 +1,7 @@
 package io.sluice.cluster;
 
+import io.sluice.runtime.scheduler.KernelScheduling;
+import java.util.concurrent.ThreadFactory;
 import com.sun.management.OperatingSystemMXBean;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.QueryService;
@@ -88,9 +90,9 @@ public final class ClusterNode implements AutoCloseable {
             eventLoop,
             transport,
             pool,
-            config.role().isCoordinator() ? startPlanners() : backgroundExecutor,
+            config.role().isCoordinator() ? startPlanners(() -> {}) : backgroundExecutor, config.role().isCoordinator() ? startPlanners(KernelScheduling::lowerPriority) : backgroundExecutor,
             config.role().isCoordinator()
-                ? startThreads(Thread.ofPlatform().name("sluice-monitor"), 1)
+                ? startThreads(Thread.ofPlatform().name("sluice-monitor").daemon().factory(), 1)
                 : backgroundExecutor,
             new CoordinatorResolver(config.coordinatorAddresses(), backgroundExecutor)
                 ::getAddresses,
@@ -200,13 +202,12 @@ public final class ClusterNode implements AutoCloseable {
         transport.getSentMessageCount());
   }
 
-  private Executor startPlanners() {
-    return startThreads(
-        Thread.ofPlatform().name("sluice-planner-", 0).stackSize(PLANNER_STACK_BYTES),
-        PlanningScheduler.THREAD_COUNT);
-  }
+  private Executor startPlanners(Runnable initializer) {
+ThreadFactory factory = Thread.ofPlatform().name("sluice-planner-", 0).stackSize(PLANNER_STACK_BYTES).daemon().factory();
+return startThreads(work -> factory.newThread(() -> { initializer.run(); work.run(); }), PlanningScheduler.THREAD_COUNT);
+}
 
-  private Executor startThreads(Thread.Builder.OfPlatform builder, int threadCount) {
+  private Executor startThreads(ThreadFactory factory, int threadCount) {
     ThreadPoolExecutor executor =
         new ThreadPoolExecutor(
             threadCount,
@@ -214,7 +215,7 @@ public final class ClusterNode implements AutoCloseable {
             0,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            builder.daemon().factory(),
+            factory,
             new ThreadPoolExecutor.DiscardPolicy());
     executor.prestartAllCoreThreads();
     closeActions.push(executor::shutdown);
@@ -234,12 +235,12 @@ public final class ClusterNode implements AutoCloseable {
     // be waiting for extracts, so yet others have to supply those.
     int threadCount = Math.ceilDiv(config.threadCount(), 2);
     cache.setArrivalExecutor(
-        startThreads(Thread.ofPlatform().name("sluice-arrival-", 0), threadCount));
+        startThreads(Thread.ofPlatform().name("sluice-arrival-", 0).daemon().factory(), threadCount));
     ExtractService extracts =
         new ExtractService(
             runtime,
             cache,
-            startThreads(Thread.ofPlatform().name("sluice-extract-", 0), threadCount));
+            startThreads(Thread.ofPlatform().name("sluice-extract-", 0).daemon().factory(), threadCount));
     closeActions.push(extracts::close);
 
     cache.startWarmUp(ManagementFactory.getCompilationMXBean()::getTotalCompilationTime);

@@ -1,5 +1,6 @@
 package io.sluice.expression;
 
+import java.util.function.BooleanSupplier;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
@@ -27,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The caller of a <em>sliced</em> context passes at most {@link #getRowLimit} rows. If they need
  * too many bytes or too much time, an evaluator throws, and the caller passes the exception to
  * {@link #reduceRowLimit} and repeats those rows with new evaluators. A single row that needs too
- * much time is instead suspended between two calls, and the caller evaluates it again in its next
- * step. In any other context, too much time is an error.
+ * much time is repeated where the scheduler allows long steps. There it is suspended between two calls, and the
+ * caller evaluates it again in its next step. In any other context, too much time is an error.
  */
 public final class EvaluationContext implements CallBudget {
   static final long NOT_RESUMABLE = 0;
@@ -45,12 +46,20 @@ public final class EvaluationContext implements CallBudget {
   private final FormatSettings formatSettings;
   private final LongConsumer reserver;
   private final @Nullable AdaptiveRowLimit rowLimit;
+private final BooleanSupplier longStepStarter;
   private final List<FlatVector> buffers = new ArrayList<>();
   private long cacheBytes;
   private long reservedBytes;
   private long stepWork;
   private boolean isDivisible;
   private boolean isSuspended;
+
+/** Whether the current row needs long steps. */
+private boolean isLongRow;
+
+/** Whether this step has ended because it may not be long. */
+private boolean awaitsLongStep;
+
   private long startedSliceCount;
   private long resumableRowId = NOT_RESUMABLE;
 
@@ -59,33 +68,33 @@ public final class EvaluationContext implements CallBudget {
 
   /** Creates a context for constants, which reserves nothing. */
   public EvaluationContext(List<Value> parameters, FormatSettings formatSettings) {
-    this(parameters, formatSettings, _ -> {}, null);
+    this(parameters, formatSettings, _ -> {}, null, () -> true);
   }
 
   /** Creates a context that passes each increase of its memory to {@code reserver}. */
   public EvaluationContext(ExpressionEnvironment query, LongConsumer reserver) {
-    this(query.getParameters(), query.getFormatSettings(), reserver, null);
+    this(query.getParameters(), query.getFormatSettings(), reserver, null, () -> true);
   }
 
   private EvaluationContext(
       List<Value> parameters,
       FormatSettings formatSettings,
       LongConsumer reserver,
-      @Nullable AdaptiveRowLimit rowLimit) {
+      @Nullable AdaptiveRowLimit rowLimit, BooleanSupplier longStepStarter) {
     this.parameters = parameters;
     this.formatSettings = formatSettings;
     this.reserver = reserver;
-    this.rowLimit = rowLimit;
+    this.rowLimit = rowLimit; this.longStepStarter = longStepStarter;
   }
 
   public static EvaluationContext createSliced(ExpressionEnvironment query, LongConsumer reserver) {
     return new EvaluationContext(
-        query.getParameters(), query.getFormatSettings(), reserver, new AdaptiveRowLimit());
+        query.getParameters(), query.getFormatSettings(), reserver, new AdaptiveRowLimit(), query.getTaskGroup()::tryStartLongStep);
   }
 
   /** Starts the evaluation of {@code rowCount} rows, or resumes that of a suspended row. */
   public void startStep(int rowCount) {
-    stepWork = 0;
+    stepWork = 0; awaitsLongStep = false;
     isDivisible = rowLimit != null && rowCount > 1;
     if (!isSuspended) {
       resumableRowId = rowLimit != null && rowCount == 1 ? ++startedSliceCount : NOT_RESUMABLE;
@@ -100,7 +109,7 @@ public final class EvaluationContext implements CallBudget {
 
   /** Throws if the step has no time for another call. */
   void startCall() {
-    if (stepWork > MAX_STEP_WORK && resumableRowId != NOT_RESUMABLE) {
+    if (resumableRowId != NOT_RESUMABLE && isLongRow && (stepWork > MAX_STEP_WORK || !longStepStarter.getAsBoolean())) {
       isSuspended = true;
       throw new EvaluationSuspendedException();
     }
@@ -131,9 +140,9 @@ public final class EvaluationContext implements CallBudget {
   @Override
   public void chargeWork(long stepCount) {
     stepWork += stepCount;
-    if (isDivisible) {
-      checkWork(MAX_STEP_WORK);
-    }
+    if (stepWork > MAX_STEP_WORK && !tryExtendStep()) {
+checkWork(MAX_STEP_WORK);
+}
   }
 
   @Override
@@ -171,7 +180,7 @@ public final class EvaluationContext implements CallBudget {
 
   /** Reserves the buffers of the evaluated batch, and {@code outputBytes} of the caller's. */
   public void finishBatch(long outputBytes) {
-    reserveRetainedBytes(outputBytes);
+    reserveRetainedBytes(outputBytes); isLongRow = false;
     if (rowLimit != null) {
       rowLimit.recordSuccess();
     }
@@ -182,12 +191,14 @@ public final class EvaluationContext implements CallBudget {
     return rowLimit == null ? Batch.MAX_ROW_COUNT : rowLimit.getRowCount();
   }
 
-  /** Invalidates all evaluators, or rethrows {@code exception} if fewer rows cannot avoid it. */
+  /** Invalidates all evaluators, or rethrows {@code exception} if a repetition cannot avoid it. */
   public void reduceRowLimit(QueryException exception) {
-    if (rowLimit == null || !asksForFewerRows(exception)) {
+    if (rowLimit == null || !asksForRepetition(exception)) {
       throw exception;
     }
-    rowLimit.recordFailure();
+    if (isDivisible) {
+rowLimit.recordFailure();
+}
     discardEvaluators();
   }
 
@@ -199,7 +210,7 @@ public final class EvaluationContext implements CallBudget {
 
   /** Rethrows {@code exception} unless it was caused by the value of a row. */
   void rethrowResourceError(QueryException exception) {
-    if (exception.getSqlState() == SqlState.OUT_OF_MEMORY || asksForFewerRows(exception)) {
+    if (exception.getSqlState() == SqlState.OUT_OF_MEMORY || asksForRepetition(exception)) {
       throw exception;
     }
   }
@@ -212,7 +223,17 @@ public final class EvaluationContext implements CallBudget {
     return formatSettings;
   }
 
-  private void checkWork(long maxWork) {
+  /** Returns whether the step may exceed its limits of work and bytes. */
+private boolean tryExtendStep() {
+if (isDivisible) {
+return false;
+}
+isLongRow = true;
+awaitsLongStep = !longStepStarter.getAsBoolean();
+return !awaitsLongStep;
+}
+
+private void checkWork(long maxWork) {
     if (stepWork > maxWork) {
       throw new QueryException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -221,12 +242,12 @@ public final class EvaluationContext implements CallBudget {
     }
   }
 
-  private boolean asksForFewerRows(QueryException exception) {
-    return exception.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED && isDivisible;
+  private boolean asksForRepetition(QueryException exception) {
+    return exception.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED && (isDivisible || awaitsLongStep);
   }
 
   private void reserveStringBytes(int requiredBytes, int addedBytes) {
-    if (requiredBytes > MAX_SLICE_BYTES && isDivisible) {
+    if (requiredBytes > MAX_SLICE_BYTES && !tryExtendStep()) {
       throw new QueryException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a slice needs byte_count=%d, above the limit of %d"

@@ -1,11 +1,12 @@
 package io.sluice.expression;
 
+import io.sluice.runtime.scheduler.TaskGroup;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
 import io.sluice.runtime.memory.QueryMemory;
 import java.util.List;
 
-/** What the expressions of one execution read besides their rows, and the memory that they use. */
+/** What the expressions of one execution read besides their rows, and the resources that they use. */
 public interface ExpressionEnvironment {
   /** Returns the values of the plan's parameters, by index. */
   List<Value> getParameters();
@@ -13,4 +14,6 @@ public interface ExpressionEnvironment {
   FormatSettings getFormatSettings();
 
   QueryMemory getMemory();
+
+TaskGroup getTaskGroup();
 }

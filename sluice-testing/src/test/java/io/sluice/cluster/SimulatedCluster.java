@@ -124,7 +124,7 @@ public final class SimulatedCluster {
             host,
             host.getTransport(),
             pool,
-            action -> host.getIoExecutor().execute(null, action),
+            action -> host.getIoExecutor().execute(null, action), action -> host.getIoExecutor().execute(null, action),
             action -> host.getIoExecutor().execute(null, action),
             () -> coordinatorAddresses,
             () -> new ProcessUsage((simulation.getNanos() - startNanos) / 1_000_000, 0, 0, 0, 0),

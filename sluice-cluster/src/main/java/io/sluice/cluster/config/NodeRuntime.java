@@ -15,6 +15,7 @@ import java.util.function.Supplier;
  *
  * @param eventLoop runs timers and membership
  * @param planningExecutor plans statements that miss the plan cache
+ * @param longPlanningExecutor plans those that take long, at a low priority
  * @param monitoringExecutor builds and decodes the reports for system tables and the console
  * @param coordinatorAddresses returns the coordinators to join, without blocking
  * @param seed determines the node's incarnation and all ids; it differs at each start
@@ -24,7 +25,7 @@ public record NodeRuntime(
     EventLoop eventLoop,
     Transport transport,
     MemoryPool pool,
-    Executor planningExecutor,
+    Executor planningExecutor, Executor longPlanningExecutor,
     Executor monitoringExecutor,
     Supplier<List<NodeAddress>> coordinatorAddresses,
     Supplier<ProcessUsage> processUsage,

@@ -39,7 +39,11 @@ final class PlanningQueue {
     startNextTask();
   }
 
-  /** Removes {@code task} if it has not started. */
+  synchronized boolean hasTasks(String tenant) {
+return tenants.containsKey(tenant);
+}
+
+/** Removes {@code task} if it has not started. */
   synchronized void removeTask(String tenant, Runnable task) {
     if (tenants.get(tenant) instanceof TenantTasks tasks && tasks.waiting.remove(task)) {
       removeIfIdle(tenant, tasks);

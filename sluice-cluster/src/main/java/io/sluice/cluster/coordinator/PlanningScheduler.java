@@ -17,14 +17,16 @@ import java.util.function.Supplier;
  *
  * <p>Planning cannot be suspended. Each statement therefore starts in a queue with a short time
  * limit, and one that exceeds it starts again in a second queue, which has threads of its own.
- * Ordinary statements never wait for those.
+ * Ordinary statements never wait for those. While a tenant has such a statement, its others start in
+ * a third queue. The threads of both have a low priority, and so give their cores to other tenants' queries.
  */
 public final class PlanningScheduler {
-  private static final int SHORT_TASK_THREAD_COUNT = 4;
-  private static final int LONG_TASK_THREAD_COUNT = 2;
+  /** The threads that each of the two executors must have. */
+public static final int THREAD_COUNT = 4;
 
-  /** The threads that the executor must have. */
-  public static final int THREAD_COUNT = SHORT_TASK_THREAD_COUNT + LONG_TASK_THREAD_COUNT;
+
+
+  
 
   static final Duration SHORT_TIME_LIMIT = Duration.ofMillis(50);
   static final Duration TIME_LIMIT = Duration.ofSeconds(20);
@@ -40,13 +42,13 @@ public final class PlanningScheduler {
   private static final int CHARGES_PER_CLOCK_READ = 16;
 
   private final PlanningQueue shortTasks;
-  private final PlanningQueue longTasks;
+  private final PlanningQueue longTasks; private final PlanningQueue demotedTasks;
   private final LongSupplier nanoClock;
   private final MemoryPool pool;
 
-  PlanningScheduler(Executor executor, LongSupplier nanoClock, MemoryPool pool) {
-    this.shortTasks = new PlanningQueue(executor, SHORT_TASK_THREAD_COUNT);
-    this.longTasks = new PlanningQueue(executor, LONG_TASK_THREAD_COUNT);
+  PlanningScheduler(Executor executor, Executor lowPriorityExecutor, LongSupplier nanoClock, MemoryPool pool) {
+    this.shortTasks = new PlanningQueue(executor, THREAD_COUNT);
+    this.longTasks = new PlanningQueue(lowPriorityExecutor, THREAD_COUNT / 2); this.demotedTasks = new PlanningQueue(lowPriorityExecutor, THREAD_COUNT / 2);
     this.nanoClock = nanoClock;
     this.pool = pool;
   }
@@ -81,7 +83,7 @@ public final class PlanningScheduler {
     }
 
     void enqueueTask() {
-      PlanningQueue queue = isLong ? longTasks : shortTasks;
+      PlanningQueue queue = isLong ? longTasks : longTasks.hasTasks(tenant) ? demotedTasks : shortTasks;
       queue.submitTask(tenant, this);
       var _ =
           result.whenComplete((_, _) -> {

@@ -49,7 +49,8 @@ public final class QueryContext implements ExpressionEnvironment {
     return memory;
   }
 
-  public TaskGroup getTaskGroup() {
+  @Override
+public TaskGroup getTaskGroup() {
     return taskGroup;
   }
 

@@ -41,6 +41,9 @@ abstract sealed class AbstractScheduler implements Scheduler
 
   abstract int countIdleThreads();
 
+/** See {@link TaskGroup#tryStartLongStep}. */
+abstract boolean tryStartLongStep();
+
   /** Queues a task that has just left the idle state. */
   abstract void enqueueTask(ScheduledTask task);
 

@@ -82,6 +82,11 @@ final class ScheduledGroup implements TaskGroup {
   }
 
   @Override
+public boolean tryStartLongStep() {
+return scheduler.tryStartLongStep();
+}
+
+@Override
   public void expediteTasks() {
     expedited = true;
     scheduler.requeueGroup(this);

@@ -35,6 +35,11 @@ public final class SteppedScheduler extends AbstractScheduler {
   }
 
   @Override
+boolean tryStartLongStep() {
+return true;
+}
+
+@Override
   long getCurrentRunNanos(ScheduledGroup group) {
     return 0;
   }

@@ -36,6 +36,11 @@ public interface TaskGroup {
    */
   int getPriority();
 
-  /** Schedules the group at the highest level, so that a cancelled query releases its memory. */
+  /**
+ * Returns whether the caller's current run may take many quanta. If not, the task must yield, and
+ * its next run may. */
+boolean tryStartLongStep();
+
+/** Schedules the group at the highest level, so that a cancelled query releases its memory. */
   void expediteTasks();
 }

@@ -56,6 +56,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
   private final LongSupplier wallClockMillis;
   private final CpuContentionMonitor contention = new CpuContentionMonitor();
   private final List<ComputeThread> threads = new ArrayList<>();
+private final LongStepPool longSteps;
 
   @GuardedBy("runQueue")
   private final ArrayDeque<ComputeThread> idleForegroundThreads = new ArrayDeque<>();
@@ -85,6 +86,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     super(threadCount, quantumNanos);
     this.wallClockMillis = wallClockMillis;
     this.quantumNanos = quantumNanos;
+this.longSteps = new LongStepPool(threadCount, quantumNanos);
     for (int index = 0; index < threadCount; index++) {
       threads.add(new ForegroundThread(index));
       threads.add(new BackgroundThread(index));
@@ -98,6 +100,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
   public void close() {
     closed = true;
     contention.close();
+longSteps.close();
     threads.forEach(LockSupport::unpark);
   }
 
@@ -109,6 +112,15 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
   }
 
   @Override
+boolean tryStartLongStep() {
+if (Thread.currentThread() instanceof ComputeThread thread) {
+thread.hasLongStepRequest = true;
+return false;
+}
+return true;
+}
+
+@Override
   long getCurrentRunNanos(ScheduledGroup group) {
     return Thread.currentThread() instanceof ComputeThread thread && thread.runsGroup(group)
         ? System.nanoTime() - thread.startNanos
@@ -138,6 +150,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
 
   @Override
   void requeueGroup(ScheduledGroup group) {
+longSteps.returnTasks(group);
     ComputeThread idleThread;
     synchronized (runQueue) {
       runQueue.requeueGroup(group);
@@ -217,6 +230,10 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     final List<ScheduledTask> wokenTasks = new ArrayList<>();
 
     volatile boolean idle;
+
+/** Whether the running task has asked to continue in the {@link LongStepPool}. */
+boolean hasLongStepRequest;
+
     private final List<ComputeThread> claimedThreads = new ArrayList<>();
     private long lastClockNanos;
     private int untimedStepCount;
@@ -242,7 +259,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     @Override
     public boolean shouldYield() {
       flushWokenTasks();
-      if (runQueue.isPreempted(turn)) {
+      if (hasLongStepRequest || runQueue.isPreempted(turn)) {
         return true;
       } else if (--untimedStepCount >= 0) {
         return false;
@@ -295,17 +312,28 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
                 + (turn.followers.isEmpty()
                     ? quantumNanos
                     : Math.min(quantumNanos, 2 * BURST_NANOS));
-        requeue = task.runOnce(this);
+        requeue = runTask(task);
         runFollowers();
         flushWokenTasks();
         cpuNanos = measureCpuNanos(System.nanoTime() - startNanos);
       }
     }
 
-    private void runFollowers() {
+    /** Runs {@code task} once, and returns whether it belongs in the run queue again. */
+private boolean runTask(ScheduledTask task) {
+boolean isRunnable = task.runOnce(this);
+boolean needsLongStep = isRunnable && hasLongStepRequest;
+hasLongStepRequest = false;
+if (needsLongStep) {
+longSteps.submitTask(task);
+}
+return isRunnable && !needsLongStep;
+}
+
+private void runFollowers() {
       for (runCount = 1; !turn.followers.isEmpty() && !shouldYield(); runCount++) {
         ScheduledTask task = turn.followers.remove();
-        if (task.runOnce(this)) {
+        if (runTask(task)) {
           wokenTasks.add(task);
         }
       }

@@ -21,7 +21,7 @@ class PlanningSchedulerTest {
   private final MemoryPool pool = new MemoryPool(POOL_BYTES);
   private long nanos;
   private final PlanningScheduler scheduler =
-      new PlanningScheduler(startedTasks::add, () -> nanos, pool);
+      new PlanningScheduler(startedTasks::add, startedTasks::add, () -> nanos, pool);
 
   @Test
   void startsAnotherTenantBesideABacklog() {

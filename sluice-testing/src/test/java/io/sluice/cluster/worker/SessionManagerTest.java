@@ -41,7 +41,7 @@ class SessionManagerTest {
             host,
             host.getTransport(),
             new MemoryPool(1 << 20),
-            host,
+            host, host,
             host,
             () -> List.of(resolvedAddress),
             () -> ProcessUsage.NONE,
