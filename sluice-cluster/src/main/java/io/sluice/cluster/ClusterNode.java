@@ -1,7 +1,5 @@
 package io.sluice.cluster;
 
-import io.sluice.runtime.scheduler.KernelScheduling;
-import java.util.concurrent.ThreadFactory;
 import com.sun.management.OperatingSystemMXBean;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.QueryService;
@@ -24,6 +22,7 @@ import io.sluice.runtime.io.EventLoop;
 import io.sluice.runtime.io.ThreadPoolIoExecutor;
 import io.sluice.runtime.io.Timer;
 import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.runtime.scheduler.KernelScheduling;
 import io.sluice.runtime.scheduler.ThreadPoolScheduler;
 import io.sluice.runtime.stream.StreamService;
 import io.sluice.runtime.transport.EventLoops;
@@ -40,6 +39,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 
@@ -90,7 +90,10 @@ public final class ClusterNode implements AutoCloseable {
             eventLoop,
             transport,
             pool,
-            config.role().isCoordinator() ? startPlanners(() -> {}) : backgroundExecutor, config.role().isCoordinator() ? startPlanners(KernelScheduling::lowerPriority) : backgroundExecutor,
+            config.role().isCoordinator() ? startPlanners(() -> {}) : backgroundExecutor,
+            config.role().isCoordinator()
+                ? startPlanners(KernelScheduling::lowerPriority)
+                : backgroundExecutor,
             config.role().isCoordinator()
                 ? startThreads(Thread.ofPlatform().name("sluice-monitor").daemon().factory(), 1)
                 : backgroundExecutor,
@@ -203,9 +206,20 @@ public final class ClusterNode implements AutoCloseable {
   }
 
   private Executor startPlanners(Runnable initializer) {
-ThreadFactory factory = Thread.ofPlatform().name("sluice-planner-", 0).stackSize(PLANNER_STACK_BYTES).daemon().factory();
-return startThreads(work -> factory.newThread(() -> { initializer.run(); work.run(); }), PlanningScheduler.THREAD_COUNT);
-}
+    ThreadFactory factory =
+        Thread.ofPlatform()
+            .name("sluice-planner-", 0)
+            .stackSize(PLANNER_STACK_BYTES)
+            .daemon()
+            .factory();
+    return startThreads(
+        work ->
+            factory.newThread(() -> {
+              initializer.run();
+              work.run();
+            }),
+        PlanningScheduler.THREAD_COUNT);
+  }
 
   private Executor startThreads(ThreadFactory factory, int threadCount) {
     ThreadPoolExecutor executor =
@@ -235,12 +249,14 @@ return startThreads(work -> factory.newThread(() -> { initializer.run(); work.ru
     // be waiting for extracts, so yet others have to supply those.
     int threadCount = Math.ceilDiv(config.threadCount(), 2);
     cache.setArrivalExecutor(
-        startThreads(Thread.ofPlatform().name("sluice-arrival-", 0).daemon().factory(), threadCount));
+        startThreads(
+            Thread.ofPlatform().name("sluice-arrival-", 0).daemon().factory(), threadCount));
     ExtractService extracts =
         new ExtractService(
             runtime,
             cache,
-            startThreads(Thread.ofPlatform().name("sluice-extract-", 0).daemon().factory(), threadCount));
+            startThreads(
+                Thread.ofPlatform().name("sluice-extract-", 0).daemon().factory(), threadCount));
     closeActions.push(extracts::close);
 
     cache.startWarmUp(ManagementFactory.getCompilationMXBean()::getTotalCompilationTime);

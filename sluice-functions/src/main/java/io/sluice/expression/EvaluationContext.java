@@ -1,6 +1,5 @@
 package io.sluice.expression;
 
-import java.util.function.BooleanSupplier;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
@@ -14,6 +13,7 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The caller of a <em>sliced</em> context passes at most {@link #getRowLimit} rows. If they need
  * too many bytes or too much time, an evaluator throws, and the caller passes the exception to
  * {@link #reduceRowLimit} and repeats those rows with new evaluators. A single row that needs too
- * much time is repeated where the scheduler allows long steps. There it is suspended between two calls, and the
- * caller evaluates it again in its next step. In any other context, too much time is an error.
+ * much time is repeated where the scheduler allows long steps. There it is suspended between two
+ * calls, and the caller evaluates it again in its next step. In any other context, too much time is
+ * an error.
  */
 public final class EvaluationContext implements CallBudget {
   static final long NOT_RESUMABLE = 0;
@@ -46,7 +47,7 @@ public final class EvaluationContext implements CallBudget {
   private final FormatSettings formatSettings;
   private final LongConsumer reserver;
   private final @Nullable AdaptiveRowLimit rowLimit;
-private final BooleanSupplier longStepStarter;
+  private final BooleanSupplier longStepStarter;
   private final List<FlatVector> buffers = new ArrayList<>();
   private long cacheBytes;
   private long reservedBytes;
@@ -54,11 +55,11 @@ private final BooleanSupplier longStepStarter;
   private boolean isDivisible;
   private boolean isSuspended;
 
-/** Whether the current row needs long steps. */
-private boolean isLongRow;
+  /** Whether the current row needs long steps. */
+  private boolean isLongRow;
 
-/** Whether this step has ended because it may not be long. */
-private boolean awaitsLongStep;
+  /** Whether this step has ended because it may not be long. */
+  private boolean awaitsLongStep;
 
   private long startedSliceCount;
   private long resumableRowId = NOT_RESUMABLE;
@@ -80,21 +81,28 @@ private boolean awaitsLongStep;
       List<Value> parameters,
       FormatSettings formatSettings,
       LongConsumer reserver,
-      @Nullable AdaptiveRowLimit rowLimit, BooleanSupplier longStepStarter) {
+      @Nullable AdaptiveRowLimit rowLimit,
+      BooleanSupplier longStepStarter) {
     this.parameters = parameters;
     this.formatSettings = formatSettings;
     this.reserver = reserver;
-    this.rowLimit = rowLimit; this.longStepStarter = longStepStarter;
+    this.rowLimit = rowLimit;
+    this.longStepStarter = longStepStarter;
   }
 
   public static EvaluationContext createSliced(ExpressionEnvironment query, LongConsumer reserver) {
     return new EvaluationContext(
-        query.getParameters(), query.getFormatSettings(), reserver, new AdaptiveRowLimit(), query.getTaskGroup()::tryStartLongStep);
+        query.getParameters(),
+        query.getFormatSettings(),
+        reserver,
+        new AdaptiveRowLimit(),
+        query.getTaskGroup()::tryStartLongStep);
   }
 
   /** Starts the evaluation of {@code rowCount} rows, or resumes that of a suspended row. */
   public void startStep(int rowCount) {
-    stepWork = 0; awaitsLongStep = false;
+    stepWork = 0;
+    awaitsLongStep = false;
     isDivisible = rowLimit != null && rowCount > 1;
     if (!isSuspended) {
       resumableRowId = rowLimit != null && rowCount == 1 ? ++startedSliceCount : NOT_RESUMABLE;
@@ -109,7 +117,9 @@ private boolean awaitsLongStep;
 
   /** Throws if the step has no time for another call. */
   void startCall() {
-    if (resumableRowId != NOT_RESUMABLE && isLongRow && (stepWork > MAX_STEP_WORK || !longStepStarter.getAsBoolean())) {
+    if (resumableRowId != NOT_RESUMABLE
+        && isLongRow
+        && (stepWork > MAX_STEP_WORK || !longStepStarter.getAsBoolean())) {
       isSuspended = true;
       throw new EvaluationSuspendedException();
     }
@@ -141,8 +151,8 @@ private boolean awaitsLongStep;
   public void chargeWork(long stepCount) {
     stepWork += stepCount;
     if (stepWork > MAX_STEP_WORK && !tryExtendStep()) {
-checkWork(MAX_STEP_WORK);
-}
+      checkWork(MAX_STEP_WORK);
+    }
   }
 
   @Override
@@ -180,7 +190,8 @@ checkWork(MAX_STEP_WORK);
 
   /** Reserves the buffers of the evaluated batch, and {@code outputBytes} of the caller's. */
   public void finishBatch(long outputBytes) {
-    reserveRetainedBytes(outputBytes); isLongRow = false;
+    reserveRetainedBytes(outputBytes);
+    isLongRow = false;
     if (rowLimit != null) {
       rowLimit.recordSuccess();
     }
@@ -197,8 +208,8 @@ checkWork(MAX_STEP_WORK);
       throw exception;
     }
     if (isDivisible) {
-rowLimit.recordFailure();
-}
+      rowLimit.recordFailure();
+    }
     discardEvaluators();
   }
 
@@ -224,16 +235,16 @@ rowLimit.recordFailure();
   }
 
   /** Returns whether the step may exceed its limits of work and bytes. */
-private boolean tryExtendStep() {
-if (isDivisible) {
-return false;
-}
-isLongRow = true;
-awaitsLongStep = !longStepStarter.getAsBoolean();
-return !awaitsLongStep;
-}
+  private boolean tryExtendStep() {
+    if (isDivisible) {
+      return false;
+    }
+    isLongRow = true;
+    awaitsLongStep = !longStepStarter.getAsBoolean();
+    return !awaitsLongStep;
+  }
 
-private void checkWork(long maxWork) {
+  private void checkWork(long maxWork) {
     if (stepWork > maxWork) {
       throw new QueryException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -243,7 +254,8 @@ private void checkWork(long maxWork) {
   }
 
   private boolean asksForRepetition(QueryException exception) {
-    return exception.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED && (isDivisible || awaitsLongStep);
+    return exception.getSqlState() == SqlState.PROGRAM_LIMIT_EXCEEDED
+        && (isDivisible || awaitsLongStep);
   }
 
   private void reserveStringBytes(int requiredBytes, int addedBytes) {

@@ -1,12 +1,14 @@
 package io.sluice.expression;
 
-import io.sluice.runtime.scheduler.TaskGroup;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.text.FormatSettings;
 import io.sluice.runtime.memory.QueryMemory;
+import io.sluice.runtime.scheduler.TaskGroup;
 import java.util.List;
 
-/** What the expressions of one execution read besides their rows, and the resources that they use. */
+/**
+ * What the expressions of one execution read besides their rows, and the resources that they use.
+ */
 public interface ExpressionEnvironment {
   /** Returns the values of the plan's parameters, by index. */
   List<Value> getParameters();
@@ -15,5 +17,5 @@ public interface ExpressionEnvironment {
 
   QueryMemory getMemory();
 
-TaskGroup getTaskGroup();
+  TaskGroup getTaskGroup();
 }

@@ -172,6 +172,12 @@ public final class StatementPlanner<P> {
           SqlState.UNDEFINED_PARAMETER,
           "there is no parameter $" + bound.placeholderTypes().size());
     }
+    if (parsed.explainMode() != ExplainMode.NONE
+        && bound.parameterSources().stream()
+            .anyMatch(ParameterSource.SettingChange.class::isInstance)) {
+      // Evaluating the parameters would change the setting, which may be the tenant.
+      throw QueryException.createUnsupported("EXPLAIN of set_config");
+    }
     List<Value> sampleParameters =
         createInputs(shape, request).evaluateParameters(bound.parameterSources());
     OptimizedQuery optimized =

@@ -88,7 +88,10 @@ public final class Coordinator implements QueryService {
             catalog,
             new StatementPlanner<>(settings.catalog(), planCacheBytes, this::compileQuery),
             new PlanningScheduler(
-                runtime.planningExecutor(), runtime.longPlanningExecutor(), runtime.clock()::getNanos, runtime.pool()),
+                runtime.planningExecutor(),
+                runtime.longPlanningExecutor(),
+                runtime.clock()::getNanos,
+                runtime.pool()),
             new Membership(runtime, new MemberEvents()),
             new QueryPlacer(settings.rowsPerPartition(), attempts::size),
             new QueryRegistry(runtime.pool(), poolBytes / QUERY_BUDGET_DIVISOR, runtime.clock()),

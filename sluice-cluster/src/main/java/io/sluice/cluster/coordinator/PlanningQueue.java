@@ -40,10 +40,10 @@ final class PlanningQueue {
   }
 
   synchronized boolean hasTasks(String tenant) {
-return tenants.containsKey(tenant);
-}
+    return tenants.containsKey(tenant);
+  }
 
-/** Removes {@code task} if it has not started. */
+  /** Removes {@code task} if it has not started. */
   synchronized void removeTask(String tenant, Runnable task) {
     if (tenants.get(tenant) instanceof TenantTasks tasks && tasks.waiting.remove(task)) {
       removeIfIdle(tenant, tasks);

@@ -17,16 +17,13 @@ import java.util.function.Supplier;
  *
  * <p>Planning cannot be suspended. Each statement therefore starts in a queue with a short time
  * limit, and one that exceeds it starts again in a second queue, which has threads of its own.
- * Ordinary statements never wait for those. While a tenant has such a statement, its others start in
- * a third queue. The threads of both have a low priority, and so give their cores to other tenants' queries.
+ * Ordinary statements never wait for those. While a tenant has such a statement, its others start
+ * in a third queue. The threads of both have a low priority, and so give their cores to other
+ * tenants' queries.
  */
 public final class PlanningScheduler {
   /** The threads that each of the two executors must have. */
-public static final int THREAD_COUNT = 4;
-
-
-
-  
+  public static final int THREAD_COUNT = 4;
 
   static final Duration SHORT_TIME_LIMIT = Duration.ofMillis(50);
   static final Duration TIME_LIMIT = Duration.ofSeconds(20);
@@ -42,13 +39,16 @@ public static final int THREAD_COUNT = 4;
   private static final int CHARGES_PER_CLOCK_READ = 16;
 
   private final PlanningQueue shortTasks;
-  private final PlanningQueue longTasks; private final PlanningQueue demotedTasks;
+  private final PlanningQueue longTasks;
+  private final PlanningQueue demotedTasks;
   private final LongSupplier nanoClock;
   private final MemoryPool pool;
 
-  PlanningScheduler(Executor executor, Executor lowPriorityExecutor, LongSupplier nanoClock, MemoryPool pool) {
+  PlanningScheduler(
+      Executor executor, Executor lowPriorityExecutor, LongSupplier nanoClock, MemoryPool pool) {
     this.shortTasks = new PlanningQueue(executor, THREAD_COUNT);
-    this.longTasks = new PlanningQueue(lowPriorityExecutor, THREAD_COUNT / 2); this.demotedTasks = new PlanningQueue(lowPriorityExecutor, THREAD_COUNT / 2);
+    this.longTasks = new PlanningQueue(lowPriorityExecutor, THREAD_COUNT / 2);
+    this.demotedTasks = new PlanningQueue(lowPriorityExecutor, THREAD_COUNT / 2);
     this.nanoClock = nanoClock;
     this.pool = pool;
   }
@@ -83,7 +83,8 @@ public static final int THREAD_COUNT = 4;
     }
 
     void enqueueTask() {
-      PlanningQueue queue = isLong ? longTasks : longTasks.hasTasks(tenant) ? demotedTasks : shortTasks;
+      PlanningQueue queue =
+          isLong ? longTasks : longTasks.hasTasks(tenant) ? demotedTasks : shortTasks;
       queue.submitTask(tenant, this);
       var _ =
           result.whenComplete((_, _) -> {

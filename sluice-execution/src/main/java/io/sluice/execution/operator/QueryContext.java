@@ -50,7 +50,7 @@ public final class QueryContext implements ExpressionEnvironment {
   }
 
   @Override
-public TaskGroup getTaskGroup() {
+  public TaskGroup getTaskGroup() {
     return taskGroup;
   }
 

@@ -28,9 +28,9 @@ public final class EncodingFunctions {
   private static final int BASE64_LINE_LENGTH = 76;
 
   /** The JVM's digest loops have no safepoint, so a pause of all threads waits for one chunk. */
-private static final int DIGEST_CHUNK_BYTES = 32 << 10;
+  private static final int DIGEST_CHUNK_BYTES = 32 << 10;
 
-private EncodingFunctions() {}
+  private EncodingFunctions() {}
 
   public static void registerFunctions(Registry registry) {
     registry.addRowFunction("get_byte(bytea, int4) int4", EncodingFunctions::getByte);
@@ -77,9 +77,11 @@ private EncodingFunctions() {}
   }
 
   private static void computeDigest(Row row, MessageDigest digest) {
-    for (int offset = row.getStart(0), end = row.getEnd(0); offset < end; offset += DIGEST_CHUNK_BYTES) {
-digest.update(row.getData(0), offset, Math.min(end - offset, DIGEST_CHUNK_BYTES));
-}
+    for (int offset = row.getStart(0), end = row.getEnd(0);
+        offset < end;
+        offset += DIGEST_CHUNK_BYTES) {
+      digest.update(row.getData(0), offset, Math.min(end - offset, DIGEST_CHUNK_BYTES));
+    }
     if (row.getCall().getResultType().kind() == TypeKind.TEXT) {
       row.returnText(HexFormat.of().formatHex(digest.digest()));
     } else {

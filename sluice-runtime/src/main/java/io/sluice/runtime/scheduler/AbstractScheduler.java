@@ -41,8 +41,8 @@ abstract sealed class AbstractScheduler implements Scheduler
 
   abstract int countIdleThreads();
 
-/** See {@link TaskGroup#tryStartLongStep}. */
-abstract boolean tryStartLongStep();
+  /** See {@link TaskGroup#tryStartLongStep}. */
+  abstract boolean tryStartLongStep();
 
   /** Queues a task that has just left the idle state. */
   abstract void enqueueTask(ScheduledTask task);

@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -43,8 +42,8 @@ final class LongStepPool implements AutoCloseable {
             new LinkedBlockingQueue<>(),
             LongStepPool::createThread,
             new ThreadPoolExecutor.DiscardPolicy());
-// A thread that a background thread started would inherit its idle priority.
-executor.prestartAllCoreThreads();
+    // A thread that a background thread started would inherit its idle priority.
+    executor.prestartAllCoreThreads();
   }
 
   /** Runs {@code task}, which has just yielded, once. */
@@ -105,9 +104,12 @@ executor.prestartAllCoreThreads();
   }
 
   private static Thread createThread(Runnable work) {
-return Thread.ofPlatform().name("sluice-long-step").daemon().unstarted(() -> {
-KernelScheduling.lowerPriority();
-work.run();
-});
-}
+    return Thread.ofPlatform()
+        .name("sluice-long-step")
+        .daemon()
+        .unstarted(() -> {
+          KernelScheduling.lowerPriority();
+          work.run();
+        });
+  }
 }

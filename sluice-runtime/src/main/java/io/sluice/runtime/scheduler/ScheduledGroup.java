@@ -82,11 +82,11 @@ final class ScheduledGroup implements TaskGroup {
   }
 
   @Override
-public boolean tryStartLongStep() {
-return scheduler.tryStartLongStep();
-}
+  public boolean tryStartLongStep() {
+    return scheduler.tryStartLongStep();
+  }
 
-@Override
+  @Override
   public void expediteTasks() {
     expedited = true;
     scheduler.requeueGroup(this);

@@ -35,11 +35,11 @@ public final class SteppedScheduler extends AbstractScheduler {
   }
 
   @Override
-boolean tryStartLongStep() {
-return true;
-}
+  boolean tryStartLongStep() {
+    return true;
+  }
 
-@Override
+  @Override
   long getCurrentRunNanos(ScheduledGroup group) {
     return 0;
   }

@@ -37,10 +37,11 @@ public interface TaskGroup {
   int getPriority();
 
   /**
- * Returns whether the caller's current run may take many quanta. If not, the task must yield, and
- * its next run may. */
-boolean tryStartLongStep();
+   * Returns whether the caller's current run may take many quanta. If not, the task must yield, and
+   * its next run may.
+   */
+  boolean tryStartLongStep();
 
-/** Schedules the group at the highest level, so that a cancelled query releases its memory. */
+  /** Schedules the group at the highest level, so that a cancelled query releases its memory. */
   void expediteTasks();
 }

@@ -56,7 +56,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
   private final LongSupplier wallClockMillis;
   private final CpuContentionMonitor contention = new CpuContentionMonitor();
   private final List<ComputeThread> threads = new ArrayList<>();
-private final LongStepPool longSteps;
+  private final LongStepPool longSteps;
 
   @GuardedBy("runQueue")
   private final ArrayDeque<ComputeThread> idleForegroundThreads = new ArrayDeque<>();
@@ -86,7 +86,7 @@ private final LongStepPool longSteps;
     super(threadCount, quantumNanos);
     this.wallClockMillis = wallClockMillis;
     this.quantumNanos = quantumNanos;
-this.longSteps = new LongStepPool(threadCount, quantumNanos);
+    this.longSteps = new LongStepPool(threadCount, quantumNanos);
     for (int index = 0; index < threadCount; index++) {
       threads.add(new ForegroundThread(index));
       threads.add(new BackgroundThread(index));
@@ -100,7 +100,7 @@ this.longSteps = new LongStepPool(threadCount, quantumNanos);
   public void close() {
     closed = true;
     contention.close();
-longSteps.close();
+    longSteps.close();
     threads.forEach(LockSupport::unpark);
   }
 
@@ -112,15 +112,15 @@ longSteps.close();
   }
 
   @Override
-boolean tryStartLongStep() {
-if (Thread.currentThread() instanceof ComputeThread thread) {
-thread.hasLongStepRequest = true;
-return false;
-}
-return true;
-}
+  boolean tryStartLongStep() {
+    if (Thread.currentThread() instanceof ComputeThread thread) {
+      thread.hasLongStepRequest = true;
+      return false;
+    }
+    return true;
+  }
 
-@Override
+  @Override
   long getCurrentRunNanos(ScheduledGroup group) {
     return Thread.currentThread() instanceof ComputeThread thread && thread.runsGroup(group)
         ? System.nanoTime() - thread.startNanos
@@ -150,7 +150,7 @@ return true;
 
   @Override
   void requeueGroup(ScheduledGroup group) {
-longSteps.returnTasks(group);
+    longSteps.returnTasks(group);
     ComputeThread idleThread;
     synchronized (runQueue) {
       runQueue.requeueGroup(group);
@@ -231,8 +231,8 @@ longSteps.returnTasks(group);
 
     volatile boolean idle;
 
-/** Whether the running task has asked to continue in the {@link LongStepPool}. */
-boolean hasLongStepRequest;
+    /** Whether the running task has asked to continue in the {@link LongStepPool}. */
+    boolean hasLongStepRequest;
 
     private final List<ComputeThread> claimedThreads = new ArrayList<>();
     private long lastClockNanos;
@@ -320,17 +320,17 @@ boolean hasLongStepRequest;
     }
 
     /** Runs {@code task} once, and returns whether it belongs in the run queue again. */
-private boolean runTask(ScheduledTask task) {
-boolean isRunnable = task.runOnce(this);
-boolean needsLongStep = isRunnable && hasLongStepRequest;
-hasLongStepRequest = false;
-if (needsLongStep) {
-longSteps.submitTask(task);
-}
-return isRunnable && !needsLongStep;
-}
+    private boolean runTask(ScheduledTask task) {
+      boolean isRunnable = task.runOnce(this);
+      boolean needsLongStep = isRunnable && hasLongStepRequest;
+      hasLongStepRequest = false;
+      if (needsLongStep) {
+        longSteps.submitTask(task);
+      }
+      return isRunnable && !needsLongStep;
+    }
 
-private void runFollowers() {
+    private void runFollowers() {
       for (runCount = 1; !turn.followers.isEmpty() && !shouldYield(); runCount++) {
         ScheduledTask task = turn.followers.remove();
         if (runTask(task)) {

@@ -160,41 +160,45 @@ class ThreadPoolSchedulerTest {
   }
 
   @Test
-void longStepsOccupyNoComputeThread() throws Exception {
-var started = new CompletableFuture<Void>();
-var released = new CompletableFuture<Void>();
-var cancelled = new CompletableFuture<Void>();
-var requested = new CompletableFuture<Void>();
-try (var scheduler = new ThreadPoolScheduler(1)) {
-TaskGroup running = scheduler.createGroup("large");
-running.createTask(_ -> {
-if (!running.tryStartLongStep()) {
-return TaskStatus.YIELDED;
-}
-started.complete(null);
-released.join();
-return TaskStatus.FINISHED;
-}).wake();
-started.get(2, TimeUnit.MINUTES);
-assertThat(runTask(scheduler.createGroup("light"))).isEqualTo("sluice-compute-0");
+  void longStepsOccupyNoComputeThread() throws Exception {
+    var started = new CompletableFuture<Void>();
+    var released = new CompletableFuture<Void>();
+    var cancelled = new CompletableFuture<Void>();
+    var requested = new CompletableFuture<Void>();
+    try (var scheduler = new ThreadPoolScheduler(1)) {
+      TaskGroup running = scheduler.createGroup("large");
+      running
+          .createTask(_ -> {
+            if (!running.tryStartLongStep()) {
+              return TaskStatus.YIELDED;
+            }
+            started.complete(null);
+            released.join();
+            return TaskStatus.FINISHED;
+          })
+          .wake();
+      started.get(2, TimeUnit.MINUTES);
+      assertThat(runTask(scheduler.createGroup("light"))).isEqualTo("sluice-compute-0");
 
-// A task that waits behind the long step runs again as soon as its group is expedited.
-TaskGroup waiting = scheduler.createGroup("large");
-waiting.createTask(_ -> {
-if (requested.complete(null) && !waiting.tryStartLongStep()) {
-return TaskStatus.YIELDED;
-}
-cancelled.complete(null);
-return TaskStatus.FINISHED;
-}).wake();
-requested.get(2, TimeUnit.MINUTES);
-waiting.expediteTasks();
-cancelled.get(2, TimeUnit.MINUTES);
-released.complete(null);
-}
-}
+      // A task that waits behind the long step runs again as soon as its group is expedited.
+      TaskGroup waiting = scheduler.createGroup("large");
+      waiting
+          .createTask(_ -> {
+            if (requested.complete(null) && !waiting.tryStartLongStep()) {
+              return TaskStatus.YIELDED;
+            }
+            cancelled.complete(null);
+            return TaskStatus.FINISHED;
+          })
+          .wake();
+      requested.get(2, TimeUnit.MINUTES);
+      waiting.expediteTasks();
+      cancelled.get(2, TimeUnit.MINUTES);
+      released.complete(null);
+    }
+  }
 
-/** Runs one task of {@code group} and returns the name of its thread. */
+  /** Runs one task of {@code group} and returns the name of its thread. */
   private static String runTask(TaskGroup group) throws Exception {
     var threadName = new CompletableFuture<String>();
     group

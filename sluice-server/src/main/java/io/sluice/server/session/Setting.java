@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,11 @@ public record Setting(
   public static final String STATEMENT_TIMEOUT = "statement_timeout";
   public static final String TIME_ZONE = "timezone";
   public static final String SESSION_AUTHORIZATION = "session_authorization";
+
+  /** The settings of applications: two or more identifiers, of which the first is not ours. */
+  private static final Pattern CUSTOM_NAME =
+      Pattern.compile("(?U)(?!sluice\\.)[\\w$]+(\\.[\\w$]+)+");
+
   public static final String CLIENT_MIN_MESSAGES = "client_min_messages";
   public static final String TRANSACTION_ISOLATION = "transaction_isolation";
   public static final String REPEATABLE_READ = "repeatable read";
@@ -119,7 +125,7 @@ public record Setting(
     Setting setting = DEFINITIONS.get(key);
     if (setting != null) {
       return setting;
-    } else if (key.contains(".") && !key.startsWith("sluice.") && key.length() <= 128) {
+    } else if (key.length() <= 128 && CUSTOM_NAME.matcher(key).matches()) {
       return new Setting(key, "", value -> value);
     }
     throw createUnknownSettingError(key);

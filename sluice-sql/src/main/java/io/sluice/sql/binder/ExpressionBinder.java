@@ -43,6 +43,7 @@ import io.sluice.sql.ast.SortItem;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the expressions of one clause. The result may still have type UNKNOWN. */
@@ -77,12 +78,17 @@ final class ExpressionBinder {
     return context;
   }
 
-  /** Returns the predicate on the rows that evaluate this binder's expressions. */
-  Expression buildGuard() {
+  /** Returns whether only some rows evaluate this binder's expressions. */
+  boolean hasGuard() {
     // The guard of a join condition could read both inputs, and the subquery only one.
-    return guard == null || clause == Clause.JOIN
-        ? Expressions.TRUE
-        : context.copyExpression(guard.buildPredicate());
+    return guard != null && clause != Clause.JOIN;
+  }
+
+  /** Returns a predicate that holds for those rows; see {@link BranchGuard#buildPredicate}. */
+  Expression buildGuard(int maxLogicalCount) {
+    return hasGuard()
+        ? context.copyExpression(Objects.requireNonNull(guard).buildPredicate(maxLogicalCount))
+        : Expressions.TRUE;
   }
 
   /** Binds the arguments of COALESCE, each of which is evaluated only after NULLs. */
@@ -154,9 +160,11 @@ final class ExpressionBinder {
 
   /** Gives a volatile {@code expression} a column of its own, which equals no other expression. */
   Expression isolateVolatile(Expression expression) {
-    if (!Expressions.isVolatile(expression)) {
-      return expression;
-    }
+    return Expressions.isVolatile(expression) ? deferExpression(expression) : expression;
+  }
+
+  /** Returns a column that the plan defines as {@code expression} where it is first needed. */
+  ColumnReference deferExpression(Expression expression) {
     ColumnReference column = context.allocateColumn(expression.type());
     context.getNestedValues().copyOrigins(List.of(expression), column);
     block
@@ -243,8 +251,21 @@ final class ExpressionBinder {
 
   private Expression bindLogical(Logical logical) {
     List<Expression> operands = new ArrayList<>();
+    // The conjuncts of a filter have no order, and the optimizer applies the plain ones first.
+    boolean isOrdered =
+        !logical.conjunction()
+            || guard != null
+            || (clause != Clause.WHERE && clause != Clause.HAVING);
+    ExpressionBinder remainder = this;
     for (ExpressionNode operand : logical.operands()) {
-      operands.add(bindCondition(operand, logical.conjunction() ? "AND" : "OR"));
+      Expression test = remainder.bindCondition(operand, logical.conjunction() ? "AND" : "OR");
+      operands.add(test);
+      if (isOrdered) {
+        Expression decides = logical.conjunction() ? PredicateBinder.negatePredicate(test) : test;
+        remainder =
+            new ExpressionBinder(
+                block, clause, new BranchGuard(decides, false, true, remainder.guard));
+      }
     }
     return logical.conjunction()
         ? Expressions.combineConjuncts(operands)
@@ -252,7 +273,7 @@ final class ExpressionBinder {
   }
 
   private ExpressionBinder addGuard(Expression condition, boolean expected) {
-    return new ExpressionBinder(block, clause, new BranchGuard(condition, expected, guard));
+    return new ExpressionBinder(block, clause, new BranchGuard(condition, expected, false, guard));
   }
 
   private Expression bindCase(Case node) {

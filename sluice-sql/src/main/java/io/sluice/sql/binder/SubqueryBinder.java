@@ -24,10 +24,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds a subquery in an expression to the deferred columns of a dependent join. */
 final class SubqueryBinder {
+  /** Keeps the guards of a long chain of OR linear in its length. */
+  private static final int MAX_LOGICAL_TEST_COUNT = 8;
+
   private final ExpressionBinder binder;
   private final QueryBlock block;
   private final BindContext context;
   private final OuterScope outerScope;
+  private final SubqueryGuard guard = new SubqueryGuard(this::createFlag);
 
   SubqueryBinder(ExpressionBinder binder) {
     this.binder = binder;
@@ -39,7 +43,7 @@ final class SubqueryBinder {
   Expression bindSubquery(Subquery subquery) {
     Relation relation = bindQuery(subquery.query());
     if (subquery.kind() == ExpressionNode.SubqueryKind.EXISTS) {
-      return deferMark(LogicalPlan.SubqueryKind.EXISTS, relation.plan(), binder.buildGuard());
+      return deferMark(LogicalPlan.SubqueryKind.EXISTS, relation.plan(), binder.buildGuard(0));
     }
     if (relation.columns().size() != 1) {
       throw new QueryException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
@@ -78,7 +82,16 @@ final class SubqueryBinder {
   }
 
   private Relation bindQuery(QueryNode query) {
-    return new QueryBinder(block.environment().withOuterScope(outerScope)).bindQuery(query);
+    Relation relation =
+        new QueryBinder(block.environment().withOuterScope(outerScope)).bindQuery(query);
+    return binder.hasGuard()
+        ? new Relation(guard.guardPlan(relation.plan()), relation.columns(), relation.names())
+        : relation;
+  }
+
+  private Expression createFlag() {
+    Expression predicate = binder.buildGuard(MAX_LOGICAL_TEST_COUNT);
+    return Expressions.isRowIndependent(predicate) ? predicate : binder.deferExpression(predicate);
   }
 
   /**
@@ -94,7 +107,7 @@ final class SubqueryBinder {
       plan = project.input();
     }
     boolean computesUnusedRows =
-        !binder.buildGuard().equals(Expressions.TRUE)
+        !binder.buildGuard(0).equals(Expressions.TRUE)
             || (!outerScope.getCapturedColumns().isEmpty()
                 && !(plan instanceof LogicalPlan.Aggregate aggregate
                     && aggregate.keys().isEmpty()));
@@ -127,8 +140,10 @@ final class SubqueryBinder {
   }
 
   private List<ColumnReference> deferScalar(LogicalPlan subquery, List<ColumnReference> columns) {
+    Expression condition =
+        binder.buildGuard(Plans.hasExactlyOneRow(subquery) ? 0 : MAX_LOGICAL_TEST_COUNT);
     PlanBuilder.DeferredColumn join =
-        createJoin(LogicalPlan.SubqueryKind.SCALAR, subquery, binder.buildGuard(), null);
+        createJoin(LogicalPlan.SubqueryKind.SCALAR, subquery, condition, null);
     for (ColumnReference column : columns) {
       block
           .builder()
@@ -159,11 +174,13 @@ final class SubqueryBinder {
       @Nullable ColumnReference mark) {
     List<Expression> inputs = new ArrayList<>(outerScope.getCapturedColumns());
     inputs.add(condition);
+    inputs.add(guard.getFlag());
     return new PlanBuilder.DeferredColumn(
         inputs,
         builder -> {
           // Preparing a captured column checks that grouping has kept it.
           outerScope.getCapturedColumns().forEach(builder::prepareExpression);
+          builder.prepareExpression(guard.getFlag());
           Expression prepared = builder.prepareExpression(condition);
           builder.addNode(
               input -> new LogicalPlan.DependentJoin(kind, input, subquery, prepared, mark));

@@ -206,7 +206,7 @@ public final class Plans {
         || plan.getInputs().stream().anyMatch(Plans::hasUnorderedLimit);
   }
 
-  static boolean hasExactlyOneRow(LogicalPlan plan) {
+  public static boolean hasExactlyOneRow(LogicalPlan plan) {
     return switch (plan) {
       case ValuesList values -> values.rows().size() == 1;
       case Aggregate aggregate -> aggregate.keys().isEmpty();
