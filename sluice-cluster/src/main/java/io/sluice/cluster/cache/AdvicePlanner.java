@@ -1,5 +1,6 @@
 package io.sluice.cluster.cache;
 
+import io.sluice.bench.client.Target;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.membership.WorkerRing;
@@ -60,9 +61,7 @@ final class AdvicePlanner {
   CacheAdvice planChanges(CatalogSnapshot snapshot, ClusterView view, long nanos) {
     inventory.updateSnapshot(snapshot, nanos);
     areAllReadable = snapshot.listTables().stream().allMatch(table -> table.getFailure() == null);
-    WorkerRing ring = view.workers();
-    List<Member> workers =
-        IntStream.range(0, ring.getWorkerCount()).mapToObj(ring::getWorker).toList();
+    List<Member> workers = view.workers().listWorkers();
     List<NodeAddress> previousPeers = peers;
     Map<String, CacheAdvice.Target> previousTargets = targets;
     peers = workers.stream().limit(MAX_PEER_COUNT).map(Member::getAddress).toList();

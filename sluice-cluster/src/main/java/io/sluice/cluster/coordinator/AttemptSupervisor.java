@@ -1,5 +1,6 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.cluster.placement.PrunedQuery;
 import io.sluice.cluster.config.QueryLimits;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.placement.CostModel;
@@ -106,7 +107,9 @@ final class AttemptSupervisor {
     return costModel;
   }
 
-  Mailbox getMailbox() {
+  PrunedQuery getPrunedQuery() { return query.pruned(); }
+
+Mailbox getMailbox() {
     return execution.getMailbox();
   }
 

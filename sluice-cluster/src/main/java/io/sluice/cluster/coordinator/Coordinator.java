@@ -1,5 +1,6 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.cluster.balance.Balancer;
 import io.sluice.cluster.api.AccessScope;
 import io.sluice.cluster.api.Backend;
 import io.sluice.cluster.api.ClusterReport;
@@ -63,7 +64,7 @@ public final class Coordinator implements QueryService {
 
   private final CoordinatorContext context;
   private final SignalRouter signals;
-  private final LostNodes lostNodes;
+  private final LostNodes lostNodes; private final Balancer balancer;
   private final ClusterInspector inspector;
   private final SystemTables systemTables;
 
@@ -105,6 +106,7 @@ public final class Coordinator implements QueryService {
             localUsage,
             new AtomicLong(VectorHasher.hashLong(runtime.seed()) >>> 2 & ~1L));
     lostNodes = new LostNodes(context);
+balancer = new Balancer(runtime, settings, catalog, context.membership(), context.placer().getTraffic());
     signals = new SignalRouter(context, calls, lostNodes);
     inspector = new ClusterInspector(context, calls, lostNodes);
     systemTables = new SystemTables(context, inspector);
@@ -122,7 +124,7 @@ public final class Coordinator implements QueryService {
     transport.registerHandler(GrantMessage.TYPE, (_, grant) -> handleGrant(grant));
     signals.registerProcedures();
     inspector.registerProcedures();
-    context.membership().startProbing();
+    context.membership().startProbing(); balancer.startBalancing();
   }
 
   public void setTenantPolicy(TenantPolicy policy) {
@@ -145,7 +147,7 @@ public final class Coordinator implements QueryService {
     QueryException reason =
         new QueryException(SqlState.ADMIN_SHUTDOWN, "the coordinator is shutting down");
     context.queries().getExecutions().forEach(execution -> execution.cancelQuery(reason));
-    context.membership().stopProbing();
+    context.membership().stopProbing(); balancer.stopBalancing();
   }
 
   public ClusterView getClusterView() {

@@ -1,5 +1,6 @@
 package io.sluice.cluster.membership;
 
+import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.protocol.OwnedBuckets;
 import java.util.Collection;
 import java.util.List;
@@ -29,10 +30,7 @@ public record ClusterView(
     }
     WorkerRing ring =
         new WorkerRing(
-            IntStream.range(0, connectedWorkers.getWorkerCount())
-                .mapToObj(connectedWorkers::getWorker)
-                .filter(worker -> !excluded.contains(worker))
-                .toList());
+            connectedWorkers.listWorkers().stream().filter(worker -> !excluded.contains(worker)).toList(), workers.getMap());
     return ring.getWorkerCount() == 0
         ? this
         : new ClusterView(members, ring, ring, coordinatorCount);
@@ -45,17 +43,12 @@ public record ClusterView(
         .toList();
   }
 
-  /** Returns each worker's buckets. One that is loading gets those that it will have afterwards. */
-  Map<Member, OwnedBuckets> assignBuckets() {
-    List<Member> activeWorkers = selectWorkers(members, Member.State.ACTIVE);
-    Map<Member, OwnedBuckets> buckets = workers.assignBuckets();
-    if (activeWorkers.size() > workers.getWorkerCount()) {
-      new WorkerRing(activeWorkers).assignBuckets().forEach(buckets::putIfAbsent);
-    }
-    return buckets;
+/** Returns the workers that answer and are not draining, including those that are loading. */
+  public List<Member> listActiveWorkers() {
+    return selectWorkers(members, Member.State.ACTIVE);
   }
 
-  static ClusterView createView(Collection<Member> allMembers, FailedLinks failedLinks) {
+  static ClusterView createView(Collection<Member> allMembers, FailedLinks failedLinks, PlacementMap map) {
     List<Member> members =
         allMembers.stream().filter(member -> member.state != Member.State.JOINING).toList();
     List<Member> workers = selectWorkers(members, Member.State.ACTIVE);
@@ -64,12 +57,12 @@ public record ClusterView(
     }
     List<Member> loadedWorkers = workers.stream().filter(worker -> !worker.isLoading).toList();
     workers = 2 * loadedWorkers.size() >= workers.size() ? loadedWorkers : workers;
-    WorkerRing ring = new WorkerRing(workers);
+    WorkerRing ring = new WorkerRing(workers, map);
     List<Member> connected = failedLinks.selectConnectedWorkers(workers);
     return new ClusterView(
         members,
         ring,
-        connected.size() == workers.size() ? ring : new WorkerRing(connected),
+        connected.size() == workers.size() ? ring : new WorkerRing(connected, map),
         (int)
             members.stream()
                 .filter(member -> member.getDescription().role().isCoordinator())

@@ -1,10 +1,11 @@
 package io.sluice.cluster.membership;
 
+import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.protocol.Assignment;
 import io.sluice.cluster.protocol.JoinMessage;
 import io.sluice.cluster.protocol.NodeDescription;
 import io.sluice.cluster.protocol.NodeUsage;
-import io.sluice.cluster.protocol.OwnedBuckets;
+import io.sluice.cluster.protocol.OwnedRows;
 import io.sluice.cluster.protocol.ProbeMessage;
 import io.sluice.cluster.protocol.StartEncoder;
 import io.sluice.cluster.protocol.StartMessage;
@@ -61,7 +62,11 @@ public final class Member {
   private volatile boolean hasNewActivity;
   private boolean isUsageChanging;
 
-  private @Nullable OwnedBuckets sentBuckets;
+  private @Nullable OwnedRows sentRows;
+  private boolean hasLoadedSentRows;
+
+  /** Unknown before the first status. */
+  private long mapVersion = Long.MAX_VALUE;
 
   private final Transport transport;
   private final NodeAddress address;
@@ -213,16 +218,20 @@ public final class Member {
             || status.usage().liveInstanceCount() != usage.liveInstanceCount();
     usage = status.usage();
     isDraining = status.isDraining();
-    isLoading = status.isLoading();
+    isLoading = status.isLoading(); hasLoadedSentRows |= !status.isLoading() && !status.isPreloading(); mapVersion = status.mapVersion();
   }
 
-  /** Returns whether {@code ownedBuckets} differ from those that the node was last sent. */
-  boolean needsBuckets(@Nullable OwnedBuckets ownedBuckets) {
-    return ownedBuckets != null && !ownedBuckets.equals(sentBuckets);
+  /** Returns whether {@code ownedRows} differ from those that the node was last sent. */
+  boolean needsRows(@Nullable OwnedRows ownedRows) {
+    return ownedRows != null && !ownedRows.equals(sentRows);
   }
 
-  /** Sends a probe. {@code ownedBuckets} is null if the node is not among the current workers. */
-  void sendProbe(@Nullable OwnedBuckets ownedBuckets) {
+  boolean hasLoadedRows(@Nullable OwnedRows ownedRows) {
+    return ownedRows == null || (hasLoadedSentRows && !needsRows(ownedRows));
+  }
+
+  /** Sends a probe. {@code ownedRows} is null if the node is not among the current workers. */
+  void sendProbe(@Nullable OwnedRows ownedRows, PlacementMap map) {
     List<ProbeMessage.RemoteCpu> times = new ArrayList<>();
     remoteCpuNanos.forEach((attemptId, cpuNanos) -> {
       times.add(new ProbeMessage.RemoteCpu(attemptId, cpuNanos));
@@ -230,13 +239,14 @@ public final class Member {
     });
     hasNewActivity = false;
     detector.recordProbe();
-    boolean isChanged = needsBuckets(ownedBuckets);
-    sentBuckets = ownedBuckets != null ? ownedBuckets : sentBuckets;
+    boolean isChanged = needsRows(ownedRows);
+    hasLoadedSentRows &= !isChanged;
+sentRows = ownedRows != null ? ownedRows : sentRows;
     sendMessage(
         new ProbeMessage(
             sessionId,
             state == State.JOINING ? joinTarget : null,
-            isChanged ? ownedBuckets : null,
+            isChanged ? ownedRows : null, map.getVersion(), map.getVersion() > mapVersion ? map : null,
             times));
   }
 }

@@ -1,5 +1,6 @@
 package io.sluice.cluster.membership;
 
+import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.protocol.JoinMessage;
 import io.sluice.cluster.protocol.LinkFailureMessage;
@@ -38,7 +39,7 @@ public final class Membership {
   private final Map<NodeAddress, Member> members = new LinkedHashMap<>();
   private final Map<String, Member> membersById = new HashMap<>();
   private final FailedLinks failedLinks = new FailedLinks();
-  private @Nullable Map<Member, OwnedBuckets> ownedBuckets;
+  private final OwnershipTracker ownership = new OwnershipTracker();
   private long sessionCount;
   private long tickCount;
 
@@ -46,7 +47,7 @@ public final class Membership {
   private int linkReportCount;
 
   private boolean isViewRefreshPending;
-  private volatile ClusterView view = ClusterView.createView(List.of(), failedLinks);
+  private volatile ClusterView view = ClusterView.createView(List.of(), failedLinks, PlacementMap.EMPTY);
   private volatile boolean isClosed;
 
   public Membership(NodeRuntime runtime, MembershipListener listener) {
@@ -74,6 +75,18 @@ public final class Membership {
     return view;
   }
 
+  /** Returns the newest placement map, which the view may not use yet. Confined to the event loop. */
+  public PlacementMap getLatestMap() {
+    return ownership.getLatestMap();
+  }
+
+  /** Starts the change to {@code map}, unless a newer one is known. Confined to the event loop. */
+  public void offerMap(PlacementMap map) {
+    if (ownership.offerMap(map)) {
+      refreshView();
+    }
+  }
+
   public void stopProbing() {
     isClosed = true;
   }
@@ -91,7 +104,7 @@ public final class Membership {
     Member member = new Member(runtime.transport(), sender, join, sessionId);
     members.put(sender, member);
     membersById.put(member.getNodeId(), member);
-    member.sendProbe(null);
+    member.sendProbe(null, ownership.getLatestMap());
   }
 
   private void handleStatus(NodeAddress sender, StatusMessage status) {
@@ -103,7 +116,8 @@ public final class Membership {
       scheduleViewRefresh();
     }
     member.recordStatus(status, runtime.clock().getNanos());
-    status.attempts().forEach(listener::handleProgress);
+    if (status.map() instanceof PlacementMap map) { offerMap(map); }
+status.attempts().forEach(listener::handleProgress);
     Member.State state = status.isDraining() ? Member.State.DRAINING : Member.State.ACTIVE;
     if (member.state != state) {
       LOGGER.info("Node {} at {} is {}", member.getNodeId(), sender, state);
@@ -137,7 +151,7 @@ public final class Membership {
     for (Member member : List.copyOf(members.values())) {
       member.detector.recordTick();
       if (isProbeDue(member, busyTicks, idleTicks)) {
-        member.sendProbe(getOwnedBuckets().get(member));
+        member.sendProbe(ownership.findOwnedRows(member, view), ownership.getLatestMap());
       } else if (member.detector.hasFailed()) {
         long timeoutMillis =
             FailureDetector.EVICTION_TICKS * FailureDetector.TICK_NANOS / 1_000_000;
@@ -152,20 +166,20 @@ public final class Membership {
     boolean hasExpiredLinks =
         ++tickCount % IDLE_PROBE_TICKS == 0
             && failedLinks.removeStaleLinks(runtime.clock().getNanos());
-    if (hasExpiredLinks || linkReportCount > 1 || !newSuspects.isEmpty()) {
+    if (ownership.tryActivateMap(view) || hasExpiredLinks || linkReportCount > 1 || !newSuspects.isEmpty()) {
       refreshView();
     }
     linkReportCount = 0;
     newSuspects.forEach(member -> listener.handleMemberFailure(member, "a probe is overdue"));
   }
 
-  /** A new view hastens only the probes of the members whose buckets it changes. */
+  /** A new view hastens only the probes of the members whose rows it changes. */
   private boolean isProbeDue(Member member, int busyTicks, int idleTicks) {
     return member.detector.isProbeDue(idleTicks)
         || (member.detector.isProbeDue(busyTicks)
             && (member.isBusy()
                 || member.isLoading
-                || member.needsBuckets(getOwnedBuckets().get(member))));
+                || member.needsRows(ownership.findOwnedRows(member, view))));
   }
 
   private void removeMember(@Nullable Member member, String reason) {
@@ -194,15 +208,8 @@ public final class Membership {
   }
 
   private void refreshView() {
-    view = ClusterView.createView(members.values(), failedLinks);
-    ownedBuckets = null;
+    view = ClusterView.createView(members.values(), failedLinks, ownership.getActiveMap()); ownership.handleViewChange();
     listener.handleViewChange(view);
   }
 
-  private Map<Member, OwnedBuckets> getOwnedBuckets() {
-    if (ownedBuckets == null) {
-      ownedBuckets = view.assignBuckets();
-    }
-    return ownedBuckets;
-  }
 }

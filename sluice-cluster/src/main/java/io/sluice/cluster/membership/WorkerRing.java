@@ -1,5 +1,6 @@
 package io.sluice.cluster.membership;
 
+import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.protocol.OwnedBuckets;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.source.TenantBuckets;
@@ -16,25 +17,30 @@ import org.jspecify.annotations.Nullable;
 /**
  * An immutable set of workers in the order of their placement hashes.
  *
- * <p>Rendezvous hashing gives each key a first and a second owner, so adding or losing a worker
- * moves only that worker's keys, and a lost first owner is replaced by the second. Work that needs
- * more workers takes the first owner's successors on the ring, which bounds the peers of a worker
+ * <p>The placement map gives each key a first and a second owner, and a lost first owner is replaced
+ * by the second. Rendezvous hashing supplies the owners that the map lacks. Work that needs more
+ * workers takes the first owner's successors on the ring, which bounds the peers of a worker
  * whatever the size of the cluster.
  */
 public final class WorkerRing {
   private static final int CACHE_SIZE = 1 << 12;
 
-  /** The positions of a key's owners. They are equal only in a ring of one worker. */
-  public record Owners(long key, int firstIndex, int secondIndex) {}
+  /**
+ * The positions of a key's owners. They are equal only in a ring of one worker.
+ *
+ * @param isReplicable whether other workers may cache the key's rows too
+ */
+public record Owners(long key, int firstIndex, int secondIndex, boolean isReplicable) {}
 
   private final Member[] workers;
   private final long[] hashes;
-  private final int threadCount;
+  private final int threadCount; private final PlacementMap map;
 
   /** Direct-mapped. Its entries are immutable, so a race costs only a repeated computation. */
   private final @Nullable Owners[] cachedOwners;
 
-  public WorkerRing(List<Member> members) {
+  public WorkerRing(List<Member> members, PlacementMap map) {
+this.map = map;
     workers = members.toArray(Member[]::new);
     Arrays.sort(workers, Comparator.comparingLong(Member::getPlacementHash));
     hashes = Arrays.stream(workers).mapToLong(Member::getPlacementHash).toArray();
@@ -42,7 +48,11 @@ public final class WorkerRing {
     cachedOwners = new Owners[workers.length > 1 ? CACHE_SIZE : 1];
   }
 
-  public int getWorkerCount() {
+  public PlacementMap getMap() { return map; }
+
+public List<Member> listWorkers() { return List.of(workers); }
+
+public int getWorkerCount() {
     return workers.length;
   }
 
@@ -53,6 +63,11 @@ public final class WorkerRing {
   /** Returns the worker at {@code index}, which wraps around. */
   public Member getWorker(int index) {
     return workers[index % workers.length];
+  }
+
+  /** Returns the index of {@code worker}, which is in the ring. */
+  public int findIndex(Member worker) {
+    return Arrays.binarySearch(hashes, worker.getPlacementHash());
   }
 
   /** Returns the owners of {@code key}. The ring must not be empty. */
@@ -82,7 +97,7 @@ public final class WorkerRing {
     int bestOffset = -1;
     long bestScore = Long.MIN_VALUE;
     for (int offset = 0; offset < workerCount; offset++) {
-      long score = computeScore(key, (startIndex + offset) % workers.length);
+      long score = computeScore(key, hashes[(startIndex + offset) % workers.length]);
       if (score >= bestScore && filter.test(offset)) {
         bestOffset = offset;
         bestScore = score;
@@ -91,44 +106,25 @@ public final class WorkerRing {
     return bestOffset;
   }
 
-  /** Returns the tenant buckets of which each worker is the first or the second owner. */
-  Map<Member, OwnedBuckets> assignBuckets() {
-    Map<Member, OwnedBuckets> buckets = new HashMap<>();
-    for (Member worker : workers) {
-      buckets.put(worker, new OwnedBuckets(new BitSet(), new BitSet()));
-    }
-    for (int bucket = 0; bucket < TenantBuckets.COUNT && workers.length > 0; bucket++) {
-      Owners owners = findOwners(TenantBuckets.getPlacementKey(bucket));
-      Objects.requireNonNull(buckets.get(workers[owners.firstIndex])).first().set(bucket);
-      if (owners.secondIndex != owners.firstIndex) {
-        Objects.requireNonNull(buckets.get(workers[owners.secondIndex])).second().set(bucket);
-      }
-    }
-    return buckets;
-  }
-
-  /** The score must mix both words: a sum of two hashes would give the workers uneven arcs. */
-  private long computeScore(long key, int workerIndex) {
-    return VectorHasher.hashLong(key ^ hashes[workerIndex]);
+/** The score must mix both words: a sum of two hashes would give the workers uneven arcs. */
+  public static long computeScore(long key, long workerHash) {
+    return VectorHasher.hashLong(key ^ workerHash);
   }
 
   private Owners computeOwners(long key) {
-    int firstIndex = 0;
-    int secondIndex = 0;
-    long firstScore = Long.MIN_VALUE;
-    long secondScore = Long.MIN_VALUE;
-    for (int index = 0; index < hashes.length; index++) {
-      long score = computeScore(key, index);
-      if (score >= firstScore) {
-        secondIndex = firstIndex;
-        secondScore = firstScore;
-        firstIndex = index;
-        firstScore = score;
-      } else if (score >= secondScore) {
-        secondIndex = index;
-        secondScore = score;
+    PlacementMap.Entry entry = map.findEntry(key);
+    int firstIndex = findOwnerExcept(key, entry, -1);
+    int secondIndex = workers.length == 1 ? 0 : findOwnerExcept(key, entry, firstIndex);
+    return new Owners(key, firstIndex, secondIndex, entry == null || entry.unit().isReplicable());
+  }
+
+  private int findOwnerExcept(long key, PlacementMap.@Nullable Entry entry, int excludedIndex) {
+    for (long hash : entry == null ? new long[0] : new long[] {entry.firstOwner(), entry.secondOwner()}) {
+      int index = Arrays.binarySearch(hashes, hash);
+      if (index >= 0 && index != excludedIndex) {
+        return index;
       }
     }
-    return new Owners(key, firstIndex, secondIndex);
+    return findOwnerOffset(key, 0, workers.length, index -> index != excludedIndex);
   }
 }

@@ -1,5 +1,6 @@
 package io.sluice.cluster.placement;
 
+import io.sluice.cluster.balance.TenantTraffic;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -19,7 +20,7 @@ final class KeyLoad {
 
   private final AtomicLongArray keyWork = new AtomicLongArray(COUNTER_COUNT);
   private final AtomicLong totalWork =
-      new AtomicLong(PRIOR_QUERY_COUNT * Placement.ATTEMPT_COST_ROWS);
+      new AtomicLong(PRIOR_QUERY_COUNT * TenantTraffic.ATTEMPT_COST_ROWS);
   private final AtomicInteger queryCount = new AtomicInteger();
 
   /**

@@ -1,5 +1,6 @@
 package io.sluice.cluster.placement;
 
+import io.sluice.storage.catalog.Split;
 import io.sluice.cluster.membership.WorkerRing;
 import io.sluice.sql.stage.Topology;
 
@@ -58,7 +59,7 @@ record Parallelism(
   int countRequiredScanWorkers() {
     return hasTenant()
         ? Math.clamp(
-            Math.ceilDiv(countFullPartitions(), getThreadsPerWorker()), 1, getMaxWorkerCount())
+            Math.ceilDiv(countFullPartitions(), getThreadsPerWorker()), 1, getMaxTenantWorkerCount())
         : Math.clamp(countFullPartitions(), getMinWorkerCount(), getMaxWorkerCount());
   }
 
@@ -106,9 +107,7 @@ record Parallelism(
     long partitionCount =
         Math.min(query.estimatedRowCount(), estimateWeightedRowCount()) / rowsPerPartition;
     long limit =
-        Math.min(
-            getMaxWorkerCount(),
-            partitionCount / Math.max(MIN_IDLE_WORKER_PARTITIONS, getThreadsPerWorker()));
+        Math.min(getMaxTenantWorkerCount(), partitionCount / Math.max(MIN_IDLE_WORKER_PARTITIONS, getThreadsPerWorker()));
     int count = 0;
     while (count < limit
         && 2 * ring.getWorker(startIndex + count).countFreeThreads() >= getThreadsPerWorker()) {
@@ -127,11 +126,17 @@ record Parallelism(
     return query.statement().getRowCost().scaleRowCount(query.estimatedRowCount());
   }
 
-  private int getMinWorkerCount() {
+  int getMinWorkerCount() {
     return forcedPartitionCount > 0 ? Math.min(MIN_FORCED_WORKER_COUNT, getMaxWorkerCount()) : 1;
   }
 
-  private int getMaxWorkerCount() {
+  /** A tenant that is too large to replicate is scanned only where it is cached. */
+  private int getMaxTenantWorkerCount() {
+    Split anchor = query.anchorSplit();
+    return anchor == null || query.spansShards() || ring.findOwners(anchor.placementKey()).isReplicable() ? getMaxWorkerCount() : 1;
+  }
+
+  int getMaxWorkerCount() {
     int count = Math.min(ring.getWorkerCount(), MAX_WORKER_COUNT);
     return forcedPartitionCount > 0 ? Math.min(forcedPartitionCount, count) : count;
   }

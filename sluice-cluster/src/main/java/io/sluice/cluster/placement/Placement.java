@@ -1,5 +1,6 @@
 package io.sluice.cluster.placement;
 
+import io.sluice.cluster.balance.TenantTraffic;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.protocol.CostClass;
 import io.sluice.cluster.protocol.ResourceDemand;
@@ -22,8 +23,7 @@ public record Placement(
     List<ScanPlacement> scans,
     int partitionCount,
     boolean isInteractive) {
-  /** The fixed cost of an attempt on a worker, in scanned rows. */
-  static final long ATTEMPT_COST_ROWS = 20_000;
+  
 
   private static final long BASE_BYTES = 256 << 10;
   private static final long STAGE_BYTES = 32 << 10;
@@ -46,7 +46,7 @@ public record Placement(
   public record Share(Member worker, List<List<Split>> splits, long estimatedRowCount) {
     /** Returns the estimated cost, in scanned rows. */
     public long getWork() {
-      return ATTEMPT_COST_ROWS + estimatedRowCount;
+      return TenantTraffic.ATTEMPT_COST_ROWS + estimatedRowCount;
     }
   }
 

@@ -1,5 +1,7 @@
 package io.sluice.cluster.placement;
 
+import java.util.BitSet;
+import io.sluice.storage.source.Shard;
 import io.sluice.storage.catalog.Split;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,18 +12,37 @@ import org.jspecify.annotations.Nullable;
  * @param splits by scan id
  * @param tenant the value in a {@code tenant_column = value} predicate, or null
  * @param anchorSplit the split whose owner the query prefers, or null if it reads none
+ * @param keyedScanIds the scans of tables that have a shard key; nobody may modify the set
  */
 public record PrunedQuery(
     CachedQuery statement,
     List<List<Split>> splits,
     @Nullable String tenant,
     long estimatedRowCount,
-    @Nullable Split anchorSplit) {
+    @Nullable Split anchorSplit, BitSet keyedScanIds) {
   public int countSplits() {
     int splitCount = 0;
     for (List<Split> scanSplits : splits) {
       splitCount += scanSplits.size();
     }
     return splitCount;
+  }
+
+/** Returns whether the query reads a shard, and rows of its table that another unit holds. */
+  boolean spansShards() {
+    for (List<Split> scanSplits : splits) {
+      if (scanSplits.size() > 1 && scanSplits.stream().anyMatch(split -> split.findShard() != null)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether equal shard keys belong to the same unit, in all scans. */
+  boolean readsOneDividedTenant() {
+    return anchorSplit != null
+        && anchorSplit.findShard() instanceof Shard.KeyRange anchor
+        && keyedScanIds.stream().mapToObj(splits::get).flatMap(List::stream)
+            .allMatch(split -> split.findShard() instanceof Shard.KeyRange range && range.tenant().equals(anchor.tenant()));
   }
 }

@@ -1,5 +1,6 @@
 package io.sluice.cluster.placement;
 
+import io.sluice.cluster.balance.TenantTraffic;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.membership.WorkerRing;
@@ -20,7 +21,7 @@ public final class QueryPlacer {
   /** Forced partitions exchange the inputs of their joins even on one worker. */
   private static final Topology FORCED_SINGLE_WORKER = Topology.createParallel(4, 4);
 
-  private final long rowsPerPartition;
+  private final long rowsPerPartition; private final TenantTraffic traffic = new TenantTraffic();
   private final WorkerRangeChooser interactiveRanges;
   private final WorkerRangeChooser longRanges;
 
@@ -41,29 +42,37 @@ public final class QueryPlacer {
       PrunedQuery query, int forcedPartitionCount, ClusterView view, long randomBits) {
     WorkerRing ring = view.connectedWorkers();
     Parallelism parallelism = new Parallelism(query, forcedPartitionCount, rowsPerPartition, ring);
+boolean isInteractive = parallelism.isInteractive();
+    WorkerRangeChooser ranges = isInteractive ? interactiveRanges : longRanges;
+    if (query.spansShards()) {
+      OwnerAssigner owners = new OwnerAssigner(query, (key, rowCount) -> ring.getWorker(
+          query.tenant() == null ? ring.findOwners(key).firstIndex() : ranges.chooseStartIndex(key, rowCount, view, ring, 1, randomBits ^ key)));
+      if (owners.getWorkers().size() <= parallelism.getMaxWorkerCount()) {
+        return placeOnOwners(owners, parallelism, randomBits);
+      }
+    }
     if (parallelism.isSerial()) {
       return placeSingleInstance(query, view, randomBits);
     }
-    boolean isInteractive = parallelism.isInteractive();
-    int startIndex =
-        (isInteractive ? interactiveRanges : longRanges)
-            .chooseStartIndex(
-                query, view, ring, parallelism.countRequiredScanWorkers(), randomBits);
+    int startIndex = ranges.chooseStartIndex(query, view, ring, parallelism.countRequiredScanWorkers(), randomBits);
     Topology topology = parallelism.chooseTopology(startIndex);
     int partitionCount = parallelism.choosePartitionCount(startIndex, topology.workerCount());
     if (partitionCount == 1 && forcedPartitionCount == 0 && isInteractive) {
       return createSingleInstance(query, ring.getWorker(startIndex));
     }
-    PlanForm form =
-        query
-            .statement()
-            .selectForm(
-                forcedPartitionCount > 0 && topology.workerCount() == 1
-                    ? FORCED_SINGLE_WORKER
-                    : topology);
-    ScanAssignment assignment = ScanAssignment.assignScans(query, form, topology, ring, startIndex);
-    return new Placement(
-        form, assignment.shares(), assignment.scans(), partitionCount, isInteractive);
+PlanForm form = selectForm(parallelism, topology);
+    ScanAssignment assignment = ScanAssignment.completeShares(query, form, SplitAssigner.assignSplits(query, form.parallelScanIds(), ring, startIndex, topology.scanWorkerCount()), ring, startIndex, topology.workerCount());
+    return new Placement(form, assignment.shares(), assignment.scans(), partitionCount, isInteractive);
+  }
+
+  public TenantTraffic getTraffic() {
+    return traffic;
+  }
+
+  /** Records the rows that an attempt of {@code query} has scanned. */
+  public void recordAttempt(PrunedQuery query, long scannedRowCount) {
+    Split anchor = query.anchorSplit();
+    traffic.recordAttempt(anchor == null || query.tenant() == null ? null : anchor.tenant(), scannedRowCount, query.estimatedRowCount());
   }
 
   /** Places the single-stage form on one worker. The view must have a worker. */
@@ -95,6 +104,27 @@ public final class QueryPlacer {
       owner = view.workers().getWorker(owners.secondIndex());
     }
     return worker.isColderThan(owner) ? createSingleInstance(query, owner) : null;
+  }
+
+  private static Placement placeOnOwners(OwnerAssigner owners, Parallelism parallelism, long randomBits) {
+    PrunedQuery query = parallelism.query();
+    WorkerRing ring = parallelism.ring();
+    int ownerCount = owners.getWorkers().size();
+    Member firstWorker = owners.getWorkers().get(Math.floorMod(randomBits, ownerCount));
+    int firstIndex = ring.findIndex(firstWorker);
+    int workerCount = Math.max(ownerCount, parallelism.getMinWorkerCount());
+    int partitionCount = parallelism.choosePartitionCount(firstIndex, workerCount);
+    boolean isForced = parallelism.forcedPartitionCount() > 0;
+    PlanForm form = selectForm(parallelism, !isForced && ownerCount > 1 && query.readsOneDividedTenant() ? Topology.createSharded(ownerCount) : Topology.createParallel(workerCount, ownerCount));
+    if (form.parallelStageCount() == 0 || (partitionCount == 1 && !isForced && parallelism.isInteractive())) {
+      return createSingleInstance(query, firstWorker);
+    }
+    ScanAssignment assignment = ScanAssignment.completeShares(query, form, owners.listShares(firstWorker, form.parallelScanIds()), ring, firstIndex, workerCount);
+    return new Placement(form, assignment.shares(), assignment.scans(), partitionCount, parallelism.isInteractive());
+  }
+
+  private static PlanForm selectForm(Parallelism parallelism, Topology topology) {
+    return parallelism.query().statement().selectForm(parallelism.forcedPartitionCount() > 0 && topology.workerCount() == 1 ? FORCED_SINGLE_WORKER : topology);
   }
 
   private static Placement createSingleInstance(PrunedQuery query, Member worker) {

@@ -1,5 +1,6 @@
 package io.sluice.cluster.placement;
 
+import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.membership.WorkerRing;
 import io.sluice.execution.exchange.ScanPlacement;
 import io.sluice.sql.stage.Topology;
@@ -15,21 +16,15 @@ import java.util.List;
  * @param scans by scan id
  */
 record ScanAssignment(List<Placement.Share> shares, List<ScanPlacement> scans) {
-  /**
-   * Divides the splits among the first {@code topology.scanWorkerCount()} workers from {@code
-   * startIndex} on.
+/**
+   * Completes the {@code scanShares} with workers that get no splits, from {@code startIndex} on, until there are {@code workerCount}.
    *
    * <p>A small scan that feeds a broadcast is repeated on each consumer instead. It then stays off
    * the network, and shares its dictionaries with the rows that probe it.
    */
-  static ScanAssignment assignScans(
-      PrunedQuery query, PlanForm form, Topology topology, WorkerRing ring, int startIndex) {
+  static ScanAssignment completeShares(PrunedQuery query, PlanForm form, List<Placement.Share> scanShares, WorkerRing ring, int startIndex, int workerCount) {
     int scanCount = query.splits().size();
-    SplitAssigner assigner = new SplitAssigner(ring, startIndex, topology.scanWorkerCount());
-    for (int scanId = 0; scanId < scanCount; scanId++) {
-      assigner.assignScan(query.splits().get(scanId), form.parallelScanIds().get(scanId));
-    }
-    List<Placement.Share> shares = new ArrayList<>(assigner.listShares());
+    List<Placement.Share> shares = new ArrayList<>(scanShares);
     List<ScanPlacement> scans = new ArrayList<>(scanCount);
     for (int scanId = 0; scanId < scanCount; scanId++) {
       BitSet workerIndexes = new BitSet();
@@ -42,17 +37,16 @@ record ScanAssignment(List<Placement.Share> shares, List<ScanPlacement> scans) {
     form.replicableScans()
         .forEach(
             (scanId, drivingScanIds) -> assignment.replicateIfSmall(query, scanId, drivingScanIds));
-    while (shares.size() < topology.workerCount()) {
-      shares.add(
-          new Placement.Share(
-              ring.getWorker(startIndex + shares.size()),
-              Collections.nCopies(scanCount, List.of()),
-              0));
+for (int index = startIndex; shares.size() < workerCount; index++) {
+      Member worker = ring.getWorker(index);
+      if (scanShares.stream().noneMatch(share -> share.worker() == worker)) {
+        shares.add(new Placement.Share(worker, Collections.nCopies(scanCount, List.of()), 0));
+      }
     }
     return assignment;
   }
 
-  /** Replicates a scan unless its further copies would have more rows than those that probe it. */
+  /** Replicates a scan unless it is divided into shards, or its further copies would have more rows than those that probe it. */
   private void replicateIfSmall(PrunedQuery query, int scanId, List<Integer> drivingScanIds) {
     BitSet consumerIndexes = new BitSet();
     long probeRowCount = 0;
@@ -61,8 +55,7 @@ record ScanAssignment(List<Placement.Share> shares, List<ScanPlacement> scans) {
       probeRowCount += countRows(query.splits().get(drivingScanId));
     }
     List<Split> splits = query.splits().get(scanId);
-    if (consumerIndexes.isEmpty()
-        || countRows(splits) * (consumerIndexes.cardinality() - 1) > probeRowCount) {
+    if (consumerIndexes.isEmpty() || (query.keyedScanIds().get(scanId) && query.spansShards()) || countRows(splits) * (consumerIndexes.cardinality() - 1) > probeRowCount) {
       return;
     }
     scans.set(scanId, new ScanPlacement(consumerIndexes, true));
@@ -76,7 +69,7 @@ record ScanAssignment(List<Placement.Share> shares, List<ScanPlacement> scans) {
     }
   }
 
-  private static long countRows(List<Split> splits) {
+  static long countRows(List<Split> splits) {
     long rowCount = 0;
     for (Split split : splits) {
       rowCount += split.estimatedRowCount();

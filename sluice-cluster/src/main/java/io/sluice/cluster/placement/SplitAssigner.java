@@ -1,5 +1,6 @@
 package io.sluice.cluster.placement;
 
+import java.util.BitSet;
 import io.sluice.cluster.membership.WorkerRing;
 import io.sluice.storage.catalog.Split;
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ final class SplitAssigner {
   private final List<List<List<Split>>> splitsByWorker = new ArrayList<>();
   private final long[] totalRowCounts;
 
-  SplitAssigner(WorkerRing ring, int startIndex, int workerCount) {
+  private SplitAssigner(WorkerRing ring, int startIndex, int workerCount) {
     this.ring = ring;
     this.startIndex = startIndex;
     this.workerCount = workerCount;
@@ -43,8 +44,17 @@ final class SplitAssigner {
     }
   }
 
+  /** Returns the shares of the {@code workerCount} workers from {@code startIndex} on. */
+  static List<Placement.Share> assignSplits(PrunedQuery query, BitSet parallelScanIds, WorkerRing ring, int startIndex, int workerCount) {
+    SplitAssigner assigner = new SplitAssigner(ring, startIndex, workerCount);
+    for (int scanId = 0; scanId < query.splits().size(); scanId++) {
+      assigner.assignScan(query.splits().get(scanId), parallelScanIds.get(scanId));
+    }
+    return assigner.listShares();
+  }
+
   /** Assigns the next scan. Unless it {@code isParallel}, the first worker gets all of it. */
-  void assignScan(List<Split> splits, boolean isParallel) {
+  private void assignScan(List<Split> splits, boolean isParallel) {
     splitsByWorker.forEach(scans -> scans.add(new ArrayList<>(0)));
     if (!isParallel || workerCount == 1) {
       splits.forEach(split -> addSplit(0, split));
@@ -73,7 +83,7 @@ final class SplitAssigner {
     }
   }
 
-  List<Placement.Share> listShares() {
+  private List<Placement.Share> listShares() {
     List<Placement.Share> shares = new ArrayList<>(workerCount);
     for (int index = 0; index < workerCount; index++) {
       shares.add(

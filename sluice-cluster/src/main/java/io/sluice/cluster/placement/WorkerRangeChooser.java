@@ -1,5 +1,6 @@
 package io.sluice.cluster.placement;
 
+import io.sluice.cluster.balance.TenantTraffic;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.membership.WorkerRing;
@@ -33,6 +34,12 @@ final class WorkerRangeChooser {
   /** Each takes all of a worker's threads, but not all the time. */
   private static final int LONG_ATTEMPTS_PER_WORKER = 2;
 
+  /**
+   * A unit that is too large to replicate goes to its second owner only if the first has this many
+   * times the work. The second owner's memory is meant for its own units.
+   */
+  private static final int OVERLOAD_FACTOR = 3;
+
   private final boolean isInteractive;
   private final IntSupplier attemptCount;
   private final KeyLoad keyLoad = new KeyLoad();
@@ -50,10 +57,15 @@ final class WorkerRangeChooser {
     if (query.anchorSplit() == null || workerCount == ringSize) {
       return Math.floorMod(randomBits, ringSize);
     }
-    long key = query.anchorSplit().placementKey();
+    return chooseStartIndex(query.anchorSplit().placementKey(), query.estimatedRowCount(), view, ring, workerCount, randomBits);
+  }
+
+  /** The same, for a range that reads {@code rowCount} rows of {@code key}. */
+  int chooseStartIndex(long key, long rowCount, ClusterView view, WorkerRing ring, int workerCount, long randomBits) {
+    int ringSize = ring.getWorkerCount();
     double share =
         keyLoad.recordWork(
-            key, workerCount * Placement.ATTEMPT_COST_ROWS + query.estimatedRowCount());
+            key, workerCount * TenantTraffic.ATTEMPT_COST_ROWS + rowCount);
     WorkerRing.Owners owners = ring.findOwners(key);
     int chosenIndex = owners.firstIndex();
     if (isColdAndBusy(ring.getWorker(chosenIndex), ring.getWorker(owners.secondIndex()))) {
@@ -62,6 +74,11 @@ final class WorkerRangeChooser {
     if (share * ringSize < MIN_REPLICATED_LOAD * workerCount
         || hasCapacity(ring, chosenIndex, workerCount)) {
       return chosenIndex;
+    }
+    if (!owners.isReplicable()) {
+      Member second = ring.getWorker(owners.secondIndex());
+      boolean isOverloaded = isInteractive && sumLoad(ring, chosenIndex, 1) > OVERLOAD_FACTOR * (second.getWorkPerThread() + rowCount);
+      return isOverloaded && !isColdAndBusy(second, ring.getWorker(chosenIndex)) ? owners.secondIndex() : chosenIndex;
     }
     double busyWorkerCount = Math.min(ringSize, estimateBusyWorkers(view, ring) * workerCount);
     int successorCount = Math.min(ringSize - 1, (int) (OWNER_SLACK * share * busyWorkerCount));

@@ -12,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  * Renews a session's lease and asks for a {@link StatusMessage}.
  *
  * @param joinTarget the target of the {@link JoinMessage} if the probe opens the session, else null
- * @param ownedBuckets null if they are unchanged
+ * @param ownedRows null if they are unchanged
+ * @param mapVersion that of the coordinator's latest placement map
+ * @param map that map, if the node may lack it
  */
 public record ProbeMessage(
     long sessionId,
     @Nullable NodeAddress joinTarget,
-    @Nullable OwnedBuckets ownedBuckets,
+    @Nullable OwnedRows ownedRows, long mapVersion, @Nullable PlacementMap map,
     List<RemoteCpu> remoteCpuTimes)
     implements Message {
   public static final MessageType<ProbeMessage> TYPE =
@@ -37,10 +39,9 @@ public record ProbeMessage(
     if (joinTarget != null) {
       joinTarget.encode(output);
     }
-    output.writeBoolean(ownedBuckets != null);
-    if (ownedBuckets != null) {
-      ownedBuckets.encode(output);
-    }
+    output.writeBoolean(ownedRows != null);
+    if (ownedRows != null) {
+      ownedRows.encode(output); } PlacementMap.encode(output.writeLong(mapVersion), map);
     WirePrimitives.writeList(
         output, remoteCpuTimes, time -> output.writeLong(time.attemptId).writeLong(time.cpuNanos));
   }
@@ -49,7 +50,7 @@ public record ProbeMessage(
     return new ProbeMessage(
         input.readLong(),
         input.readBoolean() ? NodeAddress.decode(input) : null,
-        input.readBoolean() ? OwnedBuckets.decode(input) : null,
+        input.readBoolean() ? OwnedRows.decode(input) : null, input.readLong(), PlacementMap.decode(input),
         WirePrimitives.readList(input, () -> new RemoteCpu(input.readLong(), input.readLong())));
   }
 }

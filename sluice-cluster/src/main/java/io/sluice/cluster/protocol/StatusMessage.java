@@ -1,5 +1,6 @@
 package io.sluice.cluster.protocol;
 
+import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.transport.Message;
@@ -11,12 +12,15 @@ import java.util.List;
  *
  * @param isDraining whether the node is about to stop, and so wants no new attempts
  * @param isLoading whether the worker has just started, and is loading its cache
+ * @param isPreloading whether it is still loading the rows of which it is the first owner
+ * @param mapVersion that of the node's placement map
+ * @param map that map, if it is newer than the coordinator's
  * @param attempts the session's attempts that have run since the previous status
  */
 public record StatusMessage(
     long sessionId,
     boolean isDraining,
-    boolean isLoading,
+    boolean isLoading, boolean isPreloading, long mapVersion, @Nullable PlacementMap map,
     NodeUsage usage,
     List<AttemptUsage> attempts)
     implements Message {
@@ -30,7 +34,9 @@ public record StatusMessage(
 
   @Override
   public void encode(ByteBuf output) {
-    usage.encode(output.writeLong(sessionId).writeBoolean(isDraining).writeBoolean(isLoading));
+    output.writeLong(sessionId).writeBoolean(isDraining).writeBoolean(isLoading);
+PlacementMap.encode(output.writeBoolean(isPreloading).writeLong(mapVersion), map);
+usage.encode(output);
     WirePrimitives.writeList(output, attempts, attempt -> attempt.encode(output));
   }
 
@@ -39,7 +45,7 @@ public record StatusMessage(
         input.readLong(),
         input.readBoolean(),
         input.readBoolean(),
-        NodeUsage.decode(input),
+        input.readBoolean(), input.readLong(), PlacementMap.decode(input), NodeUsage.decode(input),
         WirePrimitives.readList(input, () -> AttemptUsage.decode(input)));
   }
 }

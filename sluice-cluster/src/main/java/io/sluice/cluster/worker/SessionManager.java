@@ -1,5 +1,7 @@
 package io.sluice.cluster.worker;
 
+import java.util.concurrent.atomic.AtomicReference;
+import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.protocol.AttemptUsage;
@@ -42,6 +44,10 @@ public final class SessionManager {
   private final @Nullable SegmentCache segmentCache;
   private final Map<NodeAddress, CoordinatorSession> sessions = new ConcurrentHashMap<>();
   private final LongAdder liveInstanceCount = new LongAdder();
+  
+  /** Kept for coordinators that start later. */
+  private final AtomicReference<PlacementMap> placementMap = new AtomicReference<>(PlacementMap.EMPTY);
+
   private volatile boolean isDraining;
   private volatile boolean isClosed;
 
@@ -65,7 +71,7 @@ public final class SessionManager {
   /** Tells the coordinators to send no further attempts. */
   public void startDraining() {
     isDraining = true;
-    sessions.values().forEach(session -> sendStatus(session, List.of()));
+    sessions.values().forEach(session -> sendStatus(session, Long.MAX_VALUE, List.of()));
   }
 
   /** Returns whether the node has a session, and has warmed up if it is a worker. */
@@ -129,9 +135,10 @@ public final class SessionManager {
       }
     }
     session.renewLease();
-    if (segmentCache != null && probe.ownedBuckets() != null) {
-      segmentCache.setOwnership(probe.ownedBuckets().first(), probe.ownedBuckets().second());
-    }
+    if (probe.map() instanceof PlacementMap map) {
+  placementMap.updateAndGet(known -> map.getVersion() > known.getVersion() ? map : known);
+}
+if (segmentCache != null && probe.ownedRows() != null) { segmentCache.setOwnership(probe.ownedRows()); }
     for (ProbeMessage.RemoteCpu remoteCpu : probe.remoteCpuTimes()) {
       WorkerAttempt attempt = session.findAttempt(remoteCpu.attemptId());
       if (attempt != null) {
@@ -140,17 +147,18 @@ public final class SessionManager {
     }
     List<AttemptUsage> progress = new ArrayList<>();
     session.getAttempts().forEach(attempt -> attempt.reportProgress(progress));
-    sendStatus(session, progress);
+    sendStatus(session, probe.mapVersion(), progress);
     session.getAttempts().forEach(WorkerAttempt::spillIfIdle);
   }
 
-  private void sendStatus(CoordinatorSession session, List<AttemptUsage> progress) {
+  private void sendStatus(CoordinatorSession session, long coordinatorMapVersion, List<AttemptUsage> progress) {
+PlacementMap map = placementMap.get();
     session.sendMessage(
         Transport.CONTROL_PRIORITY,
         new StatusMessage(
             session.getSessionId(),
             isDraining,
-            segmentCache != null && segmentCache.getWarmUp().isLoading(),
+            segmentCache != null && segmentCache.getWarmUp().isLoading(), segmentCache != null && segmentCache.isPreloading(), map.getVersion(), map.getVersion() > coordinatorMapVersion ? map : null,
             measureUsage(),
             progress));
   }

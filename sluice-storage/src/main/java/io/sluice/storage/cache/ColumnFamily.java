@@ -46,9 +46,10 @@ final class ColumnFamily {
   /** The schema of the first table in which the column was found to repeat. */
   private volatile @Nullable List<Column> referencingColumns;
 
-  ColumnFamily(Column column, CacheResources resources) {
+  /** Creates the family of {@code column} among the rows that {@code scopeId} identifies. */
+ColumnFamily(Column column, long scopeId, CacheResources resources) {
     this.type = column.type();
-    this.id = VectorHasher.hashValue(Value.fromText(column.type() + " " + column.name()));
+    this.id = scopeId ^ VectorHasher.hashValue(Value.fromText(column.type() + " " + column.name()));
     this.resources = resources;
     this.maxDictionaryBytes =
         Math.min(

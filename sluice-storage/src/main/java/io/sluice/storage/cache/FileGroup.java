@@ -84,7 +84,7 @@ public final class FileGroup extends CacheItem {
   FileGroup(CachedTable table, List<FilePart> parts, long manifestKey) {
     this.table = table;
     this.parts = parts;
-    this.id = FilePart.hashIds(parts);
+    this.id = VectorHasher.hashWords(table.getDefinition().getId(), FilePart.hashIds(parts));
     this.manifestKey = manifestKey;
     this.firstRows = new int[parts.size() + 1];
     for (int index = 0; index < parts.size(); index++) {

@@ -218,7 +218,7 @@ final class GroupMerge {
       }
     }
     writer.addDirectories(
-        buckets, rowCounts, key -> separateKeys.contains(key) || loader.hasDictionary(key));
+        buckets, rowCounts, key -> separateKeys.contains(key) || loader.hasDictionary(merged, key));
   }
 
   /** Returns the sources of each merged segment. A remainder may be divided among several. */

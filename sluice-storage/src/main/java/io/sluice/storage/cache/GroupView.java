@@ -76,7 +76,7 @@ public final class GroupView {
     return !absentParts.isEmpty();
   }
 
-  Manifest getManifest() {
+  public Manifest getManifest() {
     return manifest;
   }
 

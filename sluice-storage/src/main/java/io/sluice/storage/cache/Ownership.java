@@ -1,37 +1,55 @@
 package io.sluice.storage.cache;
 
+import io.sluice.storage.source.TableDefinition;
+import java.util.stream.Stream;
+import io.sluice.storage.source.ShardFilter;
+import io.sluice.storage.source.Shard;
 import io.sluice.storage.source.TenantBuckets;
 import java.util.BitSet;
 
-/** The tenant buckets that a worker loads ahead of their queries. Thread-safe. */
+/** The tenant buckets and shards that a worker loads ahead of their queries. Thread-safe. */
 final class Ownership {
   /** Tenants of which the worker is the second owner only fill this share of the pool. */
   private static final double STANDBY_MEMORY_LIMIT = 0.6;
 
   private final EvictionQueue queue;
-  private volatile BitSet ownedBuckets = TenantBuckets.selectAllBuckets();
-  private volatile BitSet standbyBuckets = new BitSet();
+private volatile OwnedRows rows = new OwnedRows(TenantBuckets.selectAllBuckets(), new BitSet());
 
   Ownership(EvictionQueue queue) {
     this.queue = queue;
   }
 
-  /**
-   * Takes over both sets, which nobody may modify afterwards. Returns whether they have changed.
-   */
-  boolean setBuckets(BitSet owned, BitSet standby) {
-    boolean hasChanged = !owned.equals(ownedBuckets) || !standby.equals(standbyBuckets);
-    ownedBuckets = owned;
-    standbyBuckets = standby;
+/** Returns whether {@code ownedRows} differ from the previous ones. */
+  boolean setRows(OwnedRows ownedRows) {
+    boolean hasChanged = !ownedRows.equals(rows);
+    rows = ownedRows;
     return hasChanged;
   }
 
-  BitSet getOwnedBuckets() {
-    return ownedBuckets;
+  /** Returns a new set of the buckets of {@code table} that this worker owns, first or second. */
+  BitSet listBuckets(TableDefinition table, boolean isStandby) {
+    OwnedRows current = rows;
+    OwnedRows.Units units = isStandby ? current.second() : current.first();
+    BitSet buckets = new BitSet();
+    if (table.getLayout().findShard() instanceof Shard shard) {
+      buckets.set(shard.getBucket(), units.shards().contains(shard));
+    } else if (table.getLayout().tenantColumnIndex() >= 0) {
+      buckets.or(units.buckets());
+      if (!current.shardKeys().indexesByTableId().containsKey(table.getId())) {
+        units.shards().forEach(shard -> buckets.set(shard.getBucket()));
+      }
+    }
+    return buckets;
   }
 
-  BitSet getStandbyBuckets() {
-    return standbyBuckets;
+  /** Returns the shards of the undivided {@code table} that this worker owns, first or second. */
+  Stream<ShardFilter> listShards(TableDefinition table) {
+    OwnedRows current = rows;
+    Integer keyIndex = current.shardKeys().indexesByTableId().get(table.getId());
+    return keyIndex == null
+        ? Stream.empty()
+        : Stream.concat(current.first().shards().stream(), current.second().shards().stream())
+            .map(shard -> new ShardFilter(shard, keyIndex));
   }
 
   boolean hasStandbyRoom(long bytes) {
@@ -48,10 +66,8 @@ final class Ownership {
    */
   BitSet listActiveBuckets(CachedTable table, boolean includesWideScans) {
     BitSet buckets = table.listUsedBuckets(includesWideScans);
-    if (table.getDefinition().getLayout().tenantColumnIndex() >= 0) {
-      buckets.or(ownedBuckets);
-      buckets.or(standbyBuckets);
-    }
+buckets.or(listBuckets(table.getDefinition(), false));
+buckets.or(listBuckets(table.getDefinition(), true));
     return buckets;
   }
 }

@@ -1,5 +1,6 @@
 package io.sluice.storage.cache;
 
+import java.util.stream.Stream;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.cache.BackgroundQueue.LoadPriority;
 import io.sluice.storage.source.Manifest;
@@ -88,15 +89,11 @@ public final class Preloader {
   public CompletableFuture<Void> loadArrivals(Manifest manifest, BitSet columns) {
     Target target = updateTarget(manifest, columns, true);
     return steps.submitFirst(
-        LoadPriority.ARRIVAL,
-        List.of(manifest),
-        _ -> {
+        LoadPriority.ARRIVAL, cache.listActiveShards(manifest), shard -> {
           if (!isTarget(target)) {
             return BackgroundQueue.DONE;
           }
-          CachedTable table = cache.getTable(manifest.table());
-          List<FileGroup> newGroups =
-              table.openCover(manifest).views().stream()
+          CachedTable table = cache.getTable(shard.table()); List<FileGroup> newGroups = table.openCover(shard).views().stream()
                   .map(GroupView::getGroup)
                   .filter(group -> !group.isPreloaded)
                   .toList();
@@ -115,7 +112,7 @@ public final class Preloader {
                       .map(group ->
                           loadArrival(target, group, table.listColumns(columnIndexes))
                               .thenRun(() -> group.isBusy.set(false))))
-              .thenRun(() -> cache.scheduleMerge(manifest));
+              .thenRun(() -> cache.scheduleMerge(shard));
         });
   }
 
@@ -234,21 +231,10 @@ public final class Preloader {
     if (manifest.table().getLayout().tenantColumnIndex() < 0 || !mayLoad.test(0)) {
       return BackgroundQueue.DONE;
     }
-    BitSet buckets =
-        priority.isStandby() ? ownership.getStandbyBuckets() : ownership.getOwnedBuckets();
-    CachedTable table = cache.getTable(manifest.table());
-    List<CachedColumn> columns = table.listColumns(columnIndexes);
-
-    boolean isOverflow = priority.isOverflow();
-    LoadCause cause = isOverflow ? LoadCause.OVERFLOW : LoadCause.SPECULATION;
+    LoadCause cause = priority.isOverflow() ? LoadCause.OVERFLOW : LoadCause.SPECULATION;
     List<SegmentLoad> loads =
-        table.openCover(manifest).views().reversed().stream()
-            .map(GroupView::getGroup)
-            .flatMap(group ->
-                (isOverflow
-                        ? loader.planUnstoredLoads(group, buckets, columns)
-                        : loader.planMissingLoads(group, buckets, columns, cause))
-                    .stream())
+        cache.listActiveShards(manifest).stream()
+            .flatMap(shard -> planShardLoads(shard, columnIndexes, priority))
             // Large tenants share few row groups with others, and their streams cost the most.
             .sorted(Comparator.comparingInt(load -> load.keys().size()))
             .toList();
@@ -262,18 +248,27 @@ public final class Preloader {
                     load.estimateScratchBytes() + SegmentLoad.estimateResultBytes(List.of(load))));
   }
 
+  private Stream<SegmentLoad> planShardLoads(Manifest manifest, BitSet columnIndexes, LoadPriority priority) {
+    BitSet buckets = ownership.listBuckets(manifest.table(), priority.isStandby());
+    if (buckets.isEmpty()) {
+      return Stream.empty();
+    }
+    CachedTable table = cache.getTable(manifest.table());
+    List<CachedColumn> columns = table.listColumns(columnIndexes);
+    return table.openCover(manifest).views().reversed().stream()
+        .map(GroupView::getGroup)
+        .flatMap(group -> (priority.isOverflow() ? loader.planUnstoredLoads(group, buckets, columns) : loader.planMissingLoads(group, buckets, columns, LoadCause.SPECULATION)).stream());
+  }
+
   private CompletableFuture<Void> releaseForMerge(Target target, int passNumber) {
     Manifest manifest;
     synchronized (this) {
       manifest = target.manifest;
     }
     if (isCurrent(target, passNumber) && manifest.parts().size() > 1) {
-      Cover cover = cache.getTable(manifest.table()).findKnownCover(manifest);
-      if (cover != null) {
-        cover.views().forEach(view -> view.getGroup().isDivided = false);
-        cache.scheduleMerge(manifest);
-      }
-    }
+for (Manifest shard : cache.listActiveShards(manifest)) {
+ Cover cover = cache.getTable(shard.table()).findKnownCover(shard);
+ if (cover != null) { cover.views().forEach(view -> view.getGroup().isDivided = false); cache.scheduleMerge(shard); } } }
     return BackgroundQueue.DONE;
   }
 

@@ -1,5 +1,10 @@
 package io.sluice.storage.cache;
 
+import io.sluice.storage.source.TableLayout;
+import java.util.Optional;
+import io.sluice.storage.source.Shard;
+import java.util.stream.Stream;
+import io.sluice.storage.source.ShardFilter;
 import io.sluice.columnar.Column;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
@@ -42,7 +47,10 @@ public final class SegmentCache {
   private final WarmUp warmUp;
   private final AtomicInteger coldScanCount = new AtomicInteger();
   private final Map<Long, CachedTable> tables = new ConcurrentHashMap<>();
-  private final Map<Column, ColumnFamily> families = new ConcurrentHashMap<>();
+  
+  /** Each range of keys has dictionaries of its own, and all other rows share those of the empty key. */
+  private final Map<Optional<Shard>, Map<Column, ColumnFamily>> families = new ConcurrentHashMap<>();
+
   private volatile BiConsumer<TableDefinition, BitSet> hotColumnListener = (_, _) -> {};
 
   /** Creates a cache whose background work runs on {@code ioExecutor}. */
@@ -89,7 +97,7 @@ public final class SegmentCache {
 
   /** Gives up all buckets until coordinators assign some; see {@link WarmUp#startLoading}. */
   public void startWarmUp(LongSupplier compilationMillis) {
-    ownership.setBuckets(new BitSet(), new BitSet());
+    ownership.setRows(new OwnedRows(new BitSet(), new BitSet()));
     warmUp.startLoading(compilationMillis);
   }
 
@@ -107,24 +115,28 @@ public final class SegmentCache {
         ? table
         : tables.computeIfAbsent(
             definition.getId(),
-            _ -> new CachedTable(definition, resources, this::getFamily, this::scheduleMerge));
+            _ -> new CachedTable(definition, resources, column -> getFamily(definition.getLayout(), column), this::scheduleMerge));
   }
 
   /**
-   * Sets the tenant buckets that are loaded ahead of their queries: first {@code owned}, and then
-   * {@code standby}. Nobody may modify them afterwards. They do not limit what a scan may read.
+   * Sets the rows that are loaded ahead of their queries. They do not limit what a scan may read.
    */
-  public void setOwnership(BitSet owned, BitSet standby) {
-    if (ownership.setBuckets(owned, standby)) {
+  public void setOwnership(OwnedRows rows) {
+    if (ownership.setRows(rows)) {
       steps.pauseStandby(STANDBY_DELAY);
       preloader.repeatPasses();
     }
     warmUp.recordBuckets();
   }
 
-  /** Returns the buckets whose queries are placed on this worker. Nobody may modify them. */
-  public BitSet getOwnedBuckets() {
-    return ownership.getOwnedBuckets();
+/** Returns a new set of the buckets of {@code table} whose queries are placed on this worker. */
+  public BitSet listOwnedBuckets(CachedTable table) {
+    return ownership.listBuckets(table.getDefinition(), false);
+  }
+
+  /** Returns whether rows of which this worker is the first owner are being loaded ahead. */
+  public boolean isPreloading() {
+    return steps.isBusy(BackgroundQueue.LoadPriority.OWNED) || steps.isBusy(BackgroundQueue.LoadPriority.OVERFLOW);
   }
 
   /** Starts removing the rows of {@code partIds}, which have left their tables. */
@@ -162,8 +174,8 @@ public final class SegmentCache {
     columns.stream()
         .filter(column -> !column.isDerived())
         .forEach(column -> columnIndexes.set(column.getIndex()));
-    preloader.addHotColumns(view.getManifest(), columnIndexes);
-    hotColumnListener.accept(view.getManifest().table(), columnIndexes);
+    Manifest manifest = view.getManifest().selectShard(null);
+preloader.addHotColumns(manifest, columnIndexes); hotColumnListener.accept(manifest.table(), columnIndexes);
   }
 
   /** Notes that a tenant's query has read from disk. After a restart, that shows what is hot. */
@@ -247,6 +259,21 @@ public final class SegmentCache {
     }
   }
 
+  /**
+   * Returns {@code manifest} in each shard that this worker owns or has recently scanned, and last
+   * in the whole table.
+   */
+  List<Manifest> listActiveShards(Manifest manifest) {
+    Stream<ShardFilter> scannedShards =
+        tables.values().stream()
+            .filter(table -> table.getDefinition().selectShard(null).getId() == manifest.table().getId() && !table.listUsedBuckets(false).isEmpty())
+            .flatMap(table -> Stream.ofNullable(table.getDefinition().getLayout().shardFilter()));
+    return Stream.concat(
+            Stream.concat(ownership.listShards(manifest.table()), scannedShards).distinct().map(manifest::selectShard),
+            Stream.of(manifest))
+        .toList();
+  }
+
   void scheduleMerge(Manifest manifest) {
     merges.scheduleMerge(manifest);
   }
@@ -254,9 +281,9 @@ public final class SegmentCache {
   /**
    * When memory is full, a few new rows must not keep a rarely used tenant's dictionaries in it.
    */
-  private boolean hasDictionary(SegmentKey key) {
+  private boolean hasDictionary(TableLayout layout, SegmentKey key) {
     int minRowCount = resources.queue().isFull() ? EncodedColumn.BLOCK_ROW_COUNT : 0;
-    for (ColumnFamily family : families.values()) {
+    for (ColumnFamily family : getFamilies(layout).values()) {
       if (family.hasDictionaries() && family.countAttachedRows(key) > minRowCount) {
         return true;
       }
@@ -264,7 +291,16 @@ public final class SegmentCache {
     return false;
   }
 
-  private ColumnFamily getFamily(Column column) {
-    return families.computeIfAbsent(column, _ -> new ColumnFamily(column, resources));
+private ColumnFamily getFamily(TableLayout layout, Column column) {
+    long scopeId = findKeyRange(layout).map(Shard::getPlacementKey).orElse(0L);
+    return getFamilies(layout).computeIfAbsent(column, _ -> new ColumnFamily(column, scopeId, resources));
+  }
+
+  private Map<Column, ColumnFamily> getFamilies(TableLayout layout) {
+    return families.computeIfAbsent(findKeyRange(layout), _ -> new ConcurrentHashMap<>());
+  }
+
+  private static Optional<Shard> findKeyRange(TableLayout layout) {
+    return Optional.ofNullable(layout.findShard()).filter(Shard.KeyRange.class::isInstance);
   }
 }

@@ -1,5 +1,7 @@
 package io.sluice.storage.cache;
 
+import io.sluice.storage.source.TableLayout;
+import java.util.function.BiPredicate;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.ExtractRequest;
@@ -28,7 +30,7 @@ public final class SegmentLoader {
   private final EvictionQueue queue;
   private final ExtractServer extractServer;
   private final BackgroundQueue steps;
-  private final Predicate<SegmentKey> hasDictionary;
+  private final BiPredicate<TableLayout, SegmentKey> hasDictionary;
   private final long maxScratchBytes;
   private final LoadClaims claims;
   private final SegmentWriter segmentWriter;
@@ -40,7 +42,7 @@ public final class SegmentLoader {
       EvictionQueue queue,
       ExtractServer extractServer,
       BackgroundQueue steps,
-      Predicate<SegmentKey> hasDictionary) {
+      BiPredicate<TableLayout, SegmentKey> hasDictionary) {
     this.steps = steps;
     this.queue = queue;
     this.extractServer = extractServer;
@@ -171,8 +173,7 @@ public final class SegmentLoader {
     return outcome;
   }
 
-  boolean hasDictionary(SegmentKey key) {
-    return hasDictionary.test(key);
+  boolean hasDictionary(FileGroup group, SegmentKey key) { return hasDictionary.test(group.getLayout(), key);
   }
 
   private LoadOutcome runLoad(SegmentLoad load, LoadCause cause) {
@@ -219,8 +220,10 @@ public final class SegmentLoader {
       return false;
     }
     Map<SegmentKey, Integer> rowCounts = builder.getBuilder().countTenants();
-    writer.addDirectories(
-        writer.restoreDirectories(builder.getBuilder().getBuckets()), rowCounts, hasDictionary);
+    FileGroup group = builder.load.group();
+ // A shard has rows in one bucket only.
+ BitSet countedBuckets = group.getLayout().findShard() == null ? builder.getBuilder().getBuckets() : buckets;
+ writer.addDirectories(writer.restoreDirectories(countedBuckets), rowCounts, key -> hasDictionary(group, key));
     return true;
   }
 

@@ -1,5 +1,6 @@
 package io.sluice.storage.catalog;
 
+import io.sluice.storage.source.ShardKeys;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.Column;
@@ -72,6 +73,12 @@ public final class CatalogSnapshot implements CatalogMetadata {
   @Override
   public int getShardKeyIndex(String tableName) {
     return shardKeyIndexes.getOrDefault(tableName, -1);
+  }
+
+  public ShardKeys collectShardKeys() {
+    Map<Long, Integer> indexes = new HashMap<>();
+    shardKeyIndexes.forEach((name, index) -> indexes.put(requireNonNull(tablesByName.get(name)).getDefinitionId(), index));
+    return new ShardKeys(indexes);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.sluice.storage.catalog;
 
+import java.util.stream.LongStream;
+import java.util.List;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Value;
@@ -91,6 +93,18 @@ final class ManifestSummary {
     return rowCount[0];
   }
 
+  /** Returns the tenants that {@code rowGroup} may hold, or none if they are many or unknown. */
+  static List<Value> enumerateTenants(ColumnBounds bounds, int rowGroup) {
+    Value min = bounds.getMins().getValue(rowGroup);
+    if (bounds.isConstant(rowGroup)) {
+      return List.of(min);
+    }
+    double width = getIntegerWidth(bounds, rowGroup);
+    return width > MAX_ENUMERATED_TENANTS
+        ? List.of()
+        : LongStream.range(0, (long) width).mapToObj(offset -> Value.fromLong(min.toLong() + offset)).toList();
+  }
+
   private double estimateTenantCount(ColumnBounds bounds, int run) {
     if (bounds.isConstant(run)) {
       return 1;
@@ -115,18 +129,9 @@ final class ManifestSummary {
     float unattributedCount = 0;
     for (int rowGroup = 0; rowGroup < index.getRowGroupCount(); rowGroup++) {
       float rowCount = index.getRowCount(rowGroup);
-      double width = getIntegerWidth(bounds, rowGroup);
-      Value min = bounds.getMins().getValue(rowGroup);
-      if (bounds.isConstant(rowGroup)) {
-        rowCounts[TenantBuckets.getBucket(min)] += rowCount;
-      } else if (width <= MAX_ENUMERATED_TENANTS) {
-        for (int offset = 0; offset < width; offset++) {
-          int bucket = TenantBuckets.getBucket(Value.fromLong(min.toLong() + offset));
-          rowCounts[bucket] += (float) (rowCount / width);
-        }
-      } else {
-        unattributedCount += rowCount;
-      }
+List<Value> tenants = enumerateTenants(bounds, rowGroup);
+      tenants.forEach(tenant -> rowCounts[TenantBuckets.getBucket(tenant)] += rowCount / tenants.size());
+      unattributedCount += tenants.isEmpty() ? rowCount : 0;
     }
     for (int bucket = 0; bucket < rowCounts.length; bucket++) {
       rowCounts[bucket] += unattributedCount / rowCounts.length;

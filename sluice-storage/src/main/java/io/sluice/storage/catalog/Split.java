@@ -1,5 +1,8 @@
 package io.sluice.storage.catalog;
 
+import io.sluice.storage.source.ShardFilter;
+import io.sluice.storage.source.TableDefinition;
+import io.sluice.storage.source.Shard;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.source.Manifest;
@@ -31,6 +34,23 @@ public record Split(
 
   /** Up to this many manifests for each part, every manifest becomes a part of its own. */
   private static final int MANIFESTS_PER_PART = 8;
+
+  /** Returns the table, or the shard of it, that all of the manifests describe. */
+  public TableDefinition getTable() {
+    return manifests.getFirst().table();
+  }
+
+  /** Returns the shard to which all of the split's manifests are restricted, or null. */
+  public @Nullable Shard findShard() {
+    return getTable().getLayout().findShard();
+  }
+
+  /** Returns those of the split's rows that pass {@code filter}, of which there are about {@code rowCount}. */
+  public Split selectShard(ShardFilter filter, long rowCount) {
+    List<Manifest> selected = new ArrayList<>(manifests.size());
+    manifests.forEach(manifest -> selected.add(manifest.selectShard(filter)));
+    return new Split(selected, tenant, bucket, rowCount, filter.shard().getPlacementKey());
+  }
 
   public Version getVersion() {
     long hash = 0;

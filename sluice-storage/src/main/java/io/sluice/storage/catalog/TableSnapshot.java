@@ -83,7 +83,12 @@ public final class TableSnapshot implements TableMetadata {
 
   /** Returns whether the table has files, and its definition has {@code tableId}. */
   public boolean hasDefinition(long tableId) {
-    return !summaries.isEmpty() && summaries.getFirst().getManifest().table().getId() == tableId;
+    return !summaries.isEmpty() && getDefinitionId() == tableId;
+  }
+
+  /** Returns the id of the definition of a table that has files. */
+  long getDefinitionId() {
+    return summaries.getFirst().getManifest().table().getId();
   }
 
   @Override
@@ -136,6 +141,16 @@ public final class TableSnapshot implements TableMetadata {
     return tenants == null
         ? splitByBucket(selected, timeRange)
         : splitByTenant(selected, tenants, timeRange, constraints, columnIndexes);
+  }
+
+  /** Estimates the rows of {@code tenant}, which may have another table's type of tenant. */
+  double estimateTenantRows(Value tenant) {
+    FlatVector tenants = layout.getType(tenantColumnIndex).createVector();
+    if (getStatistics(tenantColumnIndex).min().getClass() != tenant.getClass()) {
+      return 0;
+    }
+    tenants.appendValue(tenant);
+    return summaries.stream().mapToDouble(summary -> Math.max(0, summary.estimateTenantRows(tenants, 0, Int64Range.ALL))).sum();
   }
 
   boolean isClusteredByTenant() {

@@ -34,19 +34,21 @@ final class CachedRunFinder {
 
   /** Receives the parts of the scan that need I/O. */
   interface MissListener {
-    void handleMiss(GroupMiss miss);
+    void handleMiss(GroupMiss miss, RunPinner pinner);
 
     /** Requests a call of {@link #addCover} with the result of the blocking {@code opener}. */
     void openCover(Supplier<Cover> opener);
   }
 
   /** A tenant, a bucket, or all rows of a table without tenants. */
-  private record Scope(@Nullable Value tenant, int bucket) {}
+  private record Scope(long tableId, @Nullable Value tenant, int bucket) {}
 
-  private record Visit(GroupView view, SegmentRequest request) {}
+  private record Visit(RunPinner pinner, GroupView view, SegmentRequest request) {}
 
-  private final CachedTable table;
-  private final RunPinner pinner;
+  /** By table id. */
+private final Map<Long, RunPinner> pinners;
+
+
   private final boolean isDescending;
   private final MissListener missListener;
   private final SequencedMap<Scope, List<Split>> remainingScopes = new LinkedHashMap<>();
@@ -58,24 +60,21 @@ final class CachedRunFinder {
   private long missCount;
 
   CachedRunFinder(
-      CachedTable table,
-      List<Split> splits,
-      RunPinner pinner,
+      List<Split> splits, Map<Long, RunPinner> pinners,
       boolean isDescending,
       MissListener missListener) {
-    this.table = table;
-    this.pinner = pinner;
+    this.pinners = pinners;
     this.isDescending = isDescending;
     this.missListener = missListener;
     for (Split split : splits) {
       remainingScopes
-          .computeIfAbsent(new Scope(split.tenant(), split.bucket()), _ -> new ArrayList<>(1))
+          .computeIfAbsent(new Scope(split.getTable().getId(), split.tenant(), split.bucket()), _ -> new ArrayList<>(1))
           .add(split);
     }
   }
 
   CachedRunFinder createEmptyCopy() {
-    return new CachedRunFinder(table, List.of(), pinner, isDescending, missListener);
+    return new CachedRunFinder(List.of(), pinners, isDescending, missListener);
   }
 
   /** Adds the next cached runs of one segment key to the empty {@code runs}, if any is ready. */
@@ -84,7 +83,7 @@ final class CachedRunFinder {
       SegmentKey key = visits.element().request().key();
       do {
         Visit visit = visits.remove();
-        if (pinner.tryPinRun(visit.view(), visit.request(), runs::add)) {
+        if (visit.pinner().tryPinRun(visit.view(), visit.request(), runs::add)) {
           hitCount++;
         } else {
           recordMiss(visit.view()).requests().add(visit.request());
@@ -94,7 +93,7 @@ final class CachedRunFinder {
           && visits.element().request().key().equals(key));
     }
     if (!misses.isEmpty() && visits.isEmpty() && remainingScopes.isEmpty()) {
-      misses.values().forEach(missListener::handleMiss);
+      misses.forEach((view, miss) -> missListener.handleMiss(miss, getPinner(view.getManifest().table().getId())));
       misses.clear();
     }
   }
@@ -132,7 +131,8 @@ final class CachedRunFinder {
   }
 
   private void addViews(Manifest manifest, List<GroupView> views) {
-    Cover cover = coversByManifest.get(manifest.id());
+    CachedTable table = getPinner(manifest.table().getId()).table();
+Cover cover = coversByManifest.get(manifest.id());
     Cover current = cover != null && cover.isCurrent() ? null : table.findCover(manifest);
     // Without memory no cover is current. Keeping the first lets all misses share one stream.
     if (current != null && (cover == null || current.isCurrent())) {
@@ -148,21 +148,22 @@ final class CachedRunFinder {
   }
 
   private void queueScope(Scope scope, List<GroupView> views) {
-    Value tenant = scope.tenant();
+    RunPinner pinner = getPinner(scope.tableId());
+Value tenant = scope.tenant();
     if (tenant == null && scope.bucket() != Split.ALL_BUCKETS) {
-      queueBucket(scope.bucket(), views);
+      queueBucket(pinner, scope.bucket(), views);
       return;
     }
     SegmentRequest request =
         tenant == null
             ? SegmentRequest.WHOLE
             : new SegmentRequest(new SegmentKey.Tenant(tenant), tenant);
-    table.recordBucketUse(request.key().getBucket(), tenant != null, pinner.nanos());
-    views.forEach(view -> visits.add(new Visit(view, request)));
+    pinner.table().recordBucketUse(request.key().getBucket(), tenant != null, pinner.nanos());
+    views.forEach(view -> visits.add(new Visit(pinner, view, request)));
   }
 
-  private void queueBucket(int bucket, List<GroupView> views) {
-    table.recordBucketUse(bucket, false, pinner.nanos());
+  private void queueBucket(RunPinner pinner, int bucket, List<GroupView> views) {
+    pinner.table().recordBucketUse(bucket, false, pinner.nanos());
     Map<SegmentKey, List<Visit>> visitsByKey = new LinkedHashMap<>();
     for (GroupView view : views) {
       BucketDirectory directory = view.getGroup().findDirectory(bucket);
@@ -173,9 +174,11 @@ final class CachedRunFinder {
       for (BucketDirectory.Entry entry : directory.entries()) {
         visitsByKey
             .computeIfAbsent(entry.key(), _ -> new ArrayList<>())
-            .add(new Visit(view, new SegmentRequest(entry.key(), null)));
+            .add(new Visit(pinner, view, new SegmentRequest(entry.key(), null)));
       }
     }
     visitsByKey.values().forEach(visits::addAll);
   }
+
+private RunPinner getPinner(long tableId) { return requireNonNull(pinners.get(tableId)); }
 }

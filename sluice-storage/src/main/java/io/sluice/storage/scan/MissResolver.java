@@ -190,7 +190,7 @@ final class MissResolver {
    * slow, so it does not claim the tenants whose queries could read from disk meanwhile.
    */
   private @Nullable Plan planNeighborLoads(GroupMiss miss, boolean isClustered) {
-    BitSet owned = cache.getOwnedBuckets();
+    BitSet owned = cache.listOwnedBuckets(group.getTable());
     BitSet buckets = miss.listBuckets();
     buckets.or(owned);
     if (!loader.loadDirectories(group, buckets, LoadCause.DEMAND)) {
@@ -286,6 +286,11 @@ final class MissResolver {
             ? FileRowSource.findRowGroups(index, miss.listKeys())
             : index.selectAllRowGroups();
     context.conditions().pruneRowGroups(index, rowGroups);
+    Predicate<Value> tenantFilter = miss.createTenantFilter();
+    if (tenantFilter != null) {
+      rowGroups.and(FileRowSource.findShardRowGroups(index));
+      FileRowSource.pruneRowGroups(index, tenantFilter, rowGroups);
+    }
     Queue<BitSet> queue = new ConcurrentLinkedQueue<>();
     int batchSize = files.data().isRemote() ? REMOTE_ROW_GROUPS_PER_BATCH : 1;
     for (PrimitiveIterator.OfInt remaining = rowGroups.stream().iterator(); remaining.hasNext(); ) {
@@ -297,7 +302,6 @@ final class MissResolver {
     }
     int taskCount = Math.min(context.streamCount(), queue.size());
     MemoryBudget budget = context.streamBudget();
-    Predicate<Value> tenantFilter = miss.createTenantFilter();
     List<ColdTask> tasks = new ArrayList<>();
     while (tasks.size() < taskCount) {
       RowGroupStream stream =

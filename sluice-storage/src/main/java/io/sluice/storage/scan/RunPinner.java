@@ -1,5 +1,6 @@
 package io.sluice.storage.scan;
 
+import io.sluice.storage.cache.CachedTable;
 import io.sluice.columnar.Value;
 import io.sluice.plan.ScanPredicate;
 import io.sluice.storage.cache.CachedColumn;
@@ -16,12 +17,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the cached segments of one scan into runs.
+ * Turns the cached segments of one scan into runs, for one of the table's shards or for its other rows.
  *
  * @param isSelective whether the scan protects its segments from eviction
  * @param nanos the time of the scan's start
  */
-record RunPinner(List<CachedColumn> columns, boolean isSelective, long nanos) {
+record RunPinner(CachedTable table, List<CachedColumn> columns, boolean isSelective, long nanos) {
   /** Passes on the requested rows, if there are any. Returns false if they are not in memory. */
   boolean tryPinRun(GroupView view, SegmentRequest request, Consumer<RowRun> output) {
     FileGroup group = view.getGroup();

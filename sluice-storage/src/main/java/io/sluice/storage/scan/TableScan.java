@@ -1,5 +1,7 @@
 package io.sluice.storage.scan;
 
+import java.util.HashMap;
+import java.util.Map;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.IoExecutor;
@@ -54,7 +56,7 @@ public final class TableScan {
   private final QueryMemory memory;
   private final SharedBudget streamBudget;
   private final boolean isDescending;
-  private final RunPinner pinner;
+  
   private final long estimatedRowCount;
 
   @GuardedBy("this")
@@ -122,11 +124,13 @@ public final class TableScan {
     }
     this.estimatedRowCount = rowCount;
     boolean isSelective = rowCount <= MAX_SELECTIVE_ROW_COUNT || splits.getFirst().tenant() != null;
-    CachedTable table = cache.getTable(splits.getFirst().manifests().getFirst().table());
-    long nanos = cache.getClock().getNanos();
-    this.pinner =
-        new RunPinner(table.resolveColumns(conditions.getColumns(), nanos), isSelective, nanos);
-    this.finder = new CachedRunFinder(table, splits, pinner, isDescending, new MissHandler());
+long nanos = cache.getClock().getNanos();
+    Map<Long, RunPinner> pinners = HashMap.newHashMap(1);
+    for (Split split : splits) {
+      CachedTable table = cache.getTable(split.getTable());
+      pinners.computeIfAbsent(split.getTable().getId(), _ -> new RunPinner(table, table.resolveColumns(conditions.getColumns(), nanos), isSelective, nanos));
+    }
+    this.finder = new CachedRunFinder(splits, pinners, isDescending, new MissHandler());
   }
 
   private TableScan(TableScan parent, CachedRunFinder emptyFinder, RowRun run) {
@@ -137,7 +141,7 @@ public final class TableScan {
     memory = parent.memory;
     streamBudget = new SharedBudget(memory);
     isDescending = false;
-    pinner = parent.pinner;
+    
     estimatedRowCount = run.getRowCount();
     finder = emptyFinder;
     readyRuns.add(run);
@@ -423,7 +427,7 @@ public final class TableScan {
 
   private final class MissHandler implements CachedRunFinder.MissListener {
     @Override
-    public void handleMiss(GroupMiss miss) {
+    public void handleMiss(GroupMiss miss, RunPinner pinner) {
       MissResolver.Context context =
           new MissResolver.Context(
               cache,

@@ -1,5 +1,9 @@
 package io.sluice.storage.segment;
 
+import io.sluice.columnar.VectorHasher;
+import io.sluice.storage.source.Shard;
+import io.sluice.storage.source.ShardFilter;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.Batch;
@@ -49,8 +53,10 @@ public final class DecodedChunk {
   public byte[] encodeExtract(ExtractRequest original, MemoryBudget budget) {
     ExtractRequest request = original.translateColumns(chunk);
     int tenantColumnIndex = data.getIndex().getLayout().tenantColumnIndex();
-    int[] missingColumns =
-        Stream.concat(Stream.of(tenantColumnIndex), request.columnIndexes().stream())
+    // The chunk serves all shards of its table, whichever asked first.
+ShardFilter filter = original.chunk().table().getLayout().shardFilter();
+int keyColumnIndex = filter == null ? tenantColumnIndex : filter.keyColumnIndex();
+int[] missingColumns = Stream.concat(Stream.of(tenantColumnIndex, keyColumnIndex), request.columnIndexes().stream())
             .filter(column -> !columns.containsKey(column))
             .mapToInt(Integer::intValue)
             .distinct()
@@ -63,7 +69,7 @@ public final class DecodedChunk {
     if (rowBuckets.length == 0) {
       rowBuckets = computeBuckets(requireNonNull(columns.get(tenantColumnIndex)));
     }
-    Batch extract = cutExtract(request, budget);
+    Batch extract = cutExtract(request, filter, budget);
     int byteCount = BatchCodec.getEncodedBytes(extract);
     budget.reserve(byteCount);
     ByteBuffer encoded = ByteBuffer.allocate(byteCount);
@@ -71,12 +77,12 @@ public final class DecodedChunk {
     return encoded.array();
   }
 
-  private Batch cutExtract(ExtractRequest request, MemoryBudget budget) {
+  private Batch cutExtract(ExtractRequest request, @Nullable ShardFilter filter, MemoryBudget budget) {
     int[] rows = new int[rowBuckets.length];
     int rowCount = 0;
     for (int row = 0; row < rows.length; row++) {
       rows[rowCount] = row;
-      rowCount += request.buckets().get(rowBuckets[row]) ? 1 : 0;
+      rowCount += request.buckets().get(rowBuckets[row]) && (filter == null || isInShard(filter, row)) ? 1 : 0;
     }
     List<ColumnVector> vectors = new ArrayList<>();
     for (int columnIndex : request.columnIndexes()) {
@@ -89,6 +95,14 @@ public final class DecodedChunk {
     budget.reserve((long) Long.BYTES * rowCount);
     vectors.add(new Int64Vector(Arrays.stream(rows, 0, rowCount).asLongStream().toArray()));
     return new Batch(rowCount, vectors.toArray(ColumnVector[]::new));
+  }
+
+  private boolean isInShard(ShardFilter filter, int row) {
+    FlatVector tenants = requireNonNull(columns.get(chunk.table().getLayout().tenantColumnIndex()));
+    FlatVector keys = requireNonNull(columns.get(filter.keyColumnIndex()));
+    Shard.KeyRange range = filter.findKeyRange();
+    return (range == null || range.containsKey(VectorHasher.hashRow(keys, row)))
+        && filter.shard().containsTenant(tenants.getValue(row));
   }
 
   /** Reads one row group after another, so that each file is opened once for all columns. */

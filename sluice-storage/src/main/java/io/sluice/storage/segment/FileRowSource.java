@@ -1,5 +1,8 @@
 package io.sluice.storage.segment;
 
+import io.sluice.storage.source.Shard;
+import java.util.function.Predicate;
+import java.util.List;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Value;
 import io.sluice.storage.source.ColumnBounds;
@@ -34,6 +37,29 @@ public final class FileRowSource extends RowSource {
       index.findTenantRowGroups(tenants, 0, rowGroups::set);
     }
     return rowGroups;
+  }
+
+  /** Returns the row groups that may hold rows of the table's shard; all if it is no shard. */
+  public static BitSet findShardRowGroups(RowGroupIndex index) {
+    Shard shard = index.getLayout().findShard();
+    if (shard instanceof Shard.KeyRange range) {
+      return findRowGroups(index, List.of(new SegmentKey.Tenant(range.tenant())));
+    }
+    BitSet rowGroups = index.selectAllRowGroups();
+    if (shard != null) {
+      pruneRowGroups(index, shard::containsTenant, rowGroups);
+    }
+    return rowGroups;
+  }
+
+  /** Clears the {@code rowGroups} that hold only one tenant, which fails {@code tenantFilter}. */
+  public static void pruneRowGroups(RowGroupIndex index, Predicate<Value> tenantFilter, BitSet rowGroups) {
+    ColumnBounds bounds = index.getTenantBounds();
+    for (int rowGroup : rowGroups.stream().toArray()) {
+      if (bounds.isConstant(rowGroup) && !bounds.mayHaveNulls(rowGroup)) {
+        rowGroups.set(rowGroup, tenantFilter.test(bounds.getMins().getValue(rowGroup)));
+      }
+    }
   }
 
   @Override

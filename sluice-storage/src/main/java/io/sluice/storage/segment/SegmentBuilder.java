@@ -61,7 +61,8 @@ public final class SegmentBuilder {
     budget.reserve((long) BYTES_PER_COUNTED_TENANT * tenants.getRowCount());
     Map<SegmentKey, Integer> rowCounts = new LinkedHashMap<>();
     for (int code = 0; code < tenants.getRowCount(); code++) {
-      rowCounts.put(new SegmentKey.Tenant(tenants.getValue(code)), counter.getRowCounts()[code]);
+      // The coder also sees the tenants outside of a shard.
+if (counter.getRowCounts()[code] > 0) { rowCounts.put(new SegmentKey.Tenant(tenants.getValue(code)), counter.getRowCounts()[code]); }
     }
     return rowCounts;
   }

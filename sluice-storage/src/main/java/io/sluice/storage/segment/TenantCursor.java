@@ -1,5 +1,7 @@
 package io.sluice.storage.segment;
 
+import org.jspecify.annotations.Nullable;
+import io.sluice.storage.source.ShardFilter;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.storage.parquet.ColumnCursor;
 import io.sluice.storage.source.ColumnBounds;
@@ -7,23 +9,33 @@ import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.SourceReader;
 import java.util.BitSet;
 
-/** Reads the tenant column of a file group, except where statistics determine it. */
+/** Reads the tenant column of a file group, except where statistics determine it. In a shard, it omits all other rows. */
 final class TenantCursor {
   private final SourceReader reader;
   private final RowGroupIndex index;
   private final SourceCursor cursor;
+private final @Nullable ShardCursor shard;
 
   TenantCursor(SourceReader reader, RowGroupIndex index) {
     this.reader = reader;
     this.index = index;
     this.cursor = new SourceCursor(reader, index, index.getLayout().tenantColumnIndex());
+    ShardFilter filter = index.getLayout().shardFilter();
+    this.shard = filter == null ? null : new ShardCursor(reader, index, filter);
   }
 
   /** Hints that {@code rowGroups} will be read next. */
   void announceRowGroups(BitSet rowGroups) {
-    BitSet stored = new BitSet();
-    rowGroups.stream().filter(rowGroup -> !isDetermined(rowGroup)).forEach(stored::set);
-    reader.announceReads(stored, index.getLayout().tenantColumnIndex());
+    for (int rowGroup : rowGroups.stream().filter(this::mayHaveRows).toArray()) {
+      BitSet next = new BitSet();
+      next.set(rowGroup);
+      if (!isDetermined(rowGroup)) {
+        reader.announceReads(next, index.getLayout().tenantColumnIndex());
+      }
+      if (shard != null) {
+        shard.announceRowGroups(next);
+      }
+    }
   }
 
   /** Passes all rows of {@code rowGroups} to {@code consumer}. */
@@ -38,7 +50,7 @@ final class TenantCursor {
   void readRows(int firstRow, int endRow, TenantConsumer consumer) {
     int rowGroup = index.findRowGroup(firstRow);
     boolean isDetermined = isDetermined(rowGroup);
-    for (int row = firstRow; row < endRow; ) {
+    for (int row = firstRow; row < endRow && mayHaveRows(rowGroup); ) {
       int count = Math.min(endRow - row, ColumnCursor.MAX_ROW_COUNT);
       if (isDetermined) {
         consumer.getCoder().encodeConstant(index.getTenantBounds().getMins(), rowGroup, count);
@@ -47,7 +59,7 @@ final class TenantCursor {
         consumer.getCoder().encodeTenants(tenants);
         count = tenants.getRowCount();
       }
-      consumer.addCodes(row, count);
+      if (shard == null) { consumer.addCodes(row, count); } else { shard.addCodes(row, count, consumer); }
       row += count;
     }
   }
@@ -57,4 +69,6 @@ final class TenantCursor {
     ColumnBounds bounds = index.getTenantBounds();
     return bounds.isConstant(rowGroup) && !bounds.mayHaveNulls(rowGroup);
   }
+
+private boolean mayHaveRows(int rowGroup) { return shard == null || shard.mayHaveRows(rowGroup); }
 }

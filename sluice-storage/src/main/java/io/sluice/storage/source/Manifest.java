@@ -1,5 +1,6 @@
 package io.sluice.storage.source;
 
+import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.VectorHasher;
 import java.util.List;
 
@@ -15,6 +16,18 @@ public record Manifest(
     long id, long key, TableDefinition table, List<FilePart> parts, boolean isClustered) {
   public long estimateRetainedBytes() {
     return parts.stream().mapToLong(FilePart::estimateRetainedBytes).sum();
+  }
+
+  /**
+   * Returns this version's manifest in a {@linkplain TableDefinition#selectShard shard}, or in the
+   * whole table if {@code filter} is null. Each has an id and a key of its own.
+   */
+  public Manifest selectShard(@Nullable ShardFilter filter) {
+    TableDefinition selected = table.selectShard(filter);
+    long idChange = table.getId() ^ selected.getId();
+    return selected == table
+        ? this
+        : new Manifest(id ^ idChange, key ^ idChange, selected, parts, isClustered);
   }
 
   public static Manifest createManifest(

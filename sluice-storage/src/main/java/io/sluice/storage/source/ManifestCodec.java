@@ -51,7 +51,17 @@ public final class ManifestCodec {
     }
   }
 
+  /** All shards of a table share the remembered versions. */
   public void encodeManifest(ByteBuf output, Manifest manifest) {
+    encodeVersion(output, manifest.selectShard(null));
+    ShardFilter.encode(output, manifest.table().getLayout().shardFilter());
+  }
+
+  public Manifest decodeManifest(ByteBuf input) {
+    return decodeVersion(input).selectShard(ShardFilter.decode(input));
+  }
+
+  private void encodeVersion(ByteBuf output, Manifest manifest) {
     output.writeLong(manifest.key()).writeLong(manifest.id());
     Manifest base = manifestsByKey.get(manifest.key());
     if (base != null && base.id() == manifest.id()) {
@@ -67,8 +77,8 @@ public final class ManifestCodec {
     putManifest(manifest);
   }
 
-  public Manifest decodeManifest(ByteBuf input) {
-    long key = input.readLong();
+  private Manifest decodeVersion(ByteBuf input) {
+ long key = input.readLong();
     long id = input.readLong();
     Manifest base = manifestsByKey.get(key);
     if (base != null && base.id() == id) {

@@ -1,5 +1,8 @@
 package io.sluice.storage.source;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Optional;
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -31,6 +34,8 @@ public final class TableDefinition {
   private static final long READER_BYTES_PER_ROW = 32;
   private static final long MAX_READER_BYTES = 16 << 20;
 
+  private static final int MAX_VARIANT_COUNT = 4096;
+
   private final TableLayout layout;
 
   /** Null if the table's parts carry their own rows. */
@@ -38,6 +43,9 @@ public final class TableDefinition {
 
   private final byte[] descriptor;
   private final long id;
+
+  /** The results of {@link #selectShard}. */
+  private final Map<Optional<ShardFilter>, TableDefinition> variants = new ConcurrentHashMap<>();
 
   private TableDefinition(TableLayout layout, @Nullable FileBinder binder) {
     this.layout = layout;
@@ -77,6 +85,20 @@ public final class TableDefinition {
 
   public TableLayout getLayout() {
     return layout;
+  }
+
+  /** Returns the table with the same parts and only the rows of {@code filter}, or all if null. */
+  public TableDefinition selectShard(@Nullable ShardFilter filter) {
+    if (Objects.equals(filter, layout.shardFilter())) {
+      return this;
+    } else if (variants.size() > MAX_VARIANT_COUNT) {
+      variants.clear();
+    }
+    return variants.computeIfAbsent(
+        Optional.ofNullable(filter),
+        _ -> binder == null
+            ? defineInlineTable(layout.withShardFilter(filter))
+            : defineFileTable(new FileBinder(layout.withShardFilter(filter), binder.location(), binder.identities())));
   }
 
   /** Describes {@code range}, whose row groups store {@code rowCount} rows. */

@@ -22,17 +22,18 @@ import org.jspecify.annotations.Nullable;
  * @param tenantColumnIndex the column by which rows are divided into segments, or -1
  * @param timeColumnIndex the column by which a tenant's rows are sorted, or -1
  * @param derivedColumns their indexes follow those of {@code columns}
+ * @param shardFilter null unless the table is a shard of the one that the files hold
  */
 public record TableLayout(
     List<Column> columns,
     int tenantColumnIndex,
     int timeColumnIndex,
-    DerivedColumns derivedColumns) {
+    DerivedColumns derivedColumns, @Nullable ShardFilter shardFilter) {
   private static final Pattern IDENTIFIER_NAME =
       Pattern.compile("(?i:(.*_)?(id|key))|.*[a-z]I[dD]");
 
   public TableLayout(List<Column> columns, int tenantColumnIndex, int timeColumnIndex) {
-    this(columns, tenantColumnIndex, timeColumnIndex, new DerivedColumns());
+    this(columns, tenantColumnIndex, timeColumnIndex, new DerivedColumns(), null);
   }
 
   /** Clusters by {@code tenantColumnIndex}, if any, and by the first timestamp or else date. */
@@ -93,6 +94,14 @@ public record TableLayout(
             .formatted(column.name(), column.type()));
   }
 
+  public @Nullable Shard findShard() {
+    return shardFilter == null ? null : shardFilter.shard();
+  }
+
+  TableLayout withShardFilter(@Nullable ShardFilter filter) {
+    return new TableLayout(columns, tenantColumnIndex, timeColumnIndex, derivedColumns, filter);
+  }
+
   void encode(ByteBuf output) {
     WirePrimitives.writeList(
         output,
@@ -102,7 +111,7 @@ public record TableLayout(
           encodeType(output, column.type());
           encodeNestedType(output, column.nestedType());
         });
-    output.writeInt(tenantColumnIndex).writeInt(timeColumnIndex);
+    ShardFilter.encode(output.writeInt(tenantColumnIndex).writeInt(timeColumnIndex), shardFilter);
   }
 
   static TableLayout decode(ByteBuf input) {
@@ -112,7 +121,7 @@ public record TableLayout(
             () ->
                 new Column(
                     WirePrimitives.readText(input), decodeType(input), decodeNestedType(input)));
-    return new TableLayout(columns, input.readInt(), input.readInt());
+    return new TableLayout(columns, input.readInt(), input.readInt()).withShardFilter(ShardFilter.decode(input));
   }
 
   /**

@@ -1,5 +1,10 @@
 package io.sluice.storage.cache;
 
+import io.sluice.storage.source.Shard;
+import io.sluice.storage.source.ShardFilter;
+import io.sluice.storage.catalog.Split;
+import io.sluice.storage.source.ShardKeys;
+import java.util.LinkedHashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.columnar.Column;
@@ -43,7 +48,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class ChangingTableTest {
   private static final int POOL_BYTES = 6 << 20;
-  private static final int TENANT_COUNT = 600;
+  private static final int TENANT_COUNT = 600; private static final int SHARD_KEY_INDEX = 3; private static final Value DIVIDED_TENANT = Value.fromLong(1);
   private static final List<Column> COLUMNS =
       List.of(
           new Column("tenant_id", DataType.INTEGER),
@@ -86,7 +91,7 @@ class ChangingTableTest {
             restartWorker();
           }
         }
-        case 11 -> worker.getCache().setOwnership(drawBuckets(), drawBuckets());
+        case 11 -> worker.getCache().setOwnership(new OwnedRows(drawUnits(), drawUnits(), new ShardKeys(Map.of(definition.getId(), SHARD_KEY_INDEX))));
         default ->
             checkScan(
                 snapshots.get(
@@ -229,7 +234,7 @@ class ChangingTableTest {
 
     List<List<Value>> actual =
         worker.readRows(
-            snapshot.table().selectSplits(constraints),
+            divideSplits(snapshot.table().selectSplits(constraints), drawShards()),
             columns.stream().mapToObj(COLUMNS::get).toList(),
             constraints);
 
@@ -269,7 +274,28 @@ class ChangingTableTest {
     return BitSet.valueOf(new long[] {random.nextInt(1 << COLUMNS.size())});
   }
 
-  private BitSet drawBuckets() {
-    return BitSet.valueOf(random.longs(TenantBuckets.COUNT / Long.SIZE).toArray());
+private OwnedRows.Units drawUnits() {
+    return new OwnedRows.Units(BitSet.valueOf(random.longs(TenantBuckets.COUNT / Long.SIZE).toArray()), new LinkedHashSet<>(drawShards()));
+  }
+
+  /** Returns all shards of the divided tenant's bucket, or none. */
+  private List<Shard> drawShards() {
+    int count = definition.getLayout().tenantColumnIndex() < 0 ? 0 : random.nextInt(4);
+    List<Shard> shards = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      shards.add(new Shard.KeyRange(DIVIDED_TENANT, index, count));
+    }
+    if (count > 0) {
+      shards.add(new Shard.OtherTenants(shards.getFirst().getBucket(), List.of(DIVIDED_TENANT)));
+    }
+    return shards;
+  }
+
+  private static List<Split> divideSplits(List<Split> splits, List<Shard> shards) {
+    return splits.stream()
+        .flatMap(split -> shards.isEmpty() || split.bucket() != shards.getFirst().getBucket()
+                ? Stream.of(split)
+                : shards.stream().map(shard -> split.selectShard(new ShardFilter(shard, SHARD_KEY_INDEX), split.estimatedRowCount())))
+        .toList();
   }
 }

@@ -44,7 +44,7 @@ class WarmUpTest {
             TestWorker.listManifests(catalog.getSnapshot().findTable("t")),
             BitSet.valueOf(new long[] {1}));
     warmUp.recordAdvice(true);
-    worker.getCache().setOwnership(TenantBuckets.selectAllBuckets(), new BitSet());
+    worker.getCache().setOwnership(new OwnedRows(TenantBuckets.selectAllBuckets(), new BitSet()));
     assertThat(warmUp.isLoading()).isTrue();
 
     worker.runOperations();

@@ -1,5 +1,6 @@
 package io.sluice.cluster.membership;
 
+import io.sluice.cluster.protocol.PlacementMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.protocol.OwnedBuckets;
@@ -14,8 +15,8 @@ class MembershipTest {
 
   @Test
   void movesOnlyTheKeysOfALostWorkerAndToTheirSecondOwners() {
-    WorkerRing before = new WorkerRing(workers);
-    WorkerRing after = new WorkerRing(workers.subList(1, workers.size()));
+    WorkerRing before = new WorkerRing(workers, PlacementMap.EMPTY);
+    WorkerRing after = new WorkerRing(workers.subList(1, workers.size()), PlacementMap.EMPTY);
     for (int bucket = 0; bucket < TenantBuckets.COUNT; bucket++) {
       long key = TenantBuckets.getPlacementKey(bucket);
       WorkerRing.Owners owners = before.findOwners(key);
@@ -24,16 +25,6 @@ class MembershipTest {
           first == workers.getFirst() ? before.getWorker(owners.secondIndex()) : first;
       assertThat(after.getWorker(after.findOwners(key).firstIndex())).isSameAs(expected);
     }
-  }
-
-  @Test
-  void assignsEachBucketToAFirstAndADifferentSecondOwner() {
-    Collection<OwnedBuckets> assignments = new WorkerRing(workers).assignBuckets().values();
-    assertThat(assignments.stream().mapToInt(owned -> owned.first().cardinality()).sum())
-        .isEqualTo(TenantBuckets.COUNT);
-    assertThat(assignments.stream().mapToInt(owned -> owned.second().cardinality()).sum())
-        .isEqualTo(TenantBuckets.COUNT);
-    assertThat(assignments).noneMatch(owned -> owned.first().intersects(owned.second()));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.sluice.cluster.membership;
 
+import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.ProcessUsage;
 import io.sluice.cluster.protocol.JoinMessage;
@@ -39,10 +40,12 @@ public final class TestMembers {
   public static void setUptime(Member worker, long uptimeMillis) {
     NodeUsage usage = new NodeUsage(0, 0, 0, 0, new ProcessUsage(uptimeMillis, 0, 0, 0, 0));
     worker.recordStatus(
-        new StatusMessage(worker.getSessionId(), false, false, usage, List.of()), 0);
+        new StatusMessage(worker.getSessionId(), false, false, false, 0, null, usage, List.of()), 0);
   }
 
   public static ClusterView createView(List<Member> workers) {
-    return ClusterView.createView(workers, new FailedLinks());
+    return createView(workers, PlacementMap.EMPTY); }
+
+public static ClusterView createView(List<Member> workers, PlacementMap map) { return ClusterView.createView(workers, new FailedLinks(), map);
   }
 }

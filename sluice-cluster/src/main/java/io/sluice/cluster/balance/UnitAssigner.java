@@ -1,0 +1,146 @@
+package io.sluice.cluster.balance;
+
+import java.util.HashMap;
+import io.sluice.cluster.membership.WorkerRing;
+import java.util.Arrays;
+import java.util.Map;
+import io.sluice.storage.source.Shard;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.Comparator;
+import io.sluice.columnar.Value;
+/**
+ * Gives each unit one owner. Units stay with their preferred workers, and then as few as possible
+ * move until all workers have about the mean weight. Each move reduces the sum of the workers'
+ * squared weights, so the search ends. The shards of a tenant are kept on different workers.
+ */
+final class UnitAssigner {
+  static final int NO_WORKER = -1;
+
+  private static final double TOLERATED_DEVIATION = 0.06;
+
+  /** A unit moves only between workers that differ by this many times its weight. */
+  private static final double MIN_DIFFERENCE_FACTOR = 1.2;
+
+  /**
+   * A unit to assign.
+   *
+   * @param preferredWorker the index of the worker that has it cached, or {@link #NO_WORKER}
+   * @param forbiddenWorker that of its other owner, or {@link #NO_WORKER}
+   */
+  record Request(BucketDivider.WeightedUnit unit, int preferredWorker, int forbiddenWorker) {}
+
+  private final List<Request> requests;
+  private final List<Long> workerHashes;
+  private final int[] owners;
+  private final Weight[] totals;
+  private final Weight mean;
+
+  /** For each unit, how many shards of its tenant each worker has. Those shards share the array. */
+  private final int[][] shardCounts;
+
+  /** Assigns each unit to its preferred worker, or else by rendezvous hashing. */
+  UnitAssigner(List<Request> requests, List<Long> workerHashes) {
+    this.requests = requests;
+    this.workerHashes = workerHashes;
+    this.owners = new int[requests.size()];
+    this.totals = new Weight[workerHashes.size()];
+    Arrays.fill(totals, Weight.ZERO);
+    Map<Value, int[]> countsByTenant = new HashMap<>();
+    this.shardCounts =
+        requests.stream()
+            .map(request -> request.unit.unit().shard() instanceof Shard.KeyRange range
+                    ? countsByTenant.computeIfAbsent(range.tenant(), _ -> new int[totals.length])
+                    : new int[totals.length])
+            .toArray(int[][]::new);
+    IntStream.range(0, owners.length)
+        .boxed()
+        .sorted(Comparator.comparing(unit -> requests.get(unit).preferredWorker == NO_WORKER))
+        .forEach(unit -> addUnit(unit, chooseInitialOwner(unit)));
+    this.mean = Arrays.stream(totals).reduce(Weight.ZERO, Weight::addWeight).divideBy(totals.length);
+  }
+
+  int getOwner(int unit) {
+    return owners[unit];
+  }
+
+  /** Returns whether a worker exceeds the mean by more than {@code excess} in either component. */
+  boolean hasExcess(Weight excess) {
+    return Arrays.stream(totals).map(total -> total.subtractWeight(mean)).anyMatch(actual -> actual.bytes() > excess.bytes() || actual.load() > excess.load());
+  }
+
+  void balanceWorkers() {
+    boolean hasMoved = true;
+    while (hasMoved) {
+      hasMoved = false;
+      for (int worker : listUnevenWorkers()) {
+        hasMoved |= measureDeviation(worker) > TOLERATED_DEVIATION && tryMoveUnit(worker);
+      }
+    }
+  }
+
+  private List<Integer> listUnevenWorkers() {
+    return IntStream.range(0, totals.length).boxed().sorted(Comparator.comparingDouble(worker -> -measureDeviation(worker))).toList();
+  }
+
+  private double measureDeviation(int worker) {
+    Weight deviation = totals[worker].subtractWeight(mean);
+    return Math.max(Math.abs(deviation.bytes()), Math.abs(deviation.load()));
+  }
+
+  /** Makes the best move from or to {@code worker}, if any gains. */
+  private boolean tryMoveUnit(int worker) {
+    int bestUnit = -1;
+    int bestTarget = NO_WORKER;
+    double bestGain = 0;
+    for (int unit = 0; unit < owners.length; unit++) {
+      boolean isOwned = owners[unit] == worker;
+      for (int target = isOwned ? 0 : worker; target < (isOwned ? totals.length : worker + 1); target++) {
+        double gain = computeGain(unit, target);
+        if (gain > bestGain) {
+          bestUnit = unit;
+          bestTarget = target;
+          bestGain = gain;
+        }
+      }
+    }
+    if (bestUnit >= 0) {
+      int source = owners[bestUnit];
+      totals[source] = totals[source].subtractWeight(getWeight(bestUnit));
+      shardCounts[bestUnit][source]--;
+      addUnit(bestUnit, bestTarget);
+    }
+    return bestUnit >= 0;
+  }
+
+  private double computeGain(int unit, int target) {
+    if (target == requests.get(unit).forbiddenWorker || shardCounts[unit][target] >= shardCounts[unit][owners[unit]]) {
+      return 0;
+    }
+    Weight weight = getWeight(unit);
+    return totals[owners[unit]].subtractWeight(totals[target]).computeDotProduct(weight) - MIN_DIFFERENCE_FACTOR * weight.computeDotProduct(weight);
+  }
+
+  private int chooseInitialOwner(int unit) {
+    Request request = requests.get(unit);
+    long key = request.unit.unit().getKey();
+    return request.preferredWorker != NO_WORKER
+        ? request.preferredWorker
+        : IntStream.range(0, totals.length)
+            .boxed()
+            .max(Comparator.<Integer, Boolean>comparing(worker -> worker != request.forbiddenWorker)
+                    .thenComparingInt(worker -> -shardCounts[unit][worker])
+                    .thenComparingLong(worker -> WorkerRing.computeScore(key, workerHashes.get(worker))))
+            .orElseThrow();
+  }
+
+  private void addUnit(int unit, int worker) {
+    owners[unit] = worker;
+    totals[worker] = totals[worker].addWeight(getWeight(unit));
+    shardCounts[unit][worker]++;
+  }
+
+  private Weight getWeight(int unit) {
+    return requests.get(unit).unit.weight();
+  }
+}

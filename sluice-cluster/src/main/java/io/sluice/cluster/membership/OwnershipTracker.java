@@ -1,0 +1,117 @@
+package io.sluice.cluster.membership;
+
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import io.sluice.storage.source.Shard;
+import java.util.List;
+import java.util.Set;
+import java.util.BitSet;
+import io.sluice.cluster.protocol.PlacementMap;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+import io.sluice.cluster.protocol.PlacementUnit;
+import java.util.Objects;
+import java.util.HashMap;
+import io.sluice.storage.cache.OwnedRows;
+import org.slf4j.Logger;
+/**
+ * Tells workers which rows to load, and decides when queries follow a new placement map. Confined
+ * to the membership's event loop.
+ *
+ * <p>While the latest map is not yet active, workers own their rows of both maps. It becomes active
+ * once all of them have loaded those, so a move causes no cache miss.
+ */
+final class OwnershipTracker {
+  private static final Logger LOGGER = LoggerFactory.getLogger(OwnershipTracker.class);
+
+/** 10 minutes. */
+  private static final int ACTIVATION_TIMEOUT_TICKS = 12_000;
+
+  private PlacementMap activeMap = PlacementMap.EMPTY;
+  private PlacementMap latestMap = PlacementMap.EMPTY;
+  private int pendingTickCount;
+
+  /** Null if the view or a map has changed since it was computed. */
+  private @Nullable Map<Member, OwnedRows> ownedRows;
+
+  PlacementMap getActiveMap() {
+    return activeMap;
+  }
+
+  PlacementMap getLatestMap() {
+    return latestMap;
+  }
+
+  /** Takes over {@code map} if it is newer than the latest, and returns whether it is. */
+  boolean offerMap(PlacementMap map) {
+    if (map.getVersion() <= latestMap.getVersion()) {
+      return false;
+    }
+    latestMap = map;
+    activeMap = map.isInitial() || activeMap == PlacementMap.EMPTY ? map : activeMap;
+    pendingTickCount = 0;
+    return true;
+  }
+
+  void handleViewChange() {
+    ownedRows = null;
+  }
+
+  /** Counts a tick, and returns whether the latest map has become active. */
+  boolean tryActivateMap(ClusterView view) {
+    if (activeMap == latestMap
+        || (++pendingTickCount < ACTIVATION_TIMEOUT_TICKS
+            && !view.members().stream().allMatch(member -> member.hasLoadedRows(findOwnedRows(member, view))))) {
+      return false;
+    }
+    LOGGER.info("Queries follow placement map {}", latestMap.getVersion());
+activeMap = latestMap;
+    return true;
+  }
+
+  /** Returns null unless {@code member} is an active worker for which the latest map was planned. */
+  @Nullable OwnedRows findOwnedRows(Member member, ClusterView view) {
+    if (ownedRows == null) {
+      ownedRows = assignRows(view);
+    }
+    return ownedRows.get(member);
+  }
+
+  /** A worker that is loading gets the rows that it will have afterwards. */
+  private Map<Member, OwnedRows> assignRows(ClusterView view) {
+    Map<Member, OwnedRows> rows = assignRows(view.listActiveWorkers());
+    rows.putAll(assignRows(view.workers().listWorkers()));
+    Set<Long> plannedHashes = Set.copyOf(latestMap.getWorkerHashes());
+    rows.keySet().removeIf(worker -> !plannedHashes.contains(worker.getPlacementHash()));
+    return rows;
+  }
+
+  private Map<Member, OwnedRows> assignRows(List<Member> workers) {
+    Map<Member, OwnedRows> rows = new HashMap<>();
+    for (Member worker : workers) {
+      rows.put(worker, new OwnedRows(new OwnedRows.Units(new BitSet()), new OwnedRows.Units(new BitSet()), latestMap.getShardKeys()));
+    }
+    if (!workers.isEmpty()) {
+      Stream.of(activeMap, latestMap).distinct().forEach(map -> addUnits(new WorkerRing(workers, map), rows));
+    }
+    return rows;
+  }
+
+  private static void addUnits(WorkerRing ring, Map<Member, OwnedRows> rows) {
+    for (PlacementMap.Entry entry : ring.getMap().getEntries()) {
+      WorkerRing.Owners owners = ring.findOwners(entry.unit().getKey());
+      addUnit(entry.unit(), Objects.requireNonNull(rows.get(ring.getWorker(owners.firstIndex()))).first());
+      if (owners.secondIndex() != owners.firstIndex()) {
+        addUnit(entry.unit(), Objects.requireNonNull(rows.get(ring.getWorker(owners.secondIndex()))).second());
+      }
+    }
+  }
+
+  private static void addUnit(PlacementUnit unit, OwnedRows.Units units) {
+    if (unit.shard() instanceof Shard shard) {
+      units.shards().add(shard);
+    } else {
+      units.buckets().set(unit.bucket());
+    }
+  }
+}
