@@ -55,7 +55,8 @@ public final class SimulatedCluster {
   private final Simulation simulation;
   private final List<NodeAddress> coordinatorAddresses = new ArrayList<>();
   private final Map<String, Incarnation> processes = new LinkedHashMap<>();
-  private QueryLimits limits = QueryLimits.DEFAULT;
+  private Catalog catalog = CATALOG;
+private QueryLimits limits = QueryLimits.DEFAULT;
   private TenantPolicy tenants = TenantPolicy.DEFAULT;
   private long poolBytes = 256 << 20;
   private int threadCount = 2;
@@ -78,7 +79,9 @@ public final class SimulatedCluster {
         "sluice", tenant, false, ZoneOffset.UTC, partitionCount, timeoutMillis, 0, Map.of());
   }
 
-  public SimulatedCluster setLimits(QueryLimits limits) {
+  public SimulatedCluster setCatalog(Catalog catalog) { this.catalog = catalog; return this; }
+
+public SimulatedCluster setLimits(QueryLimits limits) {
     this.limits = limits;
     return this;
   }
@@ -136,7 +139,7 @@ public final class SimulatedCluster {
         new Node(
             settings,
             runtime,
-            role.isCoordinator() ? CATALOG : null,
+            role.isCoordinator() ? catalog : null,
             role.isWorker() ? createWorkerRuntime(host, pool) : null);
     processes.put(nodeId, new Incarnation(nodeId, role, node, host, pool));
   }

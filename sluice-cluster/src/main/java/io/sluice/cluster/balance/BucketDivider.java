@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
  */
 final class BucketDivider {
   /** Bounds the workers of one tenant's query. */
-  private static final int MAX_SHARD_COUNT = 64;
+  private static final int MAX_SHARD_COUNT = 128;
 
   /** The weight up to which units can be packed evenly. */
   private static final Weight MAX_UNIT_WEIGHT = new Weight(0.5, 0.25);

@@ -1,6 +1,5 @@
 package io.sluice.cluster.cache;
 
-import io.sluice.bench.client.Target;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.membership.WorkerRing;

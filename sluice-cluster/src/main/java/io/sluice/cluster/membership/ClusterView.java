@@ -1,7 +1,6 @@
 package io.sluice.cluster.membership;
 
 import io.sluice.cluster.protocol.PlacementMap;
-import io.sluice.cluster.protocol.OwnedBuckets;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package io.sluice.cluster.membership;
 
+import io.sluice.storage.cache.OwnedRows;
 import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.protocol.Assignment;
 import io.sluice.cluster.protocol.JoinMessage;
 import io.sluice.cluster.protocol.NodeDescription;
 import io.sluice.cluster.protocol.NodeUsage;
-import io.sluice.cluster.protocol.OwnedRows;
 import io.sluice.cluster.protocol.ProbeMessage;
 import io.sluice.cluster.protocol.StartEncoder;
 import io.sluice.cluster.protocol.StartMessage;

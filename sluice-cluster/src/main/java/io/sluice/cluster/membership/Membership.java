@@ -4,7 +4,6 @@ import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.protocol.JoinMessage;
 import io.sluice.cluster.protocol.LinkFailureMessage;
-import io.sluice.cluster.protocol.OwnedBuckets;
 import io.sluice.cluster.protocol.StatusMessage;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.runtime.io.EventLoop;

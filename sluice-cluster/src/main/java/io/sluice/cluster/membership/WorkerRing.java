@@ -1,7 +1,6 @@
 package io.sluice.cluster.membership;
 
 import io.sluice.cluster.protocol.PlacementMap;
-import io.sluice.cluster.protocol.OwnedBuckets;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.source.TenantBuckets;
 import java.util.Arrays;

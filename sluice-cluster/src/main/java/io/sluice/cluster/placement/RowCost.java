@@ -1,5 +1,6 @@
 package io.sluice.cluster.placement;
 
+import io.sluice.cluster.balance.TenantTraffic;
 /**
  * The CPU time that recent executions of a statement took for each estimated row. It covers costly
  * expressions, scans that end early and wrong estimates alike. Thread-safe, and approximate: one of
@@ -15,7 +16,7 @@ public final class RowCost {
   /** With less CPU time and fewer rows, the fixed cost of an attempt hides that of its rows. */
   private static final long MIN_MEASURED_NANOS = 10_000_000;
 
-  private static final long MIN_MEASURED_ROW_COUNT = 2 * Placement.ATTEMPT_COST_ROWS;
+  private static final long MIN_MEASURED_ROW_COUNT = 2 * TenantTraffic.ATTEMPT_COST_ROWS;
 
   private volatile double weight = 1;
 
@@ -27,7 +28,7 @@ public final class RowCost {
         && Math.max(estimatedRowCount, scaleRowCount(estimatedRowCount)) < MIN_MEASURED_ROW_COUNT) {
       return;
     }
-    double nanos = (double) cpuNanos / (double) (estimatedRowCount + Placement.ATTEMPT_COST_ROWS);
+    double nanos = (double) cpuNanos / (double) (estimatedRowCount + TenantTraffic.ATTEMPT_COST_ROWS);
     double measured = nanos / Math.clamp(nanos, MIN_ORDINARY_NANOS, MAX_ORDINARY_NANOS);
     double previous = weight;
     weight = Math.min((previous + measured) / 2, Math.clamp(2 * previous, 1, MAX_WEIGHT));

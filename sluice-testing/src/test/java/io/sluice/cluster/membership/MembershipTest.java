@@ -3,7 +3,6 @@ package io.sluice.cluster.membership;
 import io.sluice.cluster.protocol.PlacementMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.cluster.protocol.OwnedBuckets;
 import io.sluice.storage.source.TenantBuckets;
 import java.util.Collection;
 import java.util.List;

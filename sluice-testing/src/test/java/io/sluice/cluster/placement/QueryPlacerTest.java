@@ -1,5 +1,7 @@
 package io.sluice.cluster.placement;
 
+import io.sluice.cluster.balance.TenantTraffic;
+import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.SimulatedCluster;
@@ -149,7 +151,7 @@ class QueryPlacerTest {
   void keepsALargeClusterBusyUnderAHotTenant() {
     List<Member> workers = TestMembers.createWorkers(200, 1);
     ClusterView view = TestMembers.createView(workers);
-    long work = Placement.ATTEMPT_COST_ROWS + 100_000;
+    long work = TenantTraffic.ATTEMPT_COST_ROWS + 100_000;
     attemptCount = 8 * workers.size();
     int finishedCount = attemptCount;
     for (int round = 0; round < 300; round++) {
@@ -279,7 +281,7 @@ class QueryPlacerTest {
                     TenantBuckets.getPlacementKey(bucket)))
             .toList();
     long rowCount = splits.stream().mapToLong(Split::estimatedRowCount).sum();
-    return new PrunedQuery(statement, List.of(splits), null, rowCount, splits.getFirst());
+    return new PrunedQuery(statement, List.of(splits), null, rowCount, splits.getFirst(), new BitSet());
   }
 
   private Placement placeQuery(PrunedQuery query, int forcedPartitionCount, ClusterView view) {
@@ -295,7 +297,7 @@ class QueryPlacerTest {
             rowCount,
             TenantBuckets.getPlacementKey(bucket));
     return new PrunedQuery(
-        statement, List.of(List.of(split)), Integer.toString(bucket), rowCount, split);
+        statement, List.of(List.of(split)), Integer.toString(bucket), rowCount, split, new BitSet());
   }
 
   private static List<Member> listWorkers(Placement placement) {

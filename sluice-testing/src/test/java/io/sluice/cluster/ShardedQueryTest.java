@@ -1,0 +1,127 @@
+package io.sluice.cluster;
+
+import java.util.regex.Pattern;
+import io.sluice.storage.catalog.Catalog;
+import java.time.Duration;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.Column;
+import java.util.stream.IntStream;
+import io.sluice.columnar.DataType;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.concurrent.ConcurrentHashMap;
+import io.sluice.cluster.config.NodeRole;
+import java.util.regex.Matcher;
+import java.util.Map;
+import io.sluice.storage.catalog.MemoryCatalog;
+import java.util.Random;
+import java.util.function.IntFunction;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.sluice.columnar.Values;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Queries on a cluster whose tenants 1 and 2 are divided, compared with those on one node. */
+class ShardedQueryTest {
+  private static final Catalog CATALOG = createCatalog();
+  private static final String TENANT_COUNT = "SELECT count(*) FROM events WHERE tenant_id = 1";
+  private static final List<String> FILTERS = List.of("tenant_id = 1", "tenant_id = 2", "tenant_id IN (1, 7)", "true");
+  private static final List<String> STATEMENTS =
+      List.of(
+          "SELECT * FROM e",
+          "SELECT count(*), count(DISTINCT user_id), sum(amount) FROM e",
+          "SELECT amount, count(DISTINCT user_id), count(DISTINCT event_id % 100) FROM e GROUP BY 1",
+          "SELECT user_id, count(*) FROM e GROUP BY 1",
+          "SELECT event_id, rank() OVER (PARTITION BY user_id ORDER BY amount) FROM e",
+          "SELECT u.plan_id, count(*) FROM e JOIN u ON u.id = e.user_id GROUP BY 1",
+          "SELECT u.id, count(*) FROM e LEFT JOIN u ON u.id = e.user_id GROUP BY 1",
+          "SELECT u.id, e.user_id, count(*) FROM e FULL JOIN u ON u.id = e.user_id GROUP BY 1, 2",
+          "SELECT id FROM u WHERE NOT EXISTS (SELECT FROM e WHERE user_id = id)",
+          "SELECT id FROM u WHERE id NOT IN (SELECT user_id FROM e)",
+          "SELECT id, id IN (SELECT user_id FROM e) FROM u",
+          "SELECT count(*) FROM e JOIN u ON u.id = e.amount",
+          "SELECT p.price, count(DISTINCT user_id) FROM e JOIN plans p ON p.plan_id = amount GROUP BY 1",
+          "SELECT count(*) FROM e JOIN users u ON u.id = e.user_id AND u.tenant_id = 2",
+          "SELECT user_id FROM e UNION SELECT id FROM u");
+  private static final Map<String, Long> CHECKSUMS = new ConcurrentHashMap<>();
+
+  private final SimulatedCluster reference = new SimulatedCluster(0).setCatalog(CATALOG).startNodes(1, 0);
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 16})
+  void matchesOneNode(int partitionCount) {
+    SimulatedCluster cluster = startCluster(partitionCount);
+    for (String filter : FILTERS) {
+      for (String statement : STATEMENTS) {
+        String sql = restrictStatement(statement, filter);
+        assertCorrectResult(sql, cluster.runQuery(sql, partitionCount));
+      }
+    }
+  }
+
+  @Test
+  void dividesOnlyLargeTenants() {
+    SimulatedCluster cluster = startCluster(0);
+    assertThat(countWorkers(cluster, TENANT_COUNT)).isEqualTo(3);
+    assertThat(countWorkers(cluster, "SELECT count(*) FROM events WHERE tenant_id = 7")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void matchesOneNodeWhileNodesJoinAndRestart(long seed) {
+    SimulatedCluster cluster = startCluster(seed);
+    Random random = new Random(seed);
+    for (int step = 0; step < 12; step++) {
+      String sql = restrictStatement(STATEMENTS.get(random.nextInt(STATEMENTS.size())), FILTERS.get(random.nextInt(FILTERS.size())));
+      RecordedQuery query = cluster.startQuery("c1", SimulatedCluster.createSession(null, 0, 0), sql);
+      cluster.getSimulation().runFor(Duration.ofMillis(random.nextInt(5)));
+      String nodeId = random.nextInt(4) == 0 ? "c0" : "w" + random.nextInt(8);
+      if (cluster.getProcess(nodeId) != null) {
+        cluster.getProcess(nodeId).host().crash();
+      }
+      cluster.getSimulation().runFor(Duration.ofSeconds(random.nextInt(6) == 0 ? 400 : 0));
+      cluster.startNode(nodeId, nodeId.equals("c0") ? NodeRole.COORDINATOR : NodeRole.WORKER);
+      cluster.runUntil(query::hasEnded);
+      assertCorrectResult(sql, query);
+    }
+  }
+
+  private static SimulatedCluster startCluster(long seed) {
+    SimulatedCluster cluster = new SimulatedCluster(seed).setCatalog(CATALOG).startNodes(2, 5);
+    cluster.getSimulation().runFor(Duration.ofSeconds(3));
+    return cluster;
+  }
+
+  private static int countWorkers(SimulatedCluster cluster, String sql) {
+    Matcher matcher = Pattern.compile("workers=(\\d+)").matcher(cluster.runQuery("EXPLAIN " + sql, 0).getRows().toString());
+    assertThat(matcher.find()).isTrue();
+    return Integer.parseInt(matcher.group(1));
+  }
+
+  private void assertCorrectResult(String sql, RecordedQuery query) {
+    assertThat(query.getChecksum()).as(sql).isEqualTo(CHECKSUMS.computeIfAbsent(sql, _ -> reference.runQuery(sql, 0).getChecksum()));
+  }
+
+  private static String restrictStatement(String statement, String filter) {
+    return "WITH e AS (SELECT * FROM events WHERE %s), u AS (SELECT * FROM users WHERE %s) %s".formatted(filter, filter, statement);
+  }
+
+  private static Catalog createCatalog() {
+    MemoryCatalog catalog = new MemoryCatalog("tenant_id");
+    putTable(catalog, "events", List.of("tenant_id", "event_id", "user_id", "amount"), 54_000,
+        row -> LongStream.of(row < 33_000 ? 1 : row < 50_000 ? 2 : 3 + row % 1_000, row, row % 97 == 0 ? -1 : row * 31L % 1_009, row % 7));
+    putTable(catalog, "users", List.of("tenant_id", "id", "plan_id"), 3_000, row -> LongStream.of(1 + row / 1_000, 300 + row % 1_000, row % 5));
+    putTable(catalog, "plans", List.of("plan_id", "price"), 5, row -> LongStream.of(row, row / 2));
+    return catalog;
+  }
+
+  /** Adds a table of BIGINT columns, in which -1 stands for NULL. */
+  private static void putTable(MemoryCatalog catalog, String name, List<String> columnNames, int rowCount, IntFunction<LongStream> rowGenerator) {
+    catalog.putTable(
+        name,
+        columnNames.stream().map(column -> new Column(column, DataType.BIGINT)).toList(),
+        IntStream.range(0, rowCount).mapToObj(rowGenerator).map(row -> row.mapToObj(value -> value < 0 ? Values.NULL : Value.fromLong(value)).toList()).toList(),
+        1_000);
+  }
+}
