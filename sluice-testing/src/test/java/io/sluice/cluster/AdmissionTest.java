@@ -21,8 +21,12 @@ class AdmissionTest {
       "SELECT count(*) FROM (SELECT user_id FROM events GROUP BY user_id) AS users";
   private static final String LIGHT_QUERY = "SELECT count(*) FROM events WHERE tenant_id = ";
 
-  /** Returns about 3 MB for one tenant, so it runs until its client has read that. */
-  private static final String LARGE_RESULT = "SELECT repeat(label, 100) FROM events";
+  /**
+   * Returns about 3 MB for one tenant, so it runs until its client has read that. Its order lets it
+   * resume after a failure.
+   */
+  private static final String LARGE_RESULT =
+      "SELECT repeat(label, 100) FROM events ORDER BY event_id";
 
   private final SimulatedCluster cluster = new SimulatedCluster(3);
 
@@ -159,7 +163,7 @@ class AdmissionTest {
 
   @Test
   void keepsATenantsLimitWhenItsOnlyWorkerRestarts() {
-    // Only the result of a single instance resumes, and so keeps its slot.
+
     cluster.setResources(256 << 20, 1, 64 << 10);
     cluster.setTenants(new TenantPolicy(Map.of(), Map.of("1", 1L), Map.of())).startNodes(2, 1);
     for (List<String> coordinatorIds : List.of(List.of("c0", "c1"), List.of("c1", "c0"))) {

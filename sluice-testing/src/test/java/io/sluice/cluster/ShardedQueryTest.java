@@ -1,32 +1,34 @@
 package io.sluice.cluster;
 
-import java.util.regex.Pattern;
-import io.sluice.storage.catalog.Catalog;
-import java.time.Duration;
-import io.sluice.columnar.Value;
-import io.sluice.columnar.Column;
-import java.util.stream.IntStream;
-import io.sluice.columnar.DataType;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.concurrent.ConcurrentHashMap;
-import io.sluice.cluster.config.NodeRole;
-import java.util.regex.Matcher;
-import java.util.Map;
-import io.sluice.storage.catalog.MemoryCatalog;
-import java.util.Random;
-import java.util.function.IntFunction;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.sluice.columnar.Values;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.cluster.config.NodeRole;
+import io.sluice.columnar.Column;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.Values;
+import io.sluice.storage.catalog.Catalog;
+import io.sluice.storage.catalog.MemoryCatalog;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queries on a cluster whose tenants 1 and 2 are divided, compared with those on one node. */
 class ShardedQueryTest {
   private static final Catalog CATALOG = createCatalog();
   private static final String TENANT_COUNT = "SELECT count(*) FROM events WHERE tenant_id = 1";
-  private static final List<String> FILTERS = List.of("tenant_id = 1", "tenant_id = 2", "tenant_id IN (1, 7)", "true");
+  private static final List<String> FILTERS =
+      List.of("tenant_id = 1", "tenant_id = 2", "tenant_id IN (1, 7)", "true");
   private static final List<String> STATEMENTS =
       List.of(
           "SELECT * FROM e",
@@ -46,7 +48,8 @@ class ShardedQueryTest {
           "SELECT user_id FROM e UNION SELECT id FROM u");
   private static final Map<String, Long> CHECKSUMS = new ConcurrentHashMap<>();
 
-  private final SimulatedCluster reference = new SimulatedCluster(0).setCatalog(CATALOG).startNodes(1, 0);
+  private final SimulatedCluster reference =
+      new SimulatedCluster(0).setCatalog(CATALOG).startNodes(1, 0);
 
   @ParameterizedTest
   @ValueSource(ints = {0, 2, 16})
@@ -73,8 +76,12 @@ class ShardedQueryTest {
     SimulatedCluster cluster = startCluster(seed);
     Random random = new Random(seed);
     for (int step = 0; step < 12; step++) {
-      String sql = restrictStatement(STATEMENTS.get(random.nextInt(STATEMENTS.size())), FILTERS.get(random.nextInt(FILTERS.size())));
-      RecordedQuery query = cluster.startQuery("c1", SimulatedCluster.createSession(null, 0, 0), sql);
+      String sql =
+          restrictStatement(
+              STATEMENTS.get(random.nextInt(STATEMENTS.size())),
+              FILTERS.get(random.nextInt(FILTERS.size())));
+      RecordedQuery query =
+          cluster.startQuery("c1", SimulatedCluster.createSession(null, 0, 0), sql);
       cluster.getSimulation().runFor(Duration.ofMillis(random.nextInt(5)));
       String nodeId = random.nextInt(4) == 0 ? "c0" : "w" + random.nextInt(8);
       if (cluster.getProcess(nodeId) != null) {
@@ -94,34 +101,62 @@ class ShardedQueryTest {
   }
 
   private static int countWorkers(SimulatedCluster cluster, String sql) {
-    Matcher matcher = Pattern.compile("workers=(\\d+)").matcher(cluster.runQuery("EXPLAIN " + sql, 0).getRows().toString());
+    Matcher matcher =
+        Pattern.compile("workers=(\\d+)")
+            .matcher(cluster.runQuery("EXPLAIN " + sql, 0).getRows().toString());
     assertThat(matcher.find()).isTrue();
     return Integer.parseInt(matcher.group(1));
   }
 
   private void assertCorrectResult(String sql, RecordedQuery query) {
-    assertThat(query.getChecksum()).as(sql).isEqualTo(CHECKSUMS.computeIfAbsent(sql, _ -> reference.runQuery(sql, 0).getChecksum()));
+    assertThat(query.getChecksum())
+        .as(sql)
+        .isEqualTo(CHECKSUMS.computeIfAbsent(sql, _ -> reference.runQuery(sql, 0).getChecksum()));
   }
 
   private static String restrictStatement(String statement, String filter) {
-    return "WITH e AS (SELECT * FROM events WHERE %s), u AS (SELECT * FROM users WHERE %s) %s".formatted(filter, filter, statement);
+    return "WITH e AS (SELECT * FROM events WHERE %s), u AS (SELECT * FROM users WHERE %s) %s"
+        .formatted(filter, filter, statement);
   }
 
   private static Catalog createCatalog() {
     MemoryCatalog catalog = new MemoryCatalog("tenant_id");
-    putTable(catalog, "events", List.of("tenant_id", "event_id", "user_id", "amount"), 54_000,
-        row -> LongStream.of(row < 33_000 ? 1 : row < 50_000 ? 2 : 3 + row % 1_000, row, row % 97 == 0 ? -1 : row * 31L % 1_009, row % 7));
-    putTable(catalog, "users", List.of("tenant_id", "id", "plan_id"), 3_000, row -> LongStream.of(1 + row / 1_000, 300 + row % 1_000, row % 5));
+    putTable(
+        catalog,
+        "events",
+        List.of("tenant_id", "event_id", "user_id", "amount"),
+        54_000,
+        row ->
+            LongStream.of(
+                row < 33_000 ? 1 : row < 50_000 ? 2 : 3 + row % 1_000,
+                row,
+                row % 97 == 0 ? -1 : row * 31L % 1_009,
+                row % 7));
+    putTable(
+        catalog,
+        "users",
+        List.of("tenant_id", "id", "plan_id"),
+        3_000,
+        row -> LongStream.of(1 + row / 1_000, 300 + row % 1_000, row % 5));
     putTable(catalog, "plans", List.of("plan_id", "price"), 5, row -> LongStream.of(row, row / 2));
     return catalog;
   }
 
   /** Adds a table of BIGINT columns, in which -1 stands for NULL. */
-  private static void putTable(MemoryCatalog catalog, String name, List<String> columnNames, int rowCount, IntFunction<LongStream> rowGenerator) {
+  private static void putTable(
+      MemoryCatalog catalog,
+      String name,
+      List<String> columnNames,
+      int rowCount,
+      IntFunction<LongStream> rowGenerator) {
     catalog.putTable(
         name,
         columnNames.stream().map(column -> new Column(column, DataType.BIGINT)).toList(),
-        IntStream.range(0, rowCount).mapToObj(rowGenerator).map(row -> row.mapToObj(value -> value < 0 ? Values.NULL : Value.fromLong(value)).toList()).toList(),
+        IntStream.range(0, rowCount)
+            .mapToObj(rowGenerator)
+            .map(row ->
+                row.mapToObj(value -> value < 0 ? Values.NULL : Value.fromLong(value)).toList())
+            .toList(),
         1_000);
   }
 }

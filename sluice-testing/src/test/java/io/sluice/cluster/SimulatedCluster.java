@@ -56,7 +56,7 @@ public final class SimulatedCluster {
   private final List<NodeAddress> coordinatorAddresses = new ArrayList<>();
   private final Map<String, Incarnation> processes = new LinkedHashMap<>();
   private Catalog catalog = CATALOG;
-private QueryLimits limits = QueryLimits.DEFAULT;
+  private QueryLimits limits = QueryLimits.DEFAULT;
   private TenantPolicy tenants = TenantPolicy.DEFAULT;
   private long poolBytes = 256 << 20;
   private int threadCount = 2;
@@ -79,9 +79,12 @@ private QueryLimits limits = QueryLimits.DEFAULT;
         "sluice", tenant, false, ZoneOffset.UTC, partitionCount, timeoutMillis, 0, Map.of());
   }
 
-  public SimulatedCluster setCatalog(Catalog catalog) { this.catalog = catalog; return this; }
+  public SimulatedCluster setCatalog(Catalog catalog) {
+    this.catalog = catalog;
+    return this;
+  }
 
-public SimulatedCluster setLimits(QueryLimits limits) {
+  public SimulatedCluster setLimits(QueryLimits limits) {
     this.limits = limits;
     return this;
   }

@@ -1,26 +1,27 @@
 package io.sluice.cluster.balance;
 
-import org.jspecify.annotations.Nullable;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
 import io.sluice.cluster.config.NodeRuntime;
-import io.sluice.storage.catalog.CatalogSnapshot;
-import java.util.Set;
 import io.sluice.cluster.config.NodeSettings;
-import io.sluice.cluster.protocol.PlacementMap;
-import org.slf4j.LoggerFactory;
-import java.util.concurrent.TimeUnit;
 import io.sluice.cluster.membership.ClusterView;
-import io.sluice.cluster.membership.Membership;
 import io.sluice.cluster.membership.Member;
+import io.sluice.cluster.membership.Membership;
+import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.storage.catalog.Catalog;
-import org.slf4j.Logger;
+import io.sluice.storage.catalog.CatalogSnapshot;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
- * Plans new placement maps, on the coordinator that has the lowest node id among those that it sees.
- * If several plan, the highest version prevails. Confined to the event loop, apart from the planning
- * itself, of which one runs at a time.
+ * Plans new placement maps, on the coordinator that has the lowest node id among those that it
+ * sees. If several plan, the highest version prevails. Confined to the event loop, apart from the
+ * planning itself, of which one runs at a time.
  */
 public final class Balancer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Balancer.class);
@@ -52,13 +53,18 @@ public final class Balancer {
   private final NavigableMap<Long, Long> activeNanos = new TreeMap<>();
 
   private @Nullable CatalogSnapshot plannedSnapshot;
-  
+
   private long planningNanos;
   private long decayNanos;
   private volatile long ownVersion;
   private volatile boolean isClosed;
 
-  public Balancer(NodeRuntime runtime, NodeSettings settings, Catalog catalog, Membership membership, TenantTraffic traffic) {
+  public Balancer(
+      NodeRuntime runtime,
+      NodeSettings settings,
+      Catalog catalog,
+      Membership membership,
+      TenantTraffic traffic) {
     this.runtime = runtime;
     this.settings = settings;
     this.catalog = catalog;
@@ -77,7 +83,12 @@ public final class Balancer {
 
   private void scheduleTick() {
     if (!isClosed) {
-      runtime.eventLoop().scheduleAction(Math.max(MIN_TICK_NANOS, TICK_NANOS_PER_WORKER * membership.getView().members().size()), this::handleTick);
+      runtime
+          .eventLoop()
+          .scheduleAction(
+              Math.max(
+                  MIN_TICK_NANOS, TICK_NANOS_PER_WORKER * membership.getView().members().size()),
+              this::handleTick);
     }
   }
 
@@ -88,29 +99,37 @@ public final class Balancer {
     long nanos = runtime.clock().getNanos();
     List<Long> workerHashes = updateWorkers(workers, latest, nanos);
     CatalogSnapshot snapshot = catalog.getSnapshot();
-    boolean isInitial = latest.isInitial() && latest.getVersion() == ownVersion && !traffic.hasScannedRows();
+    boolean isInitial =
+        latest.isInitial() && latest.getVersion() == ownVersion && !traffic.hasScannedRows();
     boolean isDue =
         !workerHashes.equals(latest.getWorkerHashes())
-            || (snapshot != plannedSnapshot && (isInitial || !snapshot.collectShardKeys().equals(latest.getShardKeys())))
-            || (view.workers().getMap() == latest && nanos - planningNanos >= PLANNING_INTERVAL_NANOS);
+            || (snapshot != plannedSnapshot
+                && (isInitial || !snapshot.collectShardKeys().equals(latest.getShardKeys())))
+            || (view.workers().getMap() == latest
+                && nanos - planningNanos >= PLANNING_INTERVAL_NANOS);
     plannedSnapshot = snapshot;
     if (!isDue || workers.isEmpty() || !isLeader(view)) {
       scheduleTick();
       return;
     }
     planningNanos = nanos;
-    long poolBytes = workers.stream().mapToLong(worker -> worker.getDescription().poolBytes()).sum() / workers.size();
-    runtime.planningExecutor().execute(() -> {
-      try {
-        publishIfChanged(latest, planMap(latest, isInitial, snapshot, workerHashes, poolBytes));
-      } finally {
-        scheduleTick();
-      }
-    });
+    long poolBytes =
+        workers.stream().mapToLong(worker -> worker.getDescription().poolBytes()).sum()
+            / workers.size();
+    runtime
+        .planningExecutor()
+        .execute(() -> {
+          try {
+            publishIfChanged(latest, planMap(latest, isInitial, snapshot, workerHashes, poolBytes));
+          } finally {
+            scheduleTick();
+          }
+        });
   }
 
   private boolean isLeader(ClusterView view) {
-    return view.listPeerCoordinators().stream().noneMatch(peer -> peer.getNodeId().compareTo(settings.nodeId()) < 0);
+    return view.listPeerCoordinators().stream()
+        .noneMatch(peer -> peer.getNodeId().compareTo(settings.nodeId()) < 0);
   }
 
   /** Returns the active workers, and those of {@code map} that have not been absent for long. */
@@ -118,31 +137,57 @@ public final class Balancer {
     activeNanos.keySet().retainAll(Set.copyOf(map.getWorkerHashes()));
     map.getWorkerHashes().forEach(hash -> activeNanos.putIfAbsent(hash, nanos));
     activeWorkers.forEach(worker -> activeNanos.put(worker.getPlacementHash(), nanos));
-    return activeNanos.entrySet().stream().filter(entry -> nanos - entry.getValue() < ABSENCE_TIMEOUT_NANOS).map(Map.Entry::getKey).toList();
+    return activeNanos.entrySet().stream()
+        .filter(entry -> nanos - entry.getValue() < ABSENCE_TIMEOUT_NANOS)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
-  private PlacementMap planMap(PlacementMap latest, boolean isInitial, CatalogSnapshot snapshot, List<Long> workerHashes, long poolBytes) {
+  private PlacementMap planMap(
+      PlacementMap latest,
+      boolean isInitial,
+      CatalogSnapshot snapshot,
+      List<Long> workerHashes,
+      long poolBytes) {
     PlacementMap previous = isInitial ? PlacementMap.EMPTY : latest;
     Demand demand = Demand.estimateDemand(snapshot, traffic.copyTotals(), workerHashes.size());
     if (demand.isLoadMeasured() && planningNanos - decayNanos >= TRAFFIC_HALF_LIFE_NANOS) {
       decayNanos = planningNanos;
       traffic.decayTotals();
     }
-    BucketDivider divider = new BucketDivider(demand, workerHashes.size(), poolBytes, MIN_SHARD_PARTITIONS * settings.rowsPerPartition(), previous);
+    BucketDivider divider =
+        new BucketDivider(
+            demand,
+            workerHashes.size(),
+            poolBytes,
+            MIN_SHARD_PARTITIONS * settings.rowsPerPartition(),
+            previous);
     return new PlacementMap(
-        (latest.getVersion() / VERSION_STEP + 1) * VERSION_STEP + Math.floorMod(runtime.seed(), VERSION_STEP),
+        (latest.getVersion() / VERSION_STEP + 1) * VERSION_STEP
+            + Math.floorMod(runtime.seed(), VERSION_STEP),
         isInitial,
         workerHashes,
-        new MapPlanner(previous, workerHashes).assignOwners(divider.divideBuckets(), demand.isLoadMeasured()),
+        new MapPlanner(previous, workerHashes)
+            .assignOwners(divider.divideBuckets(), demand.isLoadMeasured()),
         snapshot.collectShardKeys());
   }
 
   private void publishIfChanged(PlacementMap latest, PlacementMap planned) {
-    long changeCount = planned.getEntries().stream().filter(entry -> !entry.hasSameAssignment(latest.findEntry(entry.unit().getKey()))).count();
-    if (changeCount == 0 && planned.getWorkerHashes().equals(latest.getWorkerHashes()) && planned.getShardKeys().equals(latest.getShardKeys())) {
+    long changeCount =
+        planned.getEntries().stream()
+            .filter(entry -> !entry.hasSameAssignment(latest.findEntry(entry.unit().getKey())))
+            .count();
+    if (changeCount == 0
+        && planned.getWorkerHashes().equals(latest.getWorkerHashes())
+        && planned.getShardKeys().equals(latest.getShardKeys())) {
       return;
     }
-    LOGGER.info("Placement map {} changes {} of {} units, on {} workers", planned.getVersion(), changeCount, planned.getEntries().size(), planned.getWorkerHashes().size());
+    LOGGER.info(
+        "Placement map {} changes {} of {} units, on {} workers",
+        planned.getVersion(),
+        changeCount,
+        planned.getEntries().size(),
+        planned.getWorkerHashes().size());
     ownVersion = planned.getVersion();
     runtime.eventLoop().execute(() -> membership.offerMap(planned));
   }

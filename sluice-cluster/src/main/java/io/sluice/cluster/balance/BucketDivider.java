@@ -1,25 +1,26 @@
 package io.sluice.cluster.balance;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import io.sluice.storage.source.Shard;
-import java.util.List;
-import io.sluice.storage.source.TenantBuckets;
 import io.sluice.cluster.protocol.PlacementMap;
+import io.sluice.cluster.protocol.PlacementUnit;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
-import io.sluice.cluster.protocol.PlacementUnit;
+import io.sluice.storage.source.Shard;
+import io.sluice.storage.source.TenantBuckets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Decides which tenants leave their buckets, and into how many shards each is divided.
  *
- * <p>Every query of a tenant runs on all of its shards, whereas a replica costs only memory. So load
- * divides a tenant only until its shards are small enough to be replicated. Changing a division
- * reloads its rows, so the previous one stays until it is far off.
+ * <p>Every query of a tenant runs on all of its shards, whereas a replica costs only memory. So
+ * load divides a tenant only until its shards are small enough to be replicated. Changing a
+ * division reloads its rows, so the previous one stays until it is far off.
  */
 final class BucketDivider {
   /** Bounds the workers of one tenant's query. */
@@ -34,7 +35,9 @@ final class BucketDivider {
   private static final double MIN_COUNT_FACTOR = 0.3;
   private static final double MAX_COUNT_FACTOR = 1.5;
 
-  /** A tenant below this share of the largest unit does not leave its bucket to make that smaller. */
+  /**
+   * A tenant below this share of the largest unit does not leave its bucket to make that smaller.
+   */
   private static final double MIN_TENANT_SHARE = 1.0 / 16;
 
   /** A unit with its weight, and the share of its bucket's rows that it holds. */
@@ -50,12 +53,20 @@ final class BucketDivider {
   private final double maxUnitBytes;
   private final double maxReplicableBytes;
 
-  BucketDivider(Demand demand, int workerCount, long poolBytes, long minShardRowCount, PlacementMap previous) {
+  BucketDivider(
+      Demand demand,
+      int workerCount,
+      long poolBytes,
+      long minShardRowCount,
+      PlacementMap previous) {
     this.demand = demand;
     this.workerCount = workerCount;
     this.previous = previous;
     this.minShardBytes = (double) minShardRowCount / demand.rowsPerWorker();
-    this.maxUnitBytes = workerCount == 1 ? Double.POSITIVE_INFINITY : Math.max(MAX_UNIT_WEIGHT.bytes(), 2 * minShardBytes);
+    this.maxUnitBytes =
+        workerCount == 1
+            ? Double.POSITIVE_INFINITY
+            : Math.max(MAX_UNIT_WEIGHT.bytes(), 2 * minShardBytes);
     this.maxReplicableBytes = REPLICABLE_POOL_SHARE * (double) poolBytes / demand.bytesPerWorker();
     for (PlacementMap.Entry entry : previous.getEntries()) {
       if (entry.unit().shard() instanceof Shard.KeyRange range) {
@@ -78,7 +89,10 @@ final class BucketDivider {
 
   /** {@code tenants} are in the order of descending size. */
   private List<WeightedUnit> divideBucket(int bucket, List<Map.Entry<Value, Weight>> tenants) {
-    Weight total = tenants.stream().map(Map.Entry::getValue).reduce(demand.otherTenants().get(bucket), Weight::addWeight);
+    Weight total =
+        tenants.stream()
+            .map(Map.Entry::getValue)
+            .reduce(demand.otherTenants().get(bucket), Weight::addWeight);
     Weight remaining = total;
     List<WeightedUnit> units = new ArrayList<>();
     List<Value> excludedTenants = new ArrayList<>();
@@ -89,26 +103,41 @@ final class BucketDivider {
       boolean isBucketTooLarge =
           previousCounts.containsKey(tenant)
               ? total.bytes() > MIN_COUNT_FACTOR * maxUnitBytes
-              : remaining.bytes() > maxUnitBytes * (previous.getEntries().isEmpty() ? 1 : MAX_COUNT_FACTOR) && weight.bytes() > MIN_TENANT_SHARE * maxUnitBytes;
+              : remaining.bytes()
+                      > maxUnitBytes * (previous.getEntries().isEmpty() ? 1 : MAX_COUNT_FACTOR)
+                  && weight.bytes() > MIN_TENANT_SHARE * maxUnitBytes;
       if (shardCount > 1 || isBucketTooLarge) {
         for (int index = 0; index < shardCount; index++) {
-          units.add(createUnit(bucket, new Shard.KeyRange(tenant, index, shardCount), weight.divideBy(shardCount), total));
+          units.add(
+              createUnit(
+                  bucket,
+                  new Shard.KeyRange(tenant, index, shardCount),
+                  weight.divideBy(shardCount),
+                  total));
         }
         excludedTenants.add(tenant);
         remaining = remaining.subtractWeight(weight);
       }
     }
     excludedTenants.sort(Comparator.comparingLong(VectorHasher::hashValue));
-    units.add(createUnit(bucket, units.isEmpty() ? null : new Shard.OtherTenants(bucket, excludedTenants), remaining, total));
+    units.add(
+        createUnit(
+            bucket,
+            units.isEmpty() ? null : new Shard.OtherTenants(bucket, excludedTenants),
+            remaining,
+            total));
     return units;
   }
 
   private int chooseShardCount(Value tenant, Weight weight) {
-    double countForLoad = Math.min(weight.load() / MAX_UNIT_WEIGHT.load(), weight.bytes() / maxReplicableBytes);
+    double countForLoad =
+        Math.min(weight.load() / MAX_UNIT_WEIGHT.load(), weight.bytes() / maxReplicableBytes);
     double requiredCount =
         Math.min(
             Math.max(weight.bytes() / maxUnitBytes, countForLoad),
-            Math.min(Math.floor(weight.bytes() / minShardBytes), Math.min(workerCount, MAX_SHARD_COUNT)));
+            Math.min(
+                Math.floor(weight.bytes() / minShardBytes),
+                Math.min(workerCount, MAX_SHARD_COUNT)));
     int previousCount = previousCounts.getOrDefault(tenant, 1);
     // Without measurements, the load that justified the previous count is unknown.
     double lowerBound = demand.isLoadMeasured() ? requiredCount : workerCount;
@@ -120,11 +149,15 @@ final class BucketDivider {
   }
 
   /** Replicas take the load of a replicable unit that exceeds what can be packed. */
-  private WeightedUnit createUnit(int bucket, @Nullable Shard shard, Weight weight, Weight bucketWeight) {
-    boolean isReplicable = weight.bytes() <= Math.max(MAX_COUNT_FACTOR * maxReplicableBytes, minShardBytes);
+  private WeightedUnit createUnit(
+      int bucket, @Nullable Shard shard, Weight weight, Weight bucketWeight) {
+    boolean isReplicable =
+        weight.bytes() <= Math.max(MAX_COUNT_FACTOR * maxReplicableBytes, minShardBytes);
     return new WeightedUnit(
         new PlacementUnit(bucket, shard, isReplicable),
-        isReplicable ? new Weight(weight.bytes(), Math.min(weight.load(), 2 * MAX_UNIT_WEIGHT.load())) : weight,
+        isReplicable
+            ? new Weight(weight.bytes(), Math.min(weight.load(), 2 * MAX_UNIT_WEIGHT.load()))
+            : weight,
         shard == null ? 1 : (float) (weight.bytes() / bucketWeight.bytes()));
   }
 }

@@ -1,11 +1,12 @@
 package io.sluice.cluster.balance;
 
-import java.util.stream.Stream;
-import java.util.Collections;
-import java.util.function.IntUnaryOperator;
-import java.util.List;
-import java.util.stream.IntStream;
 import io.sluice.cluster.protocol.PlacementMap;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /**
  * Chooses the owners of a placement map's units, as a pure function of the previous map.
  *
@@ -16,18 +17,30 @@ record MapPlanner(PlacementMap previous, List<Long> workerHashes) {
   private static final double MAX_EXCESS_BYTES = 0.2;
   private static final double MAX_EXCESS_LOAD = 0.3;
 
-  List<PlacementMap.Entry> assignOwners(List<BucketDivider.WeightedUnit> units, boolean isLoadMeasured) {
-    Weight maxExcess = new Weight(MAX_EXCESS_BYTES, isLoadMeasured ? MAX_EXCESS_LOAD : Double.POSITIVE_INFINITY);
+  List<PlacementMap.Entry> assignOwners(
+      List<BucketDivider.WeightedUnit> units, boolean isLoadMeasured) {
+    Weight maxExcess =
+        new Weight(MAX_EXCESS_BYTES, isLoadMeasured ? MAX_EXCESS_LOAD : Double.POSITIVE_INFINITY);
     UnitAssigner first = assignUnits(units, _ -> UnitAssigner.NO_WORKER, maxExcess);
     UnitAssigner second = assignUnits(units, first::getOwner, maxExcess);
     return IntStream.range(0, units.size())
-        .mapToObj(index -> new PlacementMap.Entry(units.get(index).unit(), units.get(index).bucketShare(), workerHashes.get(first.getOwner(index)), workerHashes.get(second.getOwner(index))))
+        .mapToObj(index ->
+            new PlacementMap.Entry(
+                units.get(index).unit(),
+                units.get(index).bucketShare(),
+                workerHashes.get(first.getOwner(index)),
+                workerHashes.get(second.getOwner(index))))
         .toList();
   }
 
-  private UnitAssigner assignUnits(List<BucketDivider.WeightedUnit> units, IntUnaryOperator otherOwners, Weight maxExcess) {
+  private UnitAssigner assignUnits(
+      List<BucketDivider.WeightedUnit> units, IntUnaryOperator otherOwners, Weight maxExcess) {
     UnitAssigner assigner =
-        new UnitAssigner(IntStream.range(0, units.size()).mapToObj(index -> createRequest(units.get(index), otherOwners.applyAsInt(index))).toList(), workerHashes);
+        new UnitAssigner(
+            IntStream.range(0, units.size())
+                .mapToObj(index -> createRequest(units.get(index), otherOwners.applyAsInt(index)))
+                .toList(),
+            workerHashes);
     if (!workerHashes.equals(previous.getWorkerHashes()) || assigner.hasExcess(maxExcess)) {
       assigner.balanceWorkers();
     }

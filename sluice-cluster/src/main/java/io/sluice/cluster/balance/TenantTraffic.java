@@ -1,12 +1,16 @@
 package io.sluice.cluster.balance;
 
+import io.sluice.columnar.Value;
+import java.util.Comparator;
 import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.Comparator;
-import io.sluice.columnar.Value;
-/** The rows that one coordinator's recent single-tenant queries have scanned. Thread-safe and approximate. */
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that one coordinator's recent single-tenant queries have scanned. Thread-safe and
+ * approximate.
+ */
 public final class TenantTraffic {
   /** The fixed cost of an attempt on a worker, in scanned rows. */
   public static final long ATTEMPT_COST_ROWS = 20_000;
@@ -23,7 +27,10 @@ public final class TenantTraffic {
     }
 
     private Totals addTotals(Totals other) {
-      return new Totals(queryCount + other.queryCount, scannedRowCount + other.scannedRowCount, estimatedRowCount + other.estimatedRowCount);
+      return new Totals(
+          queryCount + other.queryCount,
+          scannedRowCount + other.scannedRowCount,
+          estimatedRowCount + other.estimatedRowCount);
     }
   }
 
@@ -38,7 +45,8 @@ public final class TenantTraffic {
     if (tenant != null
         && !(tenant instanceof Value.Bytes(byte[] bytes) && bytes.length > MAX_TENANT_BYTES)
         && (totalsByTenant.size() < MAX_TENANT_COUNT || totalsByTenant.containsKey(tenant))) {
-      totalsByTenant.merge(tenant, new Totals(1, scannedRowCount, estimatedRowCount), Totals::addTotals);
+      totalsByTenant.merge(
+          tenant, new Totals(1, scannedRowCount, estimatedRowCount), Totals::addTotals);
     }
   }
 
@@ -52,7 +60,9 @@ public final class TenantTraffic {
 
   /** Halves all sums, and makes room for new tenants by dropping the least busy. */
   void decayTotals() {
-    totalsByTenant.replaceAll((_, totals) -> new Totals(totals.queryCount / 2, totals.scannedRowCount / 2, totals.estimatedRowCount / 2));
+    totalsByTenant.replaceAll((_, totals) ->
+        new Totals(
+            totals.queryCount / 2, totals.scannedRowCount / 2, totals.estimatedRowCount / 2));
     copyTotals().entrySet().stream()
         .sorted(Comparator.comparingDouble(entry -> -entry.getValue().getWork()))
         .skip(MAX_TENANT_COUNT / 2)

@@ -1,14 +1,15 @@
 package io.sluice.cluster.balance;
 
-import java.util.HashMap;
 import io.sluice.cluster.membership.WorkerRing;
-import java.util.Arrays;
-import java.util.Map;
-import io.sluice.storage.source.Shard;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.Comparator;
 import io.sluice.columnar.Value;
+import io.sluice.storage.source.Shard;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
 /**
  * Gives each unit one owner. Units stay with their preferred workers, and then as few as possible
  * move until all workers have about the mean weight. Each move reduces the sum of the workers'
@@ -49,7 +50,8 @@ final class UnitAssigner {
     Map<Value, int[]> countsByTenant = new HashMap<>();
     this.shardCounts =
         requests.stream()
-            .map(request -> request.unit.unit().shard() instanceof Shard.KeyRange range
+            .map(request ->
+                request.unit.unit().shard() instanceof Shard.KeyRange range
                     ? countsByTenant.computeIfAbsent(range.tenant(), _ -> new int[totals.length])
                     : new int[totals.length])
             .toArray(int[][]::new);
@@ -57,7 +59,8 @@ final class UnitAssigner {
         .boxed()
         .sorted(Comparator.comparing(unit -> requests.get(unit).preferredWorker == NO_WORKER))
         .forEach(unit -> addUnit(unit, chooseInitialOwner(unit)));
-    this.mean = Arrays.stream(totals).reduce(Weight.ZERO, Weight::addWeight).divideBy(totals.length);
+    this.mean =
+        Arrays.stream(totals).reduce(Weight.ZERO, Weight::addWeight).divideBy(totals.length);
   }
 
   int getOwner(int unit) {
@@ -66,7 +69,9 @@ final class UnitAssigner {
 
   /** Returns whether a worker exceeds the mean by more than {@code excess} in either component. */
   boolean hasExcess(Weight excess) {
-    return Arrays.stream(totals).map(total -> total.subtractWeight(mean)).anyMatch(actual -> actual.bytes() > excess.bytes() || actual.load() > excess.load());
+    return Arrays.stream(totals)
+        .map(total -> total.subtractWeight(mean))
+        .anyMatch(actual -> actual.bytes() > excess.bytes() || actual.load() > excess.load());
   }
 
   void balanceWorkers() {
@@ -80,7 +85,10 @@ final class UnitAssigner {
   }
 
   private List<Integer> listUnevenWorkers() {
-    return IntStream.range(0, totals.length).boxed().sorted(Comparator.comparingDouble(worker -> -measureDeviation(worker))).toList();
+    return IntStream.range(0, totals.length)
+        .boxed()
+        .sorted(Comparator.comparingDouble(worker -> -measureDeviation(worker)))
+        .toList();
   }
 
   private double measureDeviation(int worker) {
@@ -95,7 +103,9 @@ final class UnitAssigner {
     double bestGain = 0;
     for (int unit = 0; unit < owners.length; unit++) {
       boolean isOwned = owners[unit] == worker;
-      for (int target = isOwned ? 0 : worker; target < (isOwned ? totals.length : worker + 1); target++) {
+      for (int target = isOwned ? 0 : worker;
+          target < (isOwned ? totals.length : worker + 1);
+          target++) {
         double gain = computeGain(unit, target);
         if (gain > bestGain) {
           bestUnit = unit;
@@ -114,11 +124,13 @@ final class UnitAssigner {
   }
 
   private double computeGain(int unit, int target) {
-    if (target == requests.get(unit).forbiddenWorker || shardCounts[unit][target] >= shardCounts[unit][owners[unit]]) {
+    if (target == requests.get(unit).forbiddenWorker
+        || shardCounts[unit][target] >= shardCounts[unit][owners[unit]]) {
       return 0;
     }
     Weight weight = getWeight(unit);
-    return totals[owners[unit]].subtractWeight(totals[target]).computeDotProduct(weight) - MIN_DIFFERENCE_FACTOR * weight.computeDotProduct(weight);
+    return totals[owners[unit]].subtractWeight(totals[target]).computeDotProduct(weight)
+        - MIN_DIFFERENCE_FACTOR * weight.computeDotProduct(weight);
   }
 
   private int chooseInitialOwner(int unit) {
@@ -128,9 +140,11 @@ final class UnitAssigner {
         ? request.preferredWorker
         : IntStream.range(0, totals.length)
             .boxed()
-            .max(Comparator.<Integer, Boolean>comparing(worker -> worker != request.forbiddenWorker)
+            .max(
+                Comparator.<Integer, Boolean>comparing(worker -> worker != request.forbiddenWorker)
                     .thenComparingInt(worker -> -shardCounts[unit][worker])
-                    .thenComparingLong(worker -> WorkerRing.computeScore(key, workerHashes.get(worker))))
+                    .thenComparingLong(
+                        worker -> WorkerRing.computeScore(key, workerHashes.get(worker))))
             .orElseThrow();
   }
 

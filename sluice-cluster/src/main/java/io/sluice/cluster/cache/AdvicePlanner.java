@@ -2,7 +2,6 @@ package io.sluice.cluster.cache;
 
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
-import io.sluice.cluster.membership.WorkerRing;
 import io.sluice.cluster.protocol.CacheAdvice;
 import io.sluice.cluster.protocol.HotColumnsMessage;
 import io.sluice.columnar.Column;
@@ -19,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

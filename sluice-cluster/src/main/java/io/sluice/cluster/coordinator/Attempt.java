@@ -376,7 +376,7 @@ final class Attempt {
     if (state == State.STOPPING && runningWorkerCount == 0) {
       state = state.transitionTo(State.ENDED);
       context.attempts().remove(attemptId);
-context.placer().recordAttempt(supervisor.getPrunedQuery(), scannedRowCount);
+      context.placer().recordAttempt(supervisor.getPrunedQuery(), scannedRowCount);
       if (settlementAction != null) {
         settlementAction.run();
       }

@@ -1,11 +1,11 @@
 package io.sluice.cluster.coordinator;
 
-import io.sluice.cluster.placement.PrunedQuery;
 import io.sluice.cluster.config.QueryLimits;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.placement.CostModel;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.PlanForm;
+import io.sluice.cluster.placement.PrunedQuery;
 import io.sluice.cluster.placement.QueryPlacer;
 import io.sluice.cluster.protocol.Assignment;
 import io.sluice.cluster.protocol.AttemptDefinition;
@@ -107,9 +107,11 @@ final class AttemptSupervisor {
     return costModel;
   }
 
-  PrunedQuery getPrunedQuery() { return query.pruned(); }
+  PrunedQuery getPrunedQuery() {
+    return query.pruned();
+  }
 
-Mailbox getMailbox() {
+  Mailbox getMailbox() {
     return execution.getMailbox();
   }
 

@@ -1,6 +1,5 @@
 package io.sluice.cluster.coordinator;
 
-import io.sluice.cluster.balance.Balancer;
 import io.sluice.cluster.api.AccessScope;
 import io.sluice.cluster.api.Backend;
 import io.sluice.cluster.api.ClusterReport;
@@ -15,6 +14,7 @@ import io.sluice.cluster.api.QueryService;
 import io.sluice.cluster.api.QueryStatistics;
 import io.sluice.cluster.api.SessionState;
 import io.sluice.cluster.api.StatementDescription;
+import io.sluice.cluster.balance.Balancer;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.NodeSettings;
 import io.sluice.cluster.config.TenantPolicy;
@@ -64,7 +64,8 @@ public final class Coordinator implements QueryService {
 
   private final CoordinatorContext context;
   private final SignalRouter signals;
-  private final LostNodes lostNodes; private final Balancer balancer;
+  private final LostNodes lostNodes;
+  private final Balancer balancer;
   private final ClusterInspector inspector;
   private final SystemTables systemTables;
 
@@ -106,7 +107,9 @@ public final class Coordinator implements QueryService {
             localUsage,
             new AtomicLong(VectorHasher.hashLong(runtime.seed()) >>> 2 & ~1L));
     lostNodes = new LostNodes(context);
-balancer = new Balancer(runtime, settings, catalog, context.membership(), context.placer().getTraffic());
+    balancer =
+        new Balancer(
+            runtime, settings, catalog, context.membership(), context.placer().getTraffic());
     signals = new SignalRouter(context, calls, lostNodes);
     inspector = new ClusterInspector(context, calls, lostNodes);
     systemTables = new SystemTables(context, inspector);
@@ -124,7 +127,8 @@ balancer = new Balancer(runtime, settings, catalog, context.membership(), contex
     transport.registerHandler(GrantMessage.TYPE, (_, grant) -> handleGrant(grant));
     signals.registerProcedures();
     inspector.registerProcedures();
-    context.membership().startProbing(); balancer.startBalancing();
+    context.membership().startProbing();
+    balancer.startBalancing();
   }
 
   public void setTenantPolicy(TenantPolicy policy) {
@@ -147,7 +151,8 @@ balancer = new Balancer(runtime, settings, catalog, context.membership(), contex
     QueryException reason =
         new QueryException(SqlState.ADMIN_SHUTDOWN, "the coordinator is shutting down");
     context.queries().getExecutions().forEach(execution -> execution.cancelQuery(reason));
-    context.membership().stopProbing(); balancer.stopBalancing();
+    context.membership().stopProbing();
+    balancer.stopBalancing();
   }
 
   public ClusterView getClusterView() {

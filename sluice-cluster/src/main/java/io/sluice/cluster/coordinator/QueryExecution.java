@@ -325,7 +325,11 @@ final class QueryExecution implements QueryHandle {
     SessionState session = request.session();
     CachedQuery plan = statement.plan();
     PrunedQuery pruned =
-        plan.pruneScans(planRequest.snapshot(), context.membership().getView().workers().getMap(), statement.parameters(), session.formatSettings());
+        plan.pruneScans(
+            planRequest.snapshot(),
+            context.membership().getView().workers().getMap(),
+            statement.parameters(),
+            session.formatSettings());
     String tenant = session.tenant() != null ? session.tenant() : pruned.tenant();
     return new PreparedQuery(
         request,

@@ -3,9 +3,7 @@ package io.sluice.cluster.membership;
 import io.sluice.cluster.protocol.PlacementMap;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /**
  * The members at one moment. Immutable.
@@ -29,7 +27,10 @@ public record ClusterView(
     }
     WorkerRing ring =
         new WorkerRing(
-            connectedWorkers.listWorkers().stream().filter(worker -> !excluded.contains(worker)).toList(), workers.getMap());
+            connectedWorkers.listWorkers().stream()
+                .filter(worker -> !excluded.contains(worker))
+                .toList(),
+            workers.getMap());
     return ring.getWorkerCount() == 0
         ? this
         : new ClusterView(members, ring, ring, coordinatorCount);
@@ -42,12 +43,13 @@ public record ClusterView(
         .toList();
   }
 
-/** Returns the workers that answer and are not draining, including those that are loading. */
+  /** Returns the workers that answer and are not draining, including those that are loading. */
   public List<Member> listActiveWorkers() {
     return selectWorkers(members, Member.State.ACTIVE);
   }
 
-  static ClusterView createView(Collection<Member> allMembers, FailedLinks failedLinks, PlacementMap map) {
+  static ClusterView createView(
+      Collection<Member> allMembers, FailedLinks failedLinks, PlacementMap map) {
     List<Member> members =
         allMembers.stream().filter(member -> member.state != Member.State.JOINING).toList();
     List<Member> workers = selectWorkers(members, Member.State.ACTIVE);

@@ -1,11 +1,10 @@
 package io.sluice.cluster.membership;
 
-import io.sluice.storage.cache.OwnedRows;
-import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.protocol.Assignment;
 import io.sluice.cluster.protocol.JoinMessage;
 import io.sluice.cluster.protocol.NodeDescription;
 import io.sluice.cluster.protocol.NodeUsage;
+import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.protocol.ProbeMessage;
 import io.sluice.cluster.protocol.StartEncoder;
 import io.sluice.cluster.protocol.StartMessage;
@@ -15,6 +14,7 @@ import io.sluice.columnar.VectorHasher;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
+import io.sluice.storage.cache.OwnedRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -218,7 +218,9 @@ public final class Member {
             || status.usage().liveInstanceCount() != usage.liveInstanceCount();
     usage = status.usage();
     isDraining = status.isDraining();
-    isLoading = status.isLoading(); hasLoadedSentRows |= !status.isLoading() && !status.isPreloading(); mapVersion = status.mapVersion();
+    isLoading = status.isLoading();
+    hasLoadedSentRows |= !status.isLoading() && !status.isPreloading();
+    mapVersion = status.mapVersion();
   }
 
   /** Returns whether {@code ownedRows} differ from those that the node was last sent. */
@@ -241,12 +243,14 @@ public final class Member {
     detector.recordProbe();
     boolean isChanged = needsRows(ownedRows);
     hasLoadedSentRows &= !isChanged;
-sentRows = ownedRows != null ? ownedRows : sentRows;
+    sentRows = ownedRows != null ? ownedRows : sentRows;
     sendMessage(
         new ProbeMessage(
             sessionId,
             state == State.JOINING ? joinTarget : null,
-            isChanged ? ownedRows : null, map.getVersion(), map.getVersion() > mapVersion ? map : null,
+            isChanged ? ownedRows : null,
+            map.getVersion(),
+            map.getVersion() > mapVersion ? map : null,
             times));
   }
 }

@@ -1,9 +1,9 @@
 package io.sluice.cluster.membership;
 
-import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.protocol.JoinMessage;
 import io.sluice.cluster.protocol.LinkFailureMessage;
+import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.protocol.StatusMessage;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.runtime.io.EventLoop;
@@ -46,7 +46,8 @@ public final class Membership {
   private int linkReportCount;
 
   private boolean isViewRefreshPending;
-  private volatile ClusterView view = ClusterView.createView(List.of(), failedLinks, PlacementMap.EMPTY);
+  private volatile ClusterView view =
+      ClusterView.createView(List.of(), failedLinks, PlacementMap.EMPTY);
   private volatile boolean isClosed;
 
   public Membership(NodeRuntime runtime, MembershipListener listener) {
@@ -74,7 +75,9 @@ public final class Membership {
     return view;
   }
 
-  /** Returns the newest placement map, which the view may not use yet. Confined to the event loop. */
+  /**
+   * Returns the newest placement map, which the view may not use yet. Confined to the event loop.
+   */
   public PlacementMap getLatestMap() {
     return ownership.getLatestMap();
   }
@@ -115,8 +118,10 @@ public final class Membership {
       scheduleViewRefresh();
     }
     member.recordStatus(status, runtime.clock().getNanos());
-    if (status.map() instanceof PlacementMap map) { offerMap(map); }
-status.attempts().forEach(listener::handleProgress);
+    if (status.map() instanceof PlacementMap map) {
+      offerMap(map);
+    }
+    status.attempts().forEach(listener::handleProgress);
     Member.State state = status.isDraining() ? Member.State.DRAINING : Member.State.ACTIVE;
     if (member.state != state) {
       LOGGER.info("Node {} at {} is {}", member.getNodeId(), sender, state);
@@ -165,7 +170,10 @@ status.attempts().forEach(listener::handleProgress);
     boolean hasExpiredLinks =
         ++tickCount % IDLE_PROBE_TICKS == 0
             && failedLinks.removeStaleLinks(runtime.clock().getNanos());
-    if (ownership.tryActivateMap(view) || hasExpiredLinks || linkReportCount > 1 || !newSuspects.isEmpty()) {
+    if (ownership.tryActivateMap(view)
+        || hasExpiredLinks
+        || linkReportCount > 1
+        || !newSuspects.isEmpty()) {
       refreshView();
     }
     linkReportCount = 0;
@@ -207,8 +215,8 @@ status.attempts().forEach(listener::handleProgress);
   }
 
   private void refreshView() {
-    view = ClusterView.createView(members.values(), failedLinks, ownership.getActiveMap()); ownership.handleViewChange();
+    view = ClusterView.createView(members.values(), failedLinks, ownership.getActiveMap());
+    ownership.handleViewChange();
     listener.handleViewChange(view);
   }
-
 }

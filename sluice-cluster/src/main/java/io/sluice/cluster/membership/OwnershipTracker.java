@@ -1,19 +1,20 @@
 package io.sluice.cluster.membership;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import io.sluice.storage.source.Shard;
-import java.util.List;
-import java.util.Set;
-import java.util.BitSet;
 import io.sluice.cluster.protocol.PlacementMap;
-import java.util.stream.Stream;
-import org.slf4j.LoggerFactory;
 import io.sluice.cluster.protocol.PlacementUnit;
-import java.util.Objects;
-import java.util.HashMap;
 import io.sluice.storage.cache.OwnedRows;
+import io.sluice.storage.source.Shard;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Tells workers which rows to load, and decides when queries follow a new placement map. Confined
  * to the membership's event loop.
@@ -24,7 +25,7 @@ import org.slf4j.Logger;
 final class OwnershipTracker {
   private static final Logger LOGGER = LoggerFactory.getLogger(OwnershipTracker.class);
 
-/** 10 minutes. */
+  /** 10 minutes. */
   private static final int ACTIVATION_TIMEOUT_TICKS = 12_000;
 
   private PlacementMap activeMap = PlacementMap.EMPTY;
@@ -61,15 +62,18 @@ final class OwnershipTracker {
   boolean tryActivateMap(ClusterView view) {
     if (activeMap == latestMap
         || (++pendingTickCount < ACTIVATION_TIMEOUT_TICKS
-            && !view.members().stream().allMatch(member -> member.hasLoadedRows(findOwnedRows(member, view))))) {
+            && !view.members().stream()
+                .allMatch(member -> member.hasLoadedRows(findOwnedRows(member, view))))) {
       return false;
     }
     LOGGER.info("Queries follow placement map {}", latestMap.getVersion());
-activeMap = latestMap;
+    activeMap = latestMap;
     return true;
   }
 
-  /** Returns null unless {@code member} is an active worker for which the latest map was planned. */
+  /**
+   * Returns null unless {@code member} is an active worker for which the latest map was planned.
+   */
   @Nullable OwnedRows findOwnedRows(Member member, ClusterView view) {
     if (ownedRows == null) {
       ownedRows = assignRows(view);
@@ -89,10 +93,17 @@ activeMap = latestMap;
   private Map<Member, OwnedRows> assignRows(List<Member> workers) {
     Map<Member, OwnedRows> rows = new HashMap<>();
     for (Member worker : workers) {
-      rows.put(worker, new OwnedRows(new OwnedRows.Units(new BitSet()), new OwnedRows.Units(new BitSet()), latestMap.getShardKeys()));
+      rows.put(
+          worker,
+          new OwnedRows(
+              new OwnedRows.Units(new BitSet()),
+              new OwnedRows.Units(new BitSet()),
+              latestMap.getShardKeys()));
     }
     if (!workers.isEmpty()) {
-      Stream.of(activeMap, latestMap).distinct().forEach(map -> addUnits(new WorkerRing(workers, map), rows));
+      Stream.of(activeMap, latestMap)
+          .distinct()
+          .forEach(map -> addUnits(new WorkerRing(workers, map), rows));
     }
     return rows;
   }
@@ -100,9 +111,13 @@ activeMap = latestMap;
   private static void addUnits(WorkerRing ring, Map<Member, OwnedRows> rows) {
     for (PlacementMap.Entry entry : ring.getMap().getEntries()) {
       WorkerRing.Owners owners = ring.findOwners(entry.unit().getKey());
-      addUnit(entry.unit(), Objects.requireNonNull(rows.get(ring.getWorker(owners.firstIndex()))).first());
+      addUnit(
+          entry.unit(),
+          Objects.requireNonNull(rows.get(ring.getWorker(owners.firstIndex()))).first());
       if (owners.secondIndex() != owners.firstIndex()) {
-        addUnit(entry.unit(), Objects.requireNonNull(rows.get(ring.getWorker(owners.secondIndex()))).second());
+        addUnit(
+            entry.unit(),
+            Objects.requireNonNull(rows.get(ring.getWorker(owners.secondIndex()))).second());
       }
     }
   }

@@ -2,44 +2,40 @@ package io.sluice.cluster.membership;
 
 import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.columnar.VectorHasher;
-import io.sluice.storage.source.TenantBuckets;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable set of workers in the order of their placement hashes.
  *
- * <p>The placement map gives each key a first and a second owner, and a lost first owner is replaced
- * by the second. Rendezvous hashing supplies the owners that the map lacks. Work that needs more
- * workers takes the first owner's successors on the ring, which bounds the peers of a worker
- * whatever the size of the cluster.
+ * <p>The placement map gives each key a first and a second owner, and a lost first owner is
+ * replaced by the second. Rendezvous hashing supplies the owners that the map lacks. Work that
+ * needs more workers takes the first owner's successors on the ring, which bounds the peers of a
+ * worker whatever the size of the cluster.
  */
 public final class WorkerRing {
   private static final int CACHE_SIZE = 1 << 12;
 
   /**
- * The positions of a key's owners. They are equal only in a ring of one worker.
- *
- * @param isReplicable whether other workers may cache the key's rows too
- */
-public record Owners(long key, int firstIndex, int secondIndex, boolean isReplicable) {}
+   * The positions of a key's owners. They are equal only in a ring of one worker.
+   *
+   * @param isReplicable whether other workers may cache the key's rows too
+   */
+  public record Owners(long key, int firstIndex, int secondIndex, boolean isReplicable) {}
 
   private final Member[] workers;
   private final long[] hashes;
-  private final int threadCount; private final PlacementMap map;
+  private final int threadCount;
+  private final PlacementMap map;
 
   /** Direct-mapped. Its entries are immutable, so a race costs only a repeated computation. */
   private final @Nullable Owners[] cachedOwners;
 
   public WorkerRing(List<Member> members, PlacementMap map) {
-this.map = map;
+    this.map = map;
     workers = members.toArray(Member[]::new);
     Arrays.sort(workers, Comparator.comparingLong(Member::getPlacementHash));
     hashes = Arrays.stream(workers).mapToLong(Member::getPlacementHash).toArray();
@@ -47,11 +43,15 @@ this.map = map;
     cachedOwners = new Owners[workers.length > 1 ? CACHE_SIZE : 1];
   }
 
-  public PlacementMap getMap() { return map; }
+  public PlacementMap getMap() {
+    return map;
+  }
 
-public List<Member> listWorkers() { return List.of(workers); }
+  public List<Member> listWorkers() {
+    return List.of(workers);
+  }
 
-public int getWorkerCount() {
+  public int getWorkerCount() {
     return workers.length;
   }
 
@@ -105,7 +105,7 @@ public int getWorkerCount() {
     return bestOffset;
   }
 
-/** The score must mix both words: a sum of two hashes would give the workers uneven arcs. */
+  /** The score must mix both words: a sum of two hashes would give the workers uneven arcs. */
   public static long computeScore(long key, long workerHash) {
     return VectorHasher.hashLong(key ^ workerHash);
   }
@@ -118,7 +118,8 @@ public int getWorkerCount() {
   }
 
   private int findOwnerExcept(long key, PlacementMap.@Nullable Entry entry, int excludedIndex) {
-    for (long hash : entry == null ? new long[0] : new long[] {entry.firstOwner(), entry.secondOwner()}) {
+    for (long hash :
+        entry == null ? new long[0] : new long[] {entry.firstOwner(), entry.secondOwner()}) {
       int index = Arrays.binarySearch(hashes, hash);
       if (index >= 0 && index != excludedIndex) {
         return index;

@@ -1,6 +1,5 @@
 package io.sluice.cluster.placement;
 
-import java.util.BitSet;
 import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.Value;
@@ -16,6 +15,7 @@ import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.source.ColumnConstraint;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -89,12 +89,15 @@ public final class CachedQuery {
 
   /** Selects the splits of {@code snapshot} that one execution reads. */
   public PrunedQuery pruneScans(
-      CatalogSnapshot snapshot, PlacementMap map, List<Value> parameters, FormatSettings formatSettings) {
+      CatalogSnapshot snapshot,
+      PlacementMap map,
+      List<Value> parameters,
+      FormatSettings formatSettings) {
     List<List<Split>> splitsByScan = new ArrayList<>(scans.size());
     String tenant = null;
     long rowCount = 0;
     Split largestSplit = null;
-BitSet keyedScanIds = new BitSet();
+    BitSet keyedScanIds = new BitSet();
     for (TableScan scan : scans) {
       TableSnapshot table =
           Objects.requireNonNull(snapshot.findTable(scan.tableName), scan.tableName);
@@ -103,9 +106,12 @@ BitSet keyedScanIds = new BitSet();
       if (tenant == null) {
         tenant = findTenant(table, constraints, formatSettings);
       }
-      List<Split> splits = map.divideSplits(snapshot.selectSplits(scan.tableName, scan.columns, constraints), snapshot.getShardKeyIndex(scan.tableName));
+      List<Split> splits =
+          map.divideSplits(
+              snapshot.selectSplits(scan.tableName, scan.columns, constraints),
+              snapshot.getShardKeyIndex(scan.tableName));
       keyedScanIds.set(splitsByScan.size(), snapshot.getShardKeyIndex(scan.tableName) >= 0);
-splitsByScan.add(splits);
+      splitsByScan.add(splits);
       for (Split split : splits) {
         rowCount += split.estimatedRowCount();
         if (largestSplit == null || outranksSplit(split, largestSplit)) {
@@ -116,10 +122,16 @@ splitsByScan.add(splits);
     return new PrunedQuery(this, splitsByScan, tenant, rowCount, largestSplit, keyedScanIds);
   }
 
-  /** A tenant's split outranks that of a shared table, which any worker can cache, and a shard outranks other splits. */
+  /**
+   * A tenant's split outranks that of a shared table, which any worker can cache, and a shard
+   * outranks other splits.
+   */
   private static boolean outranksSplit(Split split, Split other) {
     if ((split.tenant() == null) != (other.tenant() == null)) {
-      return split.tenant() != null; } else if ((split.findShard() == null) != (other.findShard() == null)) { return split.findShard() != null; }
+      return split.tenant() != null;
+    } else if ((split.findShard() == null) != (other.findShard() == null)) {
+      return split.findShard() != null;
+    }
     return split.estimatedRowCount() > other.estimatedRowCount();
   }
 

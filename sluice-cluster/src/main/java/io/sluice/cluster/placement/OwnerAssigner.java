@@ -1,15 +1,16 @@
 package io.sluice.cluster.placement;
 
-import java.util.HashMap;
 import io.sluice.cluster.membership.Member;
-import java.util.Map;
-import java.util.BitSet;
-import java.util.List;
-import java.util.ArrayList;
 import io.sluice.storage.catalog.Split;
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiFunction;
+
 /** Gives each split of a query that spans shards to an owner of its unit. */
 final class OwnerAssigner {
   private final PrunedQuery query;
@@ -24,8 +25,11 @@ final class OwnerAssigner {
   OwnerAssigner(PrunedQuery query, BiFunction<Long, Long, Member> ownerChooser) {
     this.query = query;
     Map<Long, Long> rowCounts = new LinkedHashMap<>();
-    query.keyedScanIds().stream().mapToObj(query.splits()::get).flatMap(List::stream)
-        .forEach(split -> rowCounts.merge(split.placementKey(), split.estimatedRowCount(), Long::sum));
+    query.keyedScanIds().stream()
+        .mapToObj(query.splits()::get)
+        .flatMap(List::stream)
+        .forEach(
+            split -> rowCounts.merge(split.placementKey(), split.estimatedRowCount(), Long::sum));
     rowCounts.forEach((key, rowCount) -> ownersByKey.put(key, ownerChooser.apply(key, rowCount)));
     this.workers = ownersByKey.values().stream().distinct().toList();
   }
@@ -34,7 +38,10 @@ final class OwnerAssigner {
     return workers;
   }
 
-  /** Returns the shares. The first is that of {@code firstWorker}, which gets all scans that are not parallel. */
+  /**
+   * Returns the shares. The first is that of {@code firstWorker}, which gets all scans that are not
+   * parallel.
+   */
   List<Placement.Share> listShares(Member firstWorker, BitSet parallelScanIds) {
     Map<Member, List<List<Split>>> splitsByWorker = new LinkedHashMap<>();
     splitsByWorker.put(firstWorker, new ArrayList<>());
@@ -43,12 +50,18 @@ final class OwnerAssigner {
       splitsByWorker.values().forEach(scans -> scans.add(new ArrayList<>(1)));
       for (Split split : query.splits().get(scanId)) {
         long key = split.placementKey();
-        Member worker = parallelScanIds.get(scanId) ? ownersByKey.getOrDefault(key, workers.get(Math.floorMod(key, workers.size()))) : firstWorker;
+        Member worker =
+            parallelScanIds.get(scanId)
+                ? ownersByKey.getOrDefault(key, workers.get(Math.floorMod(key, workers.size())))
+                : firstWorker;
         Objects.requireNonNull(splitsByWorker.get(worker)).getLast().add(split);
       }
     }
     List<Placement.Share> shares = new ArrayList<>(workers.size());
-    splitsByWorker.forEach((worker, scans) -> shares.add(new Placement.Share(worker, scans, scans.stream().mapToLong(ScanAssignment::countRows).sum())));
+    splitsByWorker.forEach((worker, scans) ->
+        shares.add(
+            new Placement.Share(
+                worker, scans, scans.stream().mapToLong(ScanAssignment::countRows).sum())));
     return shares;
   }
 }

@@ -1,8 +1,8 @@
 package io.sluice.cluster.placement;
 
-import io.sluice.storage.catalog.Split;
 import io.sluice.cluster.membership.WorkerRing;
 import io.sluice.sql.stage.Topology;
+import io.sluice.storage.catalog.Split;
 
 /**
  * How many workers and partitions one attempt gets: those that its rows require and, for lower
@@ -59,7 +59,9 @@ record Parallelism(
   int countRequiredScanWorkers() {
     return hasTenant()
         ? Math.clamp(
-            Math.ceilDiv(countFullPartitions(), getThreadsPerWorker()), 1, getMaxTenantWorkerCount())
+            Math.ceilDiv(countFullPartitions(), getThreadsPerWorker()),
+            1,
+            getMaxTenantWorkerCount())
         : Math.clamp(countFullPartitions(), getMinWorkerCount(), getMaxWorkerCount());
   }
 
@@ -107,7 +109,9 @@ record Parallelism(
     long partitionCount =
         Math.min(query.estimatedRowCount(), estimateWeightedRowCount()) / rowsPerPartition;
     long limit =
-        Math.min(getMaxTenantWorkerCount(), partitionCount / Math.max(MIN_IDLE_WORKER_PARTITIONS, getThreadsPerWorker()));
+        Math.min(
+            getMaxTenantWorkerCount(),
+            partitionCount / Math.max(MIN_IDLE_WORKER_PARTITIONS, getThreadsPerWorker()));
     int count = 0;
     while (count < limit
         && 2 * ring.getWorker(startIndex + count).countFreeThreads() >= getThreadsPerWorker()) {
@@ -133,7 +137,11 @@ record Parallelism(
   /** A tenant that is too large to replicate is scanned only where it is cached. */
   private int getMaxTenantWorkerCount() {
     Split anchor = query.anchorSplit();
-    return anchor == null || query.spansShards() || ring.findOwners(anchor.placementKey()).isReplicable() ? getMaxWorkerCount() : 1;
+    return anchor == null
+            || query.spansShards()
+            || ring.findOwners(anchor.placementKey()).isReplicable()
+        ? getMaxWorkerCount()
+        : 1;
   }
 
   int getMaxWorkerCount() {

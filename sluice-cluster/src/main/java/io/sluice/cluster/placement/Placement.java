@@ -23,7 +23,6 @@ public record Placement(
     List<ScanPlacement> scans,
     int partitionCount,
     boolean isInteractive) {
-  
 
   private static final long BASE_BYTES = 256 << 10;
   private static final long STAGE_BYTES = 32 << 10;

@@ -1,8 +1,8 @@
 package io.sluice.cluster.placement;
 
-import java.util.BitSet;
-import io.sluice.storage.source.Shard;
 import io.sluice.storage.catalog.Split;
+import io.sluice.storage.source.Shard;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,8 @@ public record PrunedQuery(
     List<List<Split>> splits,
     @Nullable String tenant,
     long estimatedRowCount,
-    @Nullable Split anchorSplit, BitSet keyedScanIds) {
+    @Nullable Split anchorSplit,
+    BitSet keyedScanIds) {
   public int countSplits() {
     int splitCount = 0;
     for (List<Split> scanSplits : splits) {
@@ -28,10 +29,11 @@ public record PrunedQuery(
     return splitCount;
   }
 
-/** Returns whether the query reads a shard, and rows of its table that another unit holds. */
+  /** Returns whether the query reads a shard, and rows of its table that another unit holds. */
   boolean spansShards() {
     for (List<Split> scanSplits : splits) {
-      if (scanSplits.size() > 1 && scanSplits.stream().anyMatch(split -> split.findShard() != null)) {
+      if (scanSplits.size() > 1
+          && scanSplits.stream().anyMatch(split -> split.findShard() != null)) {
         return true;
       }
     }
@@ -42,7 +44,11 @@ public record PrunedQuery(
   boolean readsOneDividedTenant() {
     return anchorSplit != null
         && anchorSplit.findShard() instanceof Shard.KeyRange anchor
-        && keyedScanIds.stream().mapToObj(splits::get).flatMap(List::stream)
-            .allMatch(split -> split.findShard() instanceof Shard.KeyRange range && range.tenant().equals(anchor.tenant()));
+        && keyedScanIds.stream()
+            .mapToObj(splits::get)
+            .flatMap(List::stream)
+            .allMatch(split ->
+                split.findShard() instanceof Shard.KeyRange range
+                    && range.tenant().equals(anchor.tenant()));
   }
 }

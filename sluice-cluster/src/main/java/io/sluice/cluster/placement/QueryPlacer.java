@@ -21,7 +21,8 @@ public final class QueryPlacer {
   /** Forced partitions exchange the inputs of their joins even on one worker. */
   private static final Topology FORCED_SINGLE_WORKER = Topology.createParallel(4, 4);
 
-  private final long rowsPerPartition; private final TenantTraffic traffic = new TenantTraffic();
+  private final long rowsPerPartition;
+  private final TenantTraffic traffic = new TenantTraffic();
   private final WorkerRangeChooser interactiveRanges;
   private final WorkerRangeChooser longRanges;
 
@@ -42,11 +43,18 @@ public final class QueryPlacer {
       PrunedQuery query, int forcedPartitionCount, ClusterView view, long randomBits) {
     WorkerRing ring = view.connectedWorkers();
     Parallelism parallelism = new Parallelism(query, forcedPartitionCount, rowsPerPartition, ring);
-boolean isInteractive = parallelism.isInteractive();
+    boolean isInteractive = parallelism.isInteractive();
     WorkerRangeChooser ranges = isInteractive ? interactiveRanges : longRanges;
     if (query.spansShards()) {
-      OwnerAssigner owners = new OwnerAssigner(query, (key, rowCount) -> ring.getWorker(
-          query.tenant() == null ? ring.findOwners(key).firstIndex() : ranges.chooseStartIndex(key, rowCount, view, ring, 1, randomBits ^ key)));
+      OwnerAssigner owners =
+          new OwnerAssigner(
+              query,
+              (key, rowCount) ->
+                  ring.getWorker(
+                      query.tenant() == null
+                          ? ring.findOwners(key).firstIndex()
+                          : ranges.chooseStartIndex(
+                              key, rowCount, view, ring, 1, randomBits ^ key)));
       if (owners.getWorkers().size() <= parallelism.getMaxWorkerCount()) {
         return placeOnOwners(owners, parallelism, randomBits);
       }
@@ -54,15 +62,26 @@ boolean isInteractive = parallelism.isInteractive();
     if (parallelism.isSerial()) {
       return placeSingleInstance(query, view, randomBits);
     }
-    int startIndex = ranges.chooseStartIndex(query, view, ring, parallelism.countRequiredScanWorkers(), randomBits);
+    int startIndex =
+        ranges.chooseStartIndex(
+            query, view, ring, parallelism.countRequiredScanWorkers(), randomBits);
     Topology topology = parallelism.chooseTopology(startIndex);
     int partitionCount = parallelism.choosePartitionCount(startIndex, topology.workerCount());
     if (partitionCount == 1 && forcedPartitionCount == 0 && isInteractive) {
       return createSingleInstance(query, ring.getWorker(startIndex));
     }
-PlanForm form = selectForm(parallelism, topology);
-    ScanAssignment assignment = ScanAssignment.completeShares(query, form, SplitAssigner.assignSplits(query, form.parallelScanIds(), ring, startIndex, topology.scanWorkerCount()), ring, startIndex, topology.workerCount());
-    return new Placement(form, assignment.shares(), assignment.scans(), partitionCount, isInteractive);
+    PlanForm form = selectForm(parallelism, topology);
+    ScanAssignment assignment =
+        ScanAssignment.completeShares(
+            query,
+            form,
+            SplitAssigner.assignSplits(
+                query, form.parallelScanIds(), ring, startIndex, topology.scanWorkerCount()),
+            ring,
+            startIndex,
+            topology.workerCount());
+    return new Placement(
+        form, assignment.shares(), assignment.scans(), partitionCount, isInteractive);
   }
 
   public TenantTraffic getTraffic() {
@@ -72,7 +91,10 @@ PlanForm form = selectForm(parallelism, topology);
   /** Records the rows that an attempt of {@code query} has scanned. */
   public void recordAttempt(PrunedQuery query, long scannedRowCount) {
     Split anchor = query.anchorSplit();
-    traffic.recordAttempt(anchor == null || query.tenant() == null ? null : anchor.tenant(), scannedRowCount, query.estimatedRowCount());
+    traffic.recordAttempt(
+        anchor == null || query.tenant() == null ? null : anchor.tenant(),
+        scannedRowCount,
+        query.estimatedRowCount());
   }
 
   /** Places the single-stage form on one worker. The view must have a worker. */
@@ -106,7 +128,8 @@ PlanForm form = selectForm(parallelism, topology);
     return worker.isColderThan(owner) ? createSingleInstance(query, owner) : null;
   }
 
-  private static Placement placeOnOwners(OwnerAssigner owners, Parallelism parallelism, long randomBits) {
+  private static Placement placeOnOwners(
+      OwnerAssigner owners, Parallelism parallelism, long randomBits) {
     PrunedQuery query = parallelism.query();
     WorkerRing ring = parallelism.ring();
     int ownerCount = owners.getWorkers().size();
@@ -115,16 +138,36 @@ PlanForm form = selectForm(parallelism, topology);
     int workerCount = Math.max(ownerCount, parallelism.getMinWorkerCount());
     int partitionCount = parallelism.choosePartitionCount(firstIndex, workerCount);
     boolean isForced = parallelism.forcedPartitionCount() > 0;
-    PlanForm form = selectForm(parallelism, !isForced && ownerCount > 1 && query.readsOneDividedTenant() ? Topology.createSharded(ownerCount) : Topology.createParallel(workerCount, ownerCount));
-    if (form.parallelStageCount() == 0 || (partitionCount == 1 && !isForced && parallelism.isInteractive())) {
+    PlanForm form =
+        selectForm(
+            parallelism,
+            !isForced && ownerCount > 1 && query.readsOneDividedTenant()
+                ? Topology.createSharded(ownerCount)
+                : Topology.createParallel(workerCount, ownerCount));
+    if (form.parallelStageCount() == 0
+        || (partitionCount == 1 && !isForced && parallelism.isInteractive())) {
       return createSingleInstance(query, firstWorker);
     }
-    ScanAssignment assignment = ScanAssignment.completeShares(query, form, owners.listShares(firstWorker, form.parallelScanIds()), ring, firstIndex, workerCount);
-    return new Placement(form, assignment.shares(), assignment.scans(), partitionCount, parallelism.isInteractive());
+    ScanAssignment assignment =
+        ScanAssignment.completeShares(
+            query,
+            form,
+            owners.listShares(firstWorker, form.parallelScanIds()),
+            ring,
+            firstIndex,
+            workerCount);
+    return new Placement(
+        form, assignment.shares(), assignment.scans(), partitionCount, parallelism.isInteractive());
   }
 
   private static PlanForm selectForm(Parallelism parallelism, Topology topology) {
-    return parallelism.query().statement().selectForm(parallelism.forcedPartitionCount() > 0 && topology.workerCount() == 1 ? FORCED_SINGLE_WORKER : topology);
+    return parallelism
+        .query()
+        .statement()
+        .selectForm(
+            parallelism.forcedPartitionCount() > 0 && topology.workerCount() == 1
+                ? FORCED_SINGLE_WORKER
+                : topology);
   }
 
   private static Placement createSingleInstance(PrunedQuery query, Member worker) {

@@ -1,6 +1,7 @@
 package io.sluice.cluster.placement;
 
 import io.sluice.cluster.balance.TenantTraffic;
+
 /**
  * The CPU time that recent executions of a statement took for each estimated row. It covers costly
  * expressions, scans that end early and wrong estimates alike. Thread-safe, and approximate: one of
@@ -28,7 +29,8 @@ public final class RowCost {
         && Math.max(estimatedRowCount, scaleRowCount(estimatedRowCount)) < MIN_MEASURED_ROW_COUNT) {
       return;
     }
-    double nanos = (double) cpuNanos / (double) (estimatedRowCount + TenantTraffic.ATTEMPT_COST_ROWS);
+    double nanos =
+        (double) cpuNanos / (double) (estimatedRowCount + TenantTraffic.ATTEMPT_COST_ROWS);
     double measured = nanos / Math.clamp(nanos, MIN_ORDINARY_NANOS, MAX_ORDINARY_NANOS);
     double previous = weight;
     weight = Math.min((previous + measured) / 2, Math.clamp(2 * previous, 1, MAX_WEIGHT));

@@ -3,7 +3,6 @@ package io.sluice.cluster.placement;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.membership.WorkerRing;
 import io.sluice.execution.exchange.ScanPlacement;
-import io.sluice.sql.stage.Topology;
 import io.sluice.storage.catalog.Split;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -16,13 +15,20 @@ import java.util.List;
  * @param scans by scan id
  */
 record ScanAssignment(List<Placement.Share> shares, List<ScanPlacement> scans) {
-/**
-   * Completes the {@code scanShares} with workers that get no splits, from {@code startIndex} on, until there are {@code workerCount}.
+  /**
+   * Completes the {@code scanShares} with workers that get no splits, from {@code startIndex} on,
+   * until there are {@code workerCount}.
    *
    * <p>A small scan that feeds a broadcast is repeated on each consumer instead. It then stays off
    * the network, and shares its dictionaries with the rows that probe it.
    */
-  static ScanAssignment completeShares(PrunedQuery query, PlanForm form, List<Placement.Share> scanShares, WorkerRing ring, int startIndex, int workerCount) {
+  static ScanAssignment completeShares(
+      PrunedQuery query,
+      PlanForm form,
+      List<Placement.Share> scanShares,
+      WorkerRing ring,
+      int startIndex,
+      int workerCount) {
     int scanCount = query.splits().size();
     List<Placement.Share> shares = new ArrayList<>(scanShares);
     List<ScanPlacement> scans = new ArrayList<>(scanCount);
@@ -37,7 +43,7 @@ record ScanAssignment(List<Placement.Share> shares, List<ScanPlacement> scans) {
     form.replicableScans()
         .forEach(
             (scanId, drivingScanIds) -> assignment.replicateIfSmall(query, scanId, drivingScanIds));
-for (int index = startIndex; shares.size() < workerCount; index++) {
+    for (int index = startIndex; shares.size() < workerCount; index++) {
       Member worker = ring.getWorker(index);
       if (scanShares.stream().noneMatch(share -> share.worker() == worker)) {
         shares.add(new Placement.Share(worker, Collections.nCopies(scanCount, List.of()), 0));
@@ -46,7 +52,10 @@ for (int index = startIndex; shares.size() < workerCount; index++) {
     return assignment;
   }
 
-  /** Replicates a scan unless it is divided into shards, or its further copies would have more rows than those that probe it. */
+  /**
+   * Replicates a scan unless it is divided into shards, or its further copies would have more rows
+   * than those that probe it.
+   */
   private void replicateIfSmall(PrunedQuery query, int scanId, List<Integer> drivingScanIds) {
     BitSet consumerIndexes = new BitSet();
     long probeRowCount = 0;
@@ -55,7 +64,9 @@ for (int index = startIndex; shares.size() < workerCount; index++) {
       probeRowCount += countRows(query.splits().get(drivingScanId));
     }
     List<Split> splits = query.splits().get(scanId);
-    if (consumerIndexes.isEmpty() || (query.keyedScanIds().get(scanId) && query.spansShards()) || countRows(splits) * (consumerIndexes.cardinality() - 1) > probeRowCount) {
+    if (consumerIndexes.isEmpty()
+        || (query.keyedScanIds().get(scanId) && query.spansShards())
+        || countRows(splits) * (consumerIndexes.cardinality() - 1) > probeRowCount) {
       return;
     }
     scans.set(scanId, new ScanPlacement(consumerIndexes, true));

@@ -1,9 +1,9 @@
 package io.sluice.cluster.placement;
 
-import java.util.BitSet;
 import io.sluice.cluster.membership.WorkerRing;
 import io.sluice.storage.catalog.Split;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,7 +45,8 @@ final class SplitAssigner {
   }
 
   /** Returns the shares of the {@code workerCount} workers from {@code startIndex} on. */
-  static List<Placement.Share> assignSplits(PrunedQuery query, BitSet parallelScanIds, WorkerRing ring, int startIndex, int workerCount) {
+  static List<Placement.Share> assignSplits(
+      PrunedQuery query, BitSet parallelScanIds, WorkerRing ring, int startIndex, int workerCount) {
     SplitAssigner assigner = new SplitAssigner(ring, startIndex, workerCount);
     for (int scanId = 0; scanId < query.splits().size(); scanId++) {
       assigner.assignScan(query.splits().get(scanId), parallelScanIds.get(scanId));

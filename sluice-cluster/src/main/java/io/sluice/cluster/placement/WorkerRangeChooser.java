@@ -57,15 +57,26 @@ final class WorkerRangeChooser {
     if (query.anchorSplit() == null || workerCount == ringSize) {
       return Math.floorMod(randomBits, ringSize);
     }
-    return chooseStartIndex(query.anchorSplit().placementKey(), query.estimatedRowCount(), view, ring, workerCount, randomBits);
+    return chooseStartIndex(
+        query.anchorSplit().placementKey(),
+        query.estimatedRowCount(),
+        view,
+        ring,
+        workerCount,
+        randomBits);
   }
 
   /** The same, for a range that reads {@code rowCount} rows of {@code key}. */
-  int chooseStartIndex(long key, long rowCount, ClusterView view, WorkerRing ring, int workerCount, long randomBits) {
+  int chooseStartIndex(
+      long key,
+      long rowCount,
+      ClusterView view,
+      WorkerRing ring,
+      int workerCount,
+      long randomBits) {
     int ringSize = ring.getWorkerCount();
     double share =
-        keyLoad.recordWork(
-            key, workerCount * TenantTraffic.ATTEMPT_COST_ROWS + rowCount);
+        keyLoad.recordWork(key, workerCount * TenantTraffic.ATTEMPT_COST_ROWS + rowCount);
     WorkerRing.Owners owners = ring.findOwners(key);
     int chosenIndex = owners.firstIndex();
     if (isColdAndBusy(ring.getWorker(chosenIndex), ring.getWorker(owners.secondIndex()))) {
@@ -77,8 +88,13 @@ final class WorkerRangeChooser {
     }
     if (!owners.isReplicable()) {
       Member second = ring.getWorker(owners.secondIndex());
-      boolean isOverloaded = isInteractive && sumLoad(ring, chosenIndex, 1) > OVERLOAD_FACTOR * (second.getWorkPerThread() + rowCount);
-      return isOverloaded && !isColdAndBusy(second, ring.getWorker(chosenIndex)) ? owners.secondIndex() : chosenIndex;
+      boolean isOverloaded =
+          isInteractive
+              && sumLoad(ring, chosenIndex, 1)
+                  > OVERLOAD_FACTOR * (second.getWorkPerThread() + rowCount);
+      return isOverloaded && !isColdAndBusy(second, ring.getWorker(chosenIndex))
+          ? owners.secondIndex()
+          : chosenIndex;
     }
     double busyWorkerCount = Math.min(ringSize, estimateBusyWorkers(view, ring) * workerCount);
     int successorCount = Math.min(ringSize - 1, (int) (OWNER_SLACK * share * busyWorkerCount));

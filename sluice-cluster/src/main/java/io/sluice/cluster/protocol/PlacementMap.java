@@ -1,18 +1,19 @@
 package io.sluice.cluster.protocol;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import io.sluice.storage.source.Shard;
-import java.util.List;
-import io.sluice.columnar.Value;
-import io.sluice.storage.source.ShardFilter;
-import java.util.ArrayList;
 import io.netty.buffer.ByteBuf;
-import java.util.Objects;
-import java.util.HashMap;
+import io.sluice.columnar.Value;
 import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.storage.catalog.Split;
+import io.sluice.storage.source.Shard;
+import io.sluice.storage.source.ShardFilter;
 import io.sluice.storage.source.ShardKeys;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * How the tenants are divided, and which workers cache each unit. Immutable.
  *
@@ -21,7 +22,8 @@ import io.sluice.storage.source.ShardKeys;
  * that it has seen, and passes it on with probes and their answers.
  */
 public final class PlacementMap {
-  public static final PlacementMap EMPTY = new PlacementMap(0, true, List.of(), List.of(), ShardKeys.NONE);
+  public static final PlacementMap EMPTY =
+      new PlacementMap(0, true, List.of(), List.of(), ShardKeys.NONE);
 
   /**
    * A unit and the placement hashes of its owners.
@@ -30,7 +32,10 @@ public final class PlacementMap {
    */
   public record Entry(PlacementUnit unit, float bucketShare, long firstOwner, long secondOwner) {
     public boolean hasSameAssignment(@Nullable Entry other) {
-      return other != null && unit.equals(other.unit) && firstOwner == other.firstOwner && secondOwner == other.secondOwner;
+      return other != null
+          && unit.equals(other.unit)
+          && firstOwner == other.firstOwner
+          && secondOwner == other.secondOwner;
     }
   }
 
@@ -47,7 +52,12 @@ public final class PlacementMap {
    *
    * @param isInitial whether no worker has cached anything yet, so that the map applies at once
    */
-  public PlacementMap(long version, boolean isInitial, List<Long> workerHashes, List<Entry> entries, ShardKeys shardKeys) {
+  public PlacementMap(
+      long version,
+      boolean isInitial,
+      List<Long> workerHashes,
+      List<Entry> entries,
+      ShardKeys shardKeys) {
     this.version = version;
     this.isInitial = isInitial;
     this.workerHashes = workerHashes;
@@ -102,8 +112,14 @@ public final class PlacementMap {
       for (Entry entry : shards) {
         Shard shard = Objects.requireNonNull(entry.unit.shard());
         if (tenant == null || shard.containsTenant(tenant)) {
-          double share = tenant == null ? entry.bucketShare : shard instanceof Shard.KeyRange range ? 1.0 / range.count() : 1;
-          divided.add(split.selectShard(new ShardFilter(shard, shardKeyIndex), (long) Math.ceil(share * (double) split.estimatedRowCount())));
+          double share =
+              tenant == null
+                  ? entry.bucketShare
+                  : shard instanceof Shard.KeyRange range ? 1.0 / range.count() : 1;
+          divided.add(
+              split.selectShard(
+                  new ShardFilter(shard, shardKeyIndex),
+                  (long) Math.ceil(share * (double) split.estimatedRowCount())));
         }
       }
     }
@@ -116,7 +132,14 @@ public final class PlacementMap {
             input.readLong(),
             input.readBoolean(),
             WirePrimitives.readList(input, input::readLong),
-            WirePrimitives.readList(input, () -> new Entry(PlacementUnit.decode(input), input.readFloat(), input.readLong(), input.readLong())),
+            WirePrimitives.readList(
+                input,
+                () ->
+                    new Entry(
+                        PlacementUnit.decode(input),
+                        input.readFloat(),
+                        input.readLong(),
+                        input.readLong())),
             ShardKeys.decode(input))
         : null;
   }
@@ -128,10 +151,16 @@ public final class PlacementMap {
     }
     output.writeLong(map.version).writeBoolean(map.isInitial);
     WirePrimitives.writeList(output, map.workerHashes, output::writeLong);
-    WirePrimitives.writeList(output, map.entries, entry -> {
-      entry.unit.encode(output);
-      output.writeFloat(entry.bucketShare).writeLong(entry.firstOwner).writeLong(entry.secondOwner);
-    });
+    WirePrimitives.writeList(
+        output,
+        map.entries,
+        entry -> {
+          entry.unit.encode(output);
+          output
+              .writeFloat(entry.bucketShare)
+              .writeLong(entry.firstOwner)
+              .writeLong(entry.secondOwner);
+        });
     map.shardKeys.encode(output);
   }
 }

@@ -1,9 +1,10 @@
 package io.sluice.cluster.protocol;
 
-import org.jspecify.annotations.Nullable;
+import io.netty.buffer.ByteBuf;
 import io.sluice.storage.source.Shard;
 import io.sluice.storage.source.TenantBuckets;
-import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Rows that are placed on a worker together.
  *
@@ -16,7 +17,8 @@ public record PlacementUnit(int bucket, @Nullable Shard shard, boolean isReplica
   }
 
   static PlacementUnit decode(ByteBuf input) {
-    return new PlacementUnit(input.readShort(), input.readBoolean() ? Shard.decode(input) : null, input.readBoolean());
+    return new PlacementUnit(
+        input.readShort(), input.readBoolean() ? Shard.decode(input) : null, input.readBoolean());
   }
 
   void encode(ByteBuf output) {

@@ -1,11 +1,11 @@
 package io.sluice.cluster.protocol;
 
 import io.netty.buffer.ByteBuf;
-import io.sluice.storage.cache.OwnedRows;
 import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
 import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.storage.cache.OwnedRows;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 public record ProbeMessage(
     long sessionId,
     @Nullable NodeAddress joinTarget,
-    @Nullable OwnedRows ownedRows, long mapVersion, @Nullable PlacementMap map,
+    @Nullable OwnedRows ownedRows,
+    long mapVersion,
+    @Nullable PlacementMap map,
     List<RemoteCpu> remoteCpuTimes)
     implements Message {
   public static final MessageType<ProbeMessage> TYPE =
@@ -42,7 +44,9 @@ public record ProbeMessage(
     }
     output.writeBoolean(ownedRows != null);
     if (ownedRows != null) {
-      ownedRows.encode(output); } PlacementMap.encode(output.writeLong(mapVersion), map);
+      ownedRows.encode(output);
+    }
+    PlacementMap.encode(output.writeLong(mapVersion), map);
     WirePrimitives.writeList(
         output, remoteCpuTimes, time -> output.writeLong(time.attemptId).writeLong(time.cpuNanos));
   }
@@ -51,7 +55,9 @@ public record ProbeMessage(
     return new ProbeMessage(
         input.readLong(),
         input.readBoolean() ? NodeAddress.decode(input) : null,
-        input.readBoolean() ? OwnedRows.decode(input) : null, input.readLong(), PlacementMap.decode(input),
+        input.readBoolean() ? OwnedRows.decode(input) : null,
+        input.readLong(),
+        PlacementMap.decode(input),
         WirePrimitives.readList(input, () -> new RemoteCpu(input.readLong(), input.readLong())));
   }
 }

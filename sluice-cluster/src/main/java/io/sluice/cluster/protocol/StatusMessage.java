@@ -1,11 +1,11 @@
 package io.sluice.cluster.protocol;
 
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a {@link ProbeMessage}.
@@ -20,7 +20,10 @@ import java.util.List;
 public record StatusMessage(
     long sessionId,
     boolean isDraining,
-    boolean isLoading, boolean isPreloading, long mapVersion, @Nullable PlacementMap map,
+    boolean isLoading,
+    boolean isPreloading,
+    long mapVersion,
+    @Nullable PlacementMap map,
     NodeUsage usage,
     List<AttemptUsage> attempts)
     implements Message {
@@ -35,8 +38,8 @@ public record StatusMessage(
   @Override
   public void encode(ByteBuf output) {
     output.writeLong(sessionId).writeBoolean(isDraining).writeBoolean(isLoading);
-PlacementMap.encode(output.writeBoolean(isPreloading).writeLong(mapVersion), map);
-usage.encode(output);
+    PlacementMap.encode(output.writeBoolean(isPreloading).writeLong(mapVersion), map);
+    usage.encode(output);
     WirePrimitives.writeList(output, attempts, attempt -> attempt.encode(output));
   }
 
@@ -45,7 +48,10 @@ usage.encode(output);
         input.readLong(),
         input.readBoolean(),
         input.readBoolean(),
-        input.readBoolean(), input.readLong(), PlacementMap.decode(input), NodeUsage.decode(input),
+        input.readBoolean(),
+        input.readLong(),
+        PlacementMap.decode(input),
+        NodeUsage.decode(input),
         WirePrimitives.readList(input, () -> AttemptUsage.decode(input)));
   }
 }

@@ -1,7 +1,5 @@
 package io.sluice.cluster.worker;
 
-import java.util.concurrent.atomic.AtomicReference;
-import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.protocol.AttemptUsage;
@@ -9,6 +7,7 @@ import io.sluice.cluster.protocol.JoinMessage;
 import io.sluice.cluster.protocol.LinkFailureMessage;
 import io.sluice.cluster.protocol.NodeDescription;
 import io.sluice.cluster.protocol.NodeUsage;
+import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.protocol.ProbeMessage;
 import io.sluice.cluster.protocol.StatusMessage;
 import io.sluice.runtime.memory.MemoryPool;
@@ -18,9 +17,11 @@ import io.sluice.storage.cache.SegmentCache;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,9 +45,10 @@ public final class SessionManager {
   private final @Nullable SegmentCache segmentCache;
   private final Map<NodeAddress, CoordinatorSession> sessions = new ConcurrentHashMap<>();
   private final LongAdder liveInstanceCount = new LongAdder();
-  
+
   /** Kept for coordinators that start later. */
-  private final AtomicReference<PlacementMap> placementMap = new AtomicReference<>(PlacementMap.EMPTY);
+  private final AtomicReference<PlacementMap> placementMap =
+      new AtomicReference<>(PlacementMap.EMPTY);
 
   private volatile boolean isDraining;
   private volatile boolean isClosed;
@@ -136,9 +138,11 @@ public final class SessionManager {
     }
     session.renewLease();
     if (probe.map() instanceof PlacementMap map) {
-  placementMap.updateAndGet(known -> map.getVersion() > known.getVersion() ? map : known);
-}
-if (segmentCache != null && probe.ownedRows() != null) { segmentCache.setOwnership(probe.ownedRows()); }
+      placementMap.updateAndGet(known -> map.getVersion() > known.getVersion() ? map : known);
+    }
+    if (segmentCache != null && probe.ownedRows() != null) {
+      segmentCache.setOwnership(probe.ownedRows());
+    }
     for (ProbeMessage.RemoteCpu remoteCpu : probe.remoteCpuTimes()) {
       WorkerAttempt attempt = session.findAttempt(remoteCpu.attemptId());
       if (attempt != null) {
@@ -151,14 +155,18 @@ if (segmentCache != null && probe.ownedRows() != null) { segmentCache.setOwnersh
     session.getAttempts().forEach(WorkerAttempt::spillIfIdle);
   }
 
-  private void sendStatus(CoordinatorSession session, long coordinatorMapVersion, List<AttemptUsage> progress) {
-PlacementMap map = placementMap.get();
+  private void sendStatus(
+      CoordinatorSession session, long coordinatorMapVersion, List<AttemptUsage> progress) {
+    PlacementMap map = Objects.requireNonNull(placementMap.get());
     session.sendMessage(
         Transport.CONTROL_PRIORITY,
         new StatusMessage(
             session.getSessionId(),
             isDraining,
-            segmentCache != null && segmentCache.getWarmUp().isLoading(), segmentCache != null && segmentCache.isPreloading(), map.getVersion(), map.getVersion() > coordinatorMapVersion ? map : null,
+            segmentCache != null && segmentCache.getWarmUp().isLoading(),
+            segmentCache != null && segmentCache.isPreloading(),
+            map.getVersion(),
+            map.getVersion() > coordinatorMapVersion ? map : null,
             measureUsage(),
             progress));
   }

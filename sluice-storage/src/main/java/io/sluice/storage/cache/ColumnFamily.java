@@ -47,7 +47,7 @@ final class ColumnFamily {
   private volatile @Nullable List<Column> referencingColumns;
 
   /** Creates the family of {@code column} among the rows that {@code scopeId} identifies. */
-ColumnFamily(Column column, long scopeId, CacheResources resources) {
+  ColumnFamily(Column column, long scopeId, CacheResources resources) {
     this.type = column.type();
     this.id = scopeId ^ VectorHasher.hashValue(Value.fromText(column.type() + " " + column.name()));
     this.resources = resources;

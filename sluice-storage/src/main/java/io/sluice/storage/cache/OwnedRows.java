@@ -1,14 +1,14 @@
 package io.sluice.storage.cache;
 
-import io.sluice.columnar.wire.WirePrimitives;
-import java.util.List;
 import io.netty.buffer.ByteBuf;
-import io.sluice.storage.source.ShardKeys;
-import java.util.Set;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.storage.source.Shard;
+import io.sluice.storage.source.ShardKeys;
 import java.util.BitSet;
-import java.util.Map;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
 /**
  * The rows that a worker loads ahead of their queries. Nobody may modify the collections once they
  * are sent.
@@ -24,7 +24,9 @@ public record OwnedRows(Units first, Units second, ShardKeys shardKeys) {
     }
 
     private static Units decode(ByteBuf input) {
-      return new Units(BitSet.valueOf(WirePrimitives.readBytes(input)), new LinkedHashSet<>(WirePrimitives.readList(input, () -> Shard.decode(input))));
+      return new Units(
+          BitSet.valueOf(WirePrimitives.readBytes(input)),
+          new LinkedHashSet<>(WirePrimitives.readList(input, () -> Shard.decode(input))));
     }
 
     private void encode(ByteBuf output) {
@@ -37,7 +39,7 @@ public record OwnedRows(Units first, Units second, ShardKeys shardKeys) {
     this(new Units(firstBuckets), new Units(secondBuckets), ShardKeys.NONE);
   }
 
-public static OwnedRows decode(ByteBuf input) {
+  public static OwnedRows decode(ByteBuf input) {
     return new OwnedRows(Units.decode(input), Units.decode(input), ShardKeys.decode(input));
   }
 

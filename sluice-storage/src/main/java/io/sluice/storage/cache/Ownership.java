@@ -1,11 +1,11 @@
 package io.sluice.storage.cache;
 
-import io.sluice.storage.source.TableDefinition;
-import java.util.stream.Stream;
-import io.sluice.storage.source.ShardFilter;
 import io.sluice.storage.source.Shard;
+import io.sluice.storage.source.ShardFilter;
+import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.source.TenantBuckets;
 import java.util.BitSet;
+import java.util.stream.Stream;
 
 /** The tenant buckets and shards that a worker loads ahead of their queries. Thread-safe. */
 final class Ownership {
@@ -13,13 +13,13 @@ final class Ownership {
   private static final double STANDBY_MEMORY_LIMIT = 0.6;
 
   private final EvictionQueue queue;
-private volatile OwnedRows rows = new OwnedRows(TenantBuckets.selectAllBuckets(), new BitSet());
+  private volatile OwnedRows rows = new OwnedRows(TenantBuckets.selectAllBuckets(), new BitSet());
 
   Ownership(EvictionQueue queue) {
     this.queue = queue;
   }
 
-/** Returns whether {@code ownedRows} differ from the previous ones. */
+  /** Returns whether {@code ownedRows} differ from the previous ones. */
   boolean setRows(OwnedRows ownedRows) {
     boolean hasChanged = !ownedRows.equals(rows);
     rows = ownedRows;
@@ -66,8 +66,8 @@ private volatile OwnedRows rows = new OwnedRows(TenantBuckets.selectAllBuckets()
    */
   BitSet listActiveBuckets(CachedTable table, boolean includesWideScans) {
     BitSet buckets = table.listUsedBuckets(includesWideScans);
-buckets.or(listBuckets(table.getDefinition(), false));
-buckets.or(listBuckets(table.getDefinition(), true));
+    buckets.or(listBuckets(table.getDefinition(), false));
+    buckets.or(listBuckets(table.getDefinition(), true));
     return buckets;
   }
 }

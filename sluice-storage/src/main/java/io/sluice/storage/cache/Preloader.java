@@ -1,6 +1,5 @@
 package io.sluice.storage.cache;
 
-import java.util.stream.Stream;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.cache.BackgroundQueue.LoadPriority;
 import io.sluice.storage.source.Manifest;
@@ -14,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Loads segments ahead of their queries. Thread-safe. No method blocks.
@@ -89,11 +89,15 @@ public final class Preloader {
   public CompletableFuture<Void> loadArrivals(Manifest manifest, BitSet columns) {
     Target target = updateTarget(manifest, columns, true);
     return steps.submitFirst(
-        LoadPriority.ARRIVAL, cache.listActiveShards(manifest), shard -> {
+        LoadPriority.ARRIVAL,
+        cache.listActiveShards(manifest),
+        shard -> {
           if (!isTarget(target)) {
             return BackgroundQueue.DONE;
           }
-          CachedTable table = cache.getTable(shard.table()); List<FileGroup> newGroups = table.openCover(shard).views().stream()
+          CachedTable table = cache.getTable(shard.table());
+          List<FileGroup> newGroups =
+              table.openCover(shard).views().stream()
                   .map(GroupView::getGroup)
                   .filter(group -> !group.isPreloaded)
                   .toList();
@@ -248,7 +252,8 @@ public final class Preloader {
                     load.estimateScratchBytes() + SegmentLoad.estimateResultBytes(List.of(load))));
   }
 
-  private Stream<SegmentLoad> planShardLoads(Manifest manifest, BitSet columnIndexes, LoadPriority priority) {
+  private Stream<SegmentLoad> planShardLoads(
+      Manifest manifest, BitSet columnIndexes, LoadPriority priority) {
     BitSet buckets = ownership.listBuckets(manifest.table(), priority.isStandby());
     if (buckets.isEmpty()) {
       return Stream.empty();
@@ -257,7 +262,11 @@ public final class Preloader {
     List<CachedColumn> columns = table.listColumns(columnIndexes);
     return table.openCover(manifest).views().reversed().stream()
         .map(GroupView::getGroup)
-        .flatMap(group -> (priority.isOverflow() ? loader.planUnstoredLoads(group, buckets, columns) : loader.planMissingLoads(group, buckets, columns, LoadCause.SPECULATION)).stream());
+        .flatMap(group ->
+            (priority.isOverflow()
+                    ? loader.planUnstoredLoads(group, buckets, columns)
+                    : loader.planMissingLoads(group, buckets, columns, LoadCause.SPECULATION))
+                .stream());
   }
 
   private CompletableFuture<Void> releaseForMerge(Target target, int passNumber) {
@@ -266,9 +275,14 @@ public final class Preloader {
       manifest = target.manifest;
     }
     if (isCurrent(target, passNumber) && manifest.parts().size() > 1) {
-for (Manifest shard : cache.listActiveShards(manifest)) {
- Cover cover = cache.getTable(shard.table()).findKnownCover(shard);
- if (cover != null) { cover.views().forEach(view -> view.getGroup().isDivided = false); cache.scheduleMerge(shard); } } }
+      for (Manifest shard : cache.listActiveShards(manifest)) {
+        Cover cover = cache.getTable(shard.table()).findKnownCover(shard);
+        if (cover != null) {
+          cover.views().forEach(view -> view.getGroup().isDivided = false);
+          cache.scheduleMerge(shard);
+        }
+      }
+    }
     return BackgroundQueue.DONE;
   }
 

@@ -1,10 +1,5 @@
 package io.sluice.storage.cache;
 
-import io.sluice.storage.source.TableLayout;
-import java.util.Optional;
-import io.sluice.storage.source.Shard;
-import java.util.stream.Stream;
-import io.sluice.storage.source.ShardFilter;
 import io.sluice.columnar.Column;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
@@ -15,11 +10,15 @@ import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.Shard;
+import io.sluice.storage.source.ShardFilter;
 import io.sluice.storage.source.TableDefinition;
+import io.sluice.storage.source.TableLayout;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -28,6 +27,7 @@ import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The segments in one worker's memory and on its disk. Thread-safe. Methods that block say so. */
@@ -47,9 +47,13 @@ public final class SegmentCache {
   private final WarmUp warmUp;
   private final AtomicInteger coldScanCount = new AtomicInteger();
   private final Map<Long, CachedTable> tables = new ConcurrentHashMap<>();
-  
-  /** Each range of keys has dictionaries of its own, and all other rows share those of the empty key. */
-  private final Map<Optional<Shard>, Map<Column, ColumnFamily>> families = new ConcurrentHashMap<>();
+
+  /**
+   * Each range of keys has dictionaries of its own, and all other rows share those of the empty
+   * key.
+   */
+  private final Map<Optional<Shard>, Map<Column, ColumnFamily>> families =
+      new ConcurrentHashMap<>();
 
   private volatile BiConsumer<TableDefinition, BitSet> hotColumnListener = (_, _) -> {};
 
@@ -115,7 +119,12 @@ public final class SegmentCache {
         ? table
         : tables.computeIfAbsent(
             definition.getId(),
-            _ -> new CachedTable(definition, resources, column -> getFamily(definition.getLayout(), column), this::scheduleMerge));
+            _ ->
+                new CachedTable(
+                    definition,
+                    resources,
+                    column -> getFamily(definition.getLayout(), column),
+                    this::scheduleMerge));
   }
 
   /**
@@ -129,14 +138,15 @@ public final class SegmentCache {
     warmUp.recordBuckets();
   }
 
-/** Returns a new set of the buckets of {@code table} whose queries are placed on this worker. */
+  /** Returns a new set of the buckets of {@code table} whose queries are placed on this worker. */
   public BitSet listOwnedBuckets(CachedTable table) {
     return ownership.listBuckets(table.getDefinition(), false);
   }
 
   /** Returns whether rows of which this worker is the first owner are being loaded ahead. */
   public boolean isPreloading() {
-    return steps.isBusy(BackgroundQueue.LoadPriority.OWNED) || steps.isBusy(BackgroundQueue.LoadPriority.OVERFLOW);
+    return steps.isBusy(BackgroundQueue.LoadPriority.OWNED)
+        || steps.isBusy(BackgroundQueue.LoadPriority.OVERFLOW);
   }
 
   /** Starts removing the rows of {@code partIds}, which have left their tables. */
@@ -175,7 +185,8 @@ public final class SegmentCache {
         .filter(column -> !column.isDerived())
         .forEach(column -> columnIndexes.set(column.getIndex()));
     Manifest manifest = view.getManifest().selectShard(null);
-preloader.addHotColumns(manifest, columnIndexes); hotColumnListener.accept(manifest.table(), columnIndexes);
+    preloader.addHotColumns(manifest, columnIndexes);
+    hotColumnListener.accept(manifest.table(), columnIndexes);
   }
 
   /** Notes that a tenant's query has read from disk. After a restart, that shows what is hot. */
@@ -266,10 +277,14 @@ preloader.addHotColumns(manifest, columnIndexes); hotColumnListener.accept(manif
   List<Manifest> listActiveShards(Manifest manifest) {
     Stream<ShardFilter> scannedShards =
         tables.values().stream()
-            .filter(table -> table.getDefinition().selectShard(null).getId() == manifest.table().getId() && !table.listUsedBuckets(false).isEmpty())
+            .filter(table ->
+                table.getDefinition().selectShard(null).getId() == manifest.table().getId()
+                    && !table.listUsedBuckets(false).isEmpty())
             .flatMap(table -> Stream.ofNullable(table.getDefinition().getLayout().shardFilter()));
     return Stream.concat(
-            Stream.concat(ownership.listShards(manifest.table()), scannedShards).distinct().map(manifest::selectShard),
+            Stream.concat(ownership.listShards(manifest.table()), scannedShards)
+                .distinct()
+                .map(manifest::selectShard),
             Stream.of(manifest))
         .toList();
   }
@@ -291,9 +306,10 @@ preloader.addHotColumns(manifest, columnIndexes); hotColumnListener.accept(manif
     return false;
   }
 
-private ColumnFamily getFamily(TableLayout layout, Column column) {
+  private ColumnFamily getFamily(TableLayout layout, Column column) {
     long scopeId = findKeyRange(layout).map(Shard::getPlacementKey).orElse(0L);
-    return getFamilies(layout).computeIfAbsent(column, _ -> new ColumnFamily(column, scopeId, resources));
+    return getFamilies(layout)
+        .computeIfAbsent(column, _ -> new ColumnFamily(column, scopeId, resources));
   }
 
   private Map<Column, ColumnFamily> getFamilies(TableLayout layout) {

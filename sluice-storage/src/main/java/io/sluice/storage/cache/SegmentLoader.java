@@ -1,7 +1,5 @@
 package io.sluice.storage.cache;
 
-import io.sluice.storage.source.TableLayout;
-import java.util.function.BiPredicate;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.ExtractRequest;
@@ -12,9 +10,11 @@ import io.sluice.storage.segment.RowSource;
 import io.sluice.storage.segment.SegmentBuilder;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.SourceChunk;
+import io.sluice.storage.source.TableLayout;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -173,7 +173,8 @@ public final class SegmentLoader {
     return outcome;
   }
 
-  boolean hasDictionary(FileGroup group, SegmentKey key) { return hasDictionary.test(group.getLayout(), key);
+  boolean hasDictionary(FileGroup group, SegmentKey key) {
+    return hasDictionary.test(group.getLayout(), key);
   }
 
   private LoadOutcome runLoad(SegmentLoad load, LoadCause cause) {
@@ -221,9 +222,11 @@ public final class SegmentLoader {
     }
     Map<SegmentKey, Integer> rowCounts = builder.getBuilder().countTenants();
     FileGroup group = builder.load.group();
- // A shard has rows in one bucket only.
- BitSet countedBuckets = group.getLayout().findShard() == null ? builder.getBuilder().getBuckets() : buckets;
- writer.addDirectories(writer.restoreDirectories(countedBuckets), rowCounts, key -> hasDictionary(group, key));
+    // A shard has rows in one bucket only.
+    BitSet countedBuckets =
+        group.getLayout().findShard() == null ? builder.getBuilder().getBuckets() : buckets;
+    writer.addDirectories(
+        writer.restoreDirectories(countedBuckets), rowCounts, key -> hasDictionary(group, key));
     return true;
   }
 

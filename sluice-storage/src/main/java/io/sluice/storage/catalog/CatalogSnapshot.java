@@ -1,6 +1,5 @@
 package io.sluice.storage.catalog;
 
-import io.sluice.storage.source.ShardKeys;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.Column;
@@ -8,6 +7,7 @@ import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.plan.catalog.CatalogMetadata;
 import io.sluice.storage.source.ColumnConstraint;
+import io.sluice.storage.source.ShardKeys;
 import io.sluice.storage.source.TableDefects;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -77,7 +77,8 @@ public final class CatalogSnapshot implements CatalogMetadata {
 
   public ShardKeys collectShardKeys() {
     Map<Long, Integer> indexes = new HashMap<>();
-    shardKeyIndexes.forEach((name, index) -> indexes.put(requireNonNull(tablesByName.get(name)).getDefinitionId(), index));
+    shardKeyIndexes.forEach((name, index) ->
+        indexes.put(requireNonNull(tablesByName.get(name)).getDefinitionId(), index));
     return new ShardKeys(indexes);
   }
 

@@ -1,7 +1,5 @@
 package io.sluice.storage.catalog;
 
-import java.util.stream.LongStream;
-import java.util.List;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Value;
@@ -12,6 +10,8 @@ import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.source.TenantBuckets;
+import java.util.List;
+import java.util.stream.LongStream;
 
 /** What a coordinator keeps of one manifest in order to prune it and to estimate row counts. */
 final class ManifestSummary {
@@ -102,7 +102,9 @@ final class ManifestSummary {
     double width = getIntegerWidth(bounds, rowGroup);
     return width > MAX_ENUMERATED_TENANTS
         ? List.of()
-        : LongStream.range(0, (long) width).mapToObj(offset -> Value.fromLong(min.toLong() + offset)).toList();
+        : LongStream.range(0, (long) width)
+            .mapToObj(offset -> Value.fromLong(min.toLong() + offset))
+            .toList();
   }
 
   private double estimateTenantCount(ColumnBounds bounds, int run) {
@@ -129,8 +131,9 @@ final class ManifestSummary {
     float unattributedCount = 0;
     for (int rowGroup = 0; rowGroup < index.getRowGroupCount(); rowGroup++) {
       float rowCount = index.getRowCount(rowGroup);
-List<Value> tenants = enumerateTenants(bounds, rowGroup);
-      tenants.forEach(tenant -> rowCounts[TenantBuckets.getBucket(tenant)] += rowCount / tenants.size());
+      List<Value> tenants = enumerateTenants(bounds, rowGroup);
+      tenants.forEach(
+          tenant -> rowCounts[TenantBuckets.getBucket(tenant)] += rowCount / tenants.size());
       unattributedCount += tenants.isEmpty() ? rowCount : 0;
     }
     for (int bucket = 0; bucket < rowCounts.length; bucket++) {

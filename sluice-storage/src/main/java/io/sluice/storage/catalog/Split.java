@@ -1,11 +1,11 @@
 package io.sluice.storage.catalog;
 
-import io.sluice.storage.source.ShardFilter;
-import io.sluice.storage.source.TableDefinition;
-import io.sluice.storage.source.Shard;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.Shard;
+import io.sluice.storage.source.ShardFilter;
+import io.sluice.storage.source.TableDefinition;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,7 +45,10 @@ public record Split(
     return getTable().getLayout().findShard();
   }
 
-  /** Returns those of the split's rows that pass {@code filter}, of which there are about {@code rowCount}. */
+  /**
+   * Returns those of the split's rows that pass {@code filter}, of which there are about {@code
+   * rowCount}.
+   */
   public Split selectShard(ShardFilter filter, long rowCount) {
     List<Manifest> selected = new ArrayList<>(manifests.size());
     manifests.forEach(manifest -> selected.add(manifest.selectShard(filter)));

@@ -150,7 +150,9 @@ public final class TableSnapshot implements TableMetadata {
       return 0;
     }
     tenants.appendValue(tenant);
-    return summaries.stream().mapToDouble(summary -> Math.max(0, summary.estimateTenantRows(tenants, 0, Int64Range.ALL))).sum();
+    return summaries.stream()
+        .mapToDouble(summary -> Math.max(0, summary.estimateTenantRows(tenants, 0, Int64Range.ALL)))
+        .sum();
   }
 
   boolean isClusteredByTenant() {

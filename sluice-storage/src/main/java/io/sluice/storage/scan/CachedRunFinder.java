@@ -46,8 +46,7 @@ final class CachedRunFinder {
   private record Visit(RunPinner pinner, GroupView view, SegmentRequest request) {}
 
   /** By table id. */
-private final Map<Long, RunPinner> pinners;
-
+  private final Map<Long, RunPinner> pinners;
 
   private final boolean isDescending;
   private final MissListener missListener;
@@ -60,7 +59,8 @@ private final Map<Long, RunPinner> pinners;
   private long missCount;
 
   CachedRunFinder(
-      List<Split> splits, Map<Long, RunPinner> pinners,
+      List<Split> splits,
+      Map<Long, RunPinner> pinners,
       boolean isDescending,
       MissListener missListener) {
     this.pinners = pinners;
@@ -68,7 +68,9 @@ private final Map<Long, RunPinner> pinners;
     this.missListener = missListener;
     for (Split split : splits) {
       remainingScopes
-          .computeIfAbsent(new Scope(split.getTable().getId(), split.tenant(), split.bucket()), _ -> new ArrayList<>(1))
+          .computeIfAbsent(
+              new Scope(split.getTable().getId(), split.tenant(), split.bucket()),
+              _ -> new ArrayList<>(1))
           .add(split);
     }
   }
@@ -93,7 +95,8 @@ private final Map<Long, RunPinner> pinners;
           && visits.element().request().key().equals(key));
     }
     if (!misses.isEmpty() && visits.isEmpty() && remainingScopes.isEmpty()) {
-      misses.forEach((view, miss) -> missListener.handleMiss(miss, getPinner(view.getManifest().table().getId())));
+      misses.forEach((view, miss) ->
+          missListener.handleMiss(miss, getPinner(view.getManifest().table().getId())));
       misses.clear();
     }
   }
@@ -132,7 +135,7 @@ private final Map<Long, RunPinner> pinners;
 
   private void addViews(Manifest manifest, List<GroupView> views) {
     CachedTable table = getPinner(manifest.table().getId()).table();
-Cover cover = coversByManifest.get(manifest.id());
+    Cover cover = coversByManifest.get(manifest.id());
     Cover current = cover != null && cover.isCurrent() ? null : table.findCover(manifest);
     // Without memory no cover is current. Keeping the first lets all misses share one stream.
     if (current != null && (cover == null || current.isCurrent())) {
@@ -149,7 +152,7 @@ Cover cover = coversByManifest.get(manifest.id());
 
   private void queueScope(Scope scope, List<GroupView> views) {
     RunPinner pinner = getPinner(scope.tableId());
-Value tenant = scope.tenant();
+    Value tenant = scope.tenant();
     if (tenant == null && scope.bucket() != Split.ALL_BUCKETS) {
       queueBucket(pinner, scope.bucket(), views);
       return;
@@ -180,5 +183,7 @@ Value tenant = scope.tenant();
     visitsByKey.values().forEach(visits::addAll);
   }
 
-private RunPinner getPinner(long tableId) { return requireNonNull(pinners.get(tableId)); }
+  private RunPinner getPinner(long tableId) {
+    return requireNonNull(pinners.get(tableId));
+  }
 }

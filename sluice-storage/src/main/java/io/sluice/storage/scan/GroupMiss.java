@@ -56,7 +56,9 @@ record GroupMiss(GroupView view, List<SegmentRequest> requests, BitSet buckets) 
 
   /** Returns the test for the tenants of the missing rows, or null if all rows are missing. */
   @Nullable Predicate<Value> createTenantFilter() {
-    if (!view.getGroup().hasTenants() || (buckets.cardinality() == TenantBuckets.COUNT && view.getGroup().getLayout().findShard() == null)) {
+    if (!view.getGroup().hasTenants()
+        || (buckets.cardinality() == TenantBuckets.COUNT
+            && view.getGroup().getLayout().findShard() == null)) {
       return null;
     }
     Set<SegmentKey> keys = Set.copyOf(listKeys());

@@ -1,9 +1,9 @@
 package io.sluice.storage.scan;
 
-import io.sluice.storage.cache.CachedTable;
 import io.sluice.columnar.Value;
 import io.sluice.plan.ScanPredicate;
 import io.sluice.storage.cache.CachedColumn;
+import io.sluice.storage.cache.CachedTable;
 import io.sluice.storage.cache.FileGroup;
 import io.sluice.storage.cache.GroupView;
 import io.sluice.storage.cache.Segment;
@@ -17,7 +17,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the cached segments of one scan into runs, for one of the table's shards or for its other rows.
+ * Turns the cached segments of one scan into runs, for one of the table's shards or for its other
+ * rows.
  *
  * @param isSelective whether the scan protects its segments from eviction
  * @param nanos the time of the scan's start

@@ -1,7 +1,5 @@
 package io.sluice.storage.scan;
 
-import java.util.HashMap;
-import java.util.Map;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.io.IoExecutor;
@@ -16,7 +14,9 @@ import io.sluice.storage.segment.EncodedColumn;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +56,7 @@ public final class TableScan {
   private final QueryMemory memory;
   private final SharedBudget streamBudget;
   private final boolean isDescending;
-  
+
   private final long estimatedRowCount;
 
   @GuardedBy("this")
@@ -124,11 +124,15 @@ public final class TableScan {
     }
     this.estimatedRowCount = rowCount;
     boolean isSelective = rowCount <= MAX_SELECTIVE_ROW_COUNT || splits.getFirst().tenant() != null;
-long nanos = cache.getClock().getNanos();
+    long nanos = cache.getClock().getNanos();
     Map<Long, RunPinner> pinners = HashMap.newHashMap(1);
     for (Split split : splits) {
       CachedTable table = cache.getTable(split.getTable());
-      pinners.computeIfAbsent(split.getTable().getId(), _ -> new RunPinner(table, table.resolveColumns(conditions.getColumns(), nanos), isSelective, nanos));
+      pinners.computeIfAbsent(
+          split.getTable().getId(),
+          _ ->
+              new RunPinner(
+                  table, table.resolveColumns(conditions.getColumns(), nanos), isSelective, nanos));
     }
     this.finder = new CachedRunFinder(splits, pinners, isDescending, new MissHandler());
   }
@@ -141,7 +145,7 @@ long nanos = cache.getClock().getNanos();
     memory = parent.memory;
     streamBudget = new SharedBudget(memory);
     isDescending = false;
-    
+
     estimatedRowCount = run.getRowCount();
     finder = emptyFinder;
     readyRuns.add(run);

@@ -1,9 +1,5 @@
 package io.sluice.storage.segment;
 
-import io.sluice.columnar.VectorHasher;
-import io.sluice.storage.source.Shard;
-import io.sluice.storage.source.ShardFilter;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.columnar.Batch;
@@ -13,8 +9,11 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.parquet.ColumnCursor;
 import io.sluice.storage.source.RowGroupIndex;
+import io.sluice.storage.source.Shard;
+import io.sluice.storage.source.ShardFilter;
 import io.sluice.storage.source.SourceData;
 import io.sluice.storage.source.SourceReader;
 import io.sluice.storage.source.TenantBuckets;
@@ -27,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The decoded columns of a {@link SourceChunk}, from which extracts are cut. Not thread-safe. */
 public final class DecodedChunk {
@@ -54,9 +54,11 @@ public final class DecodedChunk {
     ExtractRequest request = original.translateColumns(chunk);
     int tenantColumnIndex = data.getIndex().getLayout().tenantColumnIndex();
     // The chunk serves all shards of its table, whichever asked first.
-ShardFilter filter = original.chunk().table().getLayout().shardFilter();
-int keyColumnIndex = filter == null ? tenantColumnIndex : filter.keyColumnIndex();
-int[] missingColumns = Stream.concat(Stream.of(tenantColumnIndex, keyColumnIndex), request.columnIndexes().stream())
+    ShardFilter filter = original.chunk().table().getLayout().shardFilter();
+    int keyColumnIndex = filter == null ? tenantColumnIndex : filter.keyColumnIndex();
+    int[] missingColumns =
+        Stream.concat(
+                Stream.of(tenantColumnIndex, keyColumnIndex), request.columnIndexes().stream())
             .filter(column -> !columns.containsKey(column))
             .mapToInt(Integer::intValue)
             .distinct()
@@ -77,12 +79,16 @@ int[] missingColumns = Stream.concat(Stream.of(tenantColumnIndex, keyColumnIndex
     return encoded.array();
   }
 
-  private Batch cutExtract(ExtractRequest request, @Nullable ShardFilter filter, MemoryBudget budget) {
+  private Batch cutExtract(
+      ExtractRequest request, @Nullable ShardFilter filter, MemoryBudget budget) {
     int[] rows = new int[rowBuckets.length];
     int rowCount = 0;
     for (int row = 0; row < rows.length; row++) {
       rows[rowCount] = row;
-      rowCount += request.buckets().get(rowBuckets[row]) && (filter == null || isInShard(filter, row)) ? 1 : 0;
+      rowCount +=
+          request.buckets().get(rowBuckets[row]) && (filter == null || isInShard(filter, row))
+              ? 1
+              : 0;
     }
     List<ColumnVector> vectors = new ArrayList<>();
     for (int columnIndex : request.columnIndexes()) {

@@ -1,18 +1,18 @@
 package io.sluice.storage.segment;
 
-import io.sluice.storage.source.Shard;
-import java.util.function.Predicate;
-import java.util.List;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Value;
 import io.sluice.storage.source.ColumnBounds;
 import io.sluice.storage.source.RowGroupIndex;
+import io.sluice.storage.source.Shard;
 import io.sluice.storage.source.SourceData;
 import io.sluice.storage.source.SourceReader;
 import io.sluice.storage.source.TenantBuckets;
 import io.sluice.storage.store.MemoryBudget;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +53,8 @@ public final class FileRowSource extends RowSource {
   }
 
   /** Clears the {@code rowGroups} that hold only one tenant, which fails {@code tenantFilter}. */
-  public static void pruneRowGroups(RowGroupIndex index, Predicate<Value> tenantFilter, BitSet rowGroups) {
+  public static void pruneRowGroups(
+      RowGroupIndex index, Predicate<Value> tenantFilter, BitSet rowGroups) {
     ColumnBounds bounds = index.getTenantBounds();
     for (int rowGroup : rowGroups.stream().toArray()) {
       if (bounds.isConstant(rowGroup) && !bounds.mayHaveNulls(rowGroup)) {

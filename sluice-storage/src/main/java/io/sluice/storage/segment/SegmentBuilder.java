@@ -62,7 +62,9 @@ public final class SegmentBuilder {
     Map<SegmentKey, Integer> rowCounts = new LinkedHashMap<>();
     for (int code = 0; code < tenants.getRowCount(); code++) {
       // The coder also sees the tenants outside of a shard.
-if (counter.getRowCounts()[code] > 0) { rowCounts.put(new SegmentKey.Tenant(tenants.getValue(code)), counter.getRowCounts()[code]); }
+      if (counter.getRowCounts()[code] > 0) {
+        rowCounts.put(new SegmentKey.Tenant(tenants.getValue(code)), counter.getRowCounts()[code]);
+      }
     }
     return rowCounts;
   }

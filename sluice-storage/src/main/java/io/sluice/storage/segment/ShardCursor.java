@@ -1,16 +1,17 @@
 package io.sluice.storage.segment;
 
-import java.util.Arrays;
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.VectorHasher;
-import io.sluice.storage.source.ShardFilter;
-import io.sluice.storage.source.SourceReader;
-import io.sluice.storage.source.Shard;
-import java.util.BitSet;
 import io.sluice.storage.parquet.ColumnCursor;
 import io.sluice.storage.source.RowGroupIndex;
-import io.sluice.columnar.ColumnVector;
-import io.sluice.columnar.Batch;
-import io.sluice.columnar.FlatVector;
+import io.sluice.storage.source.Shard;
+import io.sluice.storage.source.ShardFilter;
+import io.sluice.storage.source.SourceReader;
+import java.util.Arrays;
+import java.util.BitSet;
+
 /** Passes on only those rows of a file group that belong to its table's shard. */
 final class ShardCursor {
   private static final int[] FIRST_COLUMN = {0};
@@ -69,7 +70,8 @@ final class ShardCursor {
   private void testKeys(Shard.KeyRange range, int firstRow, int count) {
     for (int position = 0; position < count; ) {
       ColumnVector keys = keyCursor.readRows(firstRow + position, count - position);
-      VectorHasher.hashRows(new Batch(keys.getRowCount(), new ColumnVector[] {keys}), FIRST_COLUMN, keyHashes);
+      VectorHasher.hashRows(
+          new Batch(keys.getRowCount(), new ColumnVector[] {keys}), FIRST_COLUMN, keyHashes);
       for (int row = 0; row < keys.getRowCount(); row++) {
         isKeyExcluded[position++] = !range.containsKey(keyHashes[row]);
       }

@@ -1,20 +1,23 @@
 package io.sluice.storage.segment;
 
-import org.jspecify.annotations.Nullable;
-import io.sluice.storage.source.ShardFilter;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.storage.parquet.ColumnCursor;
 import io.sluice.storage.source.ColumnBounds;
 import io.sluice.storage.source.RowGroupIndex;
+import io.sluice.storage.source.ShardFilter;
 import io.sluice.storage.source.SourceReader;
 import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
-/** Reads the tenant column of a file group, except where statistics determine it. In a shard, it omits all other rows. */
+/**
+ * Reads the tenant column of a file group, except where statistics determine it. In a shard, it
+ * omits all other rows.
+ */
 final class TenantCursor {
   private final SourceReader reader;
   private final RowGroupIndex index;
   private final SourceCursor cursor;
-private final @Nullable ShardCursor shard;
+  private final @Nullable ShardCursor shard;
 
   TenantCursor(SourceReader reader, RowGroupIndex index) {
     this.reader = reader;
@@ -59,7 +62,11 @@ private final @Nullable ShardCursor shard;
         consumer.getCoder().encodeTenants(tenants);
         count = tenants.getRowCount();
       }
-      if (shard == null) { consumer.addCodes(row, count); } else { shard.addCodes(row, count, consumer); }
+      if (shard == null) {
+        consumer.addCodes(row, count);
+      } else {
+        shard.addCodes(row, count, consumer);
+      }
       row += count;
     }
   }
@@ -70,5 +77,7 @@ private final @Nullable ShardCursor shard;
     return bounds.isConstant(rowGroup) && !bounds.mayHaveNulls(rowGroup);
   }
 
-private boolean mayHaveRows(int rowGroup) { return shard == null || shard.mayHaveRows(rowGroup); }
+  private boolean mayHaveRows(int rowGroup) {
+    return shard == null || shard.mayHaveRows(rowGroup);
+  }
 }

@@ -1,8 +1,8 @@
 package io.sluice.storage.source;
 
-import org.jspecify.annotations.Nullable;
 import io.sluice.columnar.VectorHasher;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One version of a list of file parts. A table's snapshot is a list of manifests: coordinators

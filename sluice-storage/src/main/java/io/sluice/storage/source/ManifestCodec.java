@@ -78,7 +78,7 @@ public final class ManifestCodec {
   }
 
   private Manifest decodeVersion(ByteBuf input) {
- long key = input.readLong();
+    long key = input.readLong();
     long id = input.readLong();
     Manifest base = manifestsByKey.get(key);
     if (base != null && base.id() == id) {

@@ -1,11 +1,11 @@
 package io.sluice.storage.source;
 
+import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.wire.WirePrimitives;
 import java.util.List;
+
 /**
  * Some rows of one tenant bucket, which are placed on a worker together and cached there as a table
  * of their own. A shard describes its rows completely, so any worker can scan any shard.
@@ -33,14 +33,20 @@ public sealed interface Shard {
   default boolean containsTenant(Value tenant) {
     return switch (this) {
       case KeyRange range -> range.tenant().equals(tenant);
-      case OtherTenants others -> TenantBuckets.getBucket(tenant) == others.bucket() && !others.excludedTenants().contains(tenant);
+      case OtherTenants others ->
+          TenantBuckets.getBucket(tenant) == others.bucket()
+              && !others.excludedTenants().contains(tenant);
     };
   }
 
-/** Returns a hash that is the same in all tables and processes. A bucket's other tenants keep its key. */
+  /**
+   * Returns a hash that is the same in all tables and processes. A bucket's other tenants keep its
+   * key.
+   */
   default long getPlacementKey() {
     return this instanceof KeyRange(Value tenant, int index, int count)
-        ? VectorHasher.hashWords(VectorHasher.hashValue(tenant), ((long) count << Integer.SIZE) | index)
+        ? VectorHasher.hashWords(
+            VectorHasher.hashValue(tenant), ((long) count << Integer.SIZE) | index)
         : TenantBuckets.getPlacementKey(getBucket());
   }
 
@@ -62,6 +68,7 @@ public sealed interface Shard {
     return input.readBoolean()
         ? new KeyRange(WirePrimitives.readValue(input), input.readShort(), input.readShort())
         : new OtherTenants(
-            input.readShort(), WirePrimitives.readList(input, () -> WirePrimitives.readValue(input)));
+            input.readShort(),
+            WirePrimitives.readList(input, () -> WirePrimitives.readValue(input)));
   }
 }

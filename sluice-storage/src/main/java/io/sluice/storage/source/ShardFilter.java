@@ -1,7 +1,8 @@
 package io.sluice.storage.source;
 
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
 /** Restricts a table to the rows of {@code shard}. {@code keyColumnIndex} is its shard key. */
 public record ShardFilter(Shard shard, int keyColumnIndex) {
   /** Returns the range in which a row's key must lie, or null if its tenant alone decides. */

@@ -1,9 +1,10 @@
 package io.sluice.storage.source;
 
+import io.netty.buffer.ByteBuf;
+import io.sluice.columnar.wire.WirePrimitives;
 import java.util.HashMap;
 import java.util.Map;
-import io.sluice.columnar.wire.WirePrimitives;
-import io.netty.buffer.ByteBuf;
+
 /** The column index of the shard key of each table that has one. */
 public record ShardKeys(Map<Long, Integer> indexesByTableId) {
   public static final ShardKeys NONE = new ShardKeys(Map.of());

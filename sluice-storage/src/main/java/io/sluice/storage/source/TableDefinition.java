@@ -1,8 +1,5 @@
 package io.sluice.storage.source;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Optional;
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -15,7 +12,10 @@ import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -96,9 +96,12 @@ public final class TableDefinition {
     }
     return variants.computeIfAbsent(
         Optional.ofNullable(filter),
-        _ -> binder == null
-            ? defineInlineTable(layout.withShardFilter(filter))
-            : defineFileTable(new FileBinder(layout.withShardFilter(filter), binder.location(), binder.identities())));
+        _ ->
+            binder == null
+                ? defineInlineTable(layout.withShardFilter(filter))
+                : defineFileTable(
+                    new FileBinder(
+                        layout.withShardFilter(filter), binder.location(), binder.identities())));
   }
 
   /** Describes {@code range}, whose row groups store {@code rowCount} rows. */

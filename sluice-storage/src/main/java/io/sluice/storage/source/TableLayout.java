@@ -28,7 +28,8 @@ public record TableLayout(
     List<Column> columns,
     int tenantColumnIndex,
     int timeColumnIndex,
-    DerivedColumns derivedColumns, @Nullable ShardFilter shardFilter) {
+    DerivedColumns derivedColumns,
+    @Nullable ShardFilter shardFilter) {
   private static final Pattern IDENTIFIER_NAME =
       Pattern.compile("(?i:(.*_)?(id|key))|.*[a-z]I[dD]");
 
@@ -121,7 +122,8 @@ public record TableLayout(
             () ->
                 new Column(
                     WirePrimitives.readText(input), decodeType(input), decodeNestedType(input)));
-    return new TableLayout(columns, input.readInt(), input.readInt()).withShardFilter(ShardFilter.decode(input));
+    return new TableLayout(columns, input.readInt(), input.readInt())
+        .withShardFilter(ShardFilter.decode(input));
   }
 
   /**

@@ -1,10 +1,5 @@
 package io.sluice.storage.cache;
 
-import io.sluice.storage.source.Shard;
-import io.sluice.storage.source.ShardFilter;
-import io.sluice.storage.catalog.Split;
-import io.sluice.storage.source.ShardKeys;
-import java.util.LinkedHashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.columnar.Column;
@@ -18,18 +13,23 @@ import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.storage.TestWorker;
 import io.sluice.storage.catalog.MemoryCatalog;
+import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.scan.MorselCursor;
 import io.sluice.storage.scan.TableScan;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.Shard;
+import io.sluice.storage.source.ShardFilter;
+import io.sluice.storage.source.ShardKeys;
 import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.source.TenantBuckets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -48,7 +48,9 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class ChangingTableTest {
   private static final int POOL_BYTES = 6 << 20;
-  private static final int TENANT_COUNT = 600; private static final int SHARD_KEY_INDEX = 3; private static final Value DIVIDED_TENANT = Value.fromLong(1);
+  private static final int TENANT_COUNT = 600;
+  private static final int SHARD_KEY_INDEX = 3;
+  private static final Value DIVIDED_TENANT = Value.fromLong(1);
   private static final List<Column> COLUMNS =
       List.of(
           new Column("tenant_id", DataType.INTEGER),
@@ -91,7 +93,14 @@ class ChangingTableTest {
             restartWorker();
           }
         }
-        case 11 -> worker.getCache().setOwnership(new OwnedRows(drawUnits(), drawUnits(), new ShardKeys(Map.of(definition.getId(), SHARD_KEY_INDEX))));
+        case 11 ->
+            worker
+                .getCache()
+                .setOwnership(
+                    new OwnedRows(
+                        drawUnits(),
+                        drawUnits(),
+                        new ShardKeys(Map.of(definition.getId(), SHARD_KEY_INDEX))));
         default ->
             checkScan(
                 snapshots.get(
@@ -274,8 +283,10 @@ class ChangingTableTest {
     return BitSet.valueOf(new long[] {random.nextInt(1 << COLUMNS.size())});
   }
 
-private OwnedRows.Units drawUnits() {
-    return new OwnedRows.Units(BitSet.valueOf(random.longs(TenantBuckets.COUNT / Long.SIZE).toArray()), new LinkedHashSet<>(drawShards()));
+  private OwnedRows.Units drawUnits() {
+    return new OwnedRows.Units(
+        BitSet.valueOf(random.longs(TenantBuckets.COUNT / Long.SIZE).toArray()),
+        new LinkedHashSet<>(drawShards()));
   }
 
   /** Returns all shards of the divided tenant's bucket, or none. */
@@ -293,9 +304,13 @@ private OwnedRows.Units drawUnits() {
 
   private static List<Split> divideSplits(List<Split> splits, List<Shard> shards) {
     return splits.stream()
-        .flatMap(split -> shards.isEmpty() || split.bucket() != shards.getFirst().getBucket()
+        .flatMap(split ->
+            shards.isEmpty() || split.bucket() != shards.getFirst().getBucket()
                 ? Stream.of(split)
-                : shards.stream().map(shard -> split.selectShard(new ShardFilter(shard, SHARD_KEY_INDEX), split.estimatedRowCount())))
+                : shards.stream()
+                    .map(shard ->
+                        split.selectShard(
+                            new ShardFilter(shard, SHARD_KEY_INDEX), split.estimatedRowCount())))
         .toList();
   }
 }

@@ -1,10 +1,9 @@
 package io.sluice.cluster.membership;
 
-import io.sluice.cluster.protocol.PlacementMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.storage.source.TenantBuckets;
-import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;

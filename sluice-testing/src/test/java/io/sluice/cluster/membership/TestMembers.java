@@ -1,11 +1,11 @@
 package io.sluice.cluster.membership;
 
-import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.ProcessUsage;
 import io.sluice.cluster.protocol.JoinMessage;
 import io.sluice.cluster.protocol.NodeDescription;
 import io.sluice.cluster.protocol.NodeUsage;
+import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.protocol.StatusMessage;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
@@ -40,12 +40,15 @@ public final class TestMembers {
   public static void setUptime(Member worker, long uptimeMillis) {
     NodeUsage usage = new NodeUsage(0, 0, 0, 0, new ProcessUsage(uptimeMillis, 0, 0, 0, 0));
     worker.recordStatus(
-        new StatusMessage(worker.getSessionId(), false, false, false, 0, null, usage, List.of()), 0);
+        new StatusMessage(worker.getSessionId(), false, false, false, 0, null, usage, List.of()),
+        0);
   }
 
   public static ClusterView createView(List<Member> workers) {
-    return createView(workers, PlacementMap.EMPTY); }
+    return createView(workers, PlacementMap.EMPTY);
+  }
 
-public static ClusterView createView(List<Member> workers, PlacementMap map) { return ClusterView.createView(workers, new FailedLinks(), map);
+  public static ClusterView createView(List<Member> workers, PlacementMap map) {
+    return ClusterView.createView(workers, new FailedLinks(), map);
   }
 }

@@ -1,11 +1,10 @@
 package io.sluice.cluster.placement;
 
-import io.sluice.cluster.balance.TenantTraffic;
-import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.SimulatedCluster;
 import io.sluice.cluster.TestManifests;
+import io.sluice.cluster.balance.TenantTraffic;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.membership.TestMembers;
@@ -21,6 +20,7 @@ import io.sluice.storage.catalog.MemoryCatalog;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.TenantBuckets;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -281,7 +281,8 @@ class QueryPlacerTest {
                     TenantBuckets.getPlacementKey(bucket)))
             .toList();
     long rowCount = splits.stream().mapToLong(Split::estimatedRowCount).sum();
-    return new PrunedQuery(statement, List.of(splits), null, rowCount, splits.getFirst(), new BitSet());
+    return new PrunedQuery(
+        statement, List.of(splits), null, rowCount, splits.getFirst(), new BitSet());
   }
 
   private Placement placeQuery(PrunedQuery query, int forcedPartitionCount, ClusterView view) {
@@ -297,7 +298,12 @@ class QueryPlacerTest {
             rowCount,
             TenantBuckets.getPlacementKey(bucket));
     return new PrunedQuery(
-        statement, List.of(List.of(split)), Integer.toString(bucket), rowCount, split, new BitSet());
+        statement,
+        List.of(List.of(split)),
+        Integer.toString(bucket),
+        rowCount,
+        split,
+        new BitSet());
   }
 
   private static List<Member> listWorkers(Placement placement) {

@@ -33,7 +33,8 @@ class SessionManagerTest {
             (sender, join) ->
                 advertised.send(
                     sender,
-                    new ProbeMessage(joinCount.incrementAndGet(), join.target(), null, 0, null, List.of())));
+                    new ProbeMessage(
+                        joinCount.incrementAndGet(), join.target(), null, 0, null, List.of())));
     SimulatedNode host = simulation.startNode(new NodeAddress("worker", 1), 1);
     NodeRuntime runtime =
         new NodeRuntime(
