@@ -35,6 +35,20 @@ which favors Sluice; DuckDB has 2 threads.
 - Cold JSON first took 9.3 s. I expected the parser; 90% of the profile was the Snappy stream of Commons Compress, used for pages above 4 MB. A streaming decoder of our own brought it to 1.9 s.
   That is one thread against DuckDB's two, 1.4 times its CPU time; the rest of the gap is that one load does not use several threads.
 
+### Cold streams and filters by code
+
+`experiments/nested/run` repeats the comparison for a tenant of 6 million rows on 4 shared cores. Milliseconds; cold is the median of five tables in a warm JVM.
+
+| Change | Profile before it | Query | Before | After | DuckDB, best |
+|---|---|---|---|---|---|
+| A map's values keep their Parquet codes; bit unpacking takes four values from a word | Copying each value took 42% of the stream, and comparing the strings half as much as the whole stream | Map filter, cold | 293 | 120 | 219 |
+| A predicate on up to 32 codes is a vector shift; larger tables list rows in a second pass | The store of a row waited for the previous look-up | JSON filter, cached; a flat one takes 5.2 | 9.6 | 5.9 | |
+| A run of one tenant is collected without look-ups, and rows in order are copied | Index arrays and scatters were half of the stream | Struct filter, cold | 48 | 41 | 24 |
+| The Snappy stream decodes a window of input in one loop | 60% of the stream | JSON filter, cold | 655 | 732 | 640 |
+
+I expected the last change to halve the decompression. Its gain is below the noise of these runs. A cold struct query is too short to be bound by decoding:
+its stream takes under 10 ns a row. The rest was not attributed; candidates are planning a new shape, the first load's garbage and a thread's wake-up for every 16,384 rows.
+
 ## Join keys
 
 Learning key pairs in the workers would need state that changes a column's dictionary while segments use it. Each query already says what it joins, so the smaller table's key is read

@@ -55,6 +55,11 @@ public sealed interface PlanNode {
       @Nullable Expression filter,
       List<RuntimeFilter> runtimeFilters)
       implements Leaf {
+    public Scan withFilters(@Nullable Expression newFilter, List<RuntimeFilter> newRuntimeFilters) {
+      return new Scan(
+          scanId, tableName, columns, outputColumnCount, predicates, newFilter, newRuntimeFilters);
+    }
+
     @Override
     public List<DataType> getOutputTypes() {
       return columns.stream().limit(outputColumnCount).map(Column::type).toList();

@@ -33,14 +33,8 @@ record GroupFilter(PlanNode.Aggregate unfiltered, Expression predicate) {
       return null;
     }
     PlanNode.Scan unfilteredScan =
-        new PlanNode.Scan(
-            scan.scanId(),
-            scan.tableName(),
-            scan.columns(),
-            scan.outputColumnCount(),
-            scan.predicates(),
-            kept.isEmpty() ? null : Expressions.combineConjuncts(kept),
-            scan.runtimeFilters());
+        scan.withFilters(
+            kept.isEmpty() ? null : Expressions.combineConjuncts(kept), scan.runtimeFilters());
     return new GroupFilter(
         new PlanNode.Aggregate(unfilteredScan, node.step(), keys, node.calls(), node.types()),
         Expressions.replaceColumns(

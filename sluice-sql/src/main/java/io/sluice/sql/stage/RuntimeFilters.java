@@ -19,12 +19,7 @@ final class RuntimeFilters {
   static @Nullable PlanNode attachFilter(PlanNode node, int index, int filterId) {
     return switch (node) {
       case PlanNode.Scan scan ->
-          new PlanNode.Scan(
-              scan.scanId(),
-              scan.tableName(),
-              scan.columns(),
-              scan.outputColumnCount(),
-              scan.predicates(),
+          scan.withFilters(
               scan.filter(),
               Plans.concatenateLists(
                   scan.runtimeFilters(), List.of(new RuntimeFilter(filterId, index))));
