@@ -1,5 +1,6 @@
 package io.sluice.execution.aggregate;
 
+import io.sluice.execution.aggregate.distinct.LoggedDistinctSet;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
@@ -198,7 +199,7 @@ final class CompleteTable extends AggregationTable {
       return new ListDistinctSet(layouts[0], hashed, sink, arena);
     }
     return layouts.length == 1
-        ? new BitmapDistinctSet(hashed, this::getGroupCount, sink, findCountSink(inputIndex), arena)
+        ? new BitmapDistinctSet(new LoggedDistinctSet(hashed, this::getGroupCount, sink, arena), this::getGroupCount, sink, findCountSink(inputIndex), arena)
         : hashed;
   }
 

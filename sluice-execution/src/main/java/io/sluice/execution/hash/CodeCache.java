@@ -122,7 +122,22 @@ public final class CodeCache {
     return slots;
   }
 
-  public int getSlotBias() {
+  /**
+   * Sets the entry of each of {@code rowSlots}, from {@link #computeSlots}, to the row's group plus
+   * one. Writes a negative flag for the rows that changed their entry.
+   */
+  public void stampSlots(int[] rowSlots, int[] groupIds, int rowCount, int[] flags) {
+    int bias = getSlotBias();
+    int[] stamps = entries;
+    for (int row = 0; row < rowCount; row++) {
+      int slot = rowSlots[row] - bias;
+      int stamp = groupIds[row] + 1;
+      flags[row] = -(stamps[slot] ^ stamp);
+      stamps[slot] = stamp;
+    }
+  }
+
+public int getSlotBias() {
     return hasOnlyCodes() ? (int) getRanges()[0].min() : 0;
   }
 

@@ -1,5 +1,8 @@
 package io.sluice.execution.hash;
 
+import org.jspecify.annotations.Nullable;
+import io.sluice.columnar.VectorRows;
+import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int64Vector;
@@ -30,7 +33,34 @@ final class DependentKeys {
   private int[] newRows = {};
   private boolean violated;
 
-  private record Dependent(int keyIndex, KeyColumn column) {}
+  private final class Dependent {
+    final int keyIndex;
+    KeyColumn column;
+
+    /** The column that replaces one of codes once it has all keys. */
+    @Nullable KeyColumn decodedColumn;
+    int decodedCount;
+
+    Dependent(int keyIndex, ColumnVector sample) {
+      this.keyIndex = keyIndex;
+      this.column = KeyColumn.createColumn(sample.getLayout(), KeyColumn.findDistinctDictionary(sample), arena);
+    }
+
+    /** Does a bounded part of replacing the stored codes with their values. */
+    void decodeKeys(Layout layout) {
+      KeyColumn target = decodedColumn == null ? KeyColumn.createColumn(layout, null, arena) : decodedColumn;
+      int count = Math.min(getKeyCount() - decodedCount, Batch.MAX_ROW_COUNT);
+      newRows = arena.ensureBuffer(newRows, count);
+      for (int index = 0; index < count; index++) {
+        newRows[index] = decodedCount + index;
+      }
+      target.loadRows(column.readKeys(newRows, count), count);
+      target.storeRows(VectorRows.getIdentity(), count, decodedCount);
+      decodedCount += count;
+      decodedColumn = target;
+      column = decodedCount == getKeyCount() ? target : column;
+    }
+  }
 
   /**
    * Creates a table for which {@code keys}, the first batch, are {@linkplain #isPromising
@@ -42,7 +72,7 @@ final class DependentKeys {
     this.determinants = new KeyTable(new Layout[] {layouts[determinantIndex]}, arena);
     for (int index = 0; index < layouts.length; index++) {
       if (index != determinantIndex) {
-        dependents.add(new Dependent(index, KeyColumn.createColumn(layouts[index], arena)));
+        dependents.add(new Dependent(index, keys[index]));
       }
     }
   }
@@ -80,7 +110,13 @@ final class DependentKeys {
 
   /** As {@link KeyTable#insertKeys}, but also returns false if the rows violate the assumption. */
   boolean insertKeys(ColumnVector[] keys, int rowCount, int[] ids) {
-    int firstId = getKeyCount();
+    for (Dependent dependent : dependents) {
+      if (!dependent.column.acceptsRows(keys[dependent.keyIndex])) {
+        dependent.decodeKeys(keys[dependent.keyIndex].getLayout());
+        return false;
+      }
+    }
+int firstId = getKeyCount();
     determinantColumn[0] = keys[determinantIndex];
     if (!determinants.insertKeys(determinantColumn, rowCount, ids)) {
       return false;
@@ -93,8 +129,8 @@ final class DependentKeys {
       rows[Math.min((ids[row] - firstId) & Integer.MAX_VALUE, newCount)] = row;
     }
     for (Dependent dependent : dependents) {
-      KeyColumn column = dependent.column();
-      column.loadRows(keys[dependent.keyIndex()], rowCount);
+      KeyColumn column = dependent.column;
+      column.loadRows(keys[dependent.keyIndex], rowCount);
       column.storeRows(rows, newCount, firstId);
       violated = violated || column.findMismatch(ids, 0, rowCount) < rowCount;
     }
@@ -105,14 +141,14 @@ final class DependentKeys {
     determinants.readKeys(ids, count, determinantColumn);
     target[determinantIndex] = determinantColumn[0];
     for (Dependent dependent : dependents) {
-      target[dependent.keyIndex()] = dependent.column().readKeys(ids, count);
+      target[dependent.keyIndex] = dependent.column.readKeys(ids, count);
     }
   }
 
   long getMaxKeyBytes() {
     long byteCount = determinants.getMaxKeyBytes();
     for (Dependent dependent : dependents) {
-      byteCount += dependent.column().getMaxKeyBytes();
+      byteCount += dependent.column.getMaxKeyBytes();
     }
     return byteCount;
   }

@@ -20,12 +20,18 @@ final class HashedKeys {
   private int[] hashes = {};
   private int[] newRows = {};
 
-  HashedKeys(Layout[] layouts, StateArena arena) {
+  HashedKeys(KeyColumn[] columns, StateArena arena) {
     this.arena = arena;
     this.index = new HashIndex(arena);
-    this.columns = new KeyColumn[layouts.length];
-    Arrays.setAll(columns, column -> KeyColumn.createColumn(layouts[column], arena));
-  }
+    this.columns = columns; }
+
+/** Returns whether the columns that are stored as codes have their dictionaries in {@code keys}. */
+boolean acceptsKeys(ColumnVector[] keys) {
+    for (int column = 0; column < columns.length; column++) {
+      if (!columns[column].acceptsRows(keys[column])) { return false; }
+    }
+    return true;
+}
 
   int getKeyCount() {
     return index.getEntryCount();

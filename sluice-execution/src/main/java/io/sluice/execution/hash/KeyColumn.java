@@ -1,17 +1,33 @@
 package io.sluice.execution.hash;
 
+import org.jspecify.annotations.Nullable;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Layout;
 import io.sluice.execution.state.StateArena;
 
 /** One column of the keys in a {@link KeyTable}, indexed by id. */
-sealed interface KeyColumn permits WordKeyColumn, BytesKeyColumn {
-  static KeyColumn createColumn(Layout layout, StateArena arena) {
+sealed interface KeyColumn permits CodeKeyColumn, WordKeyColumn, BytesKeyColumn {
+  /** Creates a column of the codes of {@code dictionary}, or of values if that is null. */
+static KeyColumn createColumn(Layout layout, @Nullable Dictionary dictionary, StateArena arena) {
+if (dictionary != null) { return new CodeKeyColumn(dictionary, arena); }
+
     return layout == Layout.BYTES ? new BytesKeyColumn(arena) : new WordKeyColumn(layout, arena);
   }
 
-  /** Makes {@code vector} the current input. */
+  /** Returns the dictionary of {@code vector} if its codes identify their values, or else null. */
+static @Nullable Dictionary findDistinctDictionary(ColumnVector vector) {
+    return vector instanceof DictionaryVector encoded && encoded.getDictionary().isDistinct() ? encoded.getDictionary() : null;
+}
+
+  /** Returns whether {@code vector} may be passed to {@link #loadRows}. */
+  default boolean acceptsRows(ColumnVector vector) {
+    return true;
+  }
+
+/** Makes {@code vector} the current input. */
   void loadRows(ColumnVector vector, int rowCount);
 
   /** Mixes each row of the current input into {@code hashes}. */
@@ -27,7 +43,7 @@ sealed interface KeyColumn permits WordKeyColumn, BytesKeyColumn {
   int findMismatch(int[] ids, int startRow, int rowCount);
 
   /** Returns the keys with the listed ids. The result is valid until the next call. */
-  FlatVector readKeys(int[] ids, int count);
+  ColumnVector readKeys(int[] ids, int count);
 
   /** Returns the size of the largest stored key. */
   int getMaxKeyBytes();

@@ -1,5 +1,7 @@
 package io.sluice.execution.hash;
 
+import io.sluice.columnar.Dictionary;
+import java.util.Arrays;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Layout;
@@ -14,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The {@link CodeCache} holds {@code id + 1} for the slots seen so far, and only the first row
  * of a slot is hashed. While one injective cache has covered every batch, an empty slot proves that
  * a key is new. Hashing is then <em>deferred</em>: the table records only the slot of each id.
+ *
+ * <p>A column is hashed and stored as codes until a batch brings another dictionary.
  */
 public final class KeyTable {
   /** The most ids for which every structure can compute its indexes in an int. */
@@ -29,10 +33,18 @@ public final class KeyTable {
   private final ColumnVector[] decodedKeys;
   private @Nullable HashedKeys hashedKeys;
 
+  /** A table of codes whose keys are moving to {@link #hashedKeys}, which stores their values. */
+  private @Nullable HashedKeys retiredKeys;
+
+  /** For each column, the dictionary that all batches have had, or null. */
+  private final @Nullable Dictionary[] dictionaries;
+
+
   /** Holds all keys for as long as one of their columns determines the others. */
   private @Nullable DependentKeys dependentKeys;
 
-  private boolean dependencyTried;
+  private boolean hasInput;
+private boolean dependencyTried;
 
   private int keyCount;
   private boolean deferring;
@@ -47,6 +59,7 @@ public final class KeyTable {
 
   public KeyTable(Layout[] layouts, StateArena arena) {
     this.layouts = layouts;
+this.dictionaries = new Dictionary[layouts.length];
     this.arena = arena;
     this.cache = new CodeCache(layouts.length, arena);
     this.deferredSlots = new GroupWords(arena, 0);
@@ -62,7 +75,8 @@ public final class KeyTable {
    * a bounded amount of preparatory work; the caller then repeats the call with the same rows.
    */
   public boolean insertKeys(ColumnVector[] keys, int rowCount, int[] ids) {
-    if (dependentKeys != null) {
+    trackDictionaries(keys);
+if (dependentKeys != null) {
       return insertDependentKeys(dependentKeys, keys, rowCount, ids);
     }
     if (keyCount == 0 && !dependencyTried && DependentKeys.isPromising(keys, layouts.length)) {
@@ -70,7 +84,7 @@ public final class KeyTable {
       dependentKeys = new DependentKeys(layouts, keys, arena);
       return false;
     }
-    if (!prepareCache(keys, rowCount)) {
+    if (!prepareHashedKeys(keys) || !prepareCache(keys, rowCount)) {
       return false;
     }
     if (batchCovered) {
@@ -87,7 +101,8 @@ public final class KeyTable {
    * valid until the next call of any method.
    */
   public void readKeys(int[] ids, int count, ColumnVector[] target) {
-    if (dependentKeys != null) {
+    if (retiredKeys != null) { retiredKeys.readKeys(ids, count, target); return; }
+if (dependentKeys != null) {
       dependentKeys.readKeys(ids, count, target);
       return;
     }
@@ -126,7 +141,26 @@ public final class KeyTable {
     return inserted;
   }
 
-  private boolean prepareCache(ColumnVector[] keys, int rowCount) {
+  private void trackDictionaries(ColumnVector[] keys) {
+    for (int column = 0; column < dictionaries.length; column++) {
+      Dictionary dictionary = KeyColumn.findDistinctDictionary(keys[column]);
+      dictionaries[column] = !hasInput || dictionaries[column] == dictionary ? dictionary : null; }
+hasInput = true;
+  }
+
+  /** Rehashes a bounded number of keys if a dictionary has changed. Returns whether none remains. */
+  private boolean prepareHashedKeys(ColumnVector[] keys) {
+    if (hashedKeys != null && !hashedKeys.acceptsKeys(keys)) {
+      retiredKeys = deferring ? null : hashedKeys;
+      hashedKeys = null;
+    }
+    if (retiredKeys != null && hashDeferredKeys()) {
+      retiredKeys = null;
+    }
+    return retiredKeys == null;
+  }
+
+private boolean prepareCache(ColumnVector[] keys, int rowCount) {
     if (!resetPending && cache.coverBatch(keys, rowCount)) {
       batchCovered = true;
       return true;
@@ -223,7 +257,9 @@ public final class KeyTable {
 
   private HashedKeys getHashedKeys() {
     if (hashedKeys == null) {
-      hashedKeys = new HashedKeys(layouts, arena);
+      KeyColumn[] columns = new KeyColumn[layouts.length];
+Arrays.setAll(columns, column -> KeyColumn.createColumn(layouts[column], dictionaries[column], arena));
+hashedKeys = new HashedKeys(columns, arena);
     }
     return hashedKeys;
   }

@@ -46,11 +46,7 @@ public final class Vectors {
   /** Completes a vector of numbers of which only {@link #getLowWords} were written. */
   public static FlatVector extendSigns(FlatVector vector) {
     if (vector instanceof Int128Vector words) {
-      long[] high = words.getHighWords();
-      long[] low = words.getLowWords();
-      for (int row = 0, count = vector.getRowCount(); row < count; row++) {
-        high[row] = low[row] >> 63;
-      }
+      words.extendSigns(0);
     }
     return vector;
   }

@@ -127,13 +127,7 @@ public final class DecimalArithmetic {
     if (!(call.getColumn(index) instanceof Int128Vector words)) {
       return call.getLongs(index);
     }
-    long[] high = words.getHighWords();
-    long[] low = words.getLowWords();
-    long excess = 0;
-    for (int row = 0, count = call.getRowCount(); row < count; row++) {
-      excess |= high[row] ^ (low[row] >> 63);
-    }
-    return excess == 0 ? low : null;
+    return words.fitsInLowWords() ? words.getLowWords() : null;
   }
 
   private static boolean isNarrow(Invocation call) {

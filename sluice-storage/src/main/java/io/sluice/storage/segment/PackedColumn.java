@@ -1,5 +1,6 @@
 package io.sluice.storage.segment;
 
+import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
@@ -12,7 +13,7 @@ import java.nio.ByteBuffer;
 /**
  * Numbers as narrow offsets from their minimum. An integer is {@code base + code * step}. A double
  * with few decimal digits is {@code (base + code) / step}, where the step is a power of ten. The
- * code after that of the maximum is NULL.
+ * code after that of the maximum is NULL. A 128-bit decimal that fits in 64 bits is an integer too.
  */
 final class PackedColumn extends EncodedColumn {
   /** Up to this many codes, a condition is evaluated once per code rather than once per row. */
@@ -61,11 +62,17 @@ final class PackedColumn extends EncodedColumn {
     int count = selection.getRowCount();
     int firstRow = selection.getFirstRow();
     int maxCode = codes.getMaxCode(firstRow, selection.getLastRow());
-    Int64Vector vector = (Int64Vector) buffer.getFlatVector();
+    if (buffer.getFlatVector() instanceof Int128Vector decimals) {
+decimals.resetRows(count);
+gatherRows(selection, maxCode, decimals.getLowWords(), decimals);
+decimals.extendSigns(0);
+return decimals;
+}
+Int64Vector vector = (Int64Vector) buffer.getFlatVector();
     if (selection.isRange() && !isFloatingPoint && maxCode <= maxValueCode) {
       vector.deferRows(count, values -> codes.decodeIntegers(firstRow, count, base, step, values));
     } else {
-      gatherRows(selection, maxCode, vector);
+      gatherRows(selection, maxCode, vector.resetRows(count), vector);
     }
     if (!isFloatingPoint) {
       vector.setBounds(getLowerBound(firstRow, selection.getLastRow()), decodeBound(maxCode));
@@ -73,11 +80,11 @@ final class PackedColumn extends EncodedColumn {
     return vector;
   }
 
-  private void gatherRows(RowSelection selection, int maxCode, Int64Vector vector) {
+  private void gatherRows(RowSelection selection, int maxCode, long[] values, FlatVector vector) {
     int count = selection.getRowCount();
     int[] scratch = selection.getScratch();
     codes.readCodes(selection, 0, scratch);
-    long[] values = vector.resetRows(count);
+    
     if (isFloatingPoint) {
       VectorKernels.decodeDoubles(scratch, count, (double) base, (double) step, values);
     } else {
@@ -100,11 +107,12 @@ final class PackedColumn extends EncodedColumn {
     } else if (codes.getMaxCode() > MAX_MEMOIZED_CODE) {
       return CodeFilters.createDecodingFilter(this, constraint);
     }
-    Int64Vector candidate = new Int64Vector(new long[1]);
+    FlatVector candidate = constraint.getColumn().type().createVector();
+int[] candidateCode = new int[1];
     return CodeFilters.createCodeFilter(
         codes,
         code -> {
-          candidate.getValues()[0] = decodeWord(code);
+          candidateCode[0] = code; candidate.clear(); appendCodes(candidateCode, candidate);
           return code <= maxValueCode && constraint.matchesRow(candidate, 0);
         });
   }
@@ -152,13 +160,17 @@ final class PackedColumn extends EncodedColumn {
 
   @Override
   void appendValues(int rowCount, FlatVector target) {
-    int[] rowCodes = codes.copyCodes(rowCount);
+    appendCodes(codes.copyCodes(rowCount), target); }
+
+private void appendCodes(int[] rowCodes, FlatVector target) {
+int rowCount = rowCodes.length;
     int start = target.extendRows(rowCount);
-    long[] words = ((Int64Vector) target).getValues();
+    long[] words = target instanceof Int128Vector decimals ? decimals.getLowWords() : ((Int64Vector) target).getValues();
     for (int row = 0; row < rowCount; row++) {
       words[start + row] = decodeWord(rowCodes[row]);
     }
-    if (mayHaveNulls()) {
+    if (target instanceof Int128Vector decimals) { decimals.extendSigns(start); }
+if (mayHaveNulls()) {
       boolean[] nulls = target.getWritableNulls();
       for (int row = 0; row < rowCount; row++) {
         nulls[start + row] = rowCodes[row] > maxValueCode;

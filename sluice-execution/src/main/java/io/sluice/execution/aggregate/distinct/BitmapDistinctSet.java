@@ -8,11 +8,11 @@ import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Uses {@link CodeBitmaps} while it can. Then their content moves to a {@link HashedDistinctSet}.
+ * Uses {@link CodeBitmaps} while it can. Then their content moves to a {@link LoggedDistinctSet}.
  */
 public final class BitmapDistinctSet implements DistinctSet {
 
-  private final HashedDistinctSet fallback;
+  private final LoggedDistinctSet fallback;
   private final IntSupplier groupCount;
   private final Sink sink;
   private final @Nullable CountSink countSink;
@@ -26,8 +26,7 @@ public final class BitmapDistinctSet implements DistinctSet {
 
   private boolean iterationStarted;
 
-  public BitmapDistinctSet(
-      HashedDistinctSet fallback,
+  public BitmapDistinctSet(LoggedDistinctSet fallback,
       IntSupplier groupCount,
       Sink sink,
       @Nullable CountSink countSink,
@@ -55,7 +54,8 @@ public final class BitmapDistinctSet implements DistinctSet {
   }
 
   @Override
-  public boolean finishInput() {
+  public boolean finishInput() { if (abandoned) { return fallback.finishInput(); }
+
     if (countSink != null && !bitmaps.mayHaveNulls()) {
       bitmaps.countNextCodes(countSink);
       return !bitmaps.hasUnreadWords();

@@ -13,7 +13,7 @@ public final class CodeStamps {
   private final StateArena arena;
   private final CodeCache stamps;
   private final RowFilter changedRows;
-  private int[] changes = {};
+  
   private int[] rows = {};
 
   public CodeStamps(int columnCount, StateArena arena) {
@@ -26,25 +26,15 @@ public final class CodeStamps {
   public RowFilter removeRepeatedRows(ColumnVector[] columns, GroupAssignment groups) {
     int rowCount = groups.getRowCount();
     if (stamps.coverBatch(columns, rowCount) || stamps.resetForBatch()) {
-      changes = arena.ensureBuffer(changes, rowCount);
+      
       rows = arena.ensureBuffer(rows, rowCount);
-      stampRows(stamps.computeSlots(columns, rowCount), groups.getGroupIds(), rowCount);
-      changedRows.setRows(rows, RowKernels.listNegativeRows(changes, rowCount, rows), rowCount);
+      stamps.stampSlots(stamps.computeSlots(columns, rowCount), groups.getGroupIds(), rowCount, rows);
+      changedRows.setRows(rows, RowKernels.listNegativeRows(rows, rowCount, rows), rowCount);
     } else {
       changedRows.selectAllRows(rowCount);
     }
     return changedRows;
   }
 
-  private void stampRows(int[] slots, int[] groupIds, int rowCount) {
-    int bias = stamps.getSlotBias();
-    int[] entries = stamps.getEntries();
-    int[] flags = changes;
-    for (int row = 0; row < rowCount; row++) {
-      int slot = slots[row] - bias;
-      int stamp = groupIds[row] + 1;
-      flags[row] = -(entries[slot] ^ stamp);
-      entries[slot] = stamp;
-    }
-  }
+  
 }
