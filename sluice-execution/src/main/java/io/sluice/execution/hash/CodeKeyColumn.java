@@ -1,5 +1,6 @@
 package io.sluice.execution.hash;
 
+import org.jspecify.annotations.Nullable;
 import static io.sluice.execution.state.PagedInts.PAGE_MASK;
 import static io.sluice.execution.state.PagedInts.PAGE_SHIFT;
 
@@ -22,9 +23,7 @@ final class CodeKeyColumn implements KeyColumn {
   }
 
   @Override
-  public boolean acceptsRows(ColumnVector vector) {
-    return vector instanceof DictionaryVector encoded && encoded.getDictionary() == dictionary;
-  }
+  public boolean acceptsDictionary(@Nullable Dictionary other) { return other == dictionary; }
 
   @Override
   public void loadRows(ColumnVector vector, int rowCount) {

@@ -111,7 +111,7 @@ final class DependentKeys {
   /** As {@link KeyTable#insertKeys}, but also returns false if the rows violate the assumption. */
   boolean insertKeys(ColumnVector[] keys, int rowCount, int[] ids) {
     for (Dependent dependent : dependents) {
-      if (!dependent.column.acceptsRows(keys[dependent.keyIndex])) {
+      if (!dependent.column.acceptsDictionary(KeyColumn.findDistinctDictionary(keys[dependent.keyIndex]))) {
         dependent.decodeKeys(keys[dependent.keyIndex].getLayout());
         return false;
       }

@@ -1,5 +1,7 @@
 package io.sluice.execution.hash;
 
+import org.jspecify.annotations.Nullable;
+import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.VectorRows;
@@ -25,10 +27,10 @@ final class HashedKeys {
     this.index = new HashIndex(arena);
     this.columns = columns; }
 
-/** Returns whether the columns that are stored as codes have their dictionaries in {@code keys}. */
-boolean acceptsKeys(ColumnVector[] keys) {
+/** Returns whether the columns that are stored as codes have their entries of {@code dictionaries}. */
+boolean matchesDictionaries(@Nullable Dictionary[] dictionaries) {
     for (int column = 0; column < columns.length; column++) {
-      if (!columns[column].acceptsRows(keys[column])) { return false; }
+      if (!columns[column].acceptsDictionary(dictionaries[column])) { return false; }
     }
     return true;
 }

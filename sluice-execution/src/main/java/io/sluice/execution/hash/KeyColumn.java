@@ -22,8 +22,8 @@ static @Nullable Dictionary findDistinctDictionary(ColumnVector vector) {
     return vector instanceof DictionaryVector encoded && encoded.getDictionary().isDistinct() ? encoded.getDictionary() : null;
 }
 
-  /** Returns whether {@code vector} may be passed to {@link #loadRows}. */
-  default boolean acceptsRows(ColumnVector vector) {
+  /** Returns whether {@link #loadRows} accepts codes of {@code dictionary}, or for null, any vector. */
+default boolean acceptsDictionary(@Nullable Dictionary dictionary) {
     return true;
   }
 

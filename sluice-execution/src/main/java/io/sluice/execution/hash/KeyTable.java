@@ -84,7 +84,7 @@ if (dependentKeys != null) {
       dependentKeys = new DependentKeys(layouts, keys, arena);
       return false;
     }
-    if (!prepareHashedKeys(keys) || !prepareCache(keys, rowCount)) {
+    if (!prepareHashedKeys() || !prepareCache(keys, rowCount)) {
       return false;
     }
     if (batchCovered) {
@@ -142,15 +142,17 @@ if (dependentKeys != null) {
   }
 
   private void trackDictionaries(ColumnVector[] keys) {
+// No spill can interrupt the conversion of codes to values, so it must start while the table is small.
+boolean mayKeepCodes = keyCount <= arena.getMaxArrayBytes() / Long.BYTES;
     for (int column = 0; column < dictionaries.length; column++) {
-      Dictionary dictionary = KeyColumn.findDistinctDictionary(keys[column]);
+      Dictionary dictionary = mayKeepCodes ? KeyColumn.findDistinctDictionary(keys[column]) : null;
       dictionaries[column] = !hasInput || dictionaries[column] == dictionary ? dictionary : null; }
 hasInput = true;
   }
 
   /** Rehashes a bounded number of keys if a dictionary has changed. Returns whether none remains. */
-  private boolean prepareHashedKeys(ColumnVector[] keys) {
-    if (hashedKeys != null && !hashedKeys.acceptsKeys(keys)) {
+  private boolean prepareHashedKeys() {
+if (hashedKeys != null && !hashedKeys.matchesDictionaries(dictionaries)) {
       retiredKeys = deferring ? null : hashedKeys;
       hashedKeys = null;
     }
