@@ -25,20 +25,26 @@ public final class Int128Vector extends FlatVector {
   }
 
   /** Completes the numbers from {@code startRow} on, of which only the low words were written. */
-public void extendSigns(int startRow) {
-long[] high = highWords; long[] low = lowWords;
-for (int row = startRow, endRow = rowCount; row < endRow; row++) { high[row] = low[row] >> 63; }
-}
+  public void extendSigns(int startRow) {
+    long[] high = highWords;
+    long[] low = lowWords;
+    for (int row = startRow, endRow = rowCount; row < endRow; row++) {
+      high[row] = low[row] >> 63;
+    }
+  }
 
-/** Returns whether each row, NULL or not, is the sign extension of its low word. */
-public boolean fitsInLowWords() {
-long[] high = highWords; long[] low = lowWords;
-long excess = 0;
-for (int row = 0, endRow = rowCount; row < endRow; row++) { excess |= high[row] ^ (low[row] >> 63); }
-return excess == 0;
-}
+  /** Returns whether each row, NULL or not, is the sign extension of its low word. */
+  public boolean fitsInLowWords() {
+    long[] high = highWords;
+    long[] low = lowWords;
+    long excess = 0;
+    for (int row = 0, endRow = rowCount; row < endRow; row++) {
+      excess |= high[row] ^ (low[row] >> 63);
+    }
+    return excess == 0;
+  }
 
-public void appendWords(long high, long low) {
+  public void appendWords(long high, long low) {
     int row = extendRows(1);
     highWords[row] = high;
     lowWords[row] = low;

@@ -74,13 +74,7 @@ class StagePlanningTest {
   }
 
   private static void assertExchanges(Topology topology, String expected, String sql) {
-    PlanRequest<?> request =
-        new PlanRequest<>(
-            sql, List.of(), List.of(), StatementPlannerTest.UNRESTRICTED, CATALOG.getSnapshot(), 0);
-    OptimizedQuery query =
-        new StatementPlanner<OptimizedQuery>(CatalogSettings.DEFAULT, 1 << 20, Function.identity())
-            .planStatement(request)
-            .plan();
+    OptimizedQuery query = planQuery(sql);
 
     assertThat(query.selectPlan(Topology.SINGLE_INSTANCE).stages()).hasSize(1);
     assertThat(query.selectPlan(topology).stages())
@@ -89,6 +83,17 @@ class StagePlanningTest {
             (output.isLocal() ? "local-" : "")
                 + output.getClass().getSimpleName().toLowerCase(Locale.ROOT))
         .containsExactly((expected + " result").split(" "));
+  }
+
+  static OptimizedQuery planQuery(String sql) {
+    PlanRequest<?> request =
+        new PlanRequest<>(
+            sql, List.of(), List.of(), StatementPlannerTest.UNRESTRICTED, CATALOG.getSnapshot(), 0);
+
+    return new StatementPlanner<OptimizedQuery>(
+            CatalogSettings.DEFAULT, 1 << 20, Function.identity())
+        .planStatement(request)
+        .plan();
   }
 
   private static MemoryCatalog createCatalog() {

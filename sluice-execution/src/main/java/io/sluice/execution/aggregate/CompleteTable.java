@@ -1,6 +1,5 @@
 package io.sluice.execution.aggregate;
 
-import io.sluice.execution.aggregate.distinct.LoggedDistinctSet;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
@@ -13,6 +12,7 @@ import io.sluice.execution.aggregate.distinct.BitmapDistinctSet;
 import io.sluice.execution.aggregate.distinct.DistinctSet;
 import io.sluice.execution.aggregate.distinct.HashedDistinctSet;
 import io.sluice.execution.aggregate.distinct.ListDistinctSet;
+import io.sluice.execution.aggregate.distinct.LoggedDistinctSet;
 import io.sluice.execution.aggregate.grouping.GroupAssignment;
 import io.sluice.execution.aggregate.grouping.RowFilter;
 import io.sluice.execution.aggregate.holistic.ElementLists;
@@ -137,8 +137,8 @@ final class CompleteTable extends AggregationTable {
     }
     for (int call = 0; call < aggregators.length; call++) {
       resultColumns[call].clear();
-      aggregators[call].appendResults(startGroup, count, resultColumns[call]);
-      columns[keyCount + call] = resultColumns[call];
+      columns[keyCount + call] =
+          aggregators[call].getAccumulator().readResults(startGroup, count, resultColumns[call]);
     }
     return createOutput(count, columns);
   }
@@ -199,7 +199,12 @@ final class CompleteTable extends AggregationTable {
       return new ListDistinctSet(layouts[0], hashed, sink, arena);
     }
     return layouts.length == 1
-        ? new BitmapDistinctSet(new LoggedDistinctSet(hashed, this::getGroupCount, sink, arena), this::getGroupCount, sink, findCountSink(inputIndex), arena)
+        ? new BitmapDistinctSet(
+            new LoggedDistinctSet(hashed, this::getGroupCount, sink, arena),
+            this::getGroupCount,
+            sink,
+            findCountSink(inputIndex),
+            arena)
         : hashed;
   }
 

@@ -137,7 +137,7 @@ public final class CodeCache {
     }
   }
 
-public int getSlotBias() {
+  public int getSlotBias() {
     return hasOnlyCodes() ? (int) getRanges()[0].min() : 0;
   }
 

@@ -1,6 +1,5 @@
 package io.sluice.execution.hash;
 
-import org.jspecify.annotations.Nullable;
 import static io.sluice.execution.state.PagedInts.PAGE_MASK;
 import static io.sluice.execution.state.PagedInts.PAGE_SHIFT;
 
@@ -9,6 +8,7 @@ import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.execution.state.PagedInts;
 import io.sluice.execution.state.StateArena;
+import org.jspecify.annotations.Nullable;
 
 /** Keys that are codes of one distinct dictionary. Their values are never read. */
 final class CodeKeyColumn implements KeyColumn {
@@ -23,7 +23,9 @@ final class CodeKeyColumn implements KeyColumn {
   }
 
   @Override
-  public boolean acceptsDictionary(@Nullable Dictionary other) { return other == dictionary; }
+  public boolean acceptsDictionary(@Nullable Dictionary other) {
+    return other == dictionary;
+  }
 
   @Override
   public void loadRows(ColumnVector vector, int rowCount) {
@@ -54,7 +56,8 @@ final class CodeKeyColumn implements KeyColumn {
     int[][] pages = codes.getPages();
     int[] rowCodes = input.getCodes();
     int row = startRow;
-    while (row < rowCount && pages[ids[row] >>> PAGE_SHIFT][ids[row] & PAGE_MASK] == rowCodes[row]) {
+    while (row < rowCount
+        && pages[ids[row] >>> PAGE_SHIFT][ids[row] & PAGE_MASK] == rowCodes[row]) {
       row++;
     }
     return row;

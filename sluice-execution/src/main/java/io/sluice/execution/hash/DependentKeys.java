@@ -1,15 +1,15 @@
 package io.sluice.execution.hash;
 
-import org.jspecify.annotations.Nullable;
-import io.sluice.columnar.VectorRows;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
+import io.sluice.columnar.VectorRows;
 import io.sluice.execution.state.StateArena;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keys of several columns, on the assumption that one dictionary column determines the others, as a
@@ -39,16 +39,20 @@ final class DependentKeys {
 
     /** The column that replaces one of codes once it has all keys. */
     @Nullable KeyColumn decodedColumn;
+
     int decodedCount;
 
     Dependent(int keyIndex, ColumnVector sample) {
       this.keyIndex = keyIndex;
-      this.column = KeyColumn.createColumn(sample.getLayout(), KeyColumn.findDistinctDictionary(sample), arena);
+      this.column =
+          KeyColumn.createColumn(
+              sample.getLayout(), KeyColumn.findDistinctDictionary(sample), arena);
     }
 
     /** Does a bounded part of replacing the stored codes with their values. */
     void decodeKeys(Layout layout) {
-      KeyColumn target = decodedColumn == null ? KeyColumn.createColumn(layout, null, arena) : decodedColumn;
+      KeyColumn target =
+          decodedColumn == null ? KeyColumn.createColumn(layout, null, arena) : decodedColumn;
       int count = Math.min(getKeyCount() - decodedCount, Batch.MAX_ROW_COUNT);
       newRows = arena.ensureBuffer(newRows, count);
       for (int index = 0; index < count; index++) {
@@ -111,12 +115,13 @@ final class DependentKeys {
   /** As {@link KeyTable#insertKeys}, but also returns false if the rows violate the assumption. */
   boolean insertKeys(ColumnVector[] keys, int rowCount, int[] ids) {
     for (Dependent dependent : dependents) {
-      if (!dependent.column.acceptsDictionary(KeyColumn.findDistinctDictionary(keys[dependent.keyIndex]))) {
+      if (!dependent.column.acceptsDictionary(
+          KeyColumn.findDistinctDictionary(keys[dependent.keyIndex]))) {
         dependent.decodeKeys(keys[dependent.keyIndex].getLayout());
         return false;
       }
     }
-int firstId = getKeyCount();
+    int firstId = getKeyCount();
     determinantColumn[0] = keys[determinantIndex];
     if (!determinants.insertKeys(determinantColumn, rowCount, ids)) {
       return false;

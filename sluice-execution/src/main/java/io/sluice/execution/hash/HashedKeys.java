@@ -1,12 +1,11 @@
 package io.sluice.execution.hash;
 
-import org.jspecify.annotations.Nullable;
-import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.ColumnVector;
-import io.sluice.columnar.Layout;
+import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.VectorRows;
 import io.sluice.execution.state.StateArena;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores keys by column and finds them through a {@link HashIndex}.
@@ -25,15 +24,21 @@ final class HashedKeys {
   HashedKeys(KeyColumn[] columns, StateArena arena) {
     this.arena = arena;
     this.index = new HashIndex(arena);
-    this.columns = columns; }
+    this.columns = columns;
+  }
 
-/** Returns whether the columns that are stored as codes have their entries of {@code dictionaries}. */
-boolean matchesDictionaries(@Nullable Dictionary[] dictionaries) {
+  /**
+   * Returns whether the columns that are stored as codes have their entries of {@code
+   * dictionaries}.
+   */
+  boolean matchesDictionaries(@Nullable Dictionary[] dictionaries) {
     for (int column = 0; column < columns.length; column++) {
-      if (!columns[column].acceptsDictionary(dictionaries[column])) { return false; }
+      if (!columns[column].acceptsDictionary(dictionaries[column])) {
+        return false;
+      }
     }
     return true;
-}
+  }
 
   int getKeyCount() {
     return index.getEntryCount();

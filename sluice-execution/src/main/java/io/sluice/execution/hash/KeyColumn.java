@@ -1,33 +1,38 @@
 package io.sluice.execution.hash;
 
-import org.jspecify.annotations.Nullable;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
-import io.sluice.columnar.ColumnVector;
-import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Layout;
 import io.sluice.execution.state.StateArena;
+import org.jspecify.annotations.Nullable;
 
 /** One column of the keys in a {@link KeyTable}, indexed by id. */
 sealed interface KeyColumn permits CodeKeyColumn, WordKeyColumn, BytesKeyColumn {
   /** Creates a column of the codes of {@code dictionary}, or of values if that is null. */
-static KeyColumn createColumn(Layout layout, @Nullable Dictionary dictionary, StateArena arena) {
-if (dictionary != null) { return new CodeKeyColumn(dictionary, arena); }
+  static KeyColumn createColumn(Layout layout, @Nullable Dictionary dictionary, StateArena arena) {
+    if (dictionary != null) {
+      return new CodeKeyColumn(dictionary, arena);
+    }
 
     return layout == Layout.BYTES ? new BytesKeyColumn(arena) : new WordKeyColumn(layout, arena);
   }
 
   /** Returns the dictionary of {@code vector} if its codes identify their values, or else null. */
-static @Nullable Dictionary findDistinctDictionary(ColumnVector vector) {
-    return vector instanceof DictionaryVector encoded && encoded.getDictionary().isDistinct() ? encoded.getDictionary() : null;
-}
+  static @Nullable Dictionary findDistinctDictionary(ColumnVector vector) {
+    return vector instanceof DictionaryVector encoded && encoded.getDictionary().isDistinct()
+        ? encoded.getDictionary()
+        : null;
+  }
 
-  /** Returns whether {@link #loadRows} accepts codes of {@code dictionary}, or for null, any vector. */
-default boolean acceptsDictionary(@Nullable Dictionary dictionary) {
+  /**
+   * Returns whether {@link #loadRows} accepts codes of {@code dictionary}, or for null, any vector.
+   */
+  default boolean acceptsDictionary(@Nullable Dictionary dictionary) {
     return true;
   }
 
-/** Makes {@code vector} the current input. */
+  /** Makes {@code vector} the current input. */
   void loadRows(ColumnVector vector, int rowCount);
 
   /** Mixes each row of the current input into {@code hashes}. */

@@ -1,13 +1,13 @@
 package io.sluice.execution.hash;
 
-import io.sluice.columnar.Dictionary;
-import java.util.Arrays;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.RowKernels;
 import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.StateArena;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,12 +39,11 @@ public final class KeyTable {
   /** For each column, the dictionary that all batches have had, or null. */
   private final @Nullable Dictionary[] dictionaries;
 
-
   /** Holds all keys for as long as one of their columns determines the others. */
   private @Nullable DependentKeys dependentKeys;
 
   private boolean hasInput;
-private boolean dependencyTried;
+  private boolean dependencyTried;
 
   private int keyCount;
   private boolean deferring;
@@ -59,7 +58,7 @@ private boolean dependencyTried;
 
   public KeyTable(Layout[] layouts, StateArena arena) {
     this.layouts = layouts;
-this.dictionaries = new Dictionary[layouts.length];
+    this.dictionaries = new Dictionary[layouts.length];
     this.arena = arena;
     this.cache = new CodeCache(layouts.length, arena);
     this.deferredSlots = new GroupWords(arena, 0);
@@ -76,7 +75,7 @@ this.dictionaries = new Dictionary[layouts.length];
    */
   public boolean insertKeys(ColumnVector[] keys, int rowCount, int[] ids) {
     trackDictionaries(keys);
-if (dependentKeys != null) {
+    if (dependentKeys != null) {
       return insertDependentKeys(dependentKeys, keys, rowCount, ids);
     }
     if (keyCount == 0 && !dependencyTried && DependentKeys.isPromising(keys, layouts.length)) {
@@ -101,8 +100,11 @@ if (dependentKeys != null) {
    * valid until the next call of any method.
    */
   public void readKeys(int[] ids, int count, ColumnVector[] target) {
-    if (retiredKeys != null) { retiredKeys.readKeys(ids, count, target); return; }
-if (dependentKeys != null) {
+    if (retiredKeys != null) {
+      retiredKeys.readKeys(ids, count, target);
+      return;
+    }
+    if (dependentKeys != null) {
       dependentKeys.readKeys(ids, count, target);
       return;
     }
@@ -142,17 +144,21 @@ if (dependentKeys != null) {
   }
 
   private void trackDictionaries(ColumnVector[] keys) {
-// No spill can interrupt the conversion of codes to values, so it must start while the table is small.
-boolean mayKeepCodes = keyCount <= arena.getMaxArrayBytes() / Long.BYTES;
+    // No spill can interrupt the conversion of codes to values, so it must start while the table is
+    // small.
+    boolean mayKeepCodes = keyCount <= arena.getMaxArrayBytes() / Long.BYTES;
     for (int column = 0; column < dictionaries.length; column++) {
       Dictionary dictionary = mayKeepCodes ? KeyColumn.findDistinctDictionary(keys[column]) : null;
-      dictionaries[column] = !hasInput || dictionaries[column] == dictionary ? dictionary : null; }
-hasInput = true;
+      dictionaries[column] = !hasInput || dictionaries[column] == dictionary ? dictionary : null;
+    }
+    hasInput = true;
   }
 
-  /** Rehashes a bounded number of keys if a dictionary has changed. Returns whether none remains. */
+  /**
+   * Rehashes a bounded number of keys if a dictionary has changed. Returns whether none remains.
+   */
   private boolean prepareHashedKeys() {
-if (hashedKeys != null && !hashedKeys.matchesDictionaries(dictionaries)) {
+    if (hashedKeys != null && !hashedKeys.matchesDictionaries(dictionaries)) {
       retiredKeys = deferring ? null : hashedKeys;
       hashedKeys = null;
     }
@@ -162,7 +168,7 @@ if (hashedKeys != null && !hashedKeys.matchesDictionaries(dictionaries)) {
     return retiredKeys == null;
   }
 
-private boolean prepareCache(ColumnVector[] keys, int rowCount) {
+  private boolean prepareCache(ColumnVector[] keys, int rowCount) {
     if (!resetPending && cache.coverBatch(keys, rowCount)) {
       batchCovered = true;
       return true;
@@ -260,8 +266,9 @@ private boolean prepareCache(ColumnVector[] keys, int rowCount) {
   private HashedKeys getHashedKeys() {
     if (hashedKeys == null) {
       KeyColumn[] columns = new KeyColumn[layouts.length];
-Arrays.setAll(columns, column -> KeyColumn.createColumn(layouts[column], dictionaries[column], arena));
-hashedKeys = new HashedKeys(columns, arena);
+      Arrays.setAll(
+          columns, column -> KeyColumn.createColumn(layouts[column], dictionaries[column], arena));
+      hashedKeys = new HashedKeys(columns, arena);
     }
     return hashedKeys;
   }

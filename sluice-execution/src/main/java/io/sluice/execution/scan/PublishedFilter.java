@@ -43,7 +43,8 @@ final class PublishedFilter implements RowFilter {
   /** Returns whether exclusion of some rows implies that of all further rows in scan order. */
   boolean excludesRestOfRun(int firstRow, int lastRow, boolean isDescending) {
     EncodedColumn column = decoder.getColumn(position);
-    return hasIntegerBounds && column.isSorted()
+    return hasIntegerBounds
+        && column.isSorted()
         && (isDescending
             ? column.getUpperBound(firstRow, lastRow) < filter.getLowerBound()
             : column.getLowerBound(firstRow, lastRow) > filter.getUpperBound());

@@ -84,6 +84,10 @@ final class OrderPlanner {
     if (calls.isEmpty()) {
       return planner.planInput(window.input(), required);
     }
+    if (FirstRowSelection.tryRewrite(window, required, predicate, planner.getAllocator())
+        instanceof LogicalPlan selection) {
+      return planner.planInput(selection, required);
+    }
     List<Expression> read = new ArrayList<>(window.partitionKeys());
     List<SortKey> rowOrder = Plans.concatenateLists(window.orderKeys(), window.tieBreakers());
     read.addAll(getColumns(rowOrder));

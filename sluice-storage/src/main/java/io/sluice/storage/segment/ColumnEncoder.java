@@ -1,16 +1,16 @@
 package io.sluice.storage.segment;
 
-import io.sluice.columnar.TypeKind;
-import io.sluice.storage.store.ScopedBudget;
-import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
+import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.ScopedBudget;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -136,8 +136,10 @@ final class ColumnEncoder {
 
   private EncodedColumn encodeEntries(int[] entryIndexes, int start, int end, boolean isKey) {
     int rowCount = end - start;
-if (packDecimals(entryIndexes, start, rowCount) instanceof PackedColumn packed) { return packed; }
-int usedCount = listUsedEntries(entryIndexes, start, rowCount);
+    if (packDecimals(entryIndexes, start, rowCount) instanceof PackedColumn packed) {
+      return packed;
+    }
+    int usedCount = listUsedEntries(entryIndexes, start, rowCount);
     if (interner == null) {
       interner = new ValueInterner(type.getLayout(), budget);
     }
@@ -163,20 +165,26 @@ int usedCount = listUsedEntries(entryIndexes, start, rowCount);
    * Packs 128-bit decimals of a narrow range, or returns null. Those without a fraction may be
    * identifiers, and keep their dictionary.
    */
-private @Nullable PackedColumn packDecimals(int[] entryIndexes, int start, int rowCount) {
-if (type.kind() != TypeKind.DECIMAL || type.scale() == 0 || !(staged.entries() instanceof Int128Vector entries)) { return null; }
-try (ScopedBudget scratch = new ScopedBudget(budget)) {
-scratch.reserve((2L * Long.BYTES + 2) * rowCount);
-Int128Vector values = new Int128Vector();
-values.ensureCapacity(rowCount);
-values.appendRows(entries, entryIndexes, start, rowCount);
-Int64Vector numbers = new Int64Vector(values.getLowWords());
-numbers.addNullsFrom(values);
-return values.fitsInLowWords() ? new NumberPacker(numbers, 0, rowCount, codes).packIntegers() : null;
-}
-}
+  private @Nullable PackedColumn packDecimals(int[] entryIndexes, int start, int rowCount) {
+    if (type.kind() != TypeKind.DECIMAL
+        || type.scale() == 0
+        || !(staged.entries() instanceof Int128Vector entries)) {
+      return null;
+    }
+    try (ScopedBudget scratch = new ScopedBudget(budget)) {
+      scratch.reserve((2L * Long.BYTES + 2) * rowCount);
+      Int128Vector values = new Int128Vector();
+      values.ensureCapacity(rowCount);
+      values.appendRows(entries, entryIndexes, start, rowCount);
+      Int64Vector numbers = new Int64Vector(values.getLowWords());
+      numbers.addNullsFrom(values);
+      return values.fitsInLowWords()
+          ? new NumberPacker(numbers, 0, rowCount, codes).packIntegers()
+          : null;
+    }
+  }
 
-/**
+  /**
    * Lists the entries of a segment's rows, sets each row's code to a position in that list, and
    * returns its length. The loop has no branch, because new entries occur unpredictably.
    */

@@ -1,9 +1,9 @@
 package io.sluice.storage.segment;
 
-import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.plan.ScanPredicate;
 import io.sluice.storage.source.ColumnConstraint;
@@ -63,12 +63,12 @@ final class PackedColumn extends EncodedColumn {
     int firstRow = selection.getFirstRow();
     int maxCode = codes.getMaxCode(firstRow, selection.getLastRow());
     if (buffer.getFlatVector() instanceof Int128Vector decimals) {
-decimals.resetRows(count);
-gatherRows(selection, maxCode, decimals.getLowWords(), decimals);
-decimals.extendSigns(0);
-return decimals;
-}
-Int64Vector vector = (Int64Vector) buffer.getFlatVector();
+      decimals.resetRows(count);
+      gatherRows(selection, maxCode, decimals.getLowWords(), decimals);
+      decimals.extendSigns(0);
+      return decimals;
+    }
+    Int64Vector vector = (Int64Vector) buffer.getFlatVector();
     if (selection.isRange() && !isFloatingPoint && maxCode <= maxValueCode) {
       vector.deferRows(count, values -> codes.decodeIntegers(firstRow, count, base, step, values));
     } else {
@@ -84,7 +84,7 @@ Int64Vector vector = (Int64Vector) buffer.getFlatVector();
     int count = selection.getRowCount();
     int[] scratch = selection.getScratch();
     codes.readCodes(selection, 0, scratch);
-    
+
     if (isFloatingPoint) {
       VectorKernels.decodeDoubles(scratch, count, (double) base, (double) step, values);
     } else {
@@ -108,11 +108,13 @@ Int64Vector vector = (Int64Vector) buffer.getFlatVector();
       return CodeFilters.createDecodingFilter(this, constraint);
     }
     FlatVector candidate = constraint.getColumn().type().createVector();
-int[] candidateCode = new int[1];
+    int[] candidateCode = new int[1];
     return CodeFilters.createCodeFilter(
         codes,
         code -> {
-          candidateCode[0] = code; candidate.clear(); appendCodes(candidateCode, candidate);
+          candidateCode[0] = code;
+          candidate.clear();
+          appendCodes(candidateCode, candidate);
           return code <= maxValueCode && constraint.matchesRow(candidate, 0);
         });
   }
@@ -160,17 +162,23 @@ int[] candidateCode = new int[1];
 
   @Override
   void appendValues(int rowCount, FlatVector target) {
-    appendCodes(codes.copyCodes(rowCount), target); }
+    appendCodes(codes.copyCodes(rowCount), target);
+  }
 
-private void appendCodes(int[] rowCodes, FlatVector target) {
-int rowCount = rowCodes.length;
+  private void appendCodes(int[] rowCodes, FlatVector target) {
+    int rowCount = rowCodes.length;
     int start = target.extendRows(rowCount);
-    long[] words = target instanceof Int128Vector decimals ? decimals.getLowWords() : ((Int64Vector) target).getValues();
+    long[] words =
+        target instanceof Int128Vector decimals
+            ? decimals.getLowWords()
+            : ((Int64Vector) target).getValues();
     for (int row = 0; row < rowCount; row++) {
       words[start + row] = decodeWord(rowCodes[row]);
     }
-    if (target instanceof Int128Vector decimals) { decimals.extendSigns(start); }
-if (mayHaveNulls()) {
+    if (target instanceof Int128Vector decimals) {
+      decimals.extendSigns(start);
+    }
+    if (mayHaveNulls()) {
       boolean[] nulls = target.getWritableNulls();
       for (int row = 0; row < rowCount; row++) {
         nulls[start + row] = rowCodes[row] > maxValueCode;

@@ -43,6 +43,12 @@ public abstract class Accumulator {
 
   public abstract void appendResults(int startGroup, int count, FlatVector target);
 
+  /** Returns the results of the groups, either in the empty {@code buffer} or as codes. */
+  public ColumnVector readResults(int startGroup, int count, FlatVector buffer) {
+    appendResults(startGroup, count, buffer);
+    return buffer;
+  }
+
   /**
    * Returns how many of {@code count} groups, at least one, have states and results that fit in
    * about {@link Batch#TARGET_BYTE_COUNT} bytes.

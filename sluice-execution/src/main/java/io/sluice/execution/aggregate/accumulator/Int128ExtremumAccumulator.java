@@ -1,16 +1,19 @@
 package io.sluice.execution.aggregate.accumulator;
 
-import io.sluice.columnar.Int64Vector;
-import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.TypeKind;
 import io.sluice.execution.aggregate.grouping.GroupAssignment;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
 
-/** {@code min} and {@code max} of 128-bit values. Decimals that fit in 64 bits have a separate, cheaper state. */
+/**
+ * {@code min} and {@code max} of 128-bit values. Decimals that fit in 64 bits have a separate,
+ * cheaper state.
+ */
 public final class Int128ExtremumAccumulator extends ResultStateAccumulator {
   /** A state is a flag that the group has a value, and that value's high and low word. */
   private static final int STATE_LENGTH = 3;
@@ -18,41 +21,41 @@ public final class Int128ExtremumAccumulator extends ResultStateAccumulator {
   private final int direction;
   private final DataType type;
   private final PagedLongs states;
-private final Int64ExtremumAccumulator narrowStates;
-private final Int64Vector narrowValues = new Int64Vector();
-private int groupCount;
+  private final Int64ExtremumAccumulator narrowStates;
+  private final Int64Vector narrowValues = new Int64Vector();
+  private int groupCount;
 
   public Int128ExtremumAccumulator(boolean maximum, DataType type, StateArena arena) {
     super(arena);
     this.direction = maximum ? 1 : -1;
     this.type = type;
-this.narrowStates = new Int64ExtremumAccumulator(maximum, DataType.BIGINT, arena);
+    this.narrowStates = new Int64ExtremumAccumulator(maximum, DataType.BIGINT, arena);
     this.states = new PagedLongs(arena, 0);
   }
 
   @Override
   public void ensureGroupCount(int groupCount) {
     this.groupCount = Math.max(this.groupCount, groupCount);
-narrowStates.ensureGroupCount(groupCount);
+    narrowStates.ensureGroupCount(groupCount);
   }
 
   @Override
   public void clearGroups(int groupCount) {
     states.resetPrefix(STATE_LENGTH * groupCount);
-narrowStates.clearGroups(groupCount);
+    narrowStates.clearGroups(groupCount);
   }
 
   @Override
   public void addRows(ColumnVector[] inputs, GroupAssignment groups) {
     Int128Vector values = (Int128Vector) flattenVector(inputs[0]);
     if (type.kind() == TypeKind.DECIMAL && values.fitsInLowWords()) {
-int rowCount = groups.getRowCount();
-System.arraycopy(values.getLowWords(), 0, narrowValues.resetRows(rowCount), 0, rowCount);
-narrowStates.addRows(new ColumnVector[] {narrowValues}, groups);
-return;
-}
-states.ensureLength(STATE_LENGTH * groupCount);
-int[] ids = groups.getGroupIds();
+      int rowCount = groups.getRowCount();
+      System.arraycopy(values.getLowWords(), 0, narrowValues.resetRows(rowCount), 0, rowCount);
+      narrowStates.addRows(new ColumnVector[] {narrowValues}, groups);
+      return;
+    }
+    states.ensureLength(STATE_LENGTH * groupCount);
+    int[] ids = groups.getGroupIds();
     for (int row = 0; row < groups.getRowCount(); row++) {
       int index = STATE_LENGTH * ids[row];
       long high = values.getHighWords()[row];
@@ -68,18 +71,25 @@ int[] ids = groups.getGroupIds();
   @Override
   public void appendResults(int startGroup, int count, FlatVector target) {
     narrowValues.clear();
-narrowStates.appendResults(startGroup, count, narrowValues);
-for (int row = 0; row < count; row++) {
-int index = STATE_LENGTH * (startGroup + row);
-long narrow = narrowValues.getLong(row);
-if (!narrowValues.isNull(row) && replacesState(index, narrow >> 63, narrow)) {
-((Int128Vector) target).appendWords(narrow >> 63, narrow);
-} else if (states.isModified(index)) {
-((Int128Vector) target).appendWords(states.getLong(index + 1), states.getLong(index + 2));
-} else { target.appendNull(); }
-} }
+    narrowStates.appendResults(startGroup, count, narrowValues);
+    for (int row = 0; row < count; row++) {
+      int index = STATE_LENGTH * (startGroup + row);
+      long narrow = narrowValues.getLong(row);
+      if (!narrowValues.isNull(row) && replacesState(index, narrow >> 63, narrow)) {
+        ((Int128Vector) target).appendWords(narrow >> 63, narrow);
+      } else if (states.isModified(index)) {
+        ((Int128Vector) target).appendWords(states.getLong(index + 1), states.getLong(index + 2));
+      } else {
+        target.appendNull();
+      }
+    }
+  }
 
-private boolean replacesState(int index, long high, long low) {
-return !states.isModified(index) || direction * TotalOrder.compareWords(type, high, low, states.getLong(index + 1), states.getLong(index + 2)) > 0;
-}
+  private boolean replacesState(int index, long high, long low) {
+    return !states.isModified(index)
+        || direction
+                * TotalOrder.compareWords(
+                    type, high, low, states.getLong(index + 1), states.getLong(index + 2))
+            > 0;
+  }
 }

@@ -48,7 +48,11 @@ public final class IntegerSumAccumulator extends Accumulator {
       sums.addValues((Int64Vector) flattenVector(inputs[0]), groups);
     } else {
       Int128Vector wide = (Int128Vector) flattenVector(inputs[0]);
-      if (wide.fitsInLowWords()) { sums.addValues(wide.getLowWords(), groups); } else { sums.addWideValues(wide.getHighWords(), wide.getLowWords(), groups); }
+      if (wide.fitsInLowWords()) {
+        sums.addValues(wide.getLowWords(), groups);
+      } else {
+        sums.addWideValues(wide.getHighWords(), wide.getLowWords(), groups);
+      }
     }
   }
 

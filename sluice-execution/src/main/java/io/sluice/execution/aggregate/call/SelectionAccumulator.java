@@ -3,10 +3,12 @@ package io.sluice.execution.aggregate.call;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.LittleEndian;
+import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
@@ -14,7 +16,6 @@ import io.sluice.columnar.order.ValueOrder;
 import io.sluice.execution.aggregate.accumulator.Accumulator;
 import io.sluice.execution.aggregate.grouping.GroupAssignment;
 import io.sluice.execution.state.GroupWords;
-import io.sluice.execution.state.PagedObjects;
 import io.sluice.execution.state.StateArena;
 import io.sluice.function.aggregate.AggregateFunction;
 import io.sluice.plan.AggregateCall;
@@ -27,26 +28,28 @@ import java.util.List;
  * Keeps the first row of each group in an order whose last key is the result: {@code min_by},
  * {@code max_by}, and the first element of a collection.
  *
- * <p>Each group has a word that orders like a prefix of its first key. A batch first lowers these
- * words, so that only the rows that tie with the new minimum are compared in full, usually one for
- * each group.
+ * <p>Each group has a word that orders like a prefix of its first key. A row that lowers it
+ * replaces the selected one, so only rows that tie with it are compared in full.
  */
 final class SelectionAccumulator extends Accumulator {
-  private static final int VALUE_BYTES = 48;
+  /** The prefix of a group without rows, which is above that of any row. */
+  private static final long NO_PREFIX = Long.MAX_VALUE;
 
   private record Key(Expression value, boolean descending, boolean nullsFirst) {}
 
   private final List<Key> keys;
   private final GroupWords prefixes;
-  private final PagedObjects<Value[]> selectedRows;
+  private final List<GroupValues> selectedColumns;
   private long[] rowPrefixes = {};
-  private long maxRowBytes;
+  private int[] lowerRows = {};
+  private int[] tiedRows = {};
 
   private SelectionAccumulator(List<Key> keys, StateArena arena) {
     super(arena);
     this.keys = keys;
-    this.prefixes = new GroupWords(arena, Long.MAX_VALUE);
-    this.selectedRows = new PagedObjects<>(arena);
+    this.prefixes = new GroupWords(arena, NO_PREFIX);
+    this.selectedColumns =
+        keys.stream().map(key -> new GroupValues(key.value().type().getLayout(), arena)).toList();
   }
 
   static AggregateSpec.AccumulatorFactory createFactory(AggregateCall call) {
@@ -72,17 +75,13 @@ final class SelectionAccumulator extends Accumulator {
   @Override
   public void ensureGroupCount(int groupCount) {
     prefixes.ensureLength(groupCount);
+    selectedColumns.forEach(column -> column.ensureGroupCount(groupCount));
   }
 
   @Override
   public void clearGroups(int groupCount) {
     prefixes.resetPrefix(groupCount);
-    for (int group = 0; group < groupCount; group++) {
-      if (selectedRows.getElement(group) instanceof Value[] row) {
-        arena.reserveBytes(-measureRow(row));
-        selectedRows.setElement(group, null);
-      }
-    }
+    selectedColumns.forEach(column -> column.clearGroups(groupCount));
   }
 
   @Override
@@ -90,12 +89,24 @@ final class SelectionAccumulator extends Accumulator {
     int rowCount = groups.getRowCount();
     int[] ids = groups.getGroupIds();
     long[] candidates = computePrefixes(inputs[0], rowCount);
+    lowerRows = arena.ensureBuffer(lowerRows, rowCount);
+    tiedRows = arena.ensureBuffer(tiedRows, rowCount);
+    int[] lowerFlags = lowerRows;
+    int[] tiedFlags = tiedRows;
     for (int row = 0; row < rowCount; row++) {
-      prefixes.setLong(ids[row], Math.min(prefixes.getLong(ids[row]), candidates[row]));
+      long prefix = prefixes.getLong(ids[row]);
+      int order = Long.compare(candidates[row], prefix);
+      prefixes.setLong(ids[row], prefix ^ ((prefix ^ candidates[row]) & (order >> 1)));
+      lowerFlags[row] = order;
+      tiedFlags[row] = (order & 1) - 1;
     }
-    for (int row = 0; row < rowCount; row++) {
-      if (candidates[row] == prefixes.getLong(ids[row])) {
-        offerRow(ids[row], inputs, row);
+    storeRows(inputs, listLeastRows(lowerRows, ids, rowCount), ids);
+    int tiedCount = listLeastRows(tiedRows, ids, rowCount);
+    for (int index = 0; index < tiedCount; index++) {
+      int row = tiedRows[index];
+      if (compareRow(inputs, row, ids[row]) < 0) {
+        lowerRows[0] = row;
+        storeRows(inputs, 1, ids);
       }
     }
   }
@@ -108,25 +119,29 @@ final class SelectionAccumulator extends Accumulator {
   @Override
   public void appendStates(int startGroup, int count, FlatVector[] targets) {
     for (int group = startGroup; group < startGroup + count; group++) {
-      Value[] row = selectedRows.getElement(group);
-      targets[0].appendValue(row == null ? Values.NULL : Values.TRUE);
-      for (int index = 0; index < keys.size(); index++) {
-        targets[index + 1].appendValue(row == null ? Values.NULL : row[index]);
-      }
+      targets[0].appendValue(prefixes.getLong(group) == NO_PREFIX ? Values.NULL : Values.TRUE);
+    }
+    for (int index = 0; index < keys.size(); index++) {
+      selectedColumns.get(index).appendValues(startGroup, count, targets[index + 1]);
     }
   }
 
   @Override
   public void appendResults(int startGroup, int count, FlatVector target) {
-    for (int group = startGroup; group < startGroup + count; group++) {
-      Value[] row = selectedRows.getElement(group);
-      target.appendValue(row == null ? Values.NULL : row[row.length - 1]);
-    }
+    selectedColumns.getLast().appendValues(startGroup, count, target);
+  }
+
+  @Override
+  public ColumnVector readResults(int startGroup, int count, FlatVector buffer) {
+    return selectedColumns.getLast().findCodes(startGroup, count) instanceof DictionaryVector codes
+        ? codes
+        : super.readResults(startGroup, count, buffer);
   }
 
   @Override
   public int limitGroupCount(int startGroup, int count) {
-    return limitRowCount(count, maxRowBytes);
+    return limitRowCount(
+        count, selectedColumns.stream().mapToLong(GroupValues::getMaxValueBytes).sum());
   }
 
   private long[] computePrefixes(ColumnVector input, int rowCount) {
@@ -153,6 +168,9 @@ final class SelectionAccumulator extends Accumulator {
         target[row] = key.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
       }
     }
+    for (int row = 0; row < rowCount; row++) {
+      target[row] = Math.min(target[row], NO_PREFIX - 1);
+    }
     return target;
   }
 
@@ -171,32 +189,40 @@ final class SelectionAccumulator extends Accumulator {
     return 0;
   }
 
-  private void offerRow(int group, ColumnVector[] inputs, int row) {
-    Value[] current = selectedRows.getElement(group);
-    if (current != null && compareRow(inputs, row, current) >= 0) {
-      return;
+  /** Replaces {@code flags} with the flagged rows that still have their group's least prefix. */
+  private int listLeastRows(int[] flags, int[] ids, int rowCount) {
+    int flaggedCount = RowKernels.listNegativeRows(flags, rowCount, flags);
+    int count = 0;
+    for (int index = 0; index < flaggedCount; index++) {
+      int row = flags[index];
+      flags[count] = row;
+      count += rowPrefixes[row] == prefixes.getLong(ids[row]) ? 1 : 0;
     }
-    Value[] selected = new Value[inputs.length];
-    Arrays.setAll(selected, index -> inputs[index].getValue(row));
-    long rowBytes = measureRow(selected);
-    arena.reserveBytes(rowBytes - (current == null ? 0 : measureRow(current)));
-    maxRowBytes = Math.max(maxRowBytes, rowBytes);
-    selectedRows.setElement(group, selected);
+    return count;
   }
 
-  private int compareRow(ColumnVector[] inputs, int row, Value[] other) {
+  /** Selects the first {@code count} of {@link #lowerRows}. */
+  private void storeRows(ColumnVector[] inputs, int count, int[] ids) {
+    for (int index = 0; index < inputs.length; index++) {
+      selectedColumns.get(index).storeRows(inputs[index], lowerRows, count, ids);
+    }
+  }
+
+  private int compareRow(ColumnVector[] inputs, int row, int group) {
     Value value = Values.NULL;
-    for (int index = 0; index < other.length; index++) {
+    Value other = Values.NULL;
+    for (int index = 0; index < inputs.length; index++) {
       Key key = keys.get(index);
       value = inputs[index].getValue(row);
-      int order = ValueOrder.compareValues(key.value().type(), value, other[index]);
+      other = selectedColumns.get(index).getValue(group);
+      int order = ValueOrder.compareValues(key.value().type(), value, other);
       if (order != 0) {
         boolean isReversed =
-            (value.isNull() || other[index].isNull()) ? key.nullsFirst() : key.descending();
+            (value.isNull() || other.isNull()) ? key.nullsFirst() : key.descending();
         return isReversed ? -order : order;
       }
     }
-    return compareBits(value, other[other.length - 1]);
+    return compareBits(value, other);
   }
 
   /** Orders equal values, such as -0 and 0, so that the result does not depend on arrival order. */
@@ -207,13 +233,5 @@ final class SelectionAccumulator extends Accumulator {
       case Value.Int128(long high, _) -> Long.compare(high, ((Value.Int128) other).high());
       case Value.Bytes(byte[] bytes) -> Arrays.compareUnsigned(bytes, other.toBytes());
     };
-  }
-
-  private static long measureRow(Value[] row) {
-    long byteCount = (long) VALUE_BYTES * row.length;
-    for (Value value : row) {
-      byteCount += value instanceof Value.Bytes(byte[] bytes) ? bytes.length : 0;
-    }
-    return byteCount;
   }
 }

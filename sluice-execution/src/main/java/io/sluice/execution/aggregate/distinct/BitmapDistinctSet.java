@@ -26,7 +26,8 @@ public final class BitmapDistinctSet implements DistinctSet {
 
   private boolean iterationStarted;
 
-  public BitmapDistinctSet(LoggedDistinctSet fallback,
+  public BitmapDistinctSet(
+      LoggedDistinctSet fallback,
       IntSupplier groupCount,
       Sink sink,
       @Nullable CountSink countSink,
@@ -54,7 +55,10 @@ public final class BitmapDistinctSet implements DistinctSet {
   }
 
   @Override
-  public boolean finishInput() { if (abandoned) { return fallback.finishInput(); }
+  public boolean finishInput() {
+    if (abandoned) {
+      return fallback.finishInput();
+    }
 
     if (countSink != null && !bitmaps.mayHaveNulls()) {
       bitmaps.countNextCodes(countSink);

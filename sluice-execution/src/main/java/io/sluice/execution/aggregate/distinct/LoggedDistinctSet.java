@@ -119,7 +119,8 @@ public final class LoggedDistinctSet implements DistinctSet {
     if (!(columns[0] instanceof DictionaryVector encoded)
         || !encoded.getDictionary().isDistinct()
         || groupCount.getAsInt() > MAX_GROUP_COUNT
-        || firstPairs.getPairCount() + laterPairs.getPairCount() > arena.getMaxArrayBytes() / MAX_ARRAY_BYTES_PER_PAIR) {
+        || firstPairs.getPairCount() + laterPairs.getPairCount()
+            > arena.getMaxArrayBytes() / MAX_ARRAY_BYTES_PER_PAIR) {
       return false;
     }
     if (dictionary != null) {

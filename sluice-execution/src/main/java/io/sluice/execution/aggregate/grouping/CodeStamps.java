@@ -13,7 +13,7 @@ public final class CodeStamps {
   private final StateArena arena;
   private final CodeCache stamps;
   private final RowFilter changedRows;
-  
+
   private int[] rows = {};
 
   public CodeStamps(int columnCount, StateArena arena) {
@@ -26,15 +26,14 @@ public final class CodeStamps {
   public RowFilter removeRepeatedRows(ColumnVector[] columns, GroupAssignment groups) {
     int rowCount = groups.getRowCount();
     if (stamps.coverBatch(columns, rowCount) || stamps.resetForBatch()) {
-      
+
       rows = arena.ensureBuffer(rows, rowCount);
-      stamps.stampSlots(stamps.computeSlots(columns, rowCount), groups.getGroupIds(), rowCount, rows);
+      stamps.stampSlots(
+          stamps.computeSlots(columns, rowCount), groups.getGroupIds(), rowCount, rows);
       changedRows.setRows(rows, RowKernels.listNegativeRows(rows, rowCount, rows), rowCount);
     } else {
       changedRows.selectAllRows(rowCount);
     }
     return changedRows;
   }
-
-  
 }

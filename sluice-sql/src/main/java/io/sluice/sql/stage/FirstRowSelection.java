@@ -1,0 +1,100 @@
+package io.sluice.sql.stage;
+
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.function.aggregate.AggregateCatalog;
+import io.sluice.plan.AggregateCall;
+import io.sluice.plan.Expression;
+import io.sluice.plan.Expression.ColumnReference;
+import io.sluice.plan.Expressions;
+import io.sluice.plan.ScanPredicate;
+import io.sluice.plan.SortKey;
+import io.sluice.plan.WindowCall;
+import io.sluice.sql.logical.Assignment;
+import io.sluice.sql.logical.ColumnAllocator;
+import io.sluice.sql.logical.LogicalPlan;
+import io.sluice.sql.logical.LogicalPlan.Window;
+import io.sluice.sql.optimizer.ColumnTest;
+import io.sluice.sql.optimizer.Plans;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces a window of which only the first row of each partition is kept, as in {@code DISTINCT
+ * ON}, with an aggregation that selects each column of that row.
+ */
+final class FirstRowSelection {
+  /** Each selected column stores all sort keys, so wide rows are sorted instead. */
+  private static final int MAX_STORED_VALUE_COUNT = 16;
+
+  private FirstRowSelection() {}
+
+  /**
+   * Returns a plan with the {@code required} columns of the rows that {@code predicate} may keep,
+   * or null if these are not only first rows.
+   */
+  static @Nullable LogicalPlan tryRewrite(
+      Window window,
+      Set<ColumnReference> required,
+      Expression predicate,
+      ColumnAllocator allocator) {
+    List<Assignment<WindowCall>> ranks = StagePlanner.selectRequired(window.calls(), required);
+
+    if (window.partitionKeys().isEmpty()
+        || window.orderKeys().isEmpty()
+        || ranks.size() > 1
+        || !ranks.getFirst().value().name().equals("row_number")
+        || Expressions.splitConjuncts(predicate).stream()
+            .noneMatch(conjunct -> equatesWithOne(conjunct, ranks.getFirst().column()))) {
+      return null;
+    }
+    List<ColumnReference> keys = window.partitionKeys().stream().distinct().toList();
+    List<ColumnReference> columns =
+        window.input().getOutputs().stream()
+            .filter(column -> required.contains(column) && !keys.contains(column))
+            .sorted(Comparator.comparingInt(ColumnReference::index))
+            .toList();
+    List<SortKey> order =
+        Plans.appendAscending(
+                Plans.concatenateLists(window.orderKeys(), window.tieBreakers()), columns)
+            .stream()
+            .filter(key -> !keys.contains(key.column()))
+            .toList();
+    // Rows that tie must be identical, or the calls could select different ones.
+    if (columns.size() * order.size() > MAX_STORED_VALUE_COUNT
+        || !Stream.concat(keys.stream(), order.stream().map(SortKey::column))
+            .allMatch(column -> column.type().hasBitwiseEquality())) {
+      return null;
+    }
+    List<Assignment<AggregateCall>> calls = new ArrayList<>();
+    List<Assignment<Expression>> results = new ArrayList<>();
+    results.add(new Assignment<>(ranks.getFirst().column(), Expressions.createBigint(1)));
+    for (ColumnReference column : columns) {
+      ColumnReference result = allocator.allocateColumn(column.type());
+      calls.add(new Assignment<>(result, createSelection(column, order)));
+      results.add(new Assignment<>(column, result));
+    }
+    return new LogicalPlan.Project(new LogicalPlan.Aggregate(window.input(), keys, calls), results);
+  }
+
+  private static boolean equatesWithOne(Expression conjunct, ColumnReference rank) {
+    return ColumnTest.matchConjunct(conjunct) instanceof ColumnTest test
+        && test.column().equals(rank)
+        && test.comparison() == ScanPredicate.Comparison.EQUAL
+        && test.operands().getFirst()
+            instanceof Expression.Constant(Value.Int64(long value), DataType type)
+        && type.isInteger()
+        && value == 1;
+  }
+
+  private static AggregateCall createSelection(ColumnReference column, List<SortKey> order) {
+    // The argument is the last key anyway.
+    int keyCount = order.size() - (order.getLast().equals(SortKey.createAscending(column)) ? 1 : 0);
+    return AggregateCall.createPlain(AggregateCatalog.FIRST_ELEMENT, column.type(), column)
+        .withOrderKeys(order.subList(0, keyCount));
+  }
+}
