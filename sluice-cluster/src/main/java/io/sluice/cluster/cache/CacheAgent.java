@@ -116,9 +116,7 @@ public final class CacheAgent {
     List<CompletableFuture<Void>> arrivals = new ArrayList<>();
     for (CacheAdvice.Target target : advice.targets()) {
       if (target.isArrival()) {
-        target
-            .manifests()
-            .forEach(manifest -> arrivals.add(preloader.loadArrivals(manifest, target.columns())));
+        arrivals.add(preloader.loadArrivals(target.manifests(), target.columns()));
       } else {
         preloader.addTargets(target.manifests(), target.columns());
       }

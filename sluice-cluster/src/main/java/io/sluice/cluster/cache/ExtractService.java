@@ -1,5 +1,7 @@
 package io.sluice.cluster.cache;
 
+import io.sluice.storage.segment.DeleteRequest;
+import io.sluice.storage.segment.PeerRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.sluice.cluster.config.NodeRuntime;
@@ -46,7 +48,7 @@ public final class ExtractService implements AutoCloseable {
 
   private record PendingRequest(
       NodeAddress peer,
-      ExtractRequest request,
+      PeerRequest request,
       Duration timeout,
       boolean isRetry,
       ByteBuf receivedBytes,
@@ -83,13 +85,13 @@ public final class ExtractService implements AutoCloseable {
     peers = current;
     cache
         .getLoader()
-        .setPeers((request, timeout) -> requestExtract(request, timeout, false), current.size());
+        .setPeers((request, timeout) -> sendRequest(request, timeout, false), current.size());
     endRequests(peer -> !current.contains(peer));
   }
 
-  private CompletableFuture<Optional<byte[]>> requestExtract(
-      ExtractRequest request, Duration timeout, boolean isRetry) {
-    NodeAddress peer = chooseDecoder(request.chunk().computeId());
+  private CompletableFuture<Optional<byte[]>> sendRequest(
+      PeerRequest request, Duration timeout, boolean isRetry) {
+    NodeAddress peer = chooseDecoder(request.computeReadId());
     if (peer == null) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
@@ -118,7 +120,9 @@ public final class ExtractService implements AutoCloseable {
   }
 
   private void handleRequest(NodeAddress sender, ExtractRequestMessage message) {
-    serverExecutor.execute(
+    // Finding deleted rows mostly waits for storage, and must not delay extracts.
+    Executor executor = message.request() instanceof DeleteRequest ? Thread::startVirtualThread : serverExecutor;
+    executor.execute(
         () -> createReply(message).forEach(fragment -> transport.send(sender, PRIORITY, fragment)));
   }
 
@@ -173,7 +177,7 @@ public final class ExtractService implements AutoCloseable {
         pending.content().complete(Optional.empty());
       } else {
         var _ =
-            requestExtract(pending.request(), pending.timeout(), true)
+            sendRequest(pending.request(), pending.timeout(), true)
                 .thenAccept(pending.content()::complete);
       }
     });

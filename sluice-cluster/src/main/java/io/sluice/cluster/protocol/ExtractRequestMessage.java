@@ -1,16 +1,17 @@
 package io.sluice.cluster.protocol;
 
+import io.sluice.storage.segment.PeerRequest;
 import io.netty.buffer.ByteBuf;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
 import io.sluice.storage.segment.ExtractRequest;
 
-/** Asks another worker for an extract. */
-public record ExtractRequestMessage(long requestId, ExtractRequest request) implements Message {
+/** Asks another worker for an extract, or for deleted rows. */
+public record ExtractRequestMessage(long requestId, PeerRequest request) implements Message {
   public static final MessageType<ExtractRequestMessage> TYPE =
       new MessageType<>(
           MessageCodes.EXTRACT_REQUEST,
-          input -> new ExtractRequestMessage(input.readLong(), ExtractRequest.decode(input)));
+          input -> new ExtractRequestMessage(input.readLong(), PeerRequest.decodeTagged(input)));
 
   @Override
   public MessageType<?> getType() {
@@ -19,6 +20,6 @@ public record ExtractRequestMessage(long requestId, ExtractRequest request) impl
 
   @Override
   public void encode(ByteBuf output) {
-    request.encode(output.writeLong(requestId));
+    request.encodeTagged(output.writeLong(requestId));
   }
 }

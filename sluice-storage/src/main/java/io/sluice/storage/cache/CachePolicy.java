@@ -26,7 +26,7 @@ public final class CachePolicy {
   private static final Duration SHORT_PEER_TIMEOUT = Duration.ofSeconds(1);
 
   /** On a cold cluster, every worker has a queue of chunks to decode. */
-  private static final Duration LONG_PEER_TIMEOUT = Duration.ofSeconds(10);
+  static final Duration LONG_PEER_TIMEOUT = Duration.ofSeconds(10);
 
   /** One thread decodes this many rows well within the short timeout. */
   private static final int MAX_SHORT_TIMEOUT_ROW_COUNT = 512 * 1024;

@@ -1,5 +1,6 @@
 package io.sluice.storage.cache;
 
+import io.sluice.storage.segment.DeleteRequest;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.segment.DecodedChunk;
 import io.sluice.storage.segment.ExtractRequest;
@@ -9,7 +10,7 @@ import io.sluice.storage.store.ScopedBudget;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A decoded chunk that this worker keeps until the other workers have taken their extracts. */
+/** A decoded chunk, or deleted rows, that this worker keeps until the others have requested them. */
 final class CachedChunk extends CacheItem {
   private final Consumer<CachedChunk> onEviction;
 
@@ -19,7 +20,9 @@ final class CachedChunk extends CacheItem {
   @GuardedBy("this")
   private long retainedBytes;
 
-  CachedChunk(Consumer<CachedChunk> onEviction) {
+  @GuardedBy("this") private byte @Nullable [] deleteReply;
+
+CachedChunk(Consumer<CachedChunk> onEviction) {
     this.onEviction = onEviction;
   }
 
@@ -43,7 +46,17 @@ final class CachedChunk extends CacheItem {
     return content;
   }
 
-  @Override
+  /** Returns the reply to {@code request}, which only the first call computes. Blocks. */
+  synchronized byte[] encodeDeletes(DeleteRequest request, FooterCache footers, LoadBudget budget) {
+    if (deleteReply == null) {
+      byte[] reply = request.computeReply(footers);
+      budget.reserveForItem(reply.length, this);
+      deleteReply = reply;
+    }
+    return deleteReply;
+  }
+
+@Override
   long detachItem() {
     onEviction.accept(this);
     return 0;

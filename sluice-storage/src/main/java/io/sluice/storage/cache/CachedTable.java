@@ -1,5 +1,6 @@
 package io.sluice.storage.cache;
 
+import java.util.Objects;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.Column;
 import io.sluice.storage.source.DeletedRows;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CachedTable {
   /** Coordinators may be at different snapshots, and one more is being loaded. */
-  private static final int COVERS_PER_MANIFEST = 4;
+  static final int COVERS_PER_MANIFEST = 4;
 
   private static final int SCANS_PER_SAMPLE = 11;
   private static final long CHURN_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -52,8 +53,7 @@ public final class CachedTable {
   /** By manifest key, the latest first. */
   private final Map<Long, List<Cover>> covers = new ConcurrentHashMap<>();
 
-  /** By part, for the version that was resolved last. */
-  private final Map<Long, DeletedRows> deletesByPart = new ConcurrentHashMap<>();
+  private final PartDeletes partDeletes;
 
   /** Parts that have left the table. The next merge of their group omits them. */
   private final Set<Long> obsoletePartIds = ConcurrentHashMap.newKeySet();
@@ -75,7 +75,7 @@ public final class CachedTable {
       Function<Column, ColumnFamily> families,
       Consumer<Manifest> coverListener) {
     this.definition = definition;
-    this.resources = resources;
+    this.resources = resources; this.partDeletes = new PartDeletes(definition);
     this.families = families;
     this.coverListener = coverListener;
     this.usedBuckets = new RecentUses(resources.clock().getNanos());
@@ -117,24 +117,29 @@ public final class CachedTable {
       return known;
     }
     Map<Long, DeletedRows> deletes = new HashMap<>();
-    return collectDeletes(manifest, deletes).isEmpty() ? createCover(manifest, deletes) : null;
+    return partDeletes.collectKnown(manifest.parts(), deletes).isEmpty() ? createCover(manifest, deletes) : null;
   }
 
   /** Returns a cover of {@code manifest}. Blocks while it reads delete files. */
   public Cover openCover(Manifest manifest) {
     Cover known = findCover(manifest);
-    if (known != null) {
-      return known;
-    }
+    return known != null ? known : openCovers(List.of(manifest), (table, parts) -> table.findDeletedRows(parts, resources.footers())).getFirst();
+  }
+
+  /** Returns a cover of each of one snapshot's {@code manifests}. Blocks while {@code reader} runs. */
+  List<Cover> openCovers(List<Manifest> manifests, PartDeletes.Reader reader) {
+    List<FilePart> parts = manifests.stream().flatMap(manifest -> manifest.parts().stream()).toList();
     synchronized (deleteLock) {
       Map<Long, DeletedRows> deletes = new HashMap<>();
-      List<DeletedRows> resolved =
-          definition.findDeletedRows(
-              collectDeletes(manifest, deletes), deletes, resources.footers());
-      resolved.forEach(rows -> deletes.put(rows.part().id(), rows));
-      Cover cover = createCover(manifest, deletes);
-      resolved.forEach(this::retainDeletes);
-      return cover;
+      List<DeletedRows> read = partDeletes.readDeletes(partDeletes.collectKnown(parts, deletes), reader);
+      read.forEach(rows -> deletes.put(rows.part().id(), rows));
+      List<Cover> opened = manifests.stream()
+          .map(manifest -> Objects.requireNonNullElseGet(findKnownCover(manifest), () -> createCover(manifest, deletes))).toList();
+      for (DeletedRows rows : read) {
+        FileGroup group = groupsByPart.get(rows.part().id());
+        if (group != null) { partDeletes.retainDeletes(rows, group); }
+      }
+      return opened;
     }
   }
 
@@ -247,21 +252,14 @@ public final class CachedTable {
 
   /** Assigns the parts of the pinned {@code merged} group to it, and retires its inputs. */
   synchronized void replaceGroups(List<FileGroup> inputs, FileGroup merged) {
-    long deleteBytes = 0;
-    for (FilePart part : merged.getParts()) {
-      groupsByPart.put(part.id(), merged);
-      deleteBytes += estimateBytes(deletesByPart.get(part.id()));
-    }
-    if (!merged.tryReserveBytes(deleteBytes)) {
-      merged.getParts().forEach(part -> deletesByPart.remove(part.id()));
-    }
+    merged.getParts().forEach(part -> groupsByPart.put(part.id(), merged)); partDeletes.moveDeletes(merged);
     inputs.forEach(FileGroup::markRetired);
   }
 
   void removeGroup(FileGroup group) {
     for (FilePart part : group.getParts()) {
       if (groupsByPart.remove(part.id(), group)) {
-        deletesByPart.remove(part.id());
+        partDeletes.removeDeletes(part);
         obsoletePartIds.remove(part.id());
       }
     }
@@ -282,37 +280,7 @@ public final class CachedTable {
         });
   }
 
-  /** Collects the known deletes of any version, and returns the parts whose version differs. */
-  private List<FilePart> collectDeletes(Manifest manifest, Map<Long, DeletedRows> deletes) {
-    List<FilePart> unresolved = new ArrayList<>();
-    for (FilePart part : manifest.parts()) {
-      if (part.hasDeletes()) {
-        DeletedRows known = deletes.computeIfAbsent(part.id(), deletesByPart::get);
-        if (known == null || known.part().versionId() != part.versionId()) {
-          unresolved.add(part);
-        }
-      }
-    }
-    return unresolved;
-  }
-
-  private void retainDeletes(DeletedRows rows) {
-    long partId = rows.part().id();
-    FileGroup group = groupsByPart.get(partId);
-    if (group != null
-        && group.tryReserveBytes(
-            Math.max(0, estimateBytes(rows) - estimateBytes(deletesByPart.get(partId))))) {
-      deletesByPart.put(partId, rows);
-    }
-  }
-
-  /** The views of each cover hold two copies of the bitmap. */
-  private static long estimateBytes(@Nullable DeletedRows deletes) {
-    return deletes == null
-        ? 0
-        : deletes.part().estimateRetainedBytes()
-            + (1 + 2 * COVERS_PER_MANIFEST) * deletes.rows().getLongSizeInBytes();
-  }
+  
 
   private Cover createCover(Manifest manifest, Map<Long, DeletedRows> deletes) {
     List<GroupView> views = new ArrayList<>();

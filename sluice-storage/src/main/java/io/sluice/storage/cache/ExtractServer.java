@@ -1,12 +1,14 @@
 package io.sluice.storage.cache;
 
+import io.sluice.storage.segment.DeleteRequest;
+import io.sluice.storage.segment.PeerRequest;
 import io.sluice.storage.segment.ExtractRequest;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Answers requests for extracts, decoding each column of a chunk once. It never waits for another
+ * Answers requests for extracts, decoding each column of a chunk once, and those for deleted rows. It never waits for another
  * worker or for a load, so workers that request from each other cannot deadlock. Thread-safe.
  */
 public final class ExtractServer {
@@ -28,10 +30,10 @@ public final class ExtractServer {
   }
 
   /** Returns the requested extract, or fails if it does not fit or cannot be read. Blocks. */
-  public Extract createExtract(ExtractRequest request) {
-    CachedChunk chunk = pinChunk(request.chunk().computeId());
+  public Extract createExtract(PeerRequest request) {
+    CachedChunk chunk = pinChunk(request.computeReadId());
     try (LoadBudget budget = new LoadBudget(queue, true, CAPACITY_DIVISOR)) {
-      byte[] content = chunk.encodeExtract(request, resources.footers(), budget);
+      byte[] content = switch (request) { case ExtractRequest extract -> chunk.encodeExtract(extract, resources.footers(), budget); case DeleteRequest deletes -> chunk.encodeDeletes(deletes, resources.footers(), budget); };
       budget.reserve(content.length);
       budget.detachBytes(content.length);
       return new Extract(content, () -> queue.release(content.length));

@@ -1,5 +1,8 @@
 package io.sluice.storage.cache;
 
+import io.sluice.storage.source.FilePart;
+import java.util.stream.Collectors;
+import java.util.Map;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.cache.BackgroundQueue.LoadPriority;
 import io.sluice.storage.source.Manifest;
@@ -83,11 +86,31 @@ public final class Preloader {
   }
 
   /**
-   * Makes {@code manifest} a target, and loads its new files and deletes. The future completes when
-   * queries can read it without a miss, or when nothing more will be done for that.
+   * Makes changed {@code manifests} of one snapshot targets, and loads their new deletes and files.
+   * The future completes when queries can read them without a miss, or when nothing more will be
+   * done for that.
    */
-  public CompletableFuture<Void> loadArrivals(Manifest manifest, BitSet columns) {
-    Target target = updateTarget(manifest, columns, true);
+  public CompletableFuture<Void> loadArrivals(List<Manifest> manifests, BitSet columns) {
+    CompletableFuture<Void> deletesRead = loadDeletes(manifests);
+    return BackgroundQueue.joinFutures(manifests.stream().map(manifest -> {
+      Target target = updateTarget(manifest, columns, true);
+      return deletesRead.thenCompose(_ -> loadNewGroups(target, manifest, columns));
+    }));
+  }
+
+  /** Reads those of all manifests together, so that their round trips to storage overlap. */
+  private CompletableFuture<Void> loadDeletes(List<Manifest> manifests) {
+    Map<CachedTable, List<Manifest>> manifestsByTable = manifests.stream()
+        .filter(manifest -> manifest.parts().stream().anyMatch(FilePart::hasDeletes))
+        .collect(Collectors.groupingBy(manifest -> cache.getTable(manifest.table())));
+    return steps.submitFirst(LoadPriority.ARRIVAL, List.copyOf(manifestsByTable.entrySet()), entry -> {
+      CachedTable table = entry.getKey();
+      table.openCovers(entry.getValue(), loader.createDeleteReader(table.getResources().footers()));
+      return BackgroundQueue.DONE;
+    });
+  }
+
+  private CompletableFuture<Void> loadNewGroups(Target target, Manifest manifest, BitSet columns) {
     return steps.submitFirst(
         LoadPriority.ARRIVAL,
         cache.listActiveShards(manifest),

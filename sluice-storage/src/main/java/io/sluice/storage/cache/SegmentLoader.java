@@ -1,5 +1,6 @@
 package io.sluice.storage.cache;
 
+import io.sluice.storage.source.FooterCache;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.ExtractRequest;
@@ -58,7 +59,9 @@ public final class SegmentLoader {
     this.peerCount = peerCount;
   }
 
-  /** Returns whether loads of {@code group} take their rows from other workers. */
+  PartDeletes.Reader createDeleteReader(FooterCache footers) { return new SharedDeleteReader(peers, peerCount, footers); }
+
+/** Returns whether loads of {@code group} take their rows from other workers. */
   public boolean usesPeers(FileGroup group, LoadCause cause) {
     return group.hasTenants()
         && !group.hasOversizedChunk

@@ -15,8 +15,7 @@ import java.util.stream.Stream;
  * Asks for an <em>extract</em>: a batch of the rows of {@code chunk} whose tenants are in {@code
  * buckets}. It has the given columns, and then each row's number within the chunk.
  */
-public record ExtractRequest(SourceChunk chunk, BitSet buckets, List<Integer> columnIndexes) {
-  public static ExtractRequest decode(ByteBuf input) {
+public record ExtractRequest(SourceChunk chunk, BitSet buckets, List<Integer> columnIndexes) implements PeerRequest { static ExtractRequest decode(ByteBuf input) {
     SourceChunk chunk = SourceChunk.decode(input);
     return new ExtractRequest(
         chunk,
@@ -24,7 +23,9 @@ public record ExtractRequest(SourceChunk chunk, BitSet buckets, List<Integer> co
         WirePrimitives.readList(input, () -> chunk.table().getLayout().decodeColumnIndex(input)));
   }
 
-  public void encode(ByteBuf output) {
+  @Override public long computeReadId() { return chunk.computeId(); }
+
+@Override public void encode(ByteBuf output) {
     chunk.encode(output);
     WirePrimitives.writeBytes(output, buckets.toByteArray());
     WirePrimitives.writeList(

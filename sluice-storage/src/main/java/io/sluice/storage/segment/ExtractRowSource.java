@@ -188,7 +188,7 @@ public final class ExtractRowSource extends RowSource {
               new PendingExtract(
                   request,
                   (remainingWaitNanos > 0 ? peers : ExtractSource.NONE)
-                      .requestExtract(request, peerTimeout)));
+                      .sendRequest(request, peerTimeout)));
         }
         PendingExtract next = window.remove();
         byte[] content = awaitContent(next).orElseGet(() -> localDecoder.apply(next.request()));

@@ -4,17 +4,17 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** The workers that decode chunks for each other. Thread-safe. */
+/** The workers that read files for each other. Thread-safe. */
 @FunctionalInterface
 public interface ExtractSource {
   /** The source of a worker that decodes all chunks itself. */
   ExtractSource NONE = (_, _) -> CompletableFuture.completedFuture(Optional.empty());
 
   /**
-   * Returns the encoded extract, or an empty optional if its worker cannot supply it, for whatever
+   * Returns the encoded reply, or an empty optional if its worker cannot supply it, for whatever
    * reason. The future completes within a bounded time, and never exceptionally.
    *
    * @param timeout after which a worker that has not answered gets no requests for a while
    */
-  CompletableFuture<Optional<byte[]>> requestExtract(ExtractRequest request, Duration timeout);
+  CompletableFuture<Optional<byte[]>> sendRequest(PeerRequest request, Duration timeout);
 }

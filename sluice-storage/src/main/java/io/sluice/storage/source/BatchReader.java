@@ -65,9 +65,7 @@ record BatchReader(ObjectStore store, MemoryBudget budget) {
       target.clear();
       while (target.getRowCount() < rowCount) {
         ColumnVector values = readers.get(column).readRows(rowCount - target.getRowCount());
-        for (int row = 0; row < values.getRowCount(); row++) {
-          target.appendRow(values, row);
-        }
+        target.appendRange(values, 0, values.getRowCount());
       }
     }
   }

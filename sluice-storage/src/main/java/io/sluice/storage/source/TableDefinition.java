@@ -26,7 +26,7 @@ import org.roaringbitmap.RoaringBitmap;
  */
 public final class TableDefinition {
   private static final int BYTES_PER_DESCRIPTOR_BYTE = 8;
-  private static final int MAX_CONCURRENT_DELETE_READS = 48;
+  private static final int MAX_CONCURRENT_DELETE_READS = 96;
 
   /** The concurrent readers of equality delete columns may take this fraction of the pool. */
   private static final int DELETE_MEMORY_DIVISOR = 8;
@@ -130,14 +130,8 @@ public final class TableDefinition {
         : new ParquetSource(binder, parts.stream().map(this::decodeRange).toList(), footers);
   }
 
-  /**
-   * Reads the delete files of {@code parts}. Blocks.
-   *
-   * @param knownById the results for other versions of the parts. If a part only adds delete files
-   *     to that version, only those are read
-   */
-  public List<DeletedRows> findDeletedRows(
-      List<FilePart> parts, Map<Long, DeletedRows> knownById, FooterCache footers) {
+  /** Returns the rows that its delete files remove from each of {@code parts}. Blocks. */
+ public List<RoaringBitmap> findDeletedRows(List<FilePart> parts, FooterCache footers) {
     long readerBytes =
         Math.min(
             MAX_READER_BYTES,
@@ -148,32 +142,25 @@ public final class TableDefinition {
             1,
             MAX_CONCURRENT_DELETE_READS);
     try (DeleteResolver resolver = new DeleteResolver(requireNonNull(binder), footers)) {
-      return parts.stream()
-          .gather(
+      return parts.stream().map(this::decodeRange).gather(
               Gatherers.mapConcurrent(
                   concurrency,
-                  part -> resolveDeletes(part, knownById.get(part.id()), resolver, footers)))
+                  range -> resolver.findDeletedRows(range, ParquetSource.readFooter(range, footers))))
           .toList();
     }
   }
 
-  private DeletedRows resolveDeletes(
-      FilePart part, @Nullable DeletedRows known, DeleteResolver resolver, FooterCache footers) {
+  /**
+   * Returns {@code part} with only the delete files that its version {@code known} lacks, or null
+   * if that has others.
+   */
+  public @Nullable FilePart subtractDeletes(FilePart part, FilePart known) {
     RowGroupRange range = decodeRange(part);
     Set<FileOverlay.DeleteFile> deletes = new LinkedHashSet<>(range.overlay().deletes());
-    RoaringBitmap rows = new RoaringBitmap();
-    if (known != null) {
-      List<FileOverlay.DeleteFile> knownDeletes = decodeRange(known.part()).overlay().deletes();
-      if (deletes.containsAll(knownDeletes)) {
-        knownDeletes.forEach(deletes::remove);
-        rows.or(known.rows());
-      }
-    }
-    rows.or(
-        resolver.findDeletedRows(
-            range.withDeletes(List.copyOf(deletes)), ParquetSource.readFooter(range, footers)));
-    rows.runOptimize();
-    return new DeletedRows(part, rows);
+    List<FileOverlay.DeleteFile> knownDeletes = decodeRange(known).overlay().deletes();
+    if (!deletes.containsAll(knownDeletes)) { return null; }
+    knownDeletes.forEach(deletes::remove);
+    return new FilePart(part.id(), VectorHasher.hashWords(part.versionId(), known.versionId()), part.rowCount(), encodeRange(range.withDeletes(List.copyOf(deletes))));
   }
 
   long estimateRetainedBytes() {

@@ -226,9 +226,7 @@ class ChangingTableTest {
   }
 
   private void announceSnapshot(BitSet columns) {
-    for (Manifest manifest : TestWorker.listManifests(snapshots.getLast().table())) {
-      var _ = worker.getCache().getPreloader().loadArrivals(manifest, columns);
-    }
+    var _ = worker.getCache().getPreloader().loadArrivals(TestWorker.listManifests(snapshots.getLast().table()), columns);
   }
 
   private void checkScan(Snapshot snapshot) {

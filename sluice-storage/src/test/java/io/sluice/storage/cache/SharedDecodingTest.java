@@ -1,5 +1,6 @@
 package io.sluice.storage.cache;
 
+import io.sluice.storage.segment.PeerRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -120,16 +121,16 @@ class SharedDecodingTest {
     ExtractSource peers =
         (request, timeout) -> {
           if (!isAvailable.getAsBoolean()) {
-            return ExtractSource.NONE.requestExtract(request, timeout);
+            return ExtractSource.NONE.sendRequest(request, timeout);
           }
           ByteBuf encoded = Unpooled.buffer();
-          request.encode(encoded);
+          request.encodeTagged(encoded);
           ExtractServer.Extract extract =
               workers
-                  .get(Math.floorMod(request.chunk().computeId(), WORKER_COUNT))
+                  .get(Math.floorMod(request.computeReadId(), WORKER_COUNT))
                   .getCache()
                   .getExtractServer()
-                  .createExtract(ExtractRequest.decode(encoded));
+                  .createExtract(PeerRequest.decodeTagged(encoded));
           extract.releaseAction().run();
           return CompletableFuture.completedFuture(Optional.of(extract.content()));
         };

@@ -1,0 +1,19 @@
+package io.sluice.storage.segment;
+
+import io.netty.buffer.ByteBuf;
+
+/** Asks for the result of a read that one worker does for all the others. */
+public sealed interface PeerRequest permits ExtractRequest, DeleteRequest {
+  static PeerRequest decodeTagged(ByteBuf input) {
+    return input.readBoolean() ? ExtractRequest.decode(input) : DeleteRequest.decode(input);
+  }
+
+  default void encodeTagged(ByteBuf output) {
+    encode(output.writeBoolean(this instanceof ExtractRequest));
+  }
+
+  void encode(ByteBuf output);
+
+  /** Returns a hash that is equal for the requests that share a read. It selects their worker. */
+  long computeReadId();
+}
