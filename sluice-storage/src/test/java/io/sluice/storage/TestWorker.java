@@ -2,6 +2,8 @@ package io.sluice.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
@@ -10,6 +12,7 @@ import io.sluice.columnar.Value;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.storage.cache.ExtractServer;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableSnapshot;
@@ -17,6 +20,7 @@ import io.sluice.storage.scan.MorselCursor;
 import io.sluice.storage.scan.ScanConditions;
 import io.sluice.storage.scan.TableScan;
 import io.sluice.storage.segment.ColumnBuffer;
+import io.sluice.storage.segment.PeerRequest;
 import io.sluice.storage.segment.RowFilter;
 import io.sluice.storage.segment.RowSelection;
 import io.sluice.storage.source.ColumnConstraint;
@@ -30,7 +34,9 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** A node's storage whose clock and I/O queue the test drives. */
@@ -116,6 +122,16 @@ public final class TestWorker implements Clock {
 
   public SegmentCache getCache() {
     return storage.getSegmentCache();
+  }
+
+  /** Answers another worker's {@code request}, after passing it through its wire form. */
+  public CompletableFuture<Optional<byte[]>> answerRequest(PeerRequest request) {
+    ByteBuf encoded = Unpooled.buffer();
+    request.encodeTagged(encoded);
+    ExtractServer.Extract extract =
+        getCache().getExtractServer().createExtract(PeerRequest.decodeTagged(encoded));
+    extract.releaseAction().run();
+    return CompletableFuture.completedFuture(Optional.of(extract.content()));
   }
 
   public TableScan createScan(

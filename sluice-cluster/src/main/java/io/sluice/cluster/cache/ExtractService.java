@@ -1,7 +1,5 @@
 package io.sluice.cluster.cache;
 
-import io.sluice.storage.segment.DeleteRequest;
-import io.sluice.storage.segment.PeerRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.sluice.cluster.config.NodeRuntime;
@@ -14,7 +12,8 @@ import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
 import io.sluice.storage.cache.ExtractServer;
 import io.sluice.storage.cache.SegmentCache;
-import io.sluice.storage.segment.ExtractRequest;
+import io.sluice.storage.segment.DeleteRequest;
+import io.sluice.storage.segment.PeerRequest;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -121,7 +120,8 @@ public final class ExtractService implements AutoCloseable {
 
   private void handleRequest(NodeAddress sender, ExtractRequestMessage message) {
     // Finding deleted rows mostly waits for storage, and must not delay extracts.
-    Executor executor = message.request() instanceof DeleteRequest ? Thread::startVirtualThread : serverExecutor;
+    Executor executor =
+        message.request() instanceof DeleteRequest ? Thread::startVirtualThread : serverExecutor;
     executor.execute(
         () -> createReply(message).forEach(fragment -> transport.send(sender, PRIORITY, fragment)));
   }

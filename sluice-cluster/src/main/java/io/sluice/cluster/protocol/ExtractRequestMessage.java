@@ -1,10 +1,9 @@
 package io.sluice.cluster.protocol;
 
-import io.sluice.storage.segment.PeerRequest;
 import io.netty.buffer.ByteBuf;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
-import io.sluice.storage.segment.ExtractRequest;
+import io.sluice.storage.segment.PeerRequest;
 
 /** Asks another worker for an extract, or for deleted rows. */
 public record ExtractRequestMessage(long requestId, PeerRequest request) implements Message {

@@ -1,8 +1,8 @@
 package io.sluice.storage.cache;
 
-import io.sluice.storage.segment.DeleteRequest;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.segment.DecodedChunk;
+import io.sluice.storage.segment.DeleteRequest;
 import io.sluice.storage.segment.ExtractRequest;
 import io.sluice.storage.segment.SourceChunk;
 import io.sluice.storage.source.FooterCache;
@@ -10,7 +10,9 @@ import io.sluice.storage.store.ScopedBudget;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A decoded chunk, or deleted rows, that this worker keeps until the others have requested them. */
+/**
+ * A decoded chunk, or deleted rows, that this worker keeps until the others have requested them.
+ */
 final class CachedChunk extends CacheItem {
   private final Consumer<CachedChunk> onEviction;
 
@@ -20,9 +22,10 @@ final class CachedChunk extends CacheItem {
   @GuardedBy("this")
   private long retainedBytes;
 
-  @GuardedBy("this") private byte @Nullable [] deleteReply;
+  @GuardedBy("this")
+  private byte @Nullable [] deleteReply;
 
-CachedChunk(Consumer<CachedChunk> onEviction) {
+  CachedChunk(Consumer<CachedChunk> onEviction) {
     this.onEviction = onEviction;
   }
 
@@ -56,7 +59,7 @@ CachedChunk(Consumer<CachedChunk> onEviction) {
     return deleteReply;
   }
 
-@Override
+  @Override
   long detachItem() {
     onEviction.accept(this);
     return 0;

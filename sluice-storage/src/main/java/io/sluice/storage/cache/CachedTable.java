@@ -1,6 +1,5 @@
 package io.sluice.storage.cache;
 
-import java.util.Objects;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.Column;
 import io.sluice.storage.source.DeletedRows;
@@ -16,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -75,7 +75,8 @@ public final class CachedTable {
       Function<Column, ColumnFamily> families,
       Consumer<Manifest> coverListener) {
     this.definition = definition;
-    this.resources = resources; this.partDeletes = new PartDeletes(definition);
+    this.resources = resources;
+    this.partDeletes = new PartDeletes(definition);
     this.families = families;
     this.coverListener = coverListener;
     this.usedBuckets = new RecentUses(resources.clock().getNanos());
@@ -117,27 +118,44 @@ public final class CachedTable {
       return known;
     }
     Map<Long, DeletedRows> deletes = new HashMap<>();
-    return partDeletes.collectKnown(manifest.parts(), deletes).isEmpty() ? createCover(manifest, deletes) : null;
+    return partDeletes.collectKnown(manifest.parts(), deletes).isEmpty()
+        ? createCover(manifest, deletes)
+        : null;
   }
 
   /** Returns a cover of {@code manifest}. Blocks while it reads delete files. */
   public Cover openCover(Manifest manifest) {
     Cover known = findCover(manifest);
-    return known != null ? known : openCovers(List.of(manifest), (table, parts) -> table.findDeletedRows(parts, resources.footers())).getFirst();
+    return known != null
+        ? known
+        : openCovers(
+                List.of(manifest),
+                (table, parts) -> table.findDeletedRows(parts, resources.footers()))
+            .getFirst();
   }
 
-  /** Returns a cover of each of one snapshot's {@code manifests}. Blocks while {@code reader} runs. */
+  /**
+   * Returns a cover of each of one snapshot's {@code manifests}. Blocks while {@code reader} runs.
+   */
   List<Cover> openCovers(List<Manifest> manifests, PartDeletes.Reader reader) {
-    List<FilePart> parts = manifests.stream().flatMap(manifest -> manifest.parts().stream()).toList();
+    List<FilePart> parts =
+        manifests.stream().flatMap(manifest -> manifest.parts().stream()).toList();
     synchronized (deleteLock) {
       Map<Long, DeletedRows> deletes = new HashMap<>();
-      List<DeletedRows> read = partDeletes.readDeletes(partDeletes.collectKnown(parts, deletes), reader);
+      List<DeletedRows> read =
+          partDeletes.readDeletes(partDeletes.collectKnown(parts, deletes), reader);
       read.forEach(rows -> deletes.put(rows.part().id(), rows));
-      List<Cover> opened = manifests.stream()
-          .map(manifest -> Objects.requireNonNullElseGet(findKnownCover(manifest), () -> createCover(manifest, deletes))).toList();
+      List<Cover> opened =
+          manifests.stream()
+              .map(manifest ->
+                  Objects.requireNonNullElseGet(
+                      findKnownCover(manifest), () -> createCover(manifest, deletes)))
+              .toList();
       for (DeletedRows rows : read) {
         FileGroup group = groupsByPart.get(rows.part().id());
-        if (group != null) { partDeletes.retainDeletes(rows, group); }
+        if (group != null) {
+          partDeletes.retainDeletes(rows, group);
+        }
       }
       return opened;
     }
@@ -252,7 +270,8 @@ public final class CachedTable {
 
   /** Assigns the parts of the pinned {@code merged} group to it, and retires its inputs. */
   synchronized void replaceGroups(List<FileGroup> inputs, FileGroup merged) {
-    merged.getParts().forEach(part -> groupsByPart.put(part.id(), merged)); partDeletes.moveDeletes(merged);
+    merged.getParts().forEach(part -> groupsByPart.put(part.id(), merged));
+    partDeletes.moveDeletes(merged);
     inputs.forEach(FileGroup::markRetired);
   }
 
@@ -279,8 +298,6 @@ public final class CachedTable {
           return current.isEmpty() ? null : current;
         });
   }
-
-  
 
   private Cover createCover(Manifest manifest, Map<Long, DeletedRows> deletes) {
     List<GroupView> views = new ArrayList<>();

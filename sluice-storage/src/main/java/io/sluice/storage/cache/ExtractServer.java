@@ -1,15 +1,16 @@
 package io.sluice.storage.cache;
 
 import io.sluice.storage.segment.DeleteRequest;
-import io.sluice.storage.segment.PeerRequest;
 import io.sluice.storage.segment.ExtractRequest;
+import io.sluice.storage.segment.PeerRequest;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Answers requests for extracts, decoding each column of a chunk once, and those for deleted rows. It never waits for another
- * worker or for a load, so workers that request from each other cannot deadlock. Thread-safe.
+ * Answers requests for extracts, decoding each column of a chunk once, and those for deleted rows.
+ * It never waits for another worker or for a load, so workers that request from each other cannot
+ * deadlock. Thread-safe.
  */
 public final class ExtractServer {
   /** Decoding for one request may take at most one part in this many of the pool. */
@@ -33,7 +34,12 @@ public final class ExtractServer {
   public Extract createExtract(PeerRequest request) {
     CachedChunk chunk = pinChunk(request.computeReadId());
     try (LoadBudget budget = new LoadBudget(queue, true, CAPACITY_DIVISOR)) {
-      byte[] content = switch (request) { case ExtractRequest extract -> chunk.encodeExtract(extract, resources.footers(), budget); case DeleteRequest deletes -> chunk.encodeDeletes(deletes, resources.footers(), budget); };
+      byte[] content =
+          switch (request) {
+            case ExtractRequest extract ->
+                chunk.encodeExtract(extract, resources.footers(), budget);
+            case DeleteRequest deletes -> chunk.encodeDeletes(deletes, resources.footers(), budget);
+          };
       budget.reserve(content.length);
       budget.detachBytes(content.length);
       return new Extract(content, () -> queue.release(content.length));

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -36,7 +35,9 @@ final class PartDeletes {
     this.table = table;
   }
 
-  /** Adds the known deletes of {@code parts} to {@code deletesById}, and returns the other parts. */
+  /**
+   * Adds the known deletes of {@code parts} to {@code deletesById}, and returns the other parts.
+   */
   List<FilePart> collectKnown(List<FilePart> parts, Map<Long, DeletedRows> deletesById) {
     List<FilePart> unknown = new ArrayList<>();
     for (FilePart part : parts) {
@@ -50,17 +51,21 @@ final class PartDeletes {
     return unknown;
   }
 
-  /** Returns the deletes of {@code parts}. Reads only delete files that are new for a part. Blocks. */
+  /**
+   * Returns the deletes of {@code parts}. Reads only delete files that are new for a part. Blocks.
+   */
   List<DeletedRows> readDeletes(List<FilePart> parts, Reader reader) {
     List<FilePart> unread = new ArrayList<>();
     List<RoaringBitmap> knownRows = new ArrayList<>();
     for (FilePart part : parts) {
       List<DeletedRows> versions = listVersions(part);
-      FilePart added = versions.isEmpty() ? null : table.subtractDeletes(part, versions.getFirst().part());
+      FilePart added =
+          versions.isEmpty() ? null : table.subtractDeletes(part, versions.getFirst().part());
       unread.add(added == null ? part : added);
       knownRows.add(added == null ? new RoaringBitmap() : versions.getFirst().rows());
     }
-    List<RoaringBitmap> readRows = unread.isEmpty() ? List.of() : reader.findDeletedRows(table, unread);
+    List<RoaringBitmap> readRows =
+        unread.isEmpty() ? List.of() : reader.findDeletedRows(table, unread);
     List<DeletedRows> deletes = new ArrayList<>();
     for (int index = 0; index < parts.size(); index++) {
       RoaringBitmap rows = RoaringBitmap.or(knownRows.get(index), readRows.get(index));
@@ -73,14 +78,18 @@ final class PartDeletes {
   /** Keeps {@code deletes} if their part's {@code group} can reserve the memory. */
   void retainDeletes(DeletedRows deletes, FileGroup group) {
     List<DeletedRows> versions = listVersions(deletes.part());
-    if (group.tryReserveBytes(Math.max(0, estimateBytes(List.of(deletes)) - estimateBytes(versions)))) {
-      versionsByPart.put(deletes.part().id(), versions.isEmpty() ? List.of(deletes) : List.of(deletes, versions.getFirst()));
+    if (group.tryReserveBytes(
+        Math.max(0, estimateBytes(List.of(deletes)) - estimateBytes(versions)))) {
+      versionsByPart.put(
+          deletes.part().id(),
+          versions.isEmpty() ? List.of(deletes) : List.of(deletes, versions.getFirst()));
     }
   }
 
   /** Reserves the deletes of the parts of {@code merged} in that group, or else forgets them. */
   void moveDeletes(FileGroup merged) {
-    if (!merged.tryReserveBytes(merged.getParts().stream().mapToLong(part -> estimateBytes(listVersions(part))).sum())) {
+    if (!merged.tryReserveBytes(
+        merged.getParts().stream().mapToLong(part -> estimateBytes(listVersions(part))).sum())) {
       merged.getParts().forEach(this::removeDeletes);
     }
   }

@@ -1,21 +1,21 @@
 package io.sluice.storage.cache;
 
-import io.sluice.storage.source.FilePart;
-import java.util.stream.Collectors;
-import java.util.Map;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.cache.BackgroundQueue.LoadPriority;
+import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Manifest;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -92,22 +92,29 @@ public final class Preloader {
    */
   public CompletableFuture<Void> loadArrivals(List<Manifest> manifests, BitSet columns) {
     CompletableFuture<Void> deletesRead = loadDeletes(manifests);
-    return BackgroundQueue.joinFutures(manifests.stream().map(manifest -> {
-      Target target = updateTarget(manifest, columns, true);
-      return deletesRead.thenCompose(_ -> loadNewGroups(target, manifest, columns));
-    }));
+    return BackgroundQueue.joinFutures(
+        manifests.stream()
+            .map(manifest -> {
+              Target target = updateTarget(manifest, columns, true);
+              return deletesRead.thenCompose(_ -> loadNewGroups(target, manifest, columns));
+            }));
   }
 
   /** Reads those of all manifests together, so that their round trips to storage overlap. */
   private CompletableFuture<Void> loadDeletes(List<Manifest> manifests) {
-    Map<CachedTable, List<Manifest>> manifestsByTable = manifests.stream()
-        .filter(manifest -> manifest.parts().stream().anyMatch(FilePart::hasDeletes))
-        .collect(Collectors.groupingBy(manifest -> cache.getTable(manifest.table())));
-    return steps.submitFirst(LoadPriority.ARRIVAL, List.copyOf(manifestsByTable.entrySet()), entry -> {
-      CachedTable table = entry.getKey();
-      table.openCovers(entry.getValue(), loader.createDeleteReader(table.getResources().footers()));
-      return BackgroundQueue.DONE;
-    });
+    Map<CachedTable, List<Manifest>> manifestsByTable =
+        manifests.stream()
+            .filter(manifest -> manifest.parts().stream().anyMatch(FilePart::hasDeletes))
+            .collect(Collectors.groupingBy(manifest -> cache.getTable(manifest.table())));
+    return steps.submitFirst(
+        LoadPriority.ARRIVAL,
+        List.copyOf(manifestsByTable.entrySet()),
+        entry -> {
+          CachedTable table = entry.getKey();
+          table.openCovers(
+              entry.getValue(), loader.createDeleteReader(table.getResources().footers()));
+          return BackgroundQueue.DONE;
+        });
   }
 
   private CompletableFuture<Void> loadNewGroups(Target target, Manifest manifest, BitSet columns) {
@@ -191,19 +198,21 @@ public final class Preloader {
         });
   }
 
+  /** A few new rows go ahead of a large file, whose load outlasts their snapshot's delay. */
   private CompletableFuture<Void> loadArrival(
       Target target, FileGroup group, List<CachedColumn> columns) {
-    return steps.submitFirst(
-        LoadPriority.ARRIVAL,
-        List.of(group),
-        _ -> {
+    BackgroundQueue.Action action =
+        () -> {
           BitSet buckets = ownership.listActiveBuckets(group.getTable(), group.isSmall());
           return submitLoads(
               LoadPriority.ARRIVAL,
               loader.planMissingLoads(group, buckets, columns, LoadCause.ARRIVAL),
               LoadCause.ARRIVAL,
               _ -> isTarget(target));
-        });
+        };
+    return group.hasLargeParts()
+        ? steps.submitLast(LoadPriority.ARRIVAL, action)
+        : steps.submitFirst(LoadPriority.ARRIVAL, List.of(action), BackgroundQueue.Action::runStep);
   }
 
   private synchronized Target updateTarget(Manifest manifest, BitSet columns, boolean isLatest) {

@@ -1,6 +1,5 @@
 package io.sluice.storage.cache;
 
-import io.sluice.storage.source.FooterCache;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.ExtractRequest;
@@ -11,6 +10,7 @@ import io.sluice.storage.segment.RowSource;
 import io.sluice.storage.segment.SegmentBuilder;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.SourceChunk;
+import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.TableLayout;
 import java.util.BitSet;
 import java.util.List;
@@ -59,9 +59,11 @@ public final class SegmentLoader {
     this.peerCount = peerCount;
   }
 
-  PartDeletes.Reader createDeleteReader(FooterCache footers) { return new SharedDeleteReader(peers, peerCount, footers); }
+  PartDeletes.Reader createDeleteReader(FooterCache footers) {
+    return new SharedDeleteReader(peers, peerCount, footers);
+  }
 
-/** Returns whether loads of {@code group} take their rows from other workers. */
+  /** Returns whether loads of {@code group} take their rows from other workers. */
   public boolean usesPeers(FileGroup group, LoadCause cause) {
     return group.hasTenants()
         && !group.hasOversizedChunk

@@ -20,7 +20,8 @@ import org.roaringbitmap.RoaringBitmap;
  * Finds deleted rows together with the other workers. An equality delete needs the key columns of
  * all data files that may contain a key, so without that each worker would read them.
  */
-record SharedDeleteReader(ExtractSource peers, int peerCount, FooterCache footers) implements PartDeletes.Reader {
+record SharedDeleteReader(ExtractSource peers, int peerCount, FooterCache footers)
+    implements PartDeletes.Reader {
   /** Each request reads the delete files again. */
   private static final int MAX_REQUEST_COUNT = 16;
 
@@ -44,9 +45,12 @@ record SharedDeleteReader(ExtractSource peers, int peerCount, FooterCache footer
     List<FilePart> unanswered = new ArrayList<>();
     for (PendingRequest pending : pendingRequests) {
       DeleteRequest request = pending.request();
-      pending.reply().join().ifPresentOrElse(
-          reply -> putRows(request.parts(), request.decodeReply(reply), rowsByPart),
-          () -> unanswered.addAll(request.parts()));
+      pending
+          .reply()
+          .join()
+          .ifPresentOrElse(
+              reply -> putRows(request.parts(), request.decodeReply(reply), rowsByPart),
+              () -> unanswered.addAll(request.parts()));
     }
     putRows(unanswered, table.findDeletedRows(unanswered, footers), rowsByPart);
     return parts.stream().map(part -> rowsByPart.get(part.id())).toList();
@@ -55,11 +59,14 @@ record SharedDeleteReader(ExtractSource peers, int peerCount, FooterCache footer
   private PendingRequest sendRequest(DeleteRequest request) {
     return new PendingRequest(
         request,
-        peers.sendRequest(request, CachePolicy.LONG_PEER_TIMEOUT).copy()
+        peers
+            .sendRequest(request, CachePolicy.LONG_PEER_TIMEOUT)
+            .copy()
             .completeOnTimeout(Optional.empty(), MAX_WAIT_TIME.toNanos(), TimeUnit.NANOSECONDS));
   }
 
-  private static void putRows(List<FilePart> parts, List<RoaringBitmap> rows, Map<Long, RoaringBitmap> rowsByPart) {
+  private static void putRows(
+      List<FilePart> parts, List<RoaringBitmap> rows, Map<Long, RoaringBitmap> rowsByPart) {
     for (int index = 0; index < parts.size(); index++) {
       rowsByPart.put(parts.get(index).id(), rows.get(index));
     }

@@ -193,7 +193,7 @@ final class DirectoryTable {
     }
     return context
         .stateBuilder()
-        .buildState(columns, List.of(), files)
+        .buildState(columns, List.of(), files, List.of())
         .withSkippedFileCount(skippedFileCount);
   }
 

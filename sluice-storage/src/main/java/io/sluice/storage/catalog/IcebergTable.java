@@ -1,6 +1,7 @@
 package io.sluice.storage.catalog;
 
 import io.sluice.runtime.error.QueryException;
+import io.sluice.storage.iceberg.CompactionDelay;
 import io.sluice.storage.iceberg.IcebergFile;
 import io.sluice.storage.iceberg.IcebergFileLister;
 import io.sluice.storage.iceberg.IcebergVersion;
@@ -11,6 +12,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class IcebergTable {
   private final TableContext context;
   private final IcebergFileLister lister;
+  private final CompactionDelay compactionDelay = new CompactionDelay();
   private IdentityHashMap<IcebergFile, TableFile> knownFiles = new IdentityHashMap<>();
   private TableState state = TableState.EMPTY;
 
@@ -33,18 +36,34 @@ final class IcebergTable {
   TableState refreshState(TableMetadata metadata) {
     IcebergVersion version = IcebergVersion.describeMetadata(metadata);
     if (!version.equals(builtVersion) || context.timeColumn().isOutdated()) {
-      List<IcebergFile> listed =
-          lister.listFiles(
+      CompactionDelay.Listing listing =
+          compactionDelay.listFiles(
               metadata,
-              version.schema(),
-              context.reservation()::setFileCount,
-              context.reservation()::setDeleteCount);
-      List<TableFile> files = readFiles(listed);
+              version,
+              context.clock().getNanos(),
+              snapshot ->
+                  lister.listFiles(
+                      metadata,
+                      snapshot,
+                      version.schema(),
+                      context.reservation()::setFileCount,
+                      context.reservation()::setDeleteCount));
+      List<TableFile> files =
+          readFiles(
+              Stream.concat(listing.files().stream(), listing.upcomingFiles().stream()).toList());
+      int fileCount = listing.files().size();
       state =
           context
               .stateBuilder()
-              .buildState(version.schema().columns(), version.schema().identities(), files);
-      builtVersion = files.stream().anyMatch(IcebergTable::needsReading) ? null : version;
+              .buildState(
+                  version.schema().columns(),
+                  version.schema().identities(),
+                  files.subList(0, fileCount),
+                  files.subList(fileCount, files.size()));
+      builtVersion =
+          fileCount < files.size() || files.stream().anyMatch(IcebergTable::needsReading)
+              ? null
+              : version;
     }
     return state;
   }

@@ -79,6 +79,7 @@ public final class MemoryCatalog implements Catalog {
             layout,
             layout.tenantColumnIndex(),
             summaries,
+            List.of(),
             new TimeColumnSelector(null),
             null));
     snapshot = new CatalogSnapshot(tables);

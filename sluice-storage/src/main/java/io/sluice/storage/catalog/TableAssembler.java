@@ -40,7 +40,10 @@ final class TableAssembler {
 
   /** Builds the snapshot of {@code files}, which are sorted by location. Blocks. */
   TableSnapshot assembleTable(
-      List<Column> columns, List<FieldIdentity> identities, List<CatalogFile> files) {
+      List<Column> columns,
+      List<FieldIdentity> identities,
+      List<CatalogFile> files,
+      List<CatalogFile> upcomingFiles) {
     int tenantColumnIndex = TableLayout.findTenantColumn(columns, tenantColumn);
     boolean isClustered =
         tenantColumnIndex >= 0
@@ -52,13 +55,24 @@ final class TableAssembler {
     TableDefinition table =
         TableDefinition.defineFileTable(new FileBinder(layout, location, identities));
     if (packer == null || packer.getTableId() != table.getId()) {
-      packer = new ManifestPacker(table, parts -> table.openParts(parts, footers).getIndex());
+      packer = createPacker(table);
     }
     List<ManifestSummary> byTime =
         packer.packFiles(files).stream()
             .sorted(Comparator.comparingLong(ManifestSummary::getMaxTime))
             .toList();
-    return new TableSnapshot(name, layout, tenantColumnIndex, byTime, timeColumn, null);
+    return new TableSnapshot(
+        name,
+        layout,
+        tenantColumnIndex,
+        byTime,
+        createPacker(table).packFiles(upcomingFiles),
+        timeColumn,
+        null);
+  }
+
+  private ManifestPacker createPacker(TableDefinition table) {
+    return new ManifestPacker(table, parts -> table.openParts(parts, footers).getIndex());
   }
 
   /** Builds a snapshot whose scans fail with {@code failure}. */
@@ -67,6 +81,7 @@ final class TableAssembler {
         name,
         TableLayout.createLayout(columns, -1),
         TableLayout.findTenantColumn(columns, tenantColumn),
+        List.of(),
         List.of(),
         timeColumn,
         failure);

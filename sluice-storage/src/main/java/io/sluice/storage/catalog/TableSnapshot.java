@@ -13,7 +13,9 @@ import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.source.TenantBuckets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One table's schema and files at one moment. Immutable. */
@@ -25,6 +27,7 @@ public final class TableSnapshot implements TableMetadata {
   private final TableLayout layout;
   private final int tenantColumnIndex;
   private final List<ManifestSummary> summaries;
+  private final List<ManifestSummary> cachedSummaries;
   private final ManifestTree tree;
   private final TimeColumnSelector timeColumn;
   private final long rowCount;
@@ -35,6 +38,7 @@ public final class TableSnapshot implements TableMetadata {
    * Creates a snapshot. A table too small to cluster has a {@code tenantColumnIndex} although its
    * layout has none.
    *
+   * @param upcomingSummaries of files that no scan reads yet, but that workers should load
    * @param failure the reason why the table cannot be scanned, such as a corrupt file
    */
   TableSnapshot(
@@ -42,6 +46,7 @@ public final class TableSnapshot implements TableMetadata {
       TableLayout layout,
       int tenantColumnIndex,
       List<ManifestSummary> summaries,
+      List<ManifestSummary> upcomingSummaries,
       TimeColumnSelector timeColumn,
       @Nullable QueryException failure) {
     this.timeColumn = timeColumn;
@@ -49,6 +54,10 @@ public final class TableSnapshot implements TableMetadata {
     this.layout = layout;
     this.tenantColumnIndex = tenantColumnIndex;
     this.summaries = summaries;
+    this.cachedSummaries =
+        Stream.concat(summaries.stream(), upcomingSummaries.stream())
+            .sorted(Comparator.comparingLong(ManifestSummary::getMaxTime))
+            .toList();
     this.tree = new ManifestTree(layout, summaries);
     this.failure = failure;
     this.rowCount = summaries.stream().mapToLong(summary -> summary.getIndex().getRowCount()).sum();
@@ -159,8 +168,9 @@ public final class TableSnapshot implements TableMetadata {
     return layout.tenantColumnIndex() >= 0 && !summaries.isEmpty();
   }
 
+  /** Returns the manifests in the order of their times, including those of upcoming files. */
   List<ManifestSummary> getManifests() {
-    return summaries;
+    return cachedSummaries;
   }
 
   boolean isReadable() {

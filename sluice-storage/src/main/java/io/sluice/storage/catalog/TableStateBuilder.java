@@ -43,9 +43,14 @@ final class TableStateBuilder {
     this.clock = clock;
   }
 
-  /** Builds the state of {@code files}. Blocks. */
+  /**
+   * Builds the state of {@code files}, some of which {@code upcomingFiles} will replace. Blocks.
+   */
   TableState buildState(
-      List<Column> columns, List<FieldIdentity> identities, List<TableFile> files) {
+      List<Column> columns,
+      List<FieldIdentity> identities,
+      List<TableFile> files,
+      List<TableFile> upcomingFiles) {
     DefectFinder finder =
         new DefectFinder(
             new FileBinder(TableLayout.createLayout(columns, -1), location, identities));
@@ -76,8 +81,13 @@ final class TableStateBuilder {
     }
     TableDefects tableDefects = new TableDefects(columns, defects);
     reservation.setBoundCount((long) tableDefects.getFileCount() * columns.size());
+    List<CatalogFile> upcoming =
+        upcomingFiles.stream()
+            .filter(file -> findDefects(finder, file).isEmpty())
+            .map(file -> ((TableFile.Parsed) file).summary())
+            .toList();
     return new TableState(
-        assembler.assembleTable(columns, identities, readableFiles), tableDefects, 0);
+        assembler.assembleTable(columns, identities, readableFiles, upcoming), tableDefects, 0);
   }
 
   /** Builds a state whose scans fail with {@code failure}. Thread-safe. */

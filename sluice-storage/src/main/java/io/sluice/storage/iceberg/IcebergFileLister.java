@@ -72,13 +72,14 @@ public final class IcebergFileLister {
   }
 
   /**
-   * Returns the data files of the current snapshot, oldest manifest first. Blocks.
+   * Returns the data files of {@code snapshot}, oldest manifest first. Blocks.
    *
    * @param fileCountListener receives the number of files before they are held, and may refuse it
    * @param deleteCountListener likewise for the pairs of a data file and a delete file
    */
   public List<IcebergFile> listFiles(
       TableMetadata metadata,
+      @Nullable Snapshot snapshot,
       IcebergSchema schema,
       LongConsumer fileCountListener,
       LongConsumer deleteCountListener) {
@@ -89,7 +90,7 @@ public final class IcebergFileLister {
       updateDeleteIndex(List.of());
       knownSchema = schema;
     }
-    Snapshot snapshot = metadata.currentSnapshot();
+
     List<ManifestFile> manifests =
         snapshot == null
             ? List.of()

@@ -1,7 +1,8 @@
 package io.sluice.storage.segment;
 
-import io.sluice.columnar.VectorHasher; import io.sluice.columnar.wire.WirePrimitives;
 import io.netty.buffer.ByteBuf;
+import io.sluice.columnar.VectorHasher;
+import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.source.TableDefinition;
@@ -14,7 +15,9 @@ import org.roaringbitmap.buffer.ImmutableRoaringBitmap;
 /** Asks for the rows that the delete files of each of {@code parts} remove. */
 public record DeleteRequest(TableDefinition table, List<FilePart> parts) implements PeerRequest {
   static DeleteRequest decode(ByteBuf input) {
-    return new DeleteRequest(TableDefinition.decode(input), WirePrimitives.readList(input, () -> FilePart.decode(input)));
+    return new DeleteRequest(
+        TableDefinition.decode(input),
+        WirePrimitives.readList(input, () -> FilePart.decode(input)));
   }
 
   @Override
@@ -31,7 +34,8 @@ public record DeleteRequest(TableDefinition table, List<FilePart> parts) impleme
   /** Reads the files, and returns the encoded reply. Blocks. */
   public byte[] computeReply(FooterCache footers) {
     List<RoaringBitmap> bitmaps = table.findDeletedRows(parts, footers);
-    ByteBuffer reply = ByteBuffer.allocate(bitmaps.stream().mapToInt(RoaringBitmap::serializedSizeInBytes).sum());
+    ByteBuffer reply =
+        ByteBuffer.allocate(bitmaps.stream().mapToInt(RoaringBitmap::serializedSizeInBytes).sum());
     bitmaps.forEach(bitmap -> bitmap.serialize(reply));
     return reply.array();
   }

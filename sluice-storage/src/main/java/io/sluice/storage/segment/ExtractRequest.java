@@ -15,7 +15,9 @@ import java.util.stream.Stream;
  * Asks for an <em>extract</em>: a batch of the rows of {@code chunk} whose tenants are in {@code
  * buckets}. It has the given columns, and then each row's number within the chunk.
  */
-public record ExtractRequest(SourceChunk chunk, BitSet buckets, List<Integer> columnIndexes) implements PeerRequest { static ExtractRequest decode(ByteBuf input) {
+public record ExtractRequest(SourceChunk chunk, BitSet buckets, List<Integer> columnIndexes)
+    implements PeerRequest {
+  static ExtractRequest decode(ByteBuf input) {
     SourceChunk chunk = SourceChunk.decode(input);
     return new ExtractRequest(
         chunk,
@@ -23,9 +25,13 @@ public record ExtractRequest(SourceChunk chunk, BitSet buckets, List<Integer> co
         WirePrimitives.readList(input, () -> chunk.table().getLayout().decodeColumnIndex(input)));
   }
 
-  @Override public long computeReadId() { return chunk.computeId(); }
+  @Override
+  public long computeReadId() {
+    return chunk.computeId();
+  }
 
-@Override public void encode(ByteBuf output) {
+  @Override
+  public void encode(ByteBuf output) {
     chunk.encode(output);
     WirePrimitives.writeBytes(output, buckets.toByteArray());
     WirePrimitives.writeList(

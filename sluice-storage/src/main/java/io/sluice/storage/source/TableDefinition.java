@@ -131,7 +131,7 @@ public final class TableDefinition {
   }
 
   /** Returns the rows that its delete files remove from each of {@code parts}. Blocks. */
- public List<RoaringBitmap> findDeletedRows(List<FilePart> parts, FooterCache footers) {
+  public List<RoaringBitmap> findDeletedRows(List<FilePart> parts, FooterCache footers) {
     long readerBytes =
         Math.min(
             MAX_READER_BYTES,
@@ -142,10 +142,13 @@ public final class TableDefinition {
             1,
             MAX_CONCURRENT_DELETE_READS);
     try (DeleteResolver resolver = new DeleteResolver(requireNonNull(binder), footers)) {
-      return parts.stream().map(this::decodeRange).gather(
+      return parts.stream()
+          .map(this::decodeRange)
+          .gather(
               Gatherers.mapConcurrent(
                   concurrency,
-                  range -> resolver.findDeletedRows(range, ParquetSource.readFooter(range, footers))))
+                  range ->
+                      resolver.findDeletedRows(range, ParquetSource.readFooter(range, footers))))
           .toList();
     }
   }
@@ -158,9 +161,15 @@ public final class TableDefinition {
     RowGroupRange range = decodeRange(part);
     Set<FileOverlay.DeleteFile> deletes = new LinkedHashSet<>(range.overlay().deletes());
     List<FileOverlay.DeleteFile> knownDeletes = decodeRange(known).overlay().deletes();
-    if (!deletes.containsAll(knownDeletes)) { return null; }
+    if (!deletes.containsAll(knownDeletes)) {
+      return null;
+    }
     knownDeletes.forEach(deletes::remove);
-    return new FilePart(part.id(), VectorHasher.hashWords(part.versionId(), known.versionId()), part.rowCount(), encodeRange(range.withDeletes(List.copyOf(deletes))));
+    return new FilePart(
+        part.id(),
+        VectorHasher.hashWords(part.versionId(), known.versionId()),
+        part.rowCount(),
+        encodeRange(range.withDeletes(List.copyOf(deletes))));
   }
 
   long estimateRetainedBytes() {

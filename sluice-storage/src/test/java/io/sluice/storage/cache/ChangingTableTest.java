@@ -19,7 +19,6 @@ import io.sluice.storage.scan.MorselCursor;
 import io.sluice.storage.scan.TableScan;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.FilePart;
-import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.Shard;
 import io.sluice.storage.source.ShardFilter;
 import io.sluice.storage.source.ShardKeys;
@@ -226,7 +225,11 @@ class ChangingTableTest {
   }
 
   private void announceSnapshot(BitSet columns) {
-    var _ = worker.getCache().getPreloader().loadArrivals(TestWorker.listManifests(snapshots.getLast().table()), columns);
+    var _ =
+        worker
+            .getCache()
+            .getPreloader()
+            .loadArrivals(TestWorker.listManifests(snapshots.getLast().table()), columns);
   }
 
   private void checkScan(Snapshot snapshot) {

@@ -1,26 +1,20 @@
 package io.sluice.storage.cache;
 
-import io.sluice.storage.segment.PeerRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.sluice.columnar.Value;
 import io.sluice.plan.ScanPredicate;
 import io.sluice.storage.DuckDbFiles;
 import io.sluice.storage.TestWorker;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableSnapshot;
-import io.sluice.storage.segment.ExtractRequest;
 import io.sluice.storage.segment.ExtractSource;
 import io.sluice.storage.source.ColumnConstraint;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -116,24 +110,15 @@ class SharedDecodingTest {
     assertThat(readBytes.get(2)).as("read after the third run").isEqualTo(readBytes.get(1));
   }
 
-  /** Lets the workers answer each other's requests, in their wire form, if they are available. */
+  /** Lets the workers answer each other's requests if they are available. */
   private void connectWorkers(BooleanSupplier isAvailable) {
     ExtractSource peers =
-        (request, timeout) -> {
-          if (!isAvailable.getAsBoolean()) {
-            return ExtractSource.NONE.sendRequest(request, timeout);
-          }
-          ByteBuf encoded = Unpooled.buffer();
-          request.encodeTagged(encoded);
-          ExtractServer.Extract extract =
-              workers
-                  .get(Math.floorMod(request.computeReadId(), WORKER_COUNT))
-                  .getCache()
-                  .getExtractServer()
-                  .createExtract(PeerRequest.decodeTagged(encoded));
-          extract.releaseAction().run();
-          return CompletableFuture.completedFuture(Optional.of(extract.content()));
-        };
+        (request, timeout) ->
+            isAvailable.getAsBoolean()
+                ? workers
+                    .get(Math.floorMod(request.computeReadId(), WORKER_COUNT))
+                    .answerRequest(request)
+                : ExtractSource.NONE.sendRequest(request, timeout);
     workers.forEach(worker -> worker.getCache().getLoader().setPeers(peers, WORKER_COUNT));
   }
 

@@ -16,9 +16,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
@@ -99,6 +103,65 @@ class IcebergTableTest extends CatalogFixture {
         UNION ALL (%1$s LIMIT 100)\
         """
             .formatted(ROWS));
+  }
+
+  @Test
+  void servesCompactedFilesWhileWorkersLoadTheirReplacement() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    String rows = ROWS.replace("12000", "70000");
+    DataFile first = writeDataFile("a", rows, 70_000);
+    table.newAppend().appendFile(first).commit();
+    RefreshingCatalog catalog = openCatalog();
+    DataFile second = writeDataFile("b", rows, 70_000);
+    table.newAppend().appendFile(second).commit();
+    String compactedRows = rows + " UNION ALL " + rows;
+    DataFile compacted = writeDataFile("c", compactedRows, 140_000);
+    table.newRewrite().deleteFile(first).deleteFile(second).addFile(compacted).commit();
+    appendFile("d", ROWS, "", FIELD_IDS);
+    String allRows = compactedRows + " UNION ALL " + ROWS;
+
+    List<Integer> partCounts = new ArrayList<>();
+    for (int refresh = 0; refresh < 4; refresh++) {
+      assertRows(catalog, allRows);
+      partCounts.add(countScannedParts(catalog));
+    }
+    assertThat(partCounts).containsExactly(3, 3, 3, 2);
+
+    table
+        .newRewrite()
+        .deleteFile(compacted)
+        .addFile(writeDataFile("e", compactedRows, 140_000))
+        .commit();
+    deleteTenant(1);
+    assertRows(catalog, "FROM (" + allRows + ") WHERE tenant_id <> 1");
+  }
+
+  @Test
+  void takesDeletedRowsFromAnotherWorker() throws Exception {
+    createTable(2, PartitionSpec.unpartitioned());
+    appendFile("a", ROWS, "", FIELD_IDS);
+    appendFile("b", ROWS + " WHERE i > 99", "", FIELD_IDS);
+    String allRows = "FROM (%1$s UNION ALL %1$s WHERE i > 99)".formatted(ROWS);
+    RefreshingCatalog catalog =
+        new TestWorker(directory.toString(), 1 << 28).getStorage().openCatalog("tenant_id");
+    assertRows(catalog, allRows);
+    TestWorker peer = new TestWorker(directory.toString(), 1 << 28);
+    worker.getCache().getLoader().setPeers((request, _) -> peer.answerRequest(request), 2);
+    long readBytes = worker.getCache().getReadBytes();
+
+    for (int tenant = 0; tenant < 2; tenant++) {
+      deleteTenant(tenant);
+      catalog.refreshSnapshot();
+      var _ =
+          worker
+              .getCache()
+              .getPreloader()
+              .loadArrivals(
+                  TestWorker.listManifests(catalog.getSnapshot().findTable("t")), new BitSet());
+      worker.runOperations();
+      assertRows(catalog, allRows + " WHERE tenant_id > " + tenant);
+    }
+    assertThat(worker.getCache().getReadBytes()).isEqualTo(readBytes);
   }
 
   @Test
@@ -325,6 +388,30 @@ class IcebergTableTest extends CatalogFixture {
                 .build())
         .commit();
     return path;
+  }
+
+  private DataFile writeDataFile(String name, String query, long rowCount) throws Exception {
+    Path path = files.writeFile("t/data/" + name + ".parquet", query, FIELD_IDS);
+    return DataFiles.builder(table.spec())
+        .withPath(path.toString())
+        .withFileSizeInBytes(Files.size(path))
+        .withRecordCount(rowCount)
+        .build();
+  }
+
+  private void deleteTenant(int tenant) throws Exception {
+    Path keys =
+        files.writeFile(
+            "t/data/keys" + tenant + ".parquet",
+            "SELECT " + tenant + " AS tenant_id",
+            "FIELD_IDS {tenant_id: 2}");
+    table.newRowDelta().addDeletes(describeDeletes(keys).ofEqualityDeletes(2).build()).commit();
+  }
+
+  private static int countScannedParts(RefreshingCatalog catalog) {
+    return TestWorker.listManifests(catalog.getSnapshot().findTable("t")).stream()
+        .mapToInt(manifest -> manifest.parts().size())
+        .sum();
   }
 
   private FileMetadata.Builder describeDeletes(Path path) throws IOException {

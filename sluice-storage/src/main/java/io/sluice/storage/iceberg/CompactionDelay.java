@@ -1,0 +1,131 @@
+package io.sluice.storage.iceberg;
+
+import io.sluice.runtime.error.QueryException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataOperations;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.util.PropertyUtil;
+import org.apache.iceberg.util.SnapshotUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the input files of a compaction in one table's listings while workers load its output. Not
+ * thread-safe.
+ *
+ * <p>A {@code replace} commit changes no rows. If only appends follow it, the files of its parent
+ * and of those appends therefore hold exactly the rows of the current snapshot.
+ */
+public final class CompactionDelay {
+  /** Fewer rows are loaded before their snapshot is published. */
+  private static final long MIN_ROW_COUNT = 128 * 1024;
+
+  private static final Duration MAX_DELAY = Duration.ofSeconds(4);
+
+  /** A query that finds an input file deleted forces refreshes, and has more retries than this. */
+  private static final int MAX_LISTING_COUNT = 3;
+
+  private @Nullable IcebergVersion listedVersion;
+  private @Nullable Compaction compaction;
+  private int listingCount;
+
+  /**
+   * The files that queries read.
+   *
+   * @param upcomingFiles will soon replace some of them
+   */
+  public record Listing(List<IcebergFile> files, List<IcebergFile> upcomingFiles) {}
+
+  private record Compaction(
+      List<IcebergFile> filesBefore, List<IcebergFile> filesAfter, long deadlineNanos) {}
+
+  /** Lists the current snapshot of {@code metadata}. Blocks while {@code lister} runs. */
+  public Listing listFiles(
+      TableMetadata metadata,
+      IcebergVersion version,
+      long nanos,
+      Function<@Nullable Snapshot, List<IcebergFile>> lister) {
+    compaction = findCompaction(metadata, version, nanos, lister);
+    listedVersion = version;
+    List<IcebergFile> files = lister.apply(metadata.currentSnapshot());
+    if (compaction == null) {
+      return new Listing(files, List.of());
+    }
+    listingCount++;
+    return new Listing(
+        Stream.concat(
+                compaction.filesBefore().stream(), subtractFiles(files, compaction.filesAfter()))
+            .toList(),
+        subtractFiles(compaction.filesAfter(), compaction.filesBefore()).toList());
+  }
+
+  private @Nullable Compaction findCompaction(
+      TableMetadata metadata,
+      IcebergVersion version,
+      long nanos,
+      Function<@Nullable Snapshot, List<IcebergFile>> lister) {
+    if (listedVersion == null || !isSuccessor(metadata, version, listedVersion)) {
+      return null;
+    }
+    for (Snapshot snapshot : SnapshotUtil.ancestorsOf(version.snapshotId(), metadata::snapshot)) {
+      if (snapshot.snapshotId() == listedVersion.snapshotId()) {
+        break;
+      } else if (!DataOperations.APPEND.equals(snapshot.operation())) {
+        return isLargeCompaction(snapshot)
+            ? readCompaction(metadata, snapshot, nanos, lister)
+            : null;
+      }
+    }
+    return compaction != null
+            && listingCount < MAX_LISTING_COUNT
+            && nanos - compaction.deadlineNanos() < 0
+        ? compaction
+        : null;
+  }
+
+  private @Nullable Compaction readCompaction(
+      TableMetadata metadata,
+      Snapshot snapshot,
+      long nanos,
+      Function<@Nullable Snapshot, List<IcebergFile>> lister) {
+    listingCount = 0;
+    try {
+      return new Compaction(
+          lister.apply(metadata.snapshot(snapshot.parentId())),
+          lister.apply(snapshot),
+          nanos + MAX_DELAY.toNanos());
+    } catch (QueryException _) {
+      // The earlier snapshots may have expired, which does not affect the current one.
+      return null;
+    }
+  }
+
+  private static boolean isSuccessor(
+      TableMetadata metadata, IcebergVersion version, IcebergVersion previous) {
+    return metadata.currentSnapshot() != null
+        && Objects.equals(version.tableUuid(), previous.tableUuid())
+        && version.schema().equals(previous.schema())
+        && SnapshotUtil.isAncestorOf(
+            version.snapshotId(), previous.snapshotId(), metadata::snapshot);
+  }
+
+  private static boolean isLargeCompaction(Snapshot snapshot) {
+    return DataOperations.REPLACE.equals(snapshot.operation())
+        && PropertyUtil.propertyAsLong(snapshot.summary(), SnapshotSummary.ADDED_RECORDS_PROP, 0)
+            >= MIN_ROW_COUNT;
+  }
+
+  private static Stream<IcebergFile> subtractFiles(
+      List<IcebergFile> files, List<IcebergFile> others) {
+    Set<String> locations =
+        others.stream().map(file -> file.object().location()).collect(Collectors.toSet());
+    return files.stream().filter(file -> !locations.contains(file.object().location()));
+  }
+}
