@@ -20,6 +20,7 @@ abstract sealed class CacheItem permits Segment, FileGroup, SharedDictionary, Ca
   // Hints for eviction. A stale read only changes which item is evicted.
   boolean isProtected;
   long lastUseNanos;
+  long probationStartNanos;
 
   /** Prevents eviction until {@link #releasePin}. Returns false if the item has been evicted. */
   public final boolean tryPin() {
@@ -66,33 +67,33 @@ abstract sealed class CacheItem permits Segment, FileGroup, SharedDictionary, Ca
     return pinCount.get() == EVICTED;
   }
 
-  /** Like {@link #tryEvict}, but of an item with several columns it drops only the rarest. */
-  final long tryShrink() {
+  /**
+   * Like {@link #tryEvict}, but keeps the parts of the item whose value exceeds {@code maxValue}.
+   */
+  final long tryShrink(double maxValue) {
     if (!pinCount.compareAndSet(0, SHRINKING)) {
       return -1;
     }
     long droppedBytes;
     try {
-      droppedBytes = dropRarestColumn();
+      droppedBytes = dropParts(maxValue);
     } finally {
       pinCount.set(0);
     }
-    return droppedBytes > 0 ? droppedBytes : tryEvict();
+    return droppedBytes >= 0 ? droppedBytes : tryEvict();
   }
 
-  /** Returns how often queries have recently used the item's least used column. */
-  double estimateFrequency(FrequencySketch sketch) {
+  /** Returns the cost of the misses that one byte of the item's least valuable part saves. */
+  double estimateValue() {
     return Double.MAX_VALUE;
   }
 
-  /** Returns how often queries have recently used the item's most used column. */
-  double estimatePeakFrequency(FrequencySketch sketch) {
-    return Double.MAX_VALUE;
-  }
-
-  /** Returns the bytes to release, or 0 unless the item has several columns. Nobody has a pin. */
-  long dropRarestColumn() {
-    return 0;
+  /**
+   * Drops the parts whose value is at most {@code maxValue}, and returns the bytes to release.
+   * Returns -1 instead if no part would remain. Nobody has a pin.
+   */
+  long dropParts(double maxValue) {
+    return -1;
   }
 
   /** Removes the evicted item from its owner, and returns the bytes of items evicted with it. */

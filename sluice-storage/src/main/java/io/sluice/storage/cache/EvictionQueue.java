@@ -15,18 +15,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cache's memory and the order in which items give it back. Thread-safe.
  *
- * <p>Items start in the probationary queue, which is evicted first. Those that a selective scan has
- * used move to the protected queue when they reach its head. There, the least frequently used
- * column of the next few segments is evicted. While that is necessary, a segment is admitted to the
- * protected queue only if it is more frequent than what it would displace, as in TinyLFU. The
- * others are freed right after their scan, when the garbage collector has not yet copied them. A
- * hit takes no lock.
+ * <p>Items start in the probationary queue, which is evicted first, and a segment returns to it
+ * when it gains a column. Those that a selective scan has used move to the protected queue when
+ * they reach its head. There, the least valuable column of the next few segments is evicted. While
+ * that is necessary, a column is admitted to the protected queue only if it is more valuable than
+ * what it would displace, as in TinyLFU. The others are freed right after their scan, when the
+ * garbage collector has not yet copied them. A hit takes no lock.
  */
 final class EvictionQueue {
   /** The share of the pool up to which loads that may not evict fill it. */
   private static final double FREE_MEMORY_LIMIT = 0.85;
 
   private static final int SAMPLE_SIZE = 16;
+
+  /** An item that has been on probation for this long shows that memory is not short. */
+  private static final long MAX_PROBATION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** Items unused for this long make room even for loads that may not evict. */
   private static final long PROBATIONARY_IDLE_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -63,7 +66,15 @@ final class EvictionQueue {
   /** Queues an item that the caller has pinned. */
   synchronized void addItem(CacheItem item) {
     item.lastUseNanos = clock.getNanos();
+    item.probationStartNanos = item.lastUseNanos;
     (item.isProtected ? getProtectedItems(item) : probationaryItems).add(item);
+  }
+
+  /** Makes the columns that are added to the pinned {@code segment} subject to admission. */
+  synchronized void restartProbation(Segment segment) {
+    segment.probationStartNanos = clock.getNanos();
+    getProtectedItems(segment).remove(segment);
+    probationaryItems.addLast(segment);
   }
 
   FrequencySketch getSketch() {
@@ -129,8 +140,7 @@ final class EvictionQueue {
     synchronized (this) {
       CacheItem victim = includeProtected ? sampleVictim() : null;
       evictedBytes =
-          evictProbationary(
-              bytes, victim instanceof Segment ? victim.estimateFrequency(sketch) : 0);
+          evictProbationary(bytes, victim instanceof Segment ? victim.estimateValue() : 0);
       if (includeProtected) {
         evictedBytes += evictProtected(bytes - evictedBytes);
       }
@@ -140,18 +150,21 @@ final class EvictionQueue {
   }
 
   @GuardedBy("this")
-  private long evictProbationary(long bytes, double admissionFrequency) {
+  private long evictProbationary(long bytes, double victimValue) {
+    long nanos = clock.getNanos();
     long evictedBytes = 0;
     for (int turns = probationaryItems.size(); turns > 0 && evictedBytes < bytes; turns--) {
       CacheItem item = probationaryItems.removeFirst();
-      boolean isAdmitted =
-          item.isProtected && item.estimatePeakFrequency(sketch) >= admissionFrequency;
-      long itemBytes = isAdmitted ? -1 : item.tryEvict();
-      if (itemBytes < 0) {
-        (isAdmitted ? getProtectedItems(item) : probationaryItems).add(item);
-      } else {
-        evictedBytes += itemBytes;
+      double admissionValue =
+          nanos - item.probationStartNanos < MAX_PROBATION_NANOS ? victimValue : 0;
+      long itemBytes =
+          !item.isProtected
+              ? item.tryEvict()
+              : item.estimateValue() < admissionValue ? item.tryShrink(admissionValue) : 0;
+      if (!item.isEvicted()) {
+        (itemBytes < 0 ? probationaryItems : getProtectedItems(item)).add(item);
       }
+      evictedBytes += Math.max(0, itemBytes);
     }
     return evictedBytes;
   }
@@ -162,7 +175,7 @@ final class EvictionQueue {
     for (int pinnedCount = 0;
         evictedBytes < bytes && pinnedCount < Math.max(bulkItems.size(), smallItems.size()); ) {
       CacheItem victim = sampleVictim();
-      long itemBytes = victim == null ? -1 : victim.tryShrink();
+      long itemBytes = victim == null ? -1 : victim.tryShrink(victim.estimateValue());
       if (victim == null || itemBytes < 0) {
         pinnedCount += SAMPLE_SIZE;
       } else {
@@ -176,19 +189,19 @@ final class EvictionQueue {
     return evictedBytes;
   }
 
-  /** Moves the next protected items to the tail, and returns the least frequent unpinned one. */
+  /** Moves the next protected items to the tail, and returns the least valuable unpinned one. */
   @GuardedBy("this")
   private @Nullable CacheItem sampleVictim() {
     CacheItem victim = null;
-    double victimFrequency = 0;
+    double victimValue = 0;
     for (SequencedSet<CacheItem> items : List.of(bulkItems, smallItems)) {
       for (int count = Math.min(SAMPLE_SIZE, items.size()); count > 0; count--) {
         CacheItem item = items.getFirst();
         items.addLast(item);
-        double frequency = item.estimateFrequency(sketch);
-        if ((victim == null || frequency < victimFrequency) && !item.isPinned()) {
+        double value = item.estimateValue();
+        if ((victim == null || value < victimValue) && !item.isPinned()) {
           victim = item;
-          victimFrequency = frequency;
+          victimValue = value;
         }
       }
     }

@@ -112,6 +112,11 @@ final class GroupWriter implements AutoCloseable {
       List<SegmentKey> keys, List<CachedColumn> columns, Supplier<SegmentBuilder> builder) {
     List<SegmentKey> absentKeys =
         keys.stream().filter(key -> !tryPinSegment(key) && !tryRestoreSegment(key)).toList();
+    for (Segment segment : segments) {
+      if (segment.isProtected && !segment.hasColumns(columns)) {
+        group.getResources().queue().restartProbation(segment);
+      }
+    }
     if (!absentKeys.isEmpty()) {
       Iterator<SourceRows> located =
           builder.get().locateSegments(absentKeys, group::locateKey).iterator();

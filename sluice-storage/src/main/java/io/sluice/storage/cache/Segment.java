@@ -20,6 +20,9 @@ public final class Segment extends CacheItem {
   private static final int OVERHEAD_BYTES = 384;
   private static final int SMALL_GROUP_WEIGHT = 1024;
 
+  /** Apart from its bytes, a miss of a column costs as much as reading this many. */
+  private static final double FIXED_MISS_BYTES = 64 * 1024;
+
   /** Equal exactly as long as the rows and their order are, on any worker. */
   public record Identity(long groupId, SegmentKey key, long membershipHash) {}
 
@@ -158,28 +161,43 @@ public final class Segment extends CacheItem {
   }
 
   @Override
-  double estimateFrequency(FrequencySketch sketch) {
-    return estimateColumnFrequency(sketch, findColumn(false));
-  }
-
-  @Override
-  double estimatePeakFrequency(FrequencySketch sketch) {
-    return estimateColumnFrequency(sketch, findColumn(true));
-  }
-
-  @Override
-  long dropRarestColumn() {
-    CachedColumn rarest = findColumn(false);
-    if (rarest == null || rarest == findColumn(true)) {
-      return 0;
+  double estimateValue() {
+    double frequency = estimateFrequency();
+    double minValue = Double.MAX_VALUE;
+    @Nullable EncodedColumn[] loaded = columns;
+    for (int index = 0; index < loaded.length; index++) {
+      EncodedColumn encoded = loaded[index];
+      if (encoded != null && index != group.getLayout().tenantColumnIndex()) {
+        minValue = Math.min(minValue, frequency * estimateWeight(index, encoded));
+      }
     }
-    long columnBytes = getColumn(rarest).getRetainedBytes();
+    return minValue == Double.MAX_VALUE ? frequency : minValue;
+  }
+
+  /** All scans read the tenant column, so it stays as long as any other. */
+  @Override
+  long dropParts(double maxValue) {
+    double frequency = estimateFrequency();
     @Nullable EncodedColumn[] remaining = columns.clone();
-    remaining[rarest.getIndex()] = null;
+    long droppedBytes = 0;
+    boolean hasRemaining = false;
+    for (int index = 0; index < remaining.length; index++) {
+      EncodedColumn encoded = remaining[index];
+      if (encoded == null || index == group.getLayout().tenantColumnIndex()) {
+        continue;
+      } else if (frequency * estimateWeight(index, encoded) > maxValue) {
+        hasRemaining = true;
+      } else {
+        droppedBytes += encoded.getRetainedBytes();
+        remaining[index] = null;
+      }
+    }
+    if (!hasRemaining) {
+      return -1;
+    }
     columns = remaining;
-    addReservedBytes(-columnBytes);
-    return columnBytes
-        + detachDictionaries(dictionary -> dictionary.getFamily() == rarest.getFamily());
+    addReservedBytes(-droppedBytes);
+    return droppedBytes + detachDictionaries(dictionary -> !usesDomain(dictionary.getDomain()));
   }
 
   @Override
@@ -202,25 +220,20 @@ public final class Segment extends CacheItem {
     return evictedBytes;
   }
 
-  /** Returns the most or the least used column, other than the tenant's, which all scans read. */
-  private @Nullable CachedColumn findColumn(boolean isMostUsed) {
-    @Nullable EncodedColumn[] loaded = columns;
-    CachedColumn found = null;
-    for (int index = 0; index < loaded.length; index++) {
-      CachedColumn column = loaded[index] == null ? null : group.getTable().getColumn(index);
-      if (column != null
-          && !column.isTenantColumn()
-          && (found == null || isMostUsed == (column.getScanShare() > found.getScanShare()))) {
-        found = column;
-      }
-    }
-    return found;
+  private boolean usesDomain(DictionaryDomain domain) {
+    return Arrays.stream(columns)
+        .anyMatch(column -> column != null && column.getDomain() == domain);
+  }
+
+  /** Returns the factor by which a column's value differs from the segment's frequency. */
+  private double estimateWeight(int columnIndex, EncodedColumn encoded) {
+    return group.getTable().getColumn(columnIndex).getScanShare()
+        * (1 + FIXED_MISS_BYTES / encoded.getRetainedBytes());
   }
 
   /** A small group is not on disk, so a miss in it costs far more than its few rows take. */
-  private double estimateColumnFrequency(FrequencySketch sketch, @Nullable CachedColumn column) {
-    double frequency =
-        sketch.estimateFrequency(frequencyHash) * (column == null ? 1 : column.getScanShare());
+  private double estimateFrequency() {
+    double frequency = group.getResources().queue().getSketch().estimateFrequency(frequencyHash);
     return group.isRetired()
         ? -1
         : group.isSmall() ? SMALL_GROUP_WEIGHT * (frequency + 1) : frequency;
