@@ -1,6 +1,7 @@
 package io.sluice.columnar;
 
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * A growable vector that stores each row's value. It is its own builder: a producer either appends
@@ -17,6 +18,18 @@ public abstract sealed class FlatVector extends ColumnVector
   private boolean[] nulls = NO_NULLS;
 
   private boolean hasNulls;
+
+  /** Returns the rows of one or more {@code vectors}, in arrays of the exact size. */
+  public static FlatVector concatenateVectors(List<FlatVector> vectors) {
+    FlatVector joined = vectors.getFirst().getLayout().createVector();
+    joined.ensureCapacity(vectors.stream().mapToInt(FlatVector::getRowCount).sum());
+    if (joined instanceof BytesVector strings) {
+      strings.reserveData(
+          vectors.stream().mapToLong(vector -> ((BytesVector) vector).getDataLength()).sum());
+    }
+    vectors.forEach(vector -> joined.appendRange(vector, 0, vector.getRowCount()));
+    return joined;
+  }
 
   @Override
   public final boolean mayHaveNulls() {

@@ -3,6 +3,8 @@ package io.sluice.runtime.io;
 import io.sluice.runtime.scheduler.TaskGroup;
 import io.sluice.runtime.scheduler.Waker;
 import java.util.concurrent.Callable;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs blocking operations outside the compute threads, in the priority order of their queries. */
@@ -22,6 +24,19 @@ public interface IoExecutor {
   /** Returns how many operations can run at once. */
   default int getThreadCount() {
     return 1;
+  }
+
+  /** Returns how many threads {@link #runSteps} would now use at most, the caller's included. */
+  default int countAvailableThreads() {
+    return 1;
+  }
+
+  /**
+   * Runs {@code step} for each index below the positive {@code stepCount}, and returns when all
+   * have ended. Idle threads take some of them, on behalf of the query whose operation is calling.
+   */
+  default void runSteps(int stepCount, IntConsumer step) {
+    IntStream.range(0, stepCount).forEach(step);
   }
 
   /** Runs {@code operation}, completes the returned future, and then calls {@code onCompletion}. */

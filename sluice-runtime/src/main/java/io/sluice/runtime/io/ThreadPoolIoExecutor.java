@@ -9,6 +9,7 @@ import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +28,9 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
 
   private record Request(@Nullable TaskGroup group, Runnable operation, int level, long sequence) {}
 
+  /** The operation that a thread of any pool is running. */
+  private static final ScopedValue<Request> CURRENT_REQUEST = ScopedValue.newInstance();
+
   private final ThreadMXBean threadClocks = ManagementFactory.getThreadMXBean();
   private final int threadCount;
   private final int maxLongCount;
@@ -36,6 +40,9 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
 
   @GuardedBy("this")
   private int runningLongCount;
+
+  @GuardedBy("this")
+  private int idleCount;
 
   @GuardedBy("this")
   private long sequence;
@@ -70,6 +77,24 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
     return threadCount;
   }
 
+  /** Other threads get no help, since they would wait for threads of a lower priority. */
+  @Override
+  public synchronized int countAvailableThreads() {
+    return CURRENT_REQUEST.isBound() && levels.stream().allMatch(ArrayDeque::isEmpty)
+        ? 1 + idleCount
+        : 1;
+  }
+
+  @Override
+  public void runSteps(int stepCount, IntConsumer step) {
+    ParallelSteps steps = new ParallelSteps(stepCount, step);
+    for (int count = Math.min(stepCount, countAvailableThreads()); count > 1; count--) {
+      execute(CURRENT_REQUEST.get().group(), steps::runQueuedSteps);
+    }
+    steps.runQueuedSteps();
+    steps.awaitSteps();
+  }
+
   /** Stops each thread after its current operation. Queued operations never run. */
   @Override
   public synchronized void close() {
@@ -96,7 +121,7 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
     }
     long startCpuNanos = threadClocks.getCurrentThreadCpuTime();
     try {
-      request.operation().run();
+      ScopedValue.where(CURRENT_REQUEST, request).run(request.operation());
     } catch (Throwable failure) {
       LOGGER.error("An I/O operation threw instead of reporting its failure", failure);
     }
@@ -121,7 +146,9 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
         startCount++;
         return request;
       }
+      idleCount++;
       wait();
+      idleCount--;
     }
     return null;
   }

@@ -109,6 +109,10 @@ final class BackgroundQueue {
     this.arrivalExecutor = action -> ioExecutor.execute(null, action);
   }
 
+  IoExecutor getIoExecutor() {
+    return ioExecutor;
+  }
+
   void setArrivalExecutor(Executor executor) {
     arrivalExecutor = executor;
   }

@@ -4,7 +4,10 @@ import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.store.MemoryBudget;
 
-/** The cache memory of one load. What the load does not hand to cache items returns on close. */
+/**
+ * The cache memory of one load. What the load does not hand to cache items returns on close.
+ * Thread-safe.
+ */
 final class LoadBudget implements MemoryBudget, AutoCloseable {
   /** Memory is taken from the pool in steps of this size, so that small buffers take no lock. */
   private static final long STEP_BYTES = 256 * 1024;
@@ -29,7 +32,7 @@ final class LoadBudget implements MemoryBudget, AutoCloseable {
   }
 
   @Override
-  public void reserve(long bytes) {
+  public synchronized void reserve(long bytes) {
     if (usedBytes + bytes > grantedBytes) {
       long missingBytes = Math.max(STEP_BYTES, usedBytes + bytes - grantedBytes);
       if (usedBytes + bytes > limitBytes || !queue.tryReserve(missingBytes, mayEvict)) {
@@ -42,7 +45,7 @@ final class LoadBudget implements MemoryBudget, AutoCloseable {
   }
 
   @Override
-  public void release(long bytes) {
+  public synchronized void release(long bytes) {
     usedBytes -= bytes;
   }
 
@@ -54,13 +57,13 @@ final class LoadBudget implements MemoryBudget, AutoCloseable {
   }
 
   /** Leaves it to the caller to release {@code bytes} of this budget's reservation. */
-  void detachBytes(long bytes) {
+  synchronized void detachBytes(long bytes) {
     usedBytes -= bytes;
     grantedBytes -= bytes;
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     queue.release(grantedBytes);
   }
 }

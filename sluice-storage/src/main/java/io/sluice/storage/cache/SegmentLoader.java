@@ -255,6 +255,7 @@ public final class SegmentLoader {
                 load.group().getLayout(),
                 load.group().getRowCount(),
                 openSource(load.group()),
+                steps.getIoExecutor(),
                 budget);
       }
       return builder;
@@ -268,7 +269,7 @@ public final class SegmentLoader {
               || !group.hasTenants()
               || group.hasOversizedChunk
               || group.getParts().size() == 1)) {
-        return new FileRowSource(group::openData);
+        return new FileRowSource(group::openData, steps.getIoExecutor());
       }
       return new ExtractRowSource(
           SourceChunk.divideParts(

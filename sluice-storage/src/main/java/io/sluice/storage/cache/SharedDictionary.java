@@ -1,7 +1,6 @@
 package io.sluice.storage.cache;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
-import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.segment.DictionaryDomain;
@@ -86,7 +85,7 @@ final class SharedDictionary extends CacheItem {
           new SharedDictionary(
               family,
               key,
-              concatenateEntries(increments),
+              FlatVector.concatenateVectors(increments.stream().map(Increment::entries).toList()),
               increments.stream().mapToLong(Increment::checkpoint).toArray());
     }
     budget.reserveForItem(OVERHEAD_BYTES + restored.domain.getRetainedBytes(), restored);
@@ -190,19 +189,6 @@ final class SharedDictionary extends CacheItem {
   long detachItem() {
     family.removeDictionary(this);
     return 0;
-  }
-
-  /** Returns the entries of all {@code increments}, in arrays of the exact size. */
-  private static FlatVector concatenateEntries(List<Increment> increments) {
-    List<FlatVector> vectors = increments.stream().map(Increment::entries).toList();
-    FlatVector entries = vectors.getFirst().getLayout().createVector();
-    entries.ensureCapacity(vectors.stream().mapToInt(FlatVector::getRowCount).sum());
-    if (entries instanceof BytesVector strings) {
-      strings.reserveData(
-          vectors.stream().mapToLong(vector -> ((BytesVector) vector).getDataLength()).sum());
-    }
-    vectors.forEach(vector -> entries.appendRange(vector, 0, vector.getRowCount()));
-    return entries;
   }
 
   private static RecordKey createRecordKey(ColumnFamily family, Key key, long checkpoint) {

@@ -149,8 +149,7 @@ final class ColumnStager {
     return dictionary == next;
   }
 
-  private static void scatterWords(
-      long[] words, int count, int[] destinations, int start, long[] target) {
+  static void scatterWords(long[] words, int count, int[] destinations, int start, long[] target) {
     for (int index = 0; index < count; index++) {
       target[destinations[start + index]] = words[index];
     }
@@ -184,7 +183,7 @@ final class ColumnStager {
     }
   }
 
-  private static void scatterIndexes(
+  static void scatterIndexes(
       int[] codes, int firstEntry, int count, int[] destinations, int start, int[] target) {
     for (int index = 0; index < count; index++) {
       target[destinations[start + index]] = firstEntry + codes[index];

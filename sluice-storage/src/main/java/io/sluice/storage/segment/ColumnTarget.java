@@ -1,6 +1,9 @@
 package io.sluice.storage.segment;
 
-/** Receives one column of each segment of a load, and says how to encode it. */
+/**
+ * Receives one column of each segment of a load, and says how to encode it. Different segments may
+ * be passed concurrently.
+ */
 public interface ColumnTarget {
   /** Returns whether other segments of the column have dictionaries. */
   boolean hasDictionaries();

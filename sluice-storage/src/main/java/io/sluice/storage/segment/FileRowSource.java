@@ -2,6 +2,7 @@ package io.sluice.storage.segment;
 
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Value;
+import io.sluice.runtime.io.IoExecutor;
 import io.sluice.storage.source.ColumnBounds;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.Shard;
@@ -13,15 +14,18 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a file group's own files, which it opens only if a load needs them. */
 public final class FileRowSource extends RowSource {
   private final Supplier<SourceData> opener;
+  private final IoExecutor executor;
 
-  public FileRowSource(Supplier<SourceData> opener) {
+  public FileRowSource(Supplier<SourceData> opener, IoExecutor executor) {
     this.opener = opener;
+    this.executor = executor;
   }
 
   /** Returns the row groups that may hold rows of {@code keys}. */
@@ -91,16 +95,23 @@ public final class FileRowSource extends RowSource {
                 index.getLayout(),
                 columnIndex,
                 () -> measureRange(index.getSummary(columnIndex).bounds()));
-    try (SourceReader reader = data.createReader(budget)) {
-      reader.announceReads(rows.findRowGroups(index), columnIndex);
-      return ColumnStager.stageFileRows(
-          index,
-          columnIndex,
-          isIndexed,
-          new SourceCursor(reader, index, columnIndex),
-          rows,
-          budget);
-    }
+    BiFunction<RowPlacement, MemoryBudget, StagedColumn> stager =
+        (range, rangeBudget) -> {
+          try (SourceReader reader = data.createReader(rangeBudget)) {
+            reader.announceReads(range.findRowGroups(index), columnIndex);
+            return ColumnStager.stageFileRows(
+                index,
+                columnIndex,
+                isIndexed,
+                new SourceCursor(reader, index, columnIndex),
+                range,
+                rangeBudget);
+          }
+        };
+    int threadCount = SegmentBuilder.countThreads(rows.rowCount(), executor);
+    return threadCount == 1
+        ? stager.apply(rows, budget)
+        : new ParallelStager(index, rows, threadCount, executor).stageColumn(stager, budget);
   }
 
   private static double measureRange(ColumnBounds bounds) {

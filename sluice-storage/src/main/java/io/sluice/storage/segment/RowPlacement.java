@@ -112,13 +112,8 @@ record RowPlacement(int[] sourceRows, int[] destinations, int rowCount, boolean 
     return rowGroups;
   }
 
-  /** Returns the source rows that lie in {@code [firstRow, endRow)}. */
-  int[] copyRows(int firstRow, int endRow) {
-    return Arrays.copyOfRange(sourceRows, findPosition(firstRow), findPosition(endRow));
-  }
-
   /** Returns the number of source rows below {@code row}. */
-  private int findPosition(int row) {
+  int findPosition(int row) {
     int found = Arrays.binarySearch(sourceRows, 0, rowCount, row);
     return found >= 0 ? found : -found - 1;
   }

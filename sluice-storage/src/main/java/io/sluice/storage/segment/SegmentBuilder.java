@@ -3,6 +3,7 @@ package io.sluice.storage.segment;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Value;
+import io.sluice.runtime.io.IoExecutor;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +23,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentBuilder {
   private static final int BYTES_PER_COUNTED_TENANT = 160;
+  private static final int MIN_ROWS_PER_THREAD = 128 * 1024;
+
+  /** Works on the segments in {@code [start, end)}. */
+  @FunctionalInterface
+  private interface RangeAction {
+    void processRange(int start, int end);
+  }
+
   private final RowSource source;
   private final int sourceRowCount;
   private final TableLayout layout;
+  private final IoExecutor executor;
   private final MemoryBudget budget;
   private final ScopedBudget placementBudget;
   private List<SourceRows> placedSegments = List.of();
@@ -37,9 +48,16 @@ public final class SegmentBuilder {
   private List<SourceRows> timedSegments = List.of();
   private final ScopedBudget timeBudget;
 
-  /** Creates a builder for a file group of {@code sourceRowCount} rows. */
+  /**
+   * Creates a builder for a file group of {@code sourceRowCount} rows. The budget is thread-safe.
+   */
   public SegmentBuilder(
-      TableLayout layout, int sourceRowCount, RowSource source, MemoryBudget budget) {
+      TableLayout layout,
+      int sourceRowCount,
+      RowSource source,
+      IoExecutor executor,
+      MemoryBudget budget) {
+    this.executor = executor;
     this.source = source;
     this.sourceRowCount = sourceRowCount;
     this.layout = layout;
@@ -106,21 +124,14 @@ public final class SegmentBuilder {
               ? sortedTimes
               : source.stageColumn(
                   columnIndex, target.hasDictionaries(), placeSegments(segments), scratch);
-      int maxRowCount = segments.stream().mapToInt(SourceRows::getRowCount).max().orElse(0);
-      ColumnEncoder encoder =
-          new ColumnEncoder(layout.getType(columnIndex), staged, maxRowCount, scratch);
-      // Covers one segment's column until the target has reserved it.
-      scratch.reserve(
-          Math.min(
-                  staged.entries().getRetainedBytes(),
-                  (long) maxRowCount * EncodedColumn.getMeanValueBytes(staged.entries()))
-              + (long) Integer.BYTES * maxRowCount);
-      for (int index = 0, start = 0; index < segments.size(); index++) {
-        int end = start + segments.get(index).getRowCount();
-        target.addColumn(
-            index, encoder.encodeForCache(start, end, target.requiresDictionary(index)));
-        start = end;
+      int[] offsets = new int[segments.size() + 1];
+      for (int index = 0; index < segments.size(); index++) {
+        offsets[index + 1] = offsets[index] + segments.get(index).getRowCount();
       }
+      processSegments(
+          offsets,
+          (start, end) ->
+              encodeSegments(layout.getType(columnIndex), staged, offsets, start, end, target));
       if (isTime) {
         sortedTimes = null;
         timeBudget.close();
@@ -131,6 +142,50 @@ public final class SegmentBuilder {
   /** Encodes the tenant column of a segment that has only {@code tenant}, without reading it. */
   public static EncodedColumn buildTenantColumn(DataType type, Value tenant, int rowCount) {
     return ColumnEncoder.encodeConstant(type, tenant, rowCount);
+  }
+
+  /** Returns among how many threads to divide the work on {@code rowCount} rows. */
+  static int countThreads(int rowCount, IoExecutor executor) {
+    return Math.clamp(rowCount / MIN_ROWS_PER_THREAD, 1, executor.countAvailableThreads());
+  }
+
+  /** Divides the segments that start at {@code offsets} among threads, by their rows. */
+  private void processSegments(int[] offsets, RangeAction action) {
+    int segmentCount = offsets.length - 1;
+    int rowsPerThread = 1 + offsets[segmentCount] / countThreads(offsets[segmentCount], executor);
+    int[] starts =
+        IntStream.rangeClosed(0, segmentCount)
+            .filter(index ->
+                index == 0
+                    || index == segmentCount
+                    || offsets[index] / rowsPerThread > offsets[index - 1] / rowsPerThread)
+            .toArray();
+    executor.runSteps(
+        starts.length - 1, range -> action.processRange(starts[range], starts[range + 1]));
+  }
+
+  private void encodeSegments(
+      DataType type, StagedColumn staged, int[] offsets, int start, int end, ColumnTarget target) {
+    try (ScopedBudget scratch = new ScopedBudget(budget)) {
+      int maxRowCount =
+          IntStream.range(start, end)
+              .map(index -> offsets[index + 1] - offsets[index])
+              .max()
+              .orElse(0);
+      ColumnEncoder encoder = new ColumnEncoder(type, staged, maxRowCount, scratch);
+      // Covers one segment's column until the target has reserved it.
+      scratch.reserve(
+          Math.min(
+                  staged.entries().getRetainedBytes(),
+                  (long) maxRowCount * EncodedColumn.getMeanValueBytes(staged.entries()))
+              + (long) Integer.BYTES * maxRowCount);
+      for (int index = start; index < end; index++) {
+        target.addColumn(
+            index,
+            encoder.encodeForCache(
+                offsets[index], offsets[index + 1], target.requiresDictionary(index)));
+      }
+    }
   }
 
   private RowPlacement placeSegments(List<SourceRows> segments) {
@@ -176,9 +231,13 @@ public final class SegmentBuilder {
       // The sort moves no NULL flags.
       sortedTimes = staged.entries().mayHaveNulls() ? null : staged;
       long[] times = TimeSorter.getSortKeys(staged.entries());
-      for (int slot = 0; slot + 1 < offsets.length; slot++) {
-        TimeSorter.sortRows(times, rows, offsets[slot], offsets[slot + 1], scratch);
-      }
+      processSegments(
+          offsets,
+          (start, end) -> {
+            for (int slot = start; slot < end; slot++) {
+              TimeSorter.sortRows(times, rows, offsets[slot], offsets[slot + 1], budget);
+            }
+          });
     }
     return rows;
   }

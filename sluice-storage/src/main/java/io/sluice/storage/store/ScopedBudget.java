@@ -1,6 +1,9 @@
 package io.sluice.storage.store;
 
-/** A part of a budget that is released as a whole when the buffers of one step are dropped. */
+/**
+ * A part of a budget that is released as a whole when the buffers of one step are dropped.
+ * Thread-safe if its parent is.
+ */
 public final class ScopedBudget implements MemoryBudget, AutoCloseable {
   private final MemoryBudget parent;
   private long reservedBytes;
@@ -10,19 +13,19 @@ public final class ScopedBudget implements MemoryBudget, AutoCloseable {
   }
 
   @Override
-  public void reserve(long bytes) {
+  public synchronized void reserve(long bytes) {
     parent.reserve(bytes);
     reservedBytes += bytes;
   }
 
   @Override
-  public void release(long bytes) {
+  public synchronized void release(long bytes) {
     parent.release(bytes);
     reservedBytes -= bytes;
   }
 
   /** Grows the reservation to at least {@code bytes}. */
-  public void reserveAtLeast(long bytes) {
+  public synchronized void reserveAtLeast(long bytes) {
     if (bytes > reservedBytes) {
       reserve(bytes - reservedBytes);
     }
@@ -30,7 +33,7 @@ public final class ScopedBudget implements MemoryBudget, AutoCloseable {
 
   /** Releases every byte. The budget remains usable. */
   @Override
-  public void close() {
+  public synchronized void close() {
     release(reservedBytes);
   }
 }
