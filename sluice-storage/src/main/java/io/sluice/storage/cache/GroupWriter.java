@@ -104,14 +104,16 @@ final class GroupWriter implements AutoCloseable {
   }
 
   /**
-   * Loads what the segments of the claimed {@code keys} lack.
+   * Loads what the claimed segments of {@code load} lack.
    *
    * @param builder supplies the same builder whenever rows have to be decoded
    */
-  void loadSegments(
-      List<SegmentKey> keys, List<CachedColumn> columns, Supplier<SegmentBuilder> builder) {
+  void loadSegments(SegmentLoad load, Supplier<SegmentBuilder> builder) {
+    List<CachedColumn> columns = load.columns();
     List<SegmentKey> absentKeys =
-        keys.stream().filter(key -> !tryPinSegment(key) && !tryRestoreSegment(key)).toList();
+        load.listKeys().stream()
+            .filter(key -> !tryPinSegment(key) && !tryRestoreSegment(key))
+            .toList();
     for (Segment segment : segments) {
       if (segment.isProtected && !segment.hasColumns(columns)) {
         group.getResources().queue().restartProbation(segment);
@@ -119,7 +121,10 @@ final class GroupWriter implements AutoCloseable {
     }
     if (!absentKeys.isEmpty()) {
       Iterator<SourceRows> located =
-          builder.get().locateSegments(absentKeys, group::locateKey).iterator();
+          builder
+              .get()
+              .locateSegments(absentKeys, group::locateKey, (int) load.rowCount())
+              .iterator();
       for (SegmentKey key : absentKeys) {
         SourceRows rows = located.next();
         budget.release(rows.getRetainedBytes());

@@ -193,7 +193,7 @@ public final class SegmentLoader {
                 readDirectories(writer, load.buckets(), builder);
               }
               load.group().recordLoad(load.buckets(), load.columns());
-              writer.loadSegments(load.listKeys(), load.columns(), builder::getBuilder);
+              writer.loadSegments(load, builder::getBuilder);
               List<Segment> loaded = writer.takeSegments();
               // While memory is being filled, the writes are left to the pass that follows.
               if (cause != LoadCause.OVERFLOW

@@ -11,8 +11,10 @@ import io.sluice.columnar.Value;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
+import io.sluice.storage.store.ScratchBudget;
+import java.util.Arrays;
+import java.util.SplittableRandom;
 import java.util.function.DoubleSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Chooses and builds the encoding of each segment's rows of one staged column. */
 final class ColumnEncoder {
@@ -22,10 +24,11 @@ final class ColumnEncoder {
   /** The values of a small segment may still recur in the tenant's other segments. */
   private static final double MAX_DISTINCT_SMALL_SHARE = 0.95;
 
-  /** It is also abandoned if nearly all of this many first rows are distinct. */
-  private static final int SAMPLE_ROW_COUNT = 1 << 16;
+  private static final int MAX_SMALL_ROW_COUNT = 1 << 16;
 
-  private static final double MAX_DISTINCT_SAMPLE_SHARE = 0.97;
+  /** A sample has this many times the square root of the row count. */
+  private static final int SAMPLE_FACTOR = 8;
+
   private static final int MAX_INITIAL_DISTINCT_COUNT = 16 * 1024;
 
   /**
@@ -43,11 +46,14 @@ final class ColumnEncoder {
   private final StagedColumn staged;
 
   private final MemoryBudget budget;
-  private @Nullable ValueInterner interner;
+  private final ValueInterner interner;
   private final int[] codes;
 
   /** The entries that the current segment uses, in the order of their first occurrence. */
   private final int[] usedEntries;
+
+  /** The code of each of {@link #usedEntries}. */
+  private final int[] codesByPosition;
 
   /** For each staged entry, its position in {@link #usedEntries} plus one, or 0. */
   private final int[] positionsByEntry;
@@ -57,15 +63,20 @@ final class ColumnEncoder {
     int entryCount = staged.entryIndexes() == null ? 0 : staged.entries().getRowCount();
     int maxUsedCount = Math.min(maxRowCount, entryCount) + 1;
     int sharedCount = staged.hasDictionaryEntries() ? entryCount : 0;
-    budget.reserve((long) Integer.BYTES * (maxRowCount + sharedCount + 2L * maxUsedCount));
     this.type = type;
     this.staged = staged;
 
     this.budget = budget;
 
-    this.codes = new int[maxRowCount];
-    this.usedEntries = new int[maxUsedCount];
-    this.positionsByEntry = new int[sharedCount];
+    this.codes = budget.allocateInts(maxRowCount);
+    this.usedEntries = budget.allocateInts(maxUsedCount);
+    this.codesByPosition = budget.allocateInts(maxUsedCount);
+    this.positionsByEntry = budget.allocateInts(sharedCount);
+    Arrays.fill(positionsByEntry, 0, sharedCount, 0);
+    this.interner = new ValueInterner(type.getLayout(), budget);
+    int valueCount = Math.min(maxUsedCount, 2 * MAX_INITIAL_DISTINCT_COUNT);
+    interner.allocateValues(
+        valueCount, (valueCount - 1) * EncodedColumn.getMeanValueBytes(staged.entries()));
   }
 
   /**
@@ -139,17 +150,14 @@ final class ColumnEncoder {
     if (packDecimals(entryIndexes, start, rowCount) instanceof PackedColumn packed) {
       return packed;
     }
-    int usedCount = listUsedEntries(entryIndexes, start, rowCount);
-    if (interner == null) {
-      interner = new ValueInterner(type.getLayout(), budget);
-    }
-    int[] codesByPosition = internUsedEntries(interner, usedCount, rowCount, isKey);
-    if (codesByPosition == null) {
-      FlatVector values = type.createVector();
-      values.appendRows(staged.entries(), entryIndexes, start, rowCount);
-      return values instanceof Int64Vector integers
-          ? encodeNumbers(integers, 0, rowCount)
-          : new PlainColumn(values);
+    double maxShare =
+        isKey ? 1 : rowCount < MAX_SMALL_ROW_COUNT ? MAX_DISTINCT_SMALL_SHARE : MAX_DISTINCT_SHARE;
+    int usedCount =
+        isKey || mayRepeat(entryIndexes, start, rowCount, maxShare)
+            ? listUsedEntries(entryIndexes, start, rowCount)
+            : 0;
+    if (usedCount == 0 || internUsedEntries(usedCount) > Math.max(1, maxShare * rowCount)) {
+      return encodeDistinctValues(entryIndexes, start, rowCount);
     }
     FlatVector entries = type.createVector();
     entries.appendRange(interner.getValues(), 0, interner.getValues().getRowCount());
@@ -211,24 +219,46 @@ final class ColumnEncoder {
     return usedCount;
   }
 
-  /** Returns the code of each used entry, or null if too few values repeat for a dictionary. */
-  private int @Nullable [] internUsedEntries(
-      ValueInterner interner, int usedCount, int rowCount, boolean isKey) {
-    int[] codesByPosition = new int[usedCount];
-    int sampleCount = Math.min(usedCount, SAMPLE_ROW_COUNT);
-    interner.reset(Math.min(usedCount, MAX_INITIAL_DISTINCT_COUNT));
-    interner.internRows(staged.entries(), usedEntries, 0, sampleCount, codesByPosition);
-    boolean isSampleDistinct =
-        codes[Math.min(rowCount, SAMPLE_ROW_COUNT) - 1]
-                > MAX_DISTINCT_SAMPLE_SHARE * SAMPLE_ROW_COUNT
-            && interner.getValues().getRowCount() > MAX_DISTINCT_SAMPLE_SHARE * SAMPLE_ROW_COUNT;
-    if (isSampleDistinct && !isKey) {
-      return null;
+  private EncodedColumn encodeDistinctValues(int[] entryIndexes, int start, int rowCount) {
+    try (ScratchBudget scratch = new ScratchBudget(budget)) {
+      FlatVector values =
+          type.getLayout() == Layout.INT64
+              ? scratch.allocateVector(Layout.INT64, rowCount, 0)
+              : type.createVector();
+      values.appendRows(staged.entries(), entryIndexes, start, rowCount);
+      return values instanceof Int64Vector integers
+          ? encodeNumbers(integers, 0, rowCount)
+          : new PlainColumn(values);
     }
-    interner.internRows(staged.entries(), usedEntries, sampleCount, usedCount, codesByPosition);
-    double maxShare = rowCount < SAMPLE_ROW_COUNT ? MAX_DISTINCT_SMALL_SHARE : MAX_DISTINCT_SHARE;
-    return isKey || interner.getValues().getRowCount() <= Math.max(1, maxShare * rowCount)
-        ? codesByPosition
-        : null;
+  }
+
+  /**
+   * Returns false if a sample shows that far more than {@code maxShare} of the rows are distinct.
+   * If a share s of the rows repeats another, the sample has at least about s * SAMPLE_FACTOR^2
+   * repeats.
+   */
+  private boolean mayRepeat(int[] entryIndexes, int start, int rowCount, double maxShare) {
+    int stride = (int) Math.sqrt(rowCount) / SAMPLE_FACTOR;
+    if (stride <= 1 || staged.entries().getRowCount() < maxShare * rowCount) {
+      return true;
+    }
+    // Geometric gaps give every pair of rows the same chance, whether repeats are adjacent or
+    // periodic.
+    SplittableRandom random = new SplittableRandom(rowCount);
+    int sampleCount = 0;
+    for (int row = 0; row < rowCount; row += 1 + (int) ((stride - 1) * random.nextExponential())) {
+      codes[sampleCount++] = entryIndexes[start + row];
+    }
+    interner.reset(sampleCount);
+    interner.internRows(staged.entries(), codes, 0, sampleCount, codes);
+    return sampleCount - interner.getValues().getRowCount()
+        >= (1 - maxShare) * SAMPLE_FACTOR * SAMPLE_FACTOR / 4;
+  }
+
+  /** Sets the code of each used entry, and returns the number of distinct values. */
+  private int internUsedEntries(int usedCount) {
+    interner.reset(Math.min(usedCount, MAX_INITIAL_DISTINCT_COUNT));
+    interner.internRows(staged.entries(), usedEntries, 0, usedCount, codesByPosition);
+    return interner.getValues().getRowCount();
   }
 }

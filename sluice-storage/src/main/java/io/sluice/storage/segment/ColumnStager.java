@@ -1,11 +1,12 @@
 package io.sluice.storage.segment;
 
-import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Layout;
+import io.sluice.storage.source.ColumnSummary;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
@@ -18,9 +19,13 @@ final class ColumnStager {
 
   private static final int MAX_PREALLOCATED_BYTES = 512 << 20;
 
+  /** The entries get room for this many times the average of as many rows. */
+  private static final double CAPACITY_FACTOR = 1.125;
+
   private final RowPlacement placement;
   private final ScopedBudget entryBudget;
   private final FlatVector entries;
+  private final long initialEntryBytes;
   private final int @Nullable [] entryIndexes;
 
   /** The dictionary that was copied last, and the index of its first entry. */
@@ -35,19 +40,24 @@ final class ColumnStager {
       RowPlacement placement,
       MemoryBudget budget) {
     int rowCount = placement.rowCount();
-    budget.reserve((isIndexed ? Integer.BYTES : Long.BYTES + 1L) * rowCount);
+    Layout layout = index.getLayout().getType(columnIndex).getLayout();
     this.placement = placement;
     this.entryBudget = new ScopedBudget(budget);
-    this.entries = index.getLayout().getType(columnIndex).createVector();
-    this.entryIndexes = isIndexed ? new int[rowCount] : null;
-    if (!isIndexed) {
-      ((Int64Vector) entries).resetRows(rowCount);
-    } else if (entries instanceof BytesVector strings) {
-      long byteCount =
-          Math.min(index.estimateFileBytes(columnIndex, rowCount), MAX_PREALLOCATED_BYTES);
-      entryBudget.reserveAtLeast(byteCount);
-      strings.reserveData(byteCount);
+    this.entryIndexes = isIndexed ? budget.allocateInts(rowCount) : null;
+    if (isIndexed) {
+      double share = CAPACITY_FACTOR * rowCount / index.getRowCount();
+      ColumnSummary summary = index.getSummary(columnIndex);
+      this.entries =
+          budget.allocateVector(
+              layout,
+              (int) Math.min(rowCount, share * summary.summedDistinctCount()),
+              (int) Math.min(MAX_PREALLOCATED_BYTES, share * summary.byteCount()));
+    } else {
+      budget.reserve(rowCount);
+      this.entries = budget.allocateVector(layout, rowCount, 0);
+      entries.extendRows(rowCount);
     }
+    this.initialEntryBytes = entries.getRetainedBytes();
   }
 
   /**
@@ -126,16 +136,13 @@ final class ColumnStager {
         scatterIndexes(encoded.getCodes(), dictionaryStart, count, destinations, start, target);
       }
     } else {
-      if (start == 0) {
-        // A column that starts without a dictionary usually has an entry for every row.
-        entryBudget.reserveAtLeast(entries.getRetainedBytes() + (long) Long.BYTES * target.length);
-        entries.ensureCapacity(target.length);
-      }
       scatterAscending(entries.getRowCount(), count, destinations, start, target);
       entries.appendRange(chunk, 0, count);
     }
     // Half as much again covers the old array while the entries grow.
-    entryBudget.reserveAtLeast(entries.getRetainedBytes() * 3 / 2);
+    if (entries.getRetainedBytes() > initialEntryBytes) {
+      entryBudget.reserveAtLeast(entries.getRetainedBytes() * 3 / 2 - initialEntryBytes);
+    }
   }
 
   private boolean tryCopyDictionary(Dictionary next) {

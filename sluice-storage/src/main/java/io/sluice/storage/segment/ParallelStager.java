@@ -7,7 +7,7 @@ import io.sluice.columnar.Int64Vector;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.store.MemoryBudget;
-import io.sluice.storage.store.ScopedBudget;
+import io.sluice.storage.store.ScratchBudget;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -42,14 +42,13 @@ final class ParallelStager {
   StagedColumn stageColumn(
       BiFunction<RowPlacement, MemoryBudget, StagedColumn> stager, MemoryBudget budget) {
     StagedColumn[] ranges = new StagedColumn[starts.length - 1];
-    try (ScopedBudget scratch = new ScopedBudget(budget)) {
+    try (ScratchBudget scratch = new ScratchBudget(budget)) {
       executor.runSteps(
           ranges.length,
           range -> {
             int rowCount = starts[range + 1] - starts[range];
-            scratch.reserve((long) Integer.BYTES * rowCount);
-            int[] rows =
-                Arrays.copyOfRange(placement.sourceRows(), starts[range], starts[range + 1]);
+            int[] rows = scratch.allocateInts(rowCount);
+            System.arraycopy(placement.sourceRows(), starts[range], rows, 0, rowCount);
             ranges[range] =
                 stager.apply(RowPlacement.placeInOrder(rows, rowCount, scratch), scratch);
           });
@@ -60,8 +59,8 @@ final class ParallelStager {
   }
 
   private StagedColumn joinWords(StagedColumn[] ranges, MemoryBudget budget) {
-    budget.reserve((Long.BYTES + 1L) * placement.rowCount());
-    Int64Vector joined = new Int64Vector();
+    budget.reserve(placement.rowCount());
+    Int64Vector joined = new Int64Vector(budget.allocateLongs(placement.rowCount()));
     long[] words = joined.resetRows(placement.rowCount());
     boolean[] nulls =
         Arrays.stream(ranges).anyMatch(range -> range.entries().mayHaveNulls())
@@ -83,10 +82,8 @@ final class ParallelStager {
 
   private StagedColumn joinEntries(StagedColumn[] ranges, MemoryBudget budget) {
     List<FlatVector> entries = Arrays.stream(ranges).map(StagedColumn::entries).toList();
-    budget.reserve(
-        (long) Integer.BYTES * placement.rowCount()
-            + entries.stream().mapToLong(FlatVector::getRetainedBytes).sum());
-    int[] entryIndexes = new int[placement.rowCount()];
+    budget.reserve(entries.stream().mapToLong(FlatVector::getRetainedBytes).sum());
+    int[] entryIndexes = budget.allocateInts(placement.rowCount());
     executor.runSteps(
         ranges.length,
         range ->

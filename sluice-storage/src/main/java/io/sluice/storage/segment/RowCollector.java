@@ -2,6 +2,7 @@ package io.sluice.storage.segment;
 
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Value;
+import io.sluice.storage.parquet.ColumnCursor;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
@@ -52,6 +53,12 @@ final class RowCollector implements TenantConsumer {
     for (int position = start; position < rowCount; position++) {
       rows[position] = sourceRows[rows[position]];
     }
+  }
+
+  /** Gives the empty collector room for {@code expectedRowCount} rows. */
+  void allocateRows(int expectedRowCount, MemoryBudget scratch) {
+    rows = scratch.allocateInts(expectedRowCount + ColumnCursor.MAX_ROW_COUNT);
+    slots = scratch.allocateInts(rows.length);
   }
 
   void clear() {

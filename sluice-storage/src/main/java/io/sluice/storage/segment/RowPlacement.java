@@ -33,8 +33,7 @@ record RowPlacement(int[] sourceRows, int[] destinations, int rowCount, boolean 
     if (rowCount <= IDENTITY.length) {
       return new RowPlacement(sourceRows, IDENTITY, rowCount, true);
     }
-    budget.reserve((long) Integer.BYTES * rowCount);
-    int[] destinations = new int[rowCount];
+    int[] destinations = budget.allocateInts(rowCount);
     fillAscending(destinations, 0, 0, rowCount);
     return new RowPlacement(sourceRows, destinations, rowCount, true);
   }
@@ -55,14 +54,14 @@ record RowPlacement(int[] sourceRows, int[] destinations, int rowCount, boolean 
         <= Math.max(rowCount / MIN_SORTED_RUN_LENGTH, sourceRowCount / MIN_SORTED_RUN_DISTANCE)) {
       return placeRuns(segments, rowCount, budget);
     }
-    budget.reserve(2L * Integer.BYTES * rowCount);
-    int[] sourceRows = new int[rowCount];
+    int[] sourceRows = budget.allocateInts(rowCount);
     int offset = 0;
     for (SourceRows segment : segments) {
       segment.expandInto(sourceRows, offset);
       offset += segment.getRowCount();
     }
-    RowPlacement placement = new RowPlacement(sourceRows, new int[rowCount], rowCount, false);
+    RowPlacement placement =
+        new RowPlacement(sourceRows, budget.allocateInts(rowCount), rowCount, false);
     try (ScopedBudget scratch = new ScopedBudget(budget)) {
       placement.orderByRank(sourceRowCount - 1, scratch);
     }
@@ -71,7 +70,6 @@ record RowPlacement(int[] sourceRows, int[] destinations, int rowCount, boolean 
 
   private static RowPlacement placeRuns(
       List<SourceRows> segments, int rowCount, MemoryBudget budget) {
-    budget.reserve(2L * Integer.BYTES * rowCount);
     List<Run> runs = new ArrayList<>();
     int[] nextDestination = {0};
     for (SourceRows segment : segments) {
@@ -81,8 +79,8 @@ record RowPlacement(int[] sourceRows, int[] destinations, int rowCount, boolean 
       });
     }
     runs.sort(Comparator.comparingInt(Run::sourceRow));
-    int[] sourceRows = new int[rowCount];
-    int[] destinations = new int[rowCount];
+    int[] sourceRows = budget.allocateInts(rowCount);
+    int[] destinations = budget.allocateInts(rowCount);
     boolean isInOrder = true;
     int offset = 0;
     for (Run run : runs) {
@@ -135,14 +133,15 @@ record RowPlacement(int[] sourceRows, int[] destinations, int rowCount, boolean 
     listBits(bitmap);
   }
 
-  private static void setBits(int[] rows, long[] bitmap) {
-    for (int row : rows) {
+  private void setBits(int[] rows, long[] bitmap) {
+    for (int index = 0; index < rowCount; index++) {
+      int row = rows[index];
       bitmap[row >>> 6] |= 1L << row;
     }
   }
 
   private void scatterDestinations(int[] rowsByDestination, long[] bitmap, int[] firstRanks) {
-    for (int destination = 0; destination < rowsByDestination.length; destination++) {
+    for (int destination = 0; destination < rowCount; destination++) {
       int row = rowsByDestination[destination];
       int rank = firstRanks[row >>> 6] + Long.bitCount(bitmap[row >>> 6] & ((1L << row) - 1));
       destinations[rank] = destination;

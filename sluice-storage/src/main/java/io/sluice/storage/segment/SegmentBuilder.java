@@ -6,7 +6,7 @@ import io.sluice.columnar.Value;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.store.MemoryBudget;
-import io.sluice.storage.store.ScopedBudget;
+import io.sluice.storage.store.ScratchBudget;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -36,7 +36,7 @@ public final class SegmentBuilder {
   private final TableLayout layout;
   private final IoExecutor executor;
   private final MemoryBudget budget;
-  private final ScopedBudget placementBudget;
+  private final ScratchBudget placementBudget;
   private List<SourceRows> placedSegments = List.of();
   private @Nullable RowPlacement placement;
 
@@ -46,7 +46,7 @@ public final class SegmentBuilder {
   private @Nullable StagedColumn sortedTimes;
 
   private List<SourceRows> timedSegments = List.of();
-  private final ScopedBudget timeBudget;
+  private final ScratchBudget timeBudget;
 
   /**
    * Creates a builder for a file group of {@code sourceRowCount} rows. The budget is thread-safe.
@@ -62,8 +62,8 @@ public final class SegmentBuilder {
     this.sourceRowCount = sourceRowCount;
     this.layout = layout;
     this.budget = budget;
-    this.placementBudget = new ScopedBudget(budget);
-    this.timeBudget = new ScopedBudget(budget);
+    this.placementBudget = new ScratchBudget(budget);
+    this.timeBudget = new ScratchBudget(budget);
   }
 
   /** Returns the tenant buckets whose rows the source supplies. */
@@ -93,9 +93,10 @@ public final class SegmentBuilder {
    *
    * @param locator maps a tenant's key to that of its remainder, if it belongs to one
    */
-  public List<SourceRows> locateSegments(List<SegmentKey> keys, UnaryOperator<SegmentKey> locator) {
+  public List<SourceRows> locateSegments(
+      List<SegmentKey> keys, UnaryOperator<SegmentKey> locator, int expectedRowCount) {
     List<SourceRows> segments = new ArrayList<>(keys.size());
-    try (ScopedBudget scratch = new ScopedBudget(budget)) {
+    try (ScratchBudget scratch = new ScratchBudget(budget)) {
       int[] offsets = new int[keys.size() + 1];
       int[] rows;
       if (keys.getFirst() instanceof SegmentKey.Whole) {
@@ -104,7 +105,9 @@ public final class SegmentBuilder {
         rows = new int[offsets[1]];
         RowPlacement.fillAscending(rows, 0, 0, rows.length);
       } else {
-        rows = groupAndSortRows(collectRows(keys, locator, scratch), offsets, scratch);
+        rows =
+            groupAndSortRows(
+                collectRows(keys, locator, expectedRowCount, scratch), offsets, scratch);
       }
       for (int slot = 0; slot < keys.size(); slot++) {
         segments.add(new SourceRows(rows, offsets[slot], offsets[slot + 1]));
@@ -117,7 +120,7 @@ public final class SegmentBuilder {
 
   /** Encodes one column of each of the non-empty {@code segments}. */
   public void buildColumns(List<SourceRows> segments, int columnIndex, ColumnTarget target) {
-    try (ScopedBudget scratch = new ScopedBudget(budget)) {
+    try (ScratchBudget scratch = new ScratchBudget(budget)) {
       boolean isTime = columnIndex == layout.timeColumnIndex();
       StagedColumn staged =
           isTime && sortedTimes != null && segments.equals(timedSegments)
@@ -166,7 +169,7 @@ public final class SegmentBuilder {
 
   private void encodeSegments(
       DataType type, StagedColumn staged, int[] offsets, int start, int end, ColumnTarget target) {
-    try (ScopedBudget scratch = new ScopedBudget(budget)) {
+    try (ScratchBudget scratch = new ScratchBudget(budget)) {
       int maxRowCount =
           IntStream.range(start, end)
               .map(index -> offsets[index + 1] - offsets[index])
@@ -198,12 +201,16 @@ public final class SegmentBuilder {
   }
 
   private RowCollector collectRows(
-      List<SegmentKey> keys, UnaryOperator<SegmentKey> locator, MemoryBudget scratch) {
+      List<SegmentKey> keys,
+      UnaryOperator<SegmentKey> locator,
+      int expectedRowCount,
+      MemoryBudget scratch) {
     Map<SegmentKey, Integer> slots = new HashMap<>();
     keys.forEach(key -> slots.put(key, slots.size()));
     RowCollector collector =
         new RowCollector(
             layout, tenant -> findSlot(new SegmentKey.Tenant(tenant), slots, locator), scratch);
+    collector.allocateRows(expectedRowCount, scratch);
     source.readTenants(keys, collector, scratch);
     return collector;
   }
@@ -220,8 +227,7 @@ public final class SegmentBuilder {
     int[] sourceRows = collector.getRows();
     int[] destinations = collector.getSlots();
     countSlots(destinations, rowCount, offsets);
-    scratch.reserve((long) Integer.BYTES * rowCount);
-    int[] rows = new int[rowCount];
+    int[] rows = scratch.allocateInts(rowCount);
     distributeRows(sourceRows, destinations, offsets.clone(), rows);
 
     if (layout.timeColumnIndex() >= 0) {
@@ -257,7 +263,9 @@ public final class SegmentBuilder {
 
   /** Moves each source row to the next offset of its slot, and replaces the slot by that offset. */
   private static void distributeRows(int[] sourceRows, int[] slots, int[] nextOffsets, int[] rows) {
-    for (int position = 0; position < rows.length; position++) {
+    for (int position = 0, rowCount = nextOffsets[nextOffsets.length - 1];
+        position < rowCount;
+        position++) {
       int destination = nextOffsets[slots[position]]++;
       slots[position] = destination;
       rows[destination] = sourceRows[position];

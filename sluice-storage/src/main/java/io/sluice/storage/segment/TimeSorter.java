@@ -3,15 +3,22 @@ package io.sluice.storage.segment;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.storage.store.MemoryBudget;
-import io.sluice.storage.store.ScopedBudget;
-import java.util.Arrays;
+import io.sluice.storage.store.ScratchBudget;
 
 /** Sorts the rows of a segment by time, stably, so that equal times keep their source order. */
 final class TimeSorter {
-  private static final int DIGIT_BITS = 8;
-  private static final int DIGIT_COUNT = 1 << DIGIT_BITS;
+  private static final int MAX_DIGIT_BITS = 11;
+  private static final int MAX_INSERTION_SORT_ROW_COUNT = 48;
 
-  private static final int MAX_INSERTION_SORT_ROW_COUNT = 64;
+  /** Times and their row numbers, from {@code start} on. */
+  private record Rows(long[] times, int[] numbers, int start) {}
+
+  /** Some bits of the unsigned difference of a time and {@code min}. */
+  private record Digit(long min, int shift, int bitCount) {
+    int extractDigit(long time) {
+      return (int) ((time - min) >>> shift) & ((1 << bitCount) - 1);
+    }
+  }
 
   private TimeSorter() {}
 
@@ -40,25 +47,24 @@ final class TimeSorter {
       sortByInsertion(times, rows, start, end);
       return;
     }
-    try (ScopedBudget budget = new ScopedBudget(parentBudget)) {
-      int count = end - start;
-      budget.reserve(2L * (Long.BYTES + Integer.BYTES) * count);
-      long[] keys = Arrays.copyOfRange(times, start, end);
-      int[] values = Arrays.copyOfRange(rows, start, end);
-      long[] nextKeys = new long[count];
-      int[] nextValues = new int[count];
-      int bitCount = Long.SIZE - Long.numberOfLeadingZeros(max - min);
-      for (int shift = 0; shift < bitCount; shift += DIGIT_BITS) {
-        distributeByDigit(keys, values, min, shift, nextKeys, nextValues);
-        long[] spareKeys = keys;
-        int[] spareValues = values;
-        keys = nextKeys;
-        values = nextValues;
-        nextKeys = spareKeys;
-        nextValues = spareValues;
+    // Two passes order the rows by their leading bits, which leaves few of them tied.
+    int count = end - start;
+    int digitBits =
+        Math.min(MAX_DIGIT_BITS, (Integer.SIZE - Integer.numberOfLeadingZeros(count)) / 2 + 2);
+    int shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(max - min) - 2 * digitBits);
+    try (ScratchBudget budget = new ScratchBudget(parentBudget)) {
+      Rows original = new Rows(times, rows, start);
+      Rows spare = new Rows(budget.allocateLongs(count), budget.allocateInts(count), 0);
+      distributeByDigit(original, count, new Digit(min, shift, digitBits), spare);
+      distributeByDigit(spare, count, new Digit(min, shift + digitBits, digitBits), original);
+    }
+    for (int tieStart = start, next = start + 1; shift > 0 && tieStart < end; next++) {
+      if (next == end || (times[next] - min) >>> shift != (times[tieStart] - min) >>> shift) {
+        if (next - tieStart > 1) {
+          sortRows(times, rows, tieStart, next, parentBudget);
+        }
+        tieStart = next;
       }
-      System.arraycopy(keys, 0, times, start, count);
-      System.arraycopy(values, 0, rows, start, count);
     }
   }
 
@@ -76,24 +82,22 @@ final class TimeSorter {
     }
   }
 
-  /** One pass of a least-significant-digit radix sort on the unsigned {@code key - min}. */
-  private static void distributeByDigit(
-      long[] keys, int[] values, long min, int shift, long[] targetKeys, int[] targetValues) {
-    int[] offsets = new int[DIGIT_COUNT + 1];
-    for (long key : keys) {
-      offsets[getDigit(key - min, shift) + 1]++;
+  /** One pass of a least-significant-digit radix sort. */
+  private static void distributeByDigit(Rows source, int count, Digit digit, Rows target) {
+    long[] times = source.times();
+    int end = source.start() + count;
+    int[] offsets = new int[(1 << digit.bitCount()) + 1];
+    offsets[0] = target.start();
+    for (int index = source.start(); index < end; index++) {
+      offsets[digit.extractDigit(times[index]) + 1]++;
     }
-    for (int digit = 1; digit < DIGIT_COUNT; digit++) {
-      offsets[digit] += offsets[digit - 1];
+    for (int value = 1; value < offsets.length; value++) {
+      offsets[value] += offsets[value - 1];
     }
-    for (int index = 0; index < keys.length; index++) {
-      int target = offsets[getDigit(keys[index] - min, shift)]++;
-      targetKeys[target] = keys[index];
-      targetValues[target] = values[index];
+    for (int index = source.start(); index < end; index++) {
+      int position = offsets[digit.extractDigit(times[index])]++;
+      target.times()[position] = times[index];
+      target.numbers()[position] = source.numbers()[index];
     }
-  }
-
-  private static int getDigit(long key, int shift) {
-    return (int) (key >>> shift) & (DIGIT_COUNT - 1);
   }
 }

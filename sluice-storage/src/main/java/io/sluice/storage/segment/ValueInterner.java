@@ -20,27 +20,31 @@ final class ValueInterner {
 
   private final ScopedBudget budget;
   private final int[] batchHashes = new int[HASH_BATCH_SIZE];
-  private final FlatVector values;
+  private final MemoryBudget scratch;
+  private FlatVector values;
 
   /** Each slot is 0, or the upper half of a hash above a code plus one. */
   private long[] slots = new long[INITIAL_SLOT_COUNT];
 
+  private long[] spareSlots = {};
   private int slotCount = INITIAL_SLOT_COUNT;
 
   ValueInterner(Layout layout, MemoryBudget budget) {
     this.values = layout.createVector();
+    this.scratch = budget;
     this.budget = new ScopedBudget(budget);
+  }
+
+  /** Gives the unused interner room for {@code valueCount} values of {@code dataBytes} in all. */
+  void allocateValues(int valueCount, int dataBytes) {
+    values = scratch.allocateVector(values.getLayout(), valueCount, dataBytes);
   }
 
   /** Removes all values, and sizes the table for {@code expectedCount} of them. */
   void reset(int expectedCount) {
     values.clear();
     slotCount = Math.max(INITIAL_SLOT_COUNT, 4 * Integer.highestOneBit(expectedCount));
-    if (slotCount > slots.length) {
-      slots = allocateSlots();
-    } else {
-      Arrays.fill(slots, 0, slotCount, 0);
-    }
+    clearSlots();
   }
 
   /** Returns the values, by code. */
@@ -181,7 +185,9 @@ final class ValueInterner {
     long[] previous = slots;
     int previousCount = slotCount;
     slotCount *= 4;
-    slots = allocateSlots();
+    slots = spareSlots;
+    spareSlots = previous;
+    clearSlots();
     for (int index = 0; index < previousCount; index++) {
       if (previous[index] != 0) {
         placeSlot(previous[index]);
@@ -197,9 +203,12 @@ final class ValueInterner {
     slots[index] = slot;
   }
 
-  private long[] allocateSlots() {
-    budget.reserveAtLeast((long) Long.BYTES * slotCount + 2 * values.getRetainedBytes());
-    return new long[slotCount];
+  private void clearSlots() {
+    budget.reserveAtLeast(2 * values.getUsedBytes());
+    if (slotCount > slots.length) {
+      slots = scratch.allocateLongs(slotCount);
+    }
+    Arrays.fill(slots, 0, slotCount, 0);
   }
 
   private static long createSlot(int hash, int code) {

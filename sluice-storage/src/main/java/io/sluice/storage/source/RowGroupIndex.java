@@ -178,11 +178,6 @@ public final class RowGroupIndex {
     return (long) (tenantReadShare * getRowCount());
   }
 
-  /** Estimates the uncompressed size in the files of {@code rowCount} rows of a column. */
-  public long estimateFileBytes(int columnIndex, int rowCount) {
-    return (long) ((double) getSummary(columnIndex).byteCount() * rowCount / getRowCount());
-  }
-
   /** Returns the number of rows in {@code rowGroups}. */
   public long countRows(BitSet rowGroups) {
     long rowCount = 0;

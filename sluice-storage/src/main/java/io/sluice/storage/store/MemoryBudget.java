@@ -1,5 +1,9 @@
 package io.sluice.storage.store;
 
+import io.sluice.columnar.BytesVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Layout;
 import io.sluice.runtime.error.QueryException;
 
 /** Accounts for the buffers of one read. Its owner releases everything when the read ends. */
@@ -8,4 +12,40 @@ public interface MemoryBudget {
   void reserve(long bytes);
 
   void release(long bytes);
+
+  /** Reserves and returns an array of at least {@code minLength} elements, with any content. */
+  default byte[] allocateBytes(int minLength) {
+    reserve(minLength);
+    return new byte[minLength];
+  }
+
+  /** See {@link #allocateBytes}. */
+  default int[] allocateInts(int minLength) {
+    reserve((long) Integer.BYTES * minLength);
+    return new int[minLength];
+  }
+
+  /** See {@link #allocateBytes}. */
+  default long[] allocateLongs(int minLength) {
+    reserve((long) Long.BYTES * minLength);
+    return new long[minLength];
+  }
+
+  /**
+   * Returns an empty vector whose current arrays are reserved. The caller reserves their growth.
+   */
+  default FlatVector allocateVector(Layout layout, int expectedRowCount, int expectedDataBytes) {
+    FlatVector vector =
+        switch (layout) {
+          case INT64 -> new Int64Vector(allocateLongs(expectedRowCount));
+          case INT128 -> layout.createVector();
+          case BYTES -> {
+            int[] offsets = allocateInts(expectedRowCount + 1);
+            offsets[0] = 0;
+            yield new BytesVector(allocateBytes(expectedDataBytes), offsets);
+          }
+        };
+    vector.clear();
+    return vector;
+  }
 }

@@ -1,0 +1,59 @@
+package io.sluice.storage.store;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.lang.ref.WeakReference;
+import java.lang.reflect.Array;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.function.IntFunction;
+
+/**
+ * Idle arrays of one primitive type. They are held weakly, so they count as garbage and need no
+ * reservation. Thread-safe.
+ */
+final class ArrayPool<T> {
+  private static final int MAX_ARRAY_COUNT = 512;
+
+  private record IdleArray<T>(WeakReference<T> array, int length) {}
+
+  private final IntFunction<T> allocator;
+
+  /** The most recently used first, because it is the most likely to be in a CPU cache. */
+  @GuardedBy("this")
+  private final Deque<IdleArray<T>> idleArrays = new ArrayDeque<>();
+
+  ArrayPool(IntFunction<T> allocator) {
+    this.allocator = allocator;
+  }
+
+  /** Rounds {@code length} up to one of four sizes between two powers of two. */
+  static int roundLength(int length) {
+    int step = Math.max(1, Integer.highestOneBit(length) / 4);
+    return Math.max(length, Math.ceilDiv(length, step) * step);
+  }
+
+  /** Returns an array of exactly {@code length} elements, with any content. */
+  T takeArray(int length) {
+    synchronized (this) {
+      for (Iterator<IdleArray<T>> remaining = idleArrays.iterator(); remaining.hasNext(); ) {
+        IdleArray<T> idle = remaining.next();
+        if (idle.length() == length) {
+          remaining.remove();
+          T array = idle.array().get();
+          if (array != null) {
+            return array;
+          }
+        }
+      }
+    }
+    return allocator.apply(length);
+  }
+
+  synchronized void releaseArray(T array) {
+    idleArrays.addFirst(new IdleArray<>(new WeakReference<>(array), Array.getLength(array)));
+    if (idleArrays.size() > MAX_ARRAY_COUNT) {
+      idleArrays.removeLast();
+    }
+  }
+}
