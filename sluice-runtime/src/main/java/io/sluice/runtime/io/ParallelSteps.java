@@ -27,9 +27,10 @@ final class ParallelSteps {
 
   /** Takes {@code stepCount} steps, at least one. */
   ParallelSteps(int stepCount, IntConsumer step) {
-    IntStream.range(0, stepCount)
-        .<Runnable>mapToObj(index -> () -> step.accept(index))
-        .forEach(queuedSteps::add);
+    queuedSteps.addAll(
+        IntStream.range(0, stepCount)
+            .<Runnable>mapToObj(index -> () -> step.accept(index))
+            .toList());
     this.unfinishedCount = stepCount;
   }
 

@@ -103,12 +103,13 @@ public final class SegmentLoader {
       return GroupWriter.writeGroup(
               group,
               cause,
-              (writer, budget) ->
-                  readDirectories(
-                      writer,
-                      buckets,
-                      new LazyBuilder(
-                          SegmentLoad.forBuckets(group, buckets, List.of()), cause, budget)))
+              (writer, budget) -> {
+                try (LazyBuilder builder =
+                    new LazyBuilder(
+                        SegmentLoad.forBuckets(group, buckets, List.of()), cause, budget)) {
+                  return readDirectories(writer, buckets, builder);
+                }
+              })
           != null;
     }
   }
@@ -188,20 +189,22 @@ public final class SegmentLoader {
             load.group(),
             cause,
             (writer, budget) -> {
-              LazyBuilder builder = new LazyBuilder(load, cause, budget);
-              if (load.keys().isEmpty()) {
-                readDirectories(writer, load.buckets(), builder);
+              try (LazyBuilder builder = new LazyBuilder(load, cause, budget)) {
+                if (load.keys().isEmpty()) {
+                  readDirectories(writer, load.buckets(), builder);
+                }
+                load.group().recordLoad(load.buckets(), load.columns());
+                writer.loadSegments(load, builder::getBuilder);
+                List<Segment> loaded = writer.takeSegments();
+                // While memory is being filled, the writes are left to the pass that follows.
+                if (cause != LoadCause.OVERFLOW
+                    && builder.builder != null
+                    && !(steps.isBusy(BackgroundQueue.LoadPriority.OWNED)
+                        && queue.hasFreeBytes(0))) {
+                  segmentWriter.scheduleWrite(load.group(), loaded);
+                }
+                return loaded;
               }
-              load.group().recordLoad(load.buckets(), load.columns());
-              writer.loadSegments(load, builder::getBuilder);
-              List<Segment> loaded = writer.takeSegments();
-              // While memory is being filled, the writes are left to the pass that follows.
-              if (cause != LoadCause.OVERFLOW
-                  && builder.builder != null
-                  && !(steps.isBusy(BackgroundQueue.LoadPriority.OWNED) && queue.hasFreeBytes(0))) {
-                segmentWriter.scheduleWrite(load.group(), loaded);
-              }
-              return loaded;
             });
     return segments == null ? new LoadOutcome.Refused() : new LoadOutcome.Loaded(segments);
   }
@@ -236,7 +239,7 @@ public final class SegmentLoader {
   }
 
   /** Chooses the source of a load's rows only if it needs any, since that may read footers. */
-  private final class LazyBuilder {
+  private final class LazyBuilder implements AutoCloseable {
     private final SegmentLoad load;
     private final LoadCause cause;
     private final LoadBudget budget;
@@ -259,6 +262,13 @@ public final class SegmentLoader {
                 budget);
       }
       return builder;
+    }
+
+    @Override
+    public void close() {
+      if (builder != null) {
+        builder.close();
+      }
     }
 
     /** Extracts of a small group read each of its files once, instead of once for each column. */

@@ -58,6 +58,9 @@ final class ColumnEncoder {
   /** For each staged entry, its position in {@link #usedEntries} plus one, or 0. */
   private final int[] positionsByEntry;
 
+  /** Whether values have repeated in the previous segment, so that a sample would not pay. */
+  private boolean hasPreviousRepeated;
+
   /** Creates an encoder of segments with at most {@code maxRowCount} rows. */
   ColumnEncoder(DataType type, StagedColumn staged, int maxRowCount, MemoryBudget budget) {
     int entryCount = staged.entryIndexes() == null ? 0 : staged.entries().getRowCount();
@@ -153,10 +156,12 @@ final class ColumnEncoder {
     double maxShare =
         isKey ? 1 : rowCount < MAX_SMALL_ROW_COUNT ? MAX_DISTINCT_SMALL_SHARE : MAX_DISTINCT_SHARE;
     int usedCount =
-        isKey || mayRepeat(entryIndexes, start, rowCount, maxShare)
+        isKey || hasPreviousRepeated || mayRepeat(entryIndexes, start, rowCount, maxShare)
             ? listUsedEntries(entryIndexes, start, rowCount)
             : 0;
-    if (usedCount == 0 || internUsedEntries(usedCount) > Math.max(1, maxShare * rowCount)) {
+    int distinctCount = usedCount == 0 ? rowCount : internUsedEntries(usedCount);
+    hasPreviousRepeated = distinctCount < MAX_DISTINCT_SMALL_SHARE * rowCount;
+    if (distinctCount > Math.max(1, maxShare * rowCount)) {
       return encodeDistinctValues(entryIndexes, start, rowCount);
     }
     FlatVector entries = type.createVector();
@@ -194,7 +199,7 @@ final class ColumnEncoder {
 
   /**
    * Lists the entries of a segment's rows, sets each row's code to a position in that list, and
-   * returns its length. The loop has no branch, because new entries occur unpredictably.
+   * returns its length.
    */
   private int listUsedEntries(int[] entryIndexes, int start, int rowCount) {
     if (!staged.hasDictionaryEntries()) {
@@ -206,11 +211,12 @@ final class ColumnEncoder {
     int usedCount = 0;
     for (int row = 0; row < rowCount; row++) {
       int entry = entryIndexes[start + row];
-      int newMask = (positions[entry] - 1) >> 31;
-      int position = positions[entry] | ((usedCount + 1) & newMask);
-      positions[entry] = position;
-      usedEntries[usedCount] = entry;
-      usedCount -= newMask;
+      int position = positions[entry];
+      if (position == 0) {
+        usedEntries[usedCount++] = entry;
+        position = usedCount;
+        positions[entry] = position;
+      }
       codes[row] = position - 1;
     }
     for (int position = 0; position < usedCount; position++) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Transcodes several segments of one file group together, so that each row group is decoded once
  * however many of them it contributes to. Calls block.
  */
-public final class SegmentBuilder {
+public final class SegmentBuilder implements AutoCloseable {
   private static final int BYTES_PER_COUNTED_TENANT = 160;
   private static final int MIN_ROWS_PER_THREAD = 128 * 1024;
 
@@ -145,6 +145,12 @@ public final class SegmentBuilder {
   /** Encodes the tenant column of a segment that has only {@code tenant}, without reading it. */
   public static EncodedColumn buildTenantColumn(DataType type, Value tenant, int rowCount) {
     return ColumnEncoder.encodeConstant(type, tenant, rowCount);
+  }
+
+  @Override
+  public void close() {
+    placementBudget.close();
+    timeBudget.close();
   }
 
   /** Returns among how many threads to divide the work on {@code rowCount} rows. */

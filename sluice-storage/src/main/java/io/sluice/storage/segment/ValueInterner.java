@@ -11,6 +11,7 @@ import io.sluice.columnar.order.ValueOrder;
 import io.sluice.storage.store.MemoryBudget;
 import io.sluice.storage.store.ScopedBudget;
 import java.util.Arrays;
+import java.util.SplittableRandom;
 
 /** Assigns consecutive codes to bitwise distinct values of one layout, NULL included. */
 final class ValueInterner {
@@ -18,8 +19,21 @@ final class ValueInterner {
 
   private static final int HASH_BATCH_SIZE = 256;
 
+  /** The table and the values fit in the CPU's cache up to this size. */
+  private static final int MAX_CACHED_VALUE_COUNT = 16 * 1024;
+
+  /** Strings of one to four words are hashed and compared without a branch on their length. */
+  private static final int MAX_SHORT_BYTES = 4 * Long.BYTES;
+
+  private static final long[] HASH_KEYS = new SplittableRandom().longs(4).toArray();
+
   private final ScopedBudget budget;
   private final int[] batchHashes = new int[HASH_BATCH_SIZE];
+  private final int[] candidates = new int[HASH_BATCH_SIZE];
+
+  /** Keeps the compiler from removing loads whose only purpose is to fill the CPU cache. */
+  private final int[] prefetched = new int[HASH_BATCH_SIZE];
+
   private final MemoryBudget scratch;
   private FlatVector values;
 
@@ -68,16 +82,26 @@ final class ValueInterner {
 
   /** Hashes first and probes afterwards, so that the probes' cache misses overlap. */
   private void internBatch(FlatVector source, int[] rows, int first, int count, int[] codes) {
+    prefetchValues(source, rows, first, count);
+    for (int index = 0; index < count; index++) {
+      batchHashes[index] = hashRow(source, rows[first + index]);
+    }
+    if (values.getRowCount() > MAX_CACHED_VALUE_COUNT) {
+      for (int index = 0; index < count; index++) {
+        candidates[index] = Math.max(0, (int) slots[batchHashes[index] & (slotCount - 1)] - 1);
+      }
+      prefetchValues(values, candidates, 0, count);
+    }
+    for (int index = 0; index < count; index++) {
+      codes[first + index] = internRow(source, rows[first + index], batchHashes[index]);
+    }
+  }
+
+  private void prefetchValues(FlatVector source, int[] rows, int first, int count) {
     if (source instanceof BytesVector strings && strings.getDataLength() > 0) {
       prefetchStrings(strings, rows, first, count);
     } else if (source instanceof Int64Vector longs) {
       prefetchWords(longs.getValues(), rows, first, count);
-    }
-    for (int index = 0; index < count; index++) {
-      batchHashes[index] = hashRow(source, rows[first + index]);
-    }
-    for (int index = 0; index < count; index++) {
-      codes[first + index] = internRow(source, rows[first + index], batchHashes[index]);
     }
   }
 
@@ -90,18 +114,18 @@ final class ValueInterner {
     byte[] data = strings.getData();
     int lastOffset = strings.getDataLength() - 1;
     for (int index = 0; index < count; index++) {
-      batchHashes[index] = offsets[rows[first + index]];
+      prefetched[index] = offsets[rows[first + index]];
     }
     for (int index = 0; index < count; index++) {
       int end = offsets[rows[first + index] + 1];
-      batchHashes[index] =
-          data[Math.min(batchHashes[index], lastOffset)] + data[Math.max(end - 1, 0)];
+      prefetched[index] =
+          data[Math.min(prefetched[index], lastOffset)] + data[Math.max(end - 1, 0)];
     }
   }
 
   private void prefetchWords(long[] words, int[] rows, int first, int count) {
     for (int index = 0; index < count; index++) {
-      batchHashes[index] = (int) words[rows[first + index]];
+      prefetched[index] = (int) words[rows[first + index]];
     }
   }
 
@@ -146,19 +170,20 @@ final class ValueInterner {
   /** Compares overlapping words, which is faster than the intrinsic for short, equal strings. */
   private static boolean areBytesEqual(
       byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {
-    if (length < Long.BYTES) {
+    if (!isShort(length)) {
       return Arrays.equals(
           left, leftOffset, leftOffset + length, right, rightOffset, rightOffset + length);
     }
     int last = length - Long.BYTES;
+    int second = Math.min(last, Long.BYTES);
     long difference =
-        LittleEndian.readLong(left, leftOffset + last)
-            ^ LittleEndian.readLong(right, rightOffset + last);
-    for (int index = 0; index < last; index += Long.BYTES) {
-      difference |=
-          LittleEndian.readLong(left, leftOffset + index)
-              ^ LittleEndian.readLong(right, rightOffset + index);
-    }
+        (LittleEndian.readLong(left, leftOffset) ^ LittleEndian.readLong(right, rightOffset))
+            | (LittleEndian.readLong(left, leftOffset + second)
+                ^ LittleEndian.readLong(right, rightOffset + second))
+            | (LittleEndian.readLong(left, leftOffset + last - second)
+                ^ LittleEndian.readLong(right, rightOffset + last - second))
+            | (LittleEndian.readLong(left, leftOffset + last)
+                ^ LittleEndian.readLong(right, rightOffset + last));
     return difference == 0;
   }
 
@@ -215,7 +240,32 @@ final class ValueInterner {
     return ((long) hash << Integer.SIZE) | (code + 1);
   }
 
+  private static boolean isShort(int length) {
+    return length >= Long.BYTES && length <= MAX_SHORT_BYTES;
+  }
+
   private static int hashRow(FlatVector source, int row) {
-    return (int) (VectorHasher.hashRow(source, row) >>> Integer.SIZE);
+    long hash =
+        source instanceof BytesVector strings
+                && isShort(strings.getLength(row))
+                && !source.isNull(row)
+            ? hashShortString(strings.getData(), strings.getOffset(row), strings.getLength(row))
+            : VectorHasher.hashRow(source, row);
+    return (int) (hash >>> Integer.SIZE);
+  }
+
+  private static long hashShortString(byte[] data, int offset, int length) {
+    int last = length - Long.BYTES;
+    int second = Math.min(last, Long.BYTES);
+    return foldProduct(
+            LittleEndian.readLong(data, offset) ^ HASH_KEYS[0],
+            LittleEndian.readLong(data, offset + second) ^ HASH_KEYS[1])
+        + foldProduct(
+            LittleEndian.readLong(data, offset + last - second) ^ HASH_KEYS[2],
+            LittleEndian.readLong(data, offset + last) ^ (HASH_KEYS[3] + length));
+  }
+
+  private static long foldProduct(long left, long right) {
+    return (left * right) ^ Math.unsignedMultiplyHigh(left, right);
   }
 }
