@@ -185,7 +185,8 @@ public final class Segment extends CacheItem {
       EncodedColumn encoded = remaining[index];
       if (encoded == null || index == group.getLayout().tenantColumnIndex()) {
         continue;
-      } else if (frequency * estimateWeight(index, encoded) > maxValue) {
+      }
+      if (frequency * estimateWeight(index, encoded) > maxValue) {
         hasRemaining = true;
       } else {
         droppedBytes += encoded.getRetainedBytes();

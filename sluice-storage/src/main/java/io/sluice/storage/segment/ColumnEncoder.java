@@ -15,6 +15,7 @@ import io.sluice.storage.store.ScratchBudget;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses and builds the encoding of each segment's rows of one staged column. */
 final class ColumnEncoder {

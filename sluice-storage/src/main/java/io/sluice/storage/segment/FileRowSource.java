@@ -13,8 +13,8 @@ import io.sluice.storage.store.MemoryBudget;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
