@@ -34,6 +34,9 @@ public final class CachePolicy {
   /** A group is merged with the smaller ones once it has at most this many times their rows. */
   private static final int MERGE_RATIO = 1;
 
+  /** The same once its manifest has stopped changing, so that no further rows will be merged. */
+  private static final int IDLE_MERGE_RATIO = 16;
+
   private static final int UNSORTED_GROUP_ROW_COUNT = 768 * 1024;
   private static final int POOL_BYTES_PER_UNSORTED_ROW = 512;
 
@@ -138,11 +141,12 @@ public final class CachePolicy {
    * Afterwards the sizes grow geometrically, so both the number of groups and the number of merges
    * of a row are logarithmic.
    */
-  static int countMergeInputs(int[] rowCounts) {
+  static int countMergeInputs(int[] rowCounts, boolean isIdle) {
+    int ratio = isIdle ? IDLE_MERGE_RATIO : MERGE_RATIO;
     int inputCount = 0;
     long smallerRowCount = 0;
     for (int index = 0; index < rowCounts.length; index++) {
-      if (rowCounts[index] <= MERGE_RATIO * smallerRowCount) {
+      if (rowCounts[index] <= ratio * smallerRowCount) {
         inputCount = index + 1;
       }
       smallerRowCount += rowCounts[index];

@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
@@ -47,7 +46,7 @@ public final class CachedTable {
   private final List<CachedColumn> columns = new ArrayList<>();
   private final Map<Integer, CachedColumn> derivedColumns = new ConcurrentHashMap<>();
   private final Function<Column, ColumnFamily> families;
-  private final Consumer<Manifest> coverListener;
+  private final MergeScheduler merges;
   private final Map<Long, FileGroup> groupsByPart = new ConcurrentHashMap<>();
 
   /** By manifest key, the latest first. */
@@ -68,17 +67,16 @@ public final class CachedTable {
   private final RecentUses usedColumns;
   private volatile long churnEndNanos;
 
-  /** Creates a table that reports each manifest for which it makes a cover. */
   CachedTable(
       TableDefinition definition,
       CacheResources resources,
       Function<Column, ColumnFamily> families,
-      Consumer<Manifest> coverListener) {
+      MergeScheduler merges) {
     this.definition = definition;
     this.resources = resources;
     this.partDeletes = new PartDeletes(definition);
     this.families = families;
-    this.coverListener = coverListener;
+    this.merges = merges;
     this.usedBuckets = new RecentUses(resources.clock().getNanos());
     this.tenantBuckets = new RecentUses(resources.clock().getNanos());
     this.churnEndNanos = resources.clock().getNanos();
@@ -196,6 +194,10 @@ public final class CachedTable {
 
   TableDefinition getDefinition() {
     return definition;
+  }
+
+  MergeScheduler getMerges() {
+    return merges;
   }
 
   CacheResources getResources() {
@@ -320,7 +322,7 @@ public final class CachedTable {
                       known.stream().filter(each -> each.manifest().id() != manifest.id()))
                   .limit(COVERS_PER_MANIFEST)
                   .toList());
-      coverListener.accept(manifest);
+      merges.scheduleMerge(manifest);
     }
     return cover;
   }

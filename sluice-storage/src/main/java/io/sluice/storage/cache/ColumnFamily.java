@@ -26,6 +26,8 @@ final class ColumnFamily {
   /** A segment with fewer rows or distinct values than this shows nothing about its column. */
   private static final int MIN_EVIDENCE_COUNT = 64;
 
+  private static final long MIN_ROWS_PER_REPEATED_VALUE = 2;
+
   private static final long MIN_RETIRED_BYTES = 1 << 20;
   private static final long MAX_DICTIONARY_BYTES = 64 << 20;
   private static final int DICTIONARY_CAPACITY_DIVISOR = 16;
@@ -87,6 +89,17 @@ final class ColumnFamily {
   long countAttachedRows(SegmentKey key) {
     SharedDictionary dictionary = dictionaries.get(getCurrentKey(key));
     return dictionary == null ? 0 : dictionary.getAttachedRowCount();
+  }
+
+  /**
+   * Returns whether the values of {@code key} repeat in the segments that share its dictionary. Any
+   * other segment then joins them: a single one without codes makes a query hash all its keys.
+   */
+  boolean hasRepeatedValues(SegmentKey key) {
+    SharedDictionary dictionary = dictionaries.get(getCurrentKey(key));
+    return dictionary != null
+        && dictionary.getAttachedRowCount()
+            >= MIN_ROWS_PER_REPEATED_VALUE * dictionary.getDomain().getDictionary().getEntryCount();
   }
 
   /** Returns the dictionary in memory to which new segments of {@code key} add their values. */

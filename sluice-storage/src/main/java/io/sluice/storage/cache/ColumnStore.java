@@ -44,6 +44,7 @@ final class ColumnStore implements ColumnTarget {
   public boolean requiresDictionary(int segmentIndex) {
     Segment segment = segments.get(segmentIndex);
     return isKey
+        || family.hasRepeatedValues(segment.getKey())
         || (segment.getRowCount() < MIN_INDEPENDENT_ROW_COUNT
             && family.findCurrentDomain(segment.getKey()) != null);
   }

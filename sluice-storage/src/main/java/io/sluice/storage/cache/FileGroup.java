@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,9 @@ public final class FileGroup extends CacheItem {
   private static final int OVERHEAD_BYTES = 2048;
   private static final int BYTES_PER_PART = 96;
   private static final int POOL_BYTES_PER_SMALL_ROW = 2048;
+
+  /** This many scans cost far more than a rewrite of a small group. */
+  private static final int REMAINDER_SCANS_PER_REWRITE = 1 << 10;
 
   private final CachedTable table;
   private final List<FilePart> parts;
@@ -53,6 +57,9 @@ public final class FileGroup extends CacheItem {
 
   /** Held while directories are read. */
   final Object directoryLock = new Object();
+
+  /** The scans of listed tenants that have read a remainder. A rewrite continues the count. */
+  final AtomicLong remainderScanCount = new AtomicLong();
 
   /** Set while the group is an input of a merge, or is being loaded because it has arrived. */
   final AtomicBoolean isBusy = new AtomicBoolean();
@@ -142,6 +149,18 @@ public final class FileGroup extends CacheItem {
       return null;
     }
     return segment;
+  }
+
+  /**
+   * Records that a tenant's scan has read a remainder. If the tenant has got a dictionary since the
+   * group was loaded, those few rows with other codes make its queries hash all their keys. So a
+   * small group is rewritten, at intervals that double.
+   */
+  public void recordRemainderScan() {
+    long count = isSmall() ? remainderScanCount.incrementAndGet() : 0;
+    if (count >= REMAINDER_SCANS_PER_REWRITE && Long.bitCount(count) == 1) {
+      table.getMerges().separateTenants(this);
+    }
   }
 
   /** Returns the key of the segment that holds the rows of {@code key}, as far as it is known. */

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class MergeScheduler {
   /** Lets coordinators publish a new file first, or their scans would have to mask its rows. */
   private static final Duration MERGE_DELAY = Duration.ofMillis(400);
+
+  /** A manifest is idle when it has had no new version and no new group for this long. */
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
   /** Lets the scans that have chosen a retired group finish with its segments. */
   private static final Duration EVICTION_DELAY = Duration.ofSeconds(1);
@@ -38,6 +42,11 @@ final class MergeScheduler {
 
   /** The latest version of each manifest whose groups are about to be examined, by key. */
   private final Map<Long, Manifest> dueManifests = new ConcurrentHashMap<>();
+
+  /** By manifest key, the number of the last examination. Only its idle timeout has an effect. */
+  private final Map<Long, Long> examinationNumbers = new ConcurrentHashMap<>();
+
+  private final AtomicLong examinationCount = new AtomicLong();
 
   MergeScheduler(
       SegmentCache cache, CacheResources resources, BackgroundQueue steps, Ownership ownership) {
@@ -53,8 +62,19 @@ final class MergeScheduler {
           .timer()
           .scheduleAction(
               MERGE_DELAY.toNanos(),
-              () -> planMerge(requireNonNull(dueManifests.remove(manifest.key()))));
+              () -> examineManifest(requireNonNull(dueManifests.remove(manifest.key()))));
     }
+  }
+
+  /** Replaces a small {@code group} by one in which each tenant with a dictionary has a segment. */
+  void separateTenants(FileGroup group) {
+    resources
+        .timer()
+        .scheduleAction(
+            0,
+            () -> {
+              var _ = startMerge(List.of(group));
+            });
   }
 
   /**
@@ -75,8 +95,23 @@ final class MergeScheduler {
     }
   }
 
+  private void examineManifest(Manifest manifest) {
+    long number = examinationCount.incrementAndGet();
+    examinationNumbers.put(manifest.key(), number);
+    planMerge(manifest, false);
+    resources
+        .timer()
+        .scheduleAction(
+            IDLE_TIMEOUT.toNanos(),
+            () -> {
+              if (examinationNumbers.remove(manifest.key(), number)) {
+                planMerge(manifest, true);
+              }
+            });
+  }
+
   /** A group that also serves another manifest stays apart, so that merged groups stay bounded. */
-  private void planMerge(Manifest manifest) {
+  private void planMerge(Manifest manifest, boolean isIdle) {
     CachedTable table = cache.getTable(manifest.table());
     Cover cover = table.findKnownCover(manifest);
     if (cover == null) {
@@ -98,7 +133,7 @@ final class MergeScheduler {
             bySize.subList(
                 0,
                 CachePolicy.countMergeInputs(
-                    bySize.stream().mapToInt(FileGroup::getRowCount).toArray())));
+                    bySize.stream().mapToInt(FileGroup::getRowCount).toArray(), isIdle)));
     if (!inputs.isEmpty()) {
       var _ = startMerge(candidates.stream().filter(inputs::contains).toList());
     }

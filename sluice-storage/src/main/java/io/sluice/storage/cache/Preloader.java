@@ -104,7 +104,8 @@ public final class Preloader {
   private CompletableFuture<Void> loadDeletes(List<Manifest> manifests) {
     Map<CachedTable, List<Manifest>> manifestsByTable =
         manifests.stream()
-            .filter(manifest -> manifest.parts().stream().anyMatch(FilePart::hasDeletes)).flatMap(manifest -> cache.listActiveShards(manifest).stream())
+            .filter(manifest -> manifest.parts().stream().anyMatch(FilePart::hasDeletes))
+            .flatMap(manifest -> cache.listActiveShards(manifest).stream())
             .collect(Collectors.groupingBy(manifest -> cache.getTable(manifest.table())));
     return steps.submitFirst(
         LoadPriority.ARRIVAL,

@@ -124,7 +124,7 @@ public final class SegmentCache {
                     definition,
                     resources,
                     column -> getFamily(definition.getLayout(), column),
-                    this::scheduleMerge));
+                    merges));
   }
 
   /**

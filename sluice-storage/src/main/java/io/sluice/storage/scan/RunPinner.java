@@ -38,6 +38,9 @@ record RunPinner(CachedTable table, List<CachedColumn> columns, boolean isSelect
         return true;
       }
       segment = group.tryPinSegment(entry.key(), columns);
+      if (segment != null && entry.key() instanceof SegmentKey.Remainder) {
+        group.recordRemainderScan();
+      }
     }
     if (segment == null) {
       return false;

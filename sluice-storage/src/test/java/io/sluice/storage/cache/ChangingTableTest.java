@@ -27,11 +27,13 @@ import io.sluice.storage.source.TenantBuckets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -140,6 +142,35 @@ class ChangingTableTest {
   }
 
   @Test
+  void mergesSmallGroupsOfIdleManifest() {
+    createTable(1, "tenant_id");
+    worker = new TestWorker("unused", 1 << 28);
+    for (int rowCount : new int[] {2000, 200, 10}) {
+      addFile(rowCount);
+      worker.readTable(snapshots.getLast().table());
+      worker.runOperations();
+    }
+    assertThat(worker.getCache().countGroups()).isEqualTo(2);
+  }
+
+  @Test
+  void movesTenantOutOfRemainderOnceItHasDictionary() {
+    createTable(1, "tenant_id");
+    worker = new TestWorker("unused", 1 << 28);
+    for (int rowCount : new int[] {100, 5000}) {
+      addFile(rowCount);
+      worker.readTable(snapshots.getLast().table());
+    }
+    assertThat(countDictionaries(1)).isEqualTo(2);
+    for (int scan = 0; scan < 1024; scan++) {
+      countDictionaries(1);
+    }
+    worker.runOperations();
+    assertThat(countDictionaries(1)).isEqualTo(1);
+    checkScan(snapshots.getLast());
+  }
+
+  @Test
   void removesPartsThatBecomeObsoleteDuringMerge() {
     createTable(1, "tenant_id");
     addFile(100);
@@ -158,6 +189,28 @@ class ChangingTableTest {
       worker.runOperations();
       assertThat(worker.getCache().countGroups()).as("trial=%d", trial).isZero();
     }
+  }
+
+  /** Scans the pages of a cached tenant, and returns the number of dictionaries that they use. */
+  private int countDictionaries(long tenant) {
+    List<ColumnConstraint> constraints =
+        List.of(
+            new ColumnConstraint(
+                COLUMNS.getFirst(),
+                ScanPredicate.Comparison.EQUAL,
+                List.of(Value.fromLong(tenant))));
+    TableScan scan =
+        worker.createScan(
+            snapshots.getLast().table().selectSplits(constraints),
+            List.of(COLUMNS.getFirst(), COLUMNS.get(4)),
+            constraints);
+    MorselCursor cursor = scan.openCursor(() -> {});
+    Set<Long> hashes = new HashSet<>();
+    while (scan.advanceCursor(cursor) == TableScan.Status.HAS_MORSEL) {
+      hashes.add(cursor.getRun().hashDomains());
+    }
+    scan.closeCursor(cursor);
+    return hashes.size();
   }
 
   private void createTable(long seed, String tenantColumn) {
