@@ -1,5 +1,7 @@
 package io.sluice.cluster;
 
+import io.sluice.cluster.protocol.PlacementMap;
+import java.util.function.Consumer;
 import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.NodeMonitor.Metric;
@@ -82,6 +84,11 @@ public final class Node implements NodeMonitor {
   /** Returns the members that a node which is a coordinator knows. */
   ClusterView getClusterView() {
     return Objects.requireNonNull(coordinator, "the node is not a coordinator").getClusterView();
+  }
+
+  /** See {@link SessionManager#restoreMap}. */
+  void restoreMap(PlacementMap storedMap, Consumer<PlacementMap> listener) {
+    sessions.restoreMap(storedMap, listener);
   }
 
   /** Replaces the tenants' weights and limits. Running queries keep what they hold. */

@@ -37,6 +37,9 @@ public final class Balancer {
   /** A worker that has only restarted is back by then. Second owners serve its units meanwhile. */
   private static final long ABSENCE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
 
+  /** The same for a worker of the map that this coordinator has never seen. */
+  private static final long JOIN_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   /** A shard has at least the rows of this many partitions. */
   private static final int MIN_SHARD_PARTITIONS = 8;
 
@@ -49,7 +52,7 @@ public final class Balancer {
   private final Membership membership;
   private final TenantTraffic traffic;
 
-  /** The time at which each worker was last active, or first found in a map, by placement hash. */
+  /** The time at which each worker was last active, by placement hash. */
   private final NavigableMap<Long, Long> activeNanos = new TreeMap<>();
 
   private @Nullable CatalogSnapshot plannedSnapshot;
@@ -135,7 +138,7 @@ public final class Balancer {
   /** Returns the active workers, and those of {@code map} that have not been absent for long. */
   private List<Long> updateWorkers(List<Member> activeWorkers, PlacementMap map, long nanos) {
     activeNanos.keySet().retainAll(Set.copyOf(map.getWorkerHashes()));
-    map.getWorkerHashes().forEach(hash -> activeNanos.putIfAbsent(hash, nanos));
+    map.getWorkerHashes().forEach(hash -> activeNanos.putIfAbsent(hash, nanos - ABSENCE_TIMEOUT_NANOS + JOIN_TIMEOUT_NANOS));
     activeWorkers.forEach(worker -> activeNanos.put(worker.getPlacementHash(), nanos));
     return activeNanos.entrySet().stream()
         .filter(entry -> nanos - entry.getValue() < ABSENCE_TIMEOUT_NANOS)

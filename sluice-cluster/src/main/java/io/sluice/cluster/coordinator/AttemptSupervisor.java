@@ -1,5 +1,7 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.cluster.membership.Member;
+import java.util.Set;
 import io.sluice.cluster.config.QueryLimits;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.placement.CostModel;
@@ -182,7 +184,7 @@ final class AttemptSupervisor {
     admissionWait.endWait(true);
     Placement placement = attempt.getPlacement();
     record.recordStart(attempt.getAttemptId(), placement);
-    if (placeOnWarmerOwner(attempt) != null) {
+    if (!findColdWorkers(attempt, context.membership().getView()).isEmpty()) {
       coldHedgeTimer.startTimer(HedgePolicy.COLD_WORKER_DELAY_NANOS);
     }
     return new AttemptDefinition(
@@ -324,20 +326,14 @@ final class AttemptSupervisor {
 
   private void hedgeColdAttempt() {
     if (liveAttempts.size() == 1 && committedAttempt == null) {
-      Placement placement = placeOnWarmerOwner(liveAttempts.getFirst());
-      if (placement != null && hedgePolicy.tryChargeHedge(liveAttempts.getFirst())) {
-        addAttempt(placement);
+      ClusterView view = context.membership().getView();
+Set<Member> coldWorkers = findColdWorkers(liveAttempts.getFirst(), view); if (!coldWorkers.isEmpty() && hedgePolicy.tryChargeHedge(liveAttempts.getFirst())) { addAttempt(placeAttempt(view.excludeWorkers(coldWorkers)));
       }
     }
   }
 
   /** A resumed result needs the plan form that began it, so it stays where it is. */
-  private @Nullable Placement placeOnWarmerOwner(Attempt attempt) {
-    return deliveredForm != null
-        ? null
-        : QueryPlacer.placeOnWarmerOwner(
-            query.pruned(), context.membership().getView(), attempt.getPlacement());
-  }
+private Set<Member> findColdWorkers(Attempt attempt, ClusterView view) { return deliveredForm != null ? Set.of() : QueryPlacer.findColdWorkers(attempt.getPlacement(), view); }
 
   private Placement placeAttempt(ClusterView fullView) {
     ClusterView view = fullView.excludeWorkers(retryPolicy.getAvoidedWorkers());

@@ -1,5 +1,7 @@
 package io.sluice.cluster.placement;
 
+import java.util.Set;
+import java.util.HashSet;
 import io.sluice.cluster.balance.TenantTraffic;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
@@ -105,27 +107,29 @@ public final class QueryPlacer {
         ring.getWorker(interactiveRanges.chooseStartIndex(query, view, ring, 1, randomBits)));
   }
 
-  /**
-   * Places the single-stage form on an owner that is warmer than the only worker of {@code
-   * placement}. Returns null if there is none, or the attempt is not interactive.
+/**
+   * Returns the workers of an interactive {@code placement} that have just started, and whose rows
+   * have an owner that has run for much longer.
    */
-  public static @Nullable Placement placeOnWarmerOwner(
-      PrunedQuery query, ClusterView view, Placement placement) {
-    Member worker = placement.shares().getFirst().worker();
-    Split anchorSplit = query.anchorSplit();
-    if (!worker.isWarmingUp()
-        || !placement.isInteractive()
-        || placement.shares().size() > 1
-        || anchorSplit == null
-        || !view.hasActiveWorker()) {
-      return null;
+  public static Set<Member> findColdWorkers(Placement placement, ClusterView view) {
+    Set<Member> coldWorkers = Set.of();
+    for (Placement.Share share : placement.shares()) {
+      if (placement.isInteractive() && share.worker().isWarmingUp() && view.hasActiveWorker() && hasWarmerOwner(share, view.workers())) {
+        coldWorkers = new HashSet<>(coldWorkers);
+        coldWorkers.add(share.worker());
+      }
     }
-    WorkerRing.Owners owners = view.workers().findOwners(anchorSplit.placementKey());
-    Member owner = view.workers().getWorker(owners.firstIndex());
-    if (owner == worker) {
-      owner = view.workers().getWorker(owners.secondIndex());
+    return coldWorkers;
+  }
+
+  private static boolean hasWarmerOwner(Placement.Share share, WorkerRing ring) {
+    for (List<Split> splits : share.splits()) {
+      if (!splits.isEmpty()) {
+        WorkerRing.Owners owners = ring.findOwners(splits.getFirst().placementKey());
+        return share.worker().isColderThan(ring.getWorker(owners.firstIndex())) || share.worker().isColderThan(ring.getWorker(owners.secondIndex()));
+      }
     }
-    return worker.isColderThan(owner) ? createSingleInstance(query, owner) : null;
+    return false;
   }
 
   private static Placement placeOnOwners(

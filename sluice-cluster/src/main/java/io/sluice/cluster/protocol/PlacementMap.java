@@ -126,7 +126,7 @@ public final class PlacementMap {
     return divided;
   }
 
-  static @Nullable PlacementMap decode(ByteBuf input) {
+  public static @Nullable PlacementMap decode(ByteBuf input) {
     return input.readBoolean()
         ? new PlacementMap(
             input.readLong(),
@@ -144,7 +144,7 @@ public final class PlacementMap {
         : null;
   }
 
-  static void encode(ByteBuf output, @Nullable PlacementMap map) {
+  public static void encode(ByteBuf output, @Nullable PlacementMap map) {
     output.writeBoolean(map != null);
     if (map == null) {
       return;

@@ -1,5 +1,6 @@
 package io.sluice.cluster.worker;
 
+import java.util.function.Consumer;
 import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.protocol.AttemptUsage;
@@ -50,7 +51,8 @@ public final class SessionManager {
   private final AtomicReference<PlacementMap> placementMap =
       new AtomicReference<>(PlacementMap.EMPTY);
 
-  private volatile boolean isDraining;
+  private volatile Consumer<PlacementMap> mapListener = _ -> {};
+private volatile boolean isDraining;
   private volatile boolean isClosed;
 
   /**
@@ -68,6 +70,12 @@ public final class SessionManager {
     runtime.transport().registerHandler(ProbeMessage.TYPE, this::handleProbe);
     runtime.transport().addLinkListener(this::handleLinkFailure);
     runtime.eventLoop().execute(this::handleTick);
+  }
+
+  /** Takes over the map of an earlier process, and passes those that arrive to {@code listener}. */
+  public void restoreMap(PlacementMap storedMap, Consumer<PlacementMap> listener) {
+    mapListener = listener;
+    offerMap(storedMap);
   }
 
   /** Tells the coordinators to send no further attempts. */
@@ -122,7 +130,9 @@ public final class SessionManager {
     liveInstanceCount.add(count);
   }
 
-  private void handleProbe(NodeAddress coordinator, ProbeMessage probe) {
+  private void offerMap(PlacementMap map) { placementMap.updateAndGet(known -> map.getVersion() > known.getVersion() ? map : known); }
+
+private void handleProbe(NodeAddress coordinator, ProbeMessage probe) {
     CoordinatorSession session = sessions.get(coordinator);
     if (session == null || session.getSessionId() != probe.sessionId()) {
       NodeAddress joinTarget = probe.joinTarget();
@@ -138,7 +148,7 @@ public final class SessionManager {
     }
     session.renewLease();
     if (probe.map() instanceof PlacementMap map) {
-      placementMap.updateAndGet(known -> map.getVersion() > known.getVersion() ? map : known);
+      offerMap(map); mapListener.accept(map);
     }
     if (segmentCache != null && probe.ownedRows() != null) {
       segmentCache.setOwnership(probe.ownedRows());

@@ -1,5 +1,9 @@
 package io.sluice.cluster.balance;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.protocol.PlacementMap;
@@ -74,6 +78,19 @@ class MapPlannerTest {
     assertThat(countShards(idle, tenant)).isZero();
     assertThat(countShards(busy, tenant)).isEqualTo(3);
     assertThat(countShards(planMap(busy, 0, 16), tenant)).isEqualTo(3);
+  }
+
+@Test
+  void restoresAStoredMapUnlessItIsDamaged(@TempDir Path directory) throws IOException {
+    Path path = directory.resolve("placement-map");
+    PlacementMap map = planMap(PlacementMap.EMPTY, 0, 16);
+    new PlacementMapFile(path).writeMap(map);
+    assertThat(new PlacementMapFile(path).readMap().getEntries()).isEqualTo(map.getEntries());
+
+    byte[] content = Files.readAllBytes(path);
+    content[content.length / 2] ^= 1;
+    Files.write(path, content);
+    assertThat(new PlacementMapFile(path).readMap()).isSameAs(PlacementMap.EMPTY);
   }
 
   /**

@@ -1,0 +1,68 @@
+package io.sluice.cluster.balance;
+
+import java.util.Objects;
+import io.sluice.cluster.protocol.PlacementMap;
+import java.io.IOException;
+import io.sluice.columnar.VectorHasher;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBufUtil;
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.netty.buffer.ByteBuf;
+import java.nio.file.Files;
+import java.nio.file.Path;
+/**
+ * A node's copy of the placement map on its disk. Without it, a cluster that restarts as a whole
+ * would plan another map, to which the workers' disk tiers do not fit. Calls block.
+ */
+public final class PlacementMapFile {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PlacementMapFile.class);
+
+  /** Must change with the encoding of {@link PlacementMap}. */
+  private static final long FORMAT_VERSION = 1;
+
+  private final Path path;
+
+  @GuardedBy("this")
+  private long writtenVersion;
+
+  public PlacementMapFile(Path path) {
+    this.path = path;
+  }
+
+  /** Returns the stored map, or the empty one if the file is missing or damaged. */
+  public PlacementMap readMap() {
+    byte[] content;
+    try {
+      content = Files.readAllBytes(path);
+    } catch (IOException _) {
+      return PlacementMap.EMPTY;
+    }
+    ByteBuf input = Unpooled.wrappedBuffer(content);
+    int length = content.length - Long.BYTES;
+    return length > 0 && input.getLong(length) == computeChecksum(content, length)
+        ? Objects.requireNonNull(PlacementMap.decode(input))
+        : PlacementMap.EMPTY;
+  }
+
+  /** Stores {@code map}, unless a newer one has been written. */
+  public synchronized void writeMap(PlacementMap map) {
+    if (map.getVersion() <= writtenVersion) {
+      return;
+    }
+    writtenVersion = map.getVersion();
+    ByteBuf output = Unpooled.buffer();
+    PlacementMap.encode(output, map);
+    output.writeLong(computeChecksum(output.array(), output.writerIndex()));
+    try {
+      Files.write(path, ByteBufUtil.getBytes(output));
+    } catch (IOException failure) {
+      LOGGER.warn("cannot write the placement map: {}", failure.toString());
+    }
+  }
+
+  private static long computeChecksum(byte[] content, int length) {
+    return FORMAT_VERSION ^ VectorHasher.computeFingerprint(content, 0, length);
+  }
+}
