@@ -1,9 +1,9 @@
 package io.sluice.cluster;
 
-import io.sluice.cluster.balance.PlacementMapFile;
 import com.sun.management.OperatingSystemMXBean;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.QueryService;
+import io.sluice.cluster.balance.PlacementMapFile;
 import io.sluice.cluster.cache.CacheAdvisor;
 import io.sluice.cluster.cache.CacheAgent;
 import io.sluice.cluster.cache.ExtractService;
@@ -116,8 +116,10 @@ public final class ClusterNode implements AutoCloseable {
             catalog,
             config.role().isWorker() ? startWorkerRuntime(storage, eventLoop) : null);
     closeActions.push(node::stopNode);
-    PlacementMapFile mapFile = new PlacementMapFile(config.stateDirectory().resolve("placement-map"));
-    node.restoreMap(mapFile.readMap(), map -> backgroundExecutor.execute(() -> mapFile.writeMap(map)));
+    PlacementMapFile mapFile =
+        new PlacementMapFile(config.stateDirectory().resolve("placement-map"));
+    node.restoreMap(
+        mapFile.readMap(), map -> backgroundExecutor.execute(() -> mapFile.writeMap(map)));
     if (catalog != null) {
       CacheAdvisor advisor =
           new CacheAdvisor(runtime, catalog, node::getClusterView, runtime.planningExecutor());

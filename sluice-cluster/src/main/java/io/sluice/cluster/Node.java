@@ -1,7 +1,5 @@
 package io.sluice.cluster;
 
-import io.sluice.cluster.protocol.PlacementMap;
-import java.util.function.Consumer;
 import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.api.NodeMonitor.Metric;
@@ -15,6 +13,7 @@ import io.sluice.cluster.coordinator.Coordinator;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.protocol.NodeDescription;
 import io.sluice.cluster.protocol.NodeUsage;
+import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.protocol.RemoteCalls;
 import io.sluice.cluster.worker.SessionManager;
 import io.sluice.cluster.worker.Worker;
@@ -23,6 +22,7 @@ import io.sluice.storage.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A coordinator, a worker or both, on injected services. Thread-safe. */

@@ -138,7 +138,9 @@ public final class Balancer {
   /** Returns the active workers, and those of {@code map} that have not been absent for long. */
   private List<Long> updateWorkers(List<Member> activeWorkers, PlacementMap map, long nanos) {
     activeNanos.keySet().retainAll(Set.copyOf(map.getWorkerHashes()));
-    map.getWorkerHashes().forEach(hash -> activeNanos.putIfAbsent(hash, nanos - ABSENCE_TIMEOUT_NANOS + JOIN_TIMEOUT_NANOS));
+    map.getWorkerHashes()
+        .forEach(hash ->
+            activeNanos.putIfAbsent(hash, nanos - ABSENCE_TIMEOUT_NANOS + JOIN_TIMEOUT_NANOS));
     activeWorkers.forEach(worker -> activeNanos.put(worker.getPlacementHash(), nanos));
     return activeNanos.entrySet().stream()
         .filter(entry -> nanos - entry.getValue() < ABSENCE_TIMEOUT_NANOS)

@@ -132,8 +132,11 @@ final class BucketDivider {
   private int chooseShardCount(Value tenant, Weight weight) {
     double countForLoad =
         Math.min(weight.load() / MAX_UNIT_WEIGHT.load(), weight.bytes() / maxReplicableBytes);
-double maxCount = Math.min(Math.floor(weight.bytes() / minShardBytes), Math.min(workerCount, MAX_SHARD_COUNT));
- double requiredCount = Math.min(Math.max(weight.bytes() / maxUnitBytes, countForLoad), maxCount);
+    double maxCount =
+        Math.min(
+            Math.floor(weight.bytes() / minShardBytes), Math.min(workerCount, MAX_SHARD_COUNT));
+    double requiredCount =
+        Math.min(Math.max(weight.bytes() / maxUnitBytes, countForLoad), maxCount);
     int previousCount = previousCounts.getOrDefault(tenant, 1);
     // Without measurements, the load that justified the previous count is unknown.
     double lowerBound = demand.isLoadMeasured() ? requiredCount : maxCount;

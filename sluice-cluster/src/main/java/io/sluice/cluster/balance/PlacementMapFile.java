@@ -1,17 +1,18 @@
 package io.sluice.cluster.balance;
 
-import java.util.Objects;
-import io.sluice.cluster.protocol.PlacementMap;
-import java.io.IOException;
-import io.sluice.columnar.VectorHasher;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.netty.buffer.Unpooled;
-import io.netty.buffer.ByteBufUtil;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.sluice.cluster.protocol.PlacementMap;
+import io.sluice.columnar.VectorHasher;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * A node's copy of the placement map on its disk. Without it, a cluster that restarts as a whole
  * would plan another map, to which the workers' disk tiers do not fit. Calls block.

@@ -1,9 +1,8 @@
 package io.sluice.cluster.coordinator;
 
-import io.sluice.cluster.membership.Member;
-import java.util.Set;
 import io.sluice.cluster.config.QueryLimits;
 import io.sluice.cluster.membership.ClusterView;
+import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.placement.CostModel;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.PlanForm;
@@ -23,6 +22,7 @@ import io.sluice.runtime.transport.NodeAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -327,13 +327,19 @@ final class AttemptSupervisor {
   private void hedgeColdAttempt() {
     if (liveAttempts.size() == 1 && committedAttempt == null) {
       ClusterView view = context.membership().getView();
-Set<Member> coldWorkers = findColdWorkers(liveAttempts.getFirst(), view); if (!coldWorkers.isEmpty() && hedgePolicy.tryChargeHedge(liveAttempts.getFirst())) { addAttempt(placeAttempt(view.excludeWorkers(coldWorkers)));
+      Set<Member> coldWorkers = findColdWorkers(liveAttempts.getFirst(), view);
+      if (!coldWorkers.isEmpty() && hedgePolicy.tryChargeHedge(liveAttempts.getFirst())) {
+        addAttempt(placeAttempt(view.excludeWorkers(coldWorkers)));
       }
     }
   }
 
   /** A resumed result needs the plan form that began it, so it stays where it is. */
-private Set<Member> findColdWorkers(Attempt attempt, ClusterView view) { return deliveredForm != null ? Set.of() : QueryPlacer.findColdWorkers(attempt.getPlacement(), view); }
+  private Set<Member> findColdWorkers(Attempt attempt, ClusterView view) {
+    return deliveredForm != null
+        ? Set.of()
+        : QueryPlacer.findColdWorkers(attempt.getPlacement(), view);
+  }
 
   private Placement placeAttempt(ClusterView fullView) {
     ClusterView view = fullView.excludeWorkers(retryPolicy.getAvoidedWorkers());

@@ -1,16 +1,15 @@
 package io.sluice.cluster.placement;
 
-import java.util.Set;
-import java.util.HashSet;
 import io.sluice.cluster.balance.TenantTraffic;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.membership.WorkerRing;
 import io.sluice.sql.stage.Topology;
 import io.sluice.storage.catalog.Split;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the plan form, the workers and the partition count of each attempt. Thread-safe.
@@ -107,14 +106,17 @@ public final class QueryPlacer {
         ring.getWorker(interactiveRanges.chooseStartIndex(query, view, ring, 1, randomBits)));
   }
 
-/**
+  /**
    * Returns the workers of an interactive {@code placement} that have just started, and whose rows
    * have an owner that has run for much longer.
    */
   public static Set<Member> findColdWorkers(Placement placement, ClusterView view) {
     Set<Member> coldWorkers = Set.of();
     for (Placement.Share share : placement.shares()) {
-      if (placement.isInteractive() && share.worker().isWarmingUp() && view.hasActiveWorker() && hasWarmerOwner(share, view.workers())) {
+      if (placement.isInteractive()
+          && share.worker().isWarmingUp()
+          && view.hasActiveWorker()
+          && hasWarmerOwner(share, view.workers())) {
         coldWorkers = new HashSet<>(coldWorkers);
         coldWorkers.add(share.worker());
       }
@@ -126,7 +128,8 @@ public final class QueryPlacer {
     for (List<Split> splits : share.splits()) {
       if (!splits.isEmpty()) {
         WorkerRing.Owners owners = ring.findOwners(splits.getFirst().placementKey());
-        return share.worker().isColderThan(ring.getWorker(owners.firstIndex())) || share.worker().isColderThan(ring.getWorker(owners.secondIndex()));
+        return share.worker().isColderThan(ring.getWorker(owners.firstIndex()))
+            || share.worker().isColderThan(ring.getWorker(owners.secondIndex()));
       }
     }
     return false;

@@ -1,6 +1,5 @@
 package io.sluice.cluster.worker;
 
-import java.util.function.Consumer;
 import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.protocol.AttemptUsage;
@@ -24,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,7 +52,7 @@ public final class SessionManager {
       new AtomicReference<>(PlacementMap.EMPTY);
 
   private volatile Consumer<PlacementMap> mapListener = _ -> {};
-private volatile boolean isDraining;
+  private volatile boolean isDraining;
   private volatile boolean isClosed;
 
   /**
@@ -130,9 +130,11 @@ private volatile boolean isDraining;
     liveInstanceCount.add(count);
   }
 
-  private void offerMap(PlacementMap map) { placementMap.updateAndGet(known -> map.getVersion() > known.getVersion() ? map : known); }
+  private void offerMap(PlacementMap map) {
+    placementMap.updateAndGet(known -> map.getVersion() > known.getVersion() ? map : known);
+  }
 
-private void handleProbe(NodeAddress coordinator, ProbeMessage probe) {
+  private void handleProbe(NodeAddress coordinator, ProbeMessage probe) {
     CoordinatorSession session = sessions.get(coordinator);
     if (session == null || session.getSessionId() != probe.sessionId()) {
       NodeAddress joinTarget = probe.joinTarget();
@@ -148,7 +150,8 @@ private void handleProbe(NodeAddress coordinator, ProbeMessage probe) {
     }
     session.renewLease();
     if (probe.map() instanceof PlacementMap map) {
-      offerMap(map); mapListener.accept(map);
+      offerMap(map);
+      mapListener.accept(map);
     }
     if (segmentCache != null && probe.ownedRows() != null) {
       segmentCache.setOwnership(probe.ownedRows());

@@ -13,6 +13,7 @@ import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.SourceData;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.source.TenantBuckets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -41,6 +42,9 @@ public final class FileGroup extends CacheItem {
 
   /** This many scans cost far more than a rewrite of a small group. */
   private static final int REMAINDER_SCANS_PER_REWRITE = 1 << 10;
+
+  /** Every worker opens all files, once for each of its shards, so it cannot keep their footers. */
+  private static final Duration OPEN_TIME = Duration.ofSeconds(15);
 
   private final CachedTable table;
   private final List<FilePart> parts;
@@ -181,13 +185,17 @@ public final class FileGroup extends CacheItem {
     return entries;
   }
 
-  /** Returns the opened files. The first call blocks while it reads their footers. */
+  /** Returns the opened files. Blocks while it reads their footers, unless a recent call has. */
   public SourceData openData() {
     synchronized (openLock) {
       SourceData opened = data;
       if (opened == null) {
         opened = table.openParts(parts);
-        if (tryReserveBytes(opened.estimateRetainedBytes()) || isRetired) {
+        long bytes = opened.estimateRetainedBytes();
+        if (tryReserveBytes(bytes)) {
+          data = opened;
+          getResources().timer().scheduleAction(OPEN_TIME.toNanos(), () -> closeData(bytes));
+        } else if (isRetired) {
           data = opened;
         }
       }
@@ -337,5 +345,14 @@ public final class FileGroup extends CacheItem {
     markRetired();
     data = null;
     return 0;
+  }
+
+  private void closeData(long bytes) {
+    if (tryPin()) {
+      data = null;
+      addReservedBytes(-bytes);
+      releasePin();
+      getResources().queue().release(bytes);
+    }
   }
 }

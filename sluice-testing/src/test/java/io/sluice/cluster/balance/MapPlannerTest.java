@@ -1,9 +1,5 @@
 package io.sluice.cluster.balance;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.protocol.PlacementMap;
@@ -13,6 +9,9 @@ import io.sluice.storage.catalog.TenantSizes;
 import io.sluice.storage.source.Shard;
 import io.sluice.storage.source.ShardKeys;
 import io.sluice.storage.source.TenantBuckets;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +21,7 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,7 +80,7 @@ class MapPlannerTest {
     assertThat(countShards(planMap(busy, 0, 16), tenant)).isEqualTo(3);
   }
 
-@Test
+  @Test
   void restoresAStoredMapUnlessItIsDamaged(@TempDir Path directory) throws IOException {
     Path path = directory.resolve("placement-map");
     PlacementMap map = planMap(PlacementMap.EMPTY, 0, 16);
