@@ -1,7 +1,6 @@
 package io.sluice.columnar;
 
 import java.util.Arrays;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Int64Vector extends FlatVector {
   private static final long[] EMPTY = {};
+
+  /** Reading one deferred row costs as much as writing this many. */
+  private static final int MIN_ROWS_PER_SINGLE_READ = 8;
 
   private long[] values = EMPTY;
   private long lowerBound;
@@ -26,7 +28,7 @@ public final class Int64Vector extends FlatVector {
   /** The row count for which the step was declared, or -1. */
   private int steppedRowCount = -1;
 
-  private @Nullable Consumer<long[]> deferredWriter;
+  private @Nullable DeferredRows deferredRows;
 
   public Int64Vector() {}
 
@@ -37,12 +39,16 @@ public final class Int64Vector extends FlatVector {
   }
 
   public long[] getValues() {
-    if (deferredWriter != null) {
-      Consumer<long[]> writer = deferredWriter;
-      deferredWriter = null;
-      writer.accept(values);
+    if (deferredRows != null) {
+      deferredRows.writeRows(values);
+      deferredRows = null;
     }
     return values;
+  }
+
+  /** Returns the rows in their producer's encoding, or null if they have been written. */
+  public @Nullable DeferredRows findDeferredRows() {
+    return deferredRows;
   }
 
   public long getLong(int row) {
@@ -61,12 +67,12 @@ public final class Int64Vector extends FlatVector {
   }
 
   /**
-   * Replaces the content with {@code rowCount} non-NULL rows, which {@code writer} fills in when
-   * one is first read. No row may be appended to them.
+   * Replaces the content with {@code rowCount} non-NULL rows, which {@code rows} fills in when one
+   * is first read. No row may be appended to them.
    */
-  public void deferRows(int rowCount, Consumer<long[]> writer) {
+  public void deferRows(int rowCount, DeferredRows rows) {
     resetRows(rowCount);
-    deferredWriter = writer;
+    deferredRows = rows;
   }
 
   public void appendLong(long value) {
@@ -112,7 +118,7 @@ public final class Int64Vector extends FlatVector {
     super.clear();
     boundedRowCount = -1;
     steppedRowCount = -1;
-    deferredWriter = null;
+    deferredRows = null;
   }
 
   @Override
@@ -168,7 +174,13 @@ public final class Int64Vector extends FlatVector {
   @Override
   void gatherValues(FlatVector source, int[] rows, int offset, int count, int targetRow) {
     Int64Vector vector = (Int64Vector) source;
-    gatherWords(vector.getValues(), rows, offset, count, values, targetRow);
+    if (vector.deferredRows != null && count <= vector.rowCount / MIN_ROWS_PER_SINGLE_READ) {
+      for (int index = 0; index < count; index++) {
+        values[targetRow + index] = vector.deferredRows.readRow(rows[offset + index]);
+      }
+    } else {
+      gatherWords(vector.getValues(), rows, offset, count, values, targetRow);
+    }
     if (targetRow == 0 && vector.hasBounds()) {
       setBounds(vector.lowerBound, vector.upperBound);
     }

@@ -1,5 +1,6 @@
 package io.sluice.columnar;
 
+import java.util.Arrays;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.LongVector;
@@ -22,6 +23,8 @@ public final class RowKernels {
   private static final int LANES = INTS.length();
   private static final VectorSpecies<Byte> BYTES =
       VectorSpecies.of(byte.class, VectorShape.forBitSize(Math.max(64, Byte.SIZE * LANES)));
+  private static final VectorSpecies<Integer> HALF_INTS =
+      VectorSpecies.of(int.class, VectorShape.forBitSize(Math.max(64, INTS.vectorBitSize() / 2)));
   private static final int[] IDENTITY = VectorRows.getIdentity();
 
   private RowKernels() {}
@@ -69,6 +72,100 @@ public final class RowKernels {
       rows[row] = reversedBits << codes[row];
     }
     return listNegativeRows(rows, rowCount, rows);
+  }
+
+  /** Lists the rows whose value, which is 0 or 1, is 1, and returns their number. */
+  public static int listTrueRows(long[] values, int rowCount, int[] rows) {
+    int row = 0;
+    for (; IS_ENABLED && row <= rowCount - LONGS.length(); row += LONGS.length()) {
+      ((IntVector)
+              LongVector.fromArray(LONGS, values, row)
+                  .convertShape(VectorOperators.L2I, HALF_INTS, 0))
+          .neg()
+          .intoArray(rows, row);
+    }
+    for (; row < rowCount; row++) {
+      rows[row] = -(int) values[row];
+    }
+    return listNegativeRows(rows, rowCount, rows);
+  }
+
+  /** Writes the bit of {@code bits} that each row's code, which is below 32, selects. */
+  public static void lookUpBits(int[] codes, int rowCount, int bits, long[] target) {
+    int row = 0;
+    for (; IS_ENABLED && row <= rowCount - LONGS.length(); row += LONGS.length()) {
+      IntVector flags =
+          IntVector.broadcast(HALF_INTS, bits)
+              .lanewise(VectorOperators.LSHR, IntVector.fromArray(HALF_INTS, codes, row))
+              .and(1);
+      ((LongVector) flags.convertShape(VectorOperators.I2L, LONGS, 0)).intoArray(target, row);
+    }
+    for (; row < rowCount; row++) {
+      target[row] = ((long) bits >>> codes[row]) & 1;
+    }
+  }
+
+  /**
+   * Writes {@code table[index - bias] + addend} for each row's index. The first {@code tableLength}
+   * elements are in use, and stay in two registers if they fit.
+   */
+  public static void lookUpInts(
+      int[] table,
+      int tableLength,
+      int[] indexes,
+      int bias,
+      int addend,
+      int rowCount,
+      int[] target) {
+    int row =
+        IS_ENABLED && tableLength <= 2 * LANES && rowCount >= 8 * LANES
+            ? permuteInts(Arrays.copyOf(table, 2 * LANES), indexes, bias, addend, rowCount, target)
+            : 0;
+    for (; row < rowCount; row++) {
+      target[row] = table[indexes[row] - bias] + addend;
+    }
+  }
+
+  private static int permuteInts(
+      int[] table, int[] indexes, int bias, int addend, int rowCount, int[] target) {
+
+    int row = 0;
+    for (; row <= rowCount - LANES; row += LANES) {
+      IntVector.fromArray(INTS, indexes, row)
+          .sub(bias)
+          .selectFrom(IntVector.fromArray(INTS, table, 0), IntVector.fromArray(INTS, table, LANES))
+          .add(addend)
+          .intoArray(target, row);
+    }
+    return row;
+  }
+
+  /**
+   * Sets the bit of each negative element of {@code flags}, a multiple of 64, from {@code
+   * words[firstWord]} on.
+   */
+  public static void mergeSignBits(byte[] flags, long[] words, int firstWord) {
+    VectorSpecies<Byte> species = ByteVector.SPECIES_256;
+    for (int index = 0; IS_ENABLED && index < flags.length; index += species.length()) {
+      words[firstWord + (index >>> 6)] |=
+          ByteVector.fromArray(species, flags, index).lt((byte) 0).toLong() << index;
+    }
+    for (int index = 0; !IS_ENABLED && index < flags.length; index++) {
+      words[firstWord + (index >>> 6)] |= (long) (flags[index] >>> 31) << index;
+    }
+  }
+
+  /** Returns the number of rows that have {@code value}. */
+  public static int countEqualRows(int[] values, int rowCount, int value) {
+    int count = 0;
+    int row = 0;
+    for (; IS_ENABLED && row <= rowCount - LANES; row += LANES) {
+      count += IntVector.fromArray(INTS, values, row).eq(value).trueCount();
+    }
+    for (; row < rowCount; row++) {
+      count += values[row] == value ? 1 : 0;
+    }
+    return count;
   }
 
   /** Lists the rows whose flag is false, and returns their number. */

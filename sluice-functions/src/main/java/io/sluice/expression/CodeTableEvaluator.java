@@ -8,11 +8,15 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.TypeKind;
+import io.sluice.runtime.error.QueryException;
 
 /** Keeps the 64-bit result for each code that has occurred, so other entries never raise errors. */
 final class CodeTableEvaluator extends PerCodeEvaluator {
   /** Clearing this many table bytes costs less than evaluating one row. */
   private static final int MAX_TABLE_BYTES_PER_ROW = 256;
+
+  /** From this many rows for each entry, a complete table repays not looking for new codes. */
+  private static final int MIN_ROWS_PER_COMPLETED_ENTRY = 8;
 
   /** The states of a code. The lowest bit is the value of a predicate. */
   private static final byte ABSENT = 0;
@@ -28,6 +32,10 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
   private long[] values = NO_VALUES;
   private int[] newCodes = {};
   private int presentCount;
+
+  /** The codes below this one are present, unless {@link #completeTable} has failed. */
+  private int completedCount;
+
   private boolean hasNull;
   private long lowerBound;
   private long upperBound;
@@ -50,7 +58,9 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
     long[] target = result.resetRows(rowCount);
     byte[] codeStates = states;
     long[] codeValues = values;
-    if (predicate) {
+    if (predicate && codeStates.length <= Integer.SIZE) {
+      RowKernels.lookUpBits(codes, rowCount, collectTrueBits(), target);
+    } else if (predicate) {
       for (int row = 0; row < rowCount; row++) {
         target[row] = codeStates[codes[row]] & 1;
       }
@@ -81,11 +91,7 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
     int rowCount = batch.getRowCount();
     byte[] codeStates = states;
     if (codeStates.length <= Integer.SIZE) {
-      int trueBits = 0;
-      for (int code = 0; code < codeStates.length; code++) {
-        trueBits |= (codeStates[code] & 1) << code;
-      }
-      return RowKernels.listRowsInSet(codes, rowCount, trueBits, rows);
+      return RowKernels.listRowsInSet(codes, rowCount, collectTrueBits(), rows);
     }
     for (int row = 0; row < rowCount; row++) {
       rows[row] = codeStates[codes[row]] << (Integer.SIZE - 1);
@@ -105,6 +111,7 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
     states = NO_STATES;
     values = NO_VALUES;
     presentCount = 0;
+    completedCount = 0;
     hasNull = false;
     lowerBound = Long.MAX_VALUE;
     upperBound = Long.MIN_VALUE;
@@ -126,6 +133,11 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
       states = new byte[entryCount];
       values = predicate ? NO_VALUES : new long[entryCount];
     }
+    if (completedCount < entryCount
+        && seenRowCount >= (long) MIN_ROWS_PER_COMPLETED_ENTRY * entryCount
+        && context.getResumableRowId() == EvaluationContext.NOT_RESUMABLE) {
+      completeTable(dictionary);
+    }
     int newCount = listNewCodes(column);
     if (newCount > 0) {
       FlatVector entries = startEntries(dictionary);
@@ -133,6 +145,34 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
       storeResults((Int64Vector) evaluateEntries(entries));
     }
     return true;
+  }
+
+  private int collectTrueBits() {
+    int trueBits = 0;
+    for (int code = 0; code < states.length; code++) {
+      trueBits |= (states[code] & 1) << code;
+    }
+    return trueBits;
+  }
+
+  /** Evaluates the next entries whether or not they occur, until one of them raises an error. */
+  private void completeTable(Dictionary dictionary) {
+    int count = Math.min(context.getRowLimit(), states.length - completedCount);
+    FlatVector entries = startEntries(dictionary);
+    entries.appendRange(dictionary.getValues(), completedCount, count);
+    try {
+      Int64Vector results = (Int64Vector) evaluateEntries(entries);
+      newCodes = ensureLength(newCodes, count);
+      for (int index = 0; index < count; index++, completedCount++) {
+        newCodes[index] = completedCount;
+        presentCount -= states[completedCount] == ABSENT ? 0 : 1;
+        states[completedCount] = PRESENT;
+      }
+      storeResults(results);
+    } catch (QueryException exception) {
+      context.rethrowResourceError(exception);
+      completedCount = states.length;
+    }
   }
 
   /** Lists the absent codes of the rows or, if that is cheaper and safe, of the dictionary. */

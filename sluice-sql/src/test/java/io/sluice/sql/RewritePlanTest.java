@@ -24,6 +24,8 @@ class RewritePlanTest {
           Filter Window Sort RankFilter Scan        | SELECT id FROM (SELECT *, row_number() OVER (PARTITION BY key ORDER BY event_time) AS n FROM facts) f WHERE n = 2
           Filter Window Sort RankFilter Scan        | SELECT id FROM (SELECT *, rank() OVER (PARTITION BY key ORDER BY event_time) AS n FROM facts) f WHERE n = 1
           Sort Filter Window Sort RankFilter Scan   | SELECT DISTINCT ON (key) id::float8 FROM facts ORDER BY key, event_time
+          count?,min?,sum Scan                      | SELECT count(DISTINCT CASE WHEN category = 1 THEN key END), min(CASE WHEN category = 2 THEN id END), sum(CASE WHEN category = 3 THEN id ELSE 0 END) FROM facts
+          array_agg Scan                            | SELECT array_agg(CASE WHEN category = 1 THEN key END) FROM facts
           """)
   void rewritesOperators(String expected, String sql) {
     Stage stage =

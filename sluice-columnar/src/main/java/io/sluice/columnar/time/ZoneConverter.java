@@ -59,6 +59,11 @@ public final class ZoneConverter {
     return period.offset();
   }
 
+  /** Returns whether no transition lies between the two instants. */
+  public boolean hasOneOffset(long firstInstant, long lastInstant) {
+    return findPeriod(firstInstant).contains(lastInstant);
+  }
+
   public long convertToLocal(long instant) {
     return instant + getOffset(instant);
   }

@@ -4,6 +4,7 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.RowKernels;
 import io.sluice.execution.state.StateArena;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -29,6 +30,9 @@ public final class CodeCache {
   private static final int MAX_INITIAL_DICTIONARY_CREDIT = 1 << 19;
 
   private static final int CHUNK_SHIFT = 10;
+
+  /** More entries than these do not stay in the L2 cache. */
+  private static final int MAX_CACHED_SLOT_COUNT = 1 << 17;
 
   private final StateArena arena;
   private final @Nullable ColumnVector[] decodedColumns;
@@ -129,12 +133,23 @@ public final class CodeCache {
   public void stampSlots(int[] rowSlots, int[] groupIds, int rowCount, int[] flags) {
     int bias = getSlotBias();
     int[] stamps = entries;
+    if (slotCount > MAX_CACHED_SLOT_COUNT) {
+      // This short loop has more cache misses in flight than the next one could.
+      readEntries(rowSlots, rowCount, 0, flags);
+    }
     for (int row = 0; row < rowCount; row++) {
       int slot = rowSlots[row] - bias;
       int stamp = groupIds[row] + 1;
       flags[row] = -(stamps[slot] ^ stamp);
       stamps[slot] = stamp;
     }
+  }
+
+  /**
+   * Writes the entry of each of {@code rowSlots}, from {@link #computeSlots}, plus {@code addend}.
+   */
+  public void readEntries(int[] rowSlots, int rowCount, int addend, int[] target) {
+    RowKernels.lookUpInts(entries, slotCount, rowSlots, getSlotBias(), addend, rowCount, target);
   }
 
   public int getSlotBias() {

@@ -5,6 +5,7 @@ import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.RowKernels;
+import io.sluice.columnar.SortedRuns;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,7 +46,8 @@ record CodeRange(
     long min = longs.getLowerBound();
     long max = longs.getUpperBound();
     long step = longs.getStep() <= MAX_STEP ? longs.getStep() : 1;
-    if (step > 1 || Long.compareUnsigned(max - min, SMALL_SIZE) >= 0) {
+    if (!(longs.findDeferredRows() instanceof SortedRuns)
+        && (step > 1 || Long.compareUnsigned(max - min, SMALL_SIZE) >= 0)) {
       min = Long.MAX_VALUE;
       max = Long.MIN_VALUE;
       long[] values = longs.getValues();
@@ -116,8 +118,17 @@ record CodeRange(
       return;
     }
     Int64Vector longs = (Int64Vector) vector;
-    long[] values = longs.getValues();
     long firstValue = phase + min * step;
+    if (longs.findDeferredRows() instanceof SortedRuns runs) {
+      for (int start = 0; start < rowCount; start = runs.getRunEnd(start)) {
+        int offset = (int) ((runs.readRow(start) - firstValue) / step);
+        for (int row = start, end = runs.getRunEnd(start); row < end; row++) {
+          slots[row] = slots[row] * size + offset;
+        }
+      }
+      return;
+    }
+    long[] values = longs.getValues();
     int shift = Long.numberOfTrailingZeros(step);
     int inverse = invertOddNumber((int) (step >> shift));
     if (longs.mayHaveNulls()) {

@@ -197,20 +197,17 @@ public final class KeyTable {
   private void insertCoveredKeys(int[] slots, int rowCount, int[] ids) {
     int[] entries = cache.getEntries();
     int bias = cache.getSlotBias();
-    for (int row = 0; row < rowCount; row++) {
-      ids[row] = entries[slots[row] - bias] - 1;
-    }
+    cache.readEntries(slots, rowCount, -1, ids);
     missingRows = arena.ensureBuffer(missingRows, rowCount);
     int missingCount = RowKernels.listNegativeRows(ids, rowCount, missingRows);
     if (missingCount == 0) {
       return;
     }
-    int newCount = listEmptySlots(entries, slots, bias, missingCount);
     if (deferring) {
-      deferSlots(entries, newCount);
-    } else {
-      hashSlots(entries, newCount);
+      deferSlots(entries, slots, bias, missingCount, ids);
+      return;
     }
+    hashSlots(entries, listEmptySlots(entries, slots, bias, missingCount));
     int[] rows = missingRows;
     for (int index = 0; index < missingCount; index++) {
       ids[rows[index]] = entries[slots[rows[index]] - bias] - 1;
@@ -243,15 +240,28 @@ public final class KeyTable {
     return count;
   }
 
-  private void deferSlots(int[] entries, int count) {
-    deferredSlots.ensureLength(keyCount + count);
-    long origin = cache.getSlotOrigin();
+  /** Gives the next id to each slot that is still empty when a missing row reaches it. */
+  private void deferSlots(int[] entries, int[] slots, int bias, int missingCount, int[] ids) {
+    listedSlots = arena.ensureBuffer(listedSlots, missingCount);
+    int[] newSlots = listedSlots;
+    int[] rows = missingRows;
     int firstId = keyCount;
-    for (int index = 0; index < count; index++) {
-      entries[listedSlots[index]] = firstId + index + 1;
-      deferredSlots.setLong(firstId + index, listedSlots[index] + origin);
+    int count = firstId;
+    for (int index = 0; index < missingCount; index++) {
+      int slot = slots[rows[index]] - bias;
+      int emptyMask = (entries[slot] - 1) >> 31;
+      count -= emptyMask;
+      int entry = entries[slot] | (count & emptyMask);
+      entries[slot] = entry;
+      ids[rows[index]] = entry - 1;
+      newSlots[entry - 1 - firstId] = slot;
     }
-    keyCount += count;
+    deferredSlots.ensureLength(count);
+    long origin = cache.getSlotOrigin();
+    for (int id = firstId; id < count; id++) {
+      deferredSlots.setLong(id, newSlots[id - firstId] + origin);
+    }
+    keyCount = count;
   }
 
   private void hashSlots(int[] entries, int count) {

@@ -28,7 +28,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -191,6 +193,60 @@ final class RandomAggregationTest {
     assertThat(AggregationRunner.listRows(runner.runStep(AggregateStep.PARTIAL, batches)))
         .as("states, which repeat because sections are emitted separately")
         .hasSizeGreaterThan(expected.size());
+  }
+
+  /**
+   * One pair of dictionaries covers the first {@code codedBatchCount} batches, so that keys and
+   * DISTINCT values stay codes until the flat rows after them, if any, convert them.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "3, 700, 6000, 20",
+    "3, 700, 6000, 15",
+    "900, 30000, 50, 20",
+    "900, 30000, 1, 20",
+    "900, 30000, 1, 15"
+  })
+  void keepsCodesWhileTheirDictionaryLasts(
+      int keyCount, int valueCount, int runLength, int codedBatchCount) {
+    Random random = new Random(runLength);
+    List<DataType> types = List.of(DataType.INTEGER, DataType.BIGINT);
+    List<Dictionary> dictionaries =
+        Stream.of(keyCount, valueCount)
+            .map(count ->
+                new Dictionary(
+                    new Int64Vector(LongStream.range(0, count).map(code -> 1_000 * code).toArray()),
+                    true))
+            .toList();
+    List<Batch> batches = new ArrayList<>();
+    for (int batch = 0; batch < 20; batch++) {
+      ColumnVector[] columns = new ColumnVector[types.size()];
+      for (int column = 0; column < columns.length; column++) {
+        DictionaryVector encoded = new DictionaryVector();
+        int[] codes = encoded.resetRows(dictionaries.get(column), Batch.MAX_ROW_COUNT);
+        for (int row = 0; row < Batch.MAX_ROW_COUNT; row++) {
+          codes[row] =
+              column == SMALL_KEY
+                  ? (batch * Batch.MAX_ROW_COUNT + row) / runLength % keyCount
+                  : random.nextInt(1 + random.nextInt(valueCount)) / 50 * 50;
+        }
+        columns[column] =
+            batch < codedBatchCount ? encoded : encoded.flattenInto(new Int64Vector());
+      }
+      batches.add(new Batch(Batch.MAX_ROW_COUNT, columns));
+    }
+    List<AggregateCall> calls =
+        List.of(
+            createCall("count", WIDE_KEY, true, false),
+            createCall("sum", WIDE_KEY, true, false),
+            createCall("sum", WIDE_KEY, false, false));
+
+    for (List<Integer> keyIndexes : List.of(List.of(SMALL_KEY), List.of(SMALL_KEY, WIDE_KEY))) {
+      assertSameRows(
+          new AggregationRunner(types, keyIndexes, calls).runSingle(batches),
+          ReferenceAggregates.aggregateRows(
+              AggregationRunner.listRows(batches), keyIndexes, calls));
+    }
   }
 
   private static void assertSameRows(List<List<Value>> actual, List<List<Value>> expected) {

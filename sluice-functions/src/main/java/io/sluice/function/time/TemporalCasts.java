@@ -114,8 +114,12 @@ public final class TemporalCasts {
     Int64Vector column = (Int64Vector) call.getColumn(0);
     ZoneConverter zone =
         call.getType(0).kind() == TypeKind.TIMESTAMPTZ ? call.getZoneConverter() : null;
-    if (zone == null || zone.isFixedOffset()) {
-      DAY.divideRows(column, zone == null ? 0 : -zone.getOffset(0), 1, 0, result);
+    if (zone == null
+        || zone.isFixedOffset()
+        || (TimeTruncation.hasTimestampBounds(column)
+            && zone.hasOneOffset(column.getLowerBound(), column.getUpperBound()))) {
+      DAY.divideRows(
+          column, zone == null ? 0 : -zone.getOffset(column.getLowerBound()), 1, 0, result);
       return result;
     }
     convertToLocal(column.getValues(), zone, result);

@@ -2,6 +2,7 @@ package io.sluice.function.time;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Intervals;
 import io.sluice.columnar.Layout;
@@ -33,6 +34,7 @@ public final class TimeExtraction implements Kernel {
   private static final DataType EPOCH_TYPE =
       DataType.createDecimal(DataType.MAX_INT64_DECIMAL_PRECISION, MICROS_SCALE);
 
+  private static final Bounds EPOCH_RANGE = Bounds.getTypeRange(EPOCH_TYPE);
   private static final int CACHED_DAY_COUNT = 512;
 
   /** A direct-mapped cache of a date field, whose entries are {@code epochDay << 32 | value}. */
@@ -57,7 +59,6 @@ public final class TimeExtraction implements Kernel {
   public FlatVector computeRows(Invocation call) {
     DataType type = call.getType(1);
     if (!call.isScalar(0)
-        || type.kind() == TypeKind.INTERVAL
         || call.getResultType().getLayout() != Layout.INT64
         || getField(call.getRow()) == TimeField.JULIAN) {
       return RowKernel.applyFunction(call, TimeExtraction::extractRow);
@@ -65,7 +66,11 @@ public final class TimeExtraction implements Kernel {
     TimeField field = getField(call.getRow());
     checkField(field, call);
     Int64Vector result = call.startInt64Result();
-    extractRows(call, field, result);
+    if (call.getColumn(1) instanceof Int128Vector intervals) {
+      extractIntervalRows(intervals, field, result);
+    } else {
+      extractRows(call, field, result);
+    }
     DataType resultType = call.getResultType();
     int scale = getScale(field, type);
     long[] target = result.getValues();
@@ -140,6 +145,17 @@ public final class TimeExtraction implements Kernel {
                     kind == TypeKind.DATE ? source[row] : Dates.getEpochDay(source[row] + offset))
                 : extractField(field, kind, source[row], offset);
       }
+    }
+  }
+
+  private static void extractIntervalRows(
+      Int128Vector intervals, TimeField field, Int64Vector result) {
+    long[] highWords = intervals.getHighWords();
+    long[] micros = intervals.getLowWords();
+    long[] target = result.getValues();
+    for (int row = 0, count = result.getRowCount(); row < count; row++) {
+      target[row] =
+          result.isNull(row) ? 0 : extractIntervalField(field, highWords[row], micros[row]);
     }
   }
 
@@ -284,6 +300,9 @@ public final class TimeExtraction implements Kernel {
       case MONTH -> months % 12;
       case QUARTER -> months % 12 / 3 + (months < 0 ? -1 : 1);
       case EPOCH -> {
+        if (highWord == 0 && EPOCH_RANGE.contains(micros)) {
+          yield micros;
+        }
         // A year has 365.25 days, which is 1461 quarter days.
         MutableInt128 total = new MutableInt128();
         total.set(months / 12 * 1461L + 4 * (months % 12 * (long) Intervals.DAYS_PER_MONTH + days));

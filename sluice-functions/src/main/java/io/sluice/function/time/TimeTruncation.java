@@ -4,6 +4,7 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Intervals;
+import io.sluice.columnar.SortedRuns;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.time.Dates;
 import io.sluice.columnar.time.TimeField;
@@ -60,7 +61,12 @@ public final class TimeTruncation {
             (unit == TimeField.WEEK ? WEEK_ORIGIN : 0) - (zone == null ? 0 : zone.getOffset(0));
         binRows(column, origin, width, result);
       } else {
-        truncateRows(column, unit, zone, result);
+        if (!tryTruncateRuns(column, unit, zone, result)) {
+          truncateRows(column, unit, zone, result);
+        }
+        if (!isWithinDay(unit) && (zone == null || zone.isFixedOffset())) {
+          result.setStep(Dates.MICROS_PER_DAY);
+        }
       }
       return result;
     }
@@ -100,6 +106,13 @@ public final class TimeTruncation {
     }
   }
 
+  private static boolean tryTruncateRuns(
+      Int64Vector column, TimeField unit, @Nullable ZoneConverter zone, Int64Vector result) {
+    return hasTimestampBounds(column)
+        && (zone == null || zone.hasOneOffset(column.getLowerBound(), column.getUpperBound()))
+        && SortedRuns.tryMapRows(column, timestamp -> truncate(unit, timestamp, zone), result);
+  }
+
   private static void truncateRows(
       Int64Vector column, TimeField unit, @Nullable ZoneConverter zone, Int64Vector result) {
     long[] source = column.getValues();
@@ -117,9 +130,7 @@ public final class TimeTruncation {
       }
       target[row] = previousResult;
     }
-    if (wholeDays && (zone == null || zone.isFixedOffset())) {
-      result.setStep(Dates.MICROS_PER_DAY);
-    }
+
     if (zone == null && hasTimestampBounds(column)) {
       result.setBounds(
           truncate(unit, column.getLowerBound(), null),
@@ -127,7 +138,7 @@ public final class TimeTruncation {
     }
   }
 
-  private static boolean hasTimestampBounds(Int64Vector column) {
+  static boolean hasTimestampBounds(Int64Vector column) {
     return Bounds.TIMESTAMPS.contains(column.getLowerBound())
         && Bounds.TIMESTAMPS.contains(column.getUpperBound());
   }

@@ -137,6 +137,16 @@ final class CodeArray {
     }
   }
 
+  /** Returns the sum of the codes of at most a block of rows. */
+  long sumCodes(int startRow, int endRow) {
+    return switch (width) {
+      case 0 -> 0;
+      case Byte.BYTES -> VectorKernels.sumCodes(bytes, startRow, endRow);
+      case Short.BYTES -> VectorKernels.sumCodes(shorts, startRow, endRow);
+      default -> VectorKernels.sumCodes(ints, startRow, endRow);
+    };
+  }
+
   /** Returns the codes of all {@code rowCount} rows in a new array. */
   int[] copyCodes(int rowCount) {
     int[] codes = new int[rowCount];

@@ -6,9 +6,6 @@ import java.util.function.IntPredicate;
 
 /** Filters that test a column's codes without decoding them. */
 final class CodeFilters {
-  private static final byte UNKNOWN = 0;
-  private static final byte REJECTED = 1;
-  private static final byte ACCEPTED = 2;
 
   private CodeFilters() {}
 
@@ -32,11 +29,13 @@ final class CodeFilters {
     };
   }
 
-  /** Keeps the rows whose code satisfies {@code test}, which is called at most once per code. */
-  static RowFilter createCodeFilter(CodeArray codes, IntPredicate test) {
+  /**
+   * Keeps the rows whose code satisfies {@code test}, as at most {@code maxAcceptedCount} codes do.
+   */
+  static RowFilter createCodeFilter(CodeArray codes, IntPredicate test, int maxAcceptedCount) {
     return codes.getMaxCode() < Integer.SIZE
         ? createBitFilter(codes, test)
-        : createMemoizingFilter(codes, test);
+        : new MemoizingCodeFilter(codes, test, maxAcceptedCount);
   }
 
   private static RowFilter createBitFilter(CodeArray codes, IntPredicate test) {
@@ -55,22 +54,6 @@ final class CodeFilters {
       codes.readCodes(selection, 0, scratch);
       VectorKernels.lookUpBits(scratch, selection.getRowCount(), bits);
       selection.retainCodeRange(scratch, 1, 1);
-    };
-  }
-
-  private static RowFilter createMemoizingFilter(CodeArray codes, IntPredicate test) {
-    byte[] outcomes = new byte[codes.getMaxCode() + 1];
-    return selection -> {
-      int[] scratch = selection.getScratch();
-      codes.readCodes(selection, 0, scratch);
-      for (int index = 0, count = selection.getRowCount(); index < count; index++) {
-        int code = scratch[index];
-        if (outcomes[code] == UNKNOWN) {
-          outcomes[code] = test.test(code) ? ACCEPTED : REJECTED;
-        }
-        scratch[index] = outcomes[code];
-      }
-      selection.retainCodeRange(scratch, ACCEPTED, ACCEPTED);
     };
   }
 

@@ -89,7 +89,9 @@ final class DictionaryColumn extends EncodedColumn {
   public RowFilter createFilter(ColumnConstraint constraint) {
     FlatVector entries = getEntries();
     return CodeFilters.createCodeFilter(
-        codes, code -> constraint.matchesRow(entries, firstCode + code));
+        codes,
+        code -> constraint.matchesRow(entries, firstCode + code),
+        isDistinct() ? constraint.countAcceptedValues() : Integer.MAX_VALUE);
   }
 
   @Override
@@ -99,7 +101,8 @@ final class DictionaryColumn extends EncodedColumn {
         codes,
         code ->
             !entries.isNull(firstCode + code)
-                && range.containsValue(entries.getLong(firstCode + code)));
+                && range.containsValue(entries.getLong(firstCode + code)),
+        isDistinct() && range.low() == range.high() ? 1 : Integer.MAX_VALUE);
   }
 
   @Override
@@ -139,6 +142,10 @@ final class DictionaryColumn extends EncodedColumn {
     int[] entryRows = new int[rowCount];
     codes.copyCodes(rowCount, firstCode, entryRows, 0);
     target.appendRows(getEntries(), entryRows, 0, rowCount);
+  }
+
+  private boolean isDistinct() {
+    return ownDictionary == null || ownDictionary.isDistinct();
   }
 
   FlatVector getEntries() {

@@ -2,6 +2,7 @@ package io.sluice.storage.segment;
 
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.DeferredRows;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
@@ -70,7 +71,7 @@ final class PackedColumn extends EncodedColumn {
     }
     Int64Vector vector = (Int64Vector) buffer.getFlatVector();
     if (selection.isRange() && !isFloatingPoint && maxCode <= maxValueCode) {
-      vector.deferRows(count, values -> codes.decodeIntegers(firstRow, count, base, step, values));
+      vector.deferRows(count, new RowRange(firstRow, count));
     } else {
       gatherRows(selection, maxCode, vector.resetRows(count), vector);
     }
@@ -116,7 +117,8 @@ final class PackedColumn extends EncodedColumn {
           candidate.clear();
           appendCodes(candidateCode, candidate);
           return code <= maxValueCode && constraint.matchesRow(candidate, 0);
-        });
+        },
+        constraint.countAcceptedValues());
   }
 
   @Override
@@ -183,6 +185,38 @@ final class PackedColumn extends EncodedColumn {
       for (int row = 0; row < rowCount; row++) {
         nulls[start + row] = rowCodes[row] > maxValueCode;
       }
+    }
+  }
+
+  /** Consecutive integers, none of them NULL. */
+  private final class RowRange implements DeferredRows {
+    private final int firstRow;
+    private final int rowCount;
+
+    RowRange(int firstRow, int rowCount) {
+      this.firstRow = firstRow;
+      this.rowCount = rowCount;
+    }
+
+    @Override
+    public void writeRows(long[] target) {
+      codes.decodeIntegers(firstRow, rowCount, base, step, target);
+    }
+
+    @Override
+    public long readRow(int row) {
+      return getInteger(firstRow + row);
+    }
+
+    @Override
+    public long sumRows(int startRow, int endRow) {
+      return base * (endRow - startRow)
+          + step * codes.sumCodes(firstRow + startRow, firstRow + endRow);
+    }
+
+    @Override
+    public boolean isSorted() {
+      return isSorted;
     }
   }
 

@@ -120,6 +120,49 @@ final class VectorKernels {
     }
   }
 
+  static int sumCodes(byte[] codes, int start, int end) {
+    IntVector sums = IntVector.zero(INTS);
+    int index = start;
+    for (; IS_ENABLED && index <= end - LANES; index += LANES) {
+      sums =
+          sums.add(
+              ByteVector.fromArray(BYTES, codes, index).convertShape(ZERO_EXTEND_B2I, INTS, 0));
+    }
+    int sum = sums.reduceLanes(VectorOperators.ADD);
+    for (; index < end; index++) {
+      sum += codes[index] & 0xFF;
+    }
+    return sum;
+  }
+
+  static int sumCodes(short[] codes, int start, int end) {
+    IntVector sums = IntVector.zero(INTS);
+    int index = start;
+    for (; IS_ENABLED && index <= end - LANES; index += LANES) {
+      sums =
+          sums.add(
+              ShortVector.fromArray(SHORTS, codes, index).convertShape(ZERO_EXTEND_S2I, INTS, 0));
+    }
+    int sum = sums.reduceLanes(VectorOperators.ADD);
+    for (; index < end; index++) {
+      sum += codes[index] & 0xFFFF;
+    }
+    return sum;
+  }
+
+  static long sumCodes(int[] codes, int start, int end) {
+    LongVector sums = LongVector.zero(LONGS);
+    int index = start;
+    for (; IS_ENABLED && index <= end - WIDE_LANES; index += WIDE_LANES) {
+      sums = sums.add(IntVector.fromArray(HALF_INTS, codes, index).convertShape(I2L, LONGS, 0));
+    }
+    long sum = sums.reduceLanes(VectorOperators.ADD);
+    for (; index < end; index++) {
+      sum += codes[index];
+    }
+    return sum;
+  }
+
   /** Writes the bits of {@code (base + code) / divisor} for each code. */
   static void decodeDoubles(int[] codes, int count, double base, double divisor, long[] target) {
     int index = 0;

@@ -52,6 +52,11 @@ public final class ColumnConstraint {
     return comparison == Comparison.EQUAL || comparison == Comparison.IN;
   }
 
+  /** Returns an upper bound of the number of values that satisfy the constraint. */
+  public int countAcceptedValues() {
+    return isEnumeration() ? operands.getRowCount() : Integer.MAX_VALUE;
+  }
+
   /** Returns whether the value in {@code row} of {@code values} satisfies the constraint. */
   public boolean matchesRow(FlatVector values, int row) {
     if (values.isNull(row) || comparison == Comparison.IS_NULL) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.airlift.compress.v3.snappy.SnappyCompressor;
-import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.UnlimitedBudget;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Random;
@@ -13,13 +13,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SnappyPageStreamTest {
-  private static final class UnlimitedBudget implements MemoryBudget {
-    @Override
-    public void reserve(long bytes) {}
-
-    @Override
-    public void release(long bytes) {}
-  }
 
   @ParameterizedTest
   @ValueSource(ints = {4, 70, 100_000})

@@ -69,15 +69,16 @@ public final class CountAccumulator extends Accumulator {
 
   @Override
   public void mergeStates(ColumnVector[] states, GroupAssignment groups) {
-    long[] weights = decodeWords(states[0]);
+    Int64Vector vector = (Int64Vector) flattenVector(states[0]);
     GroupTotals totals = groups.findTotals();
     if (totals != null) {
-      partSums = totals.sumValues(weights, 0, partSums);
+      partSums = totals.sumValues(vector, partSums);
       for (int part = 0; part < totals.getPartCount(); part++) {
         counts.addLong(totals.getGroup(part), partSums[part]);
       }
       return;
     }
+    long[] weights = vector.getValues();
     long[] flat = counts.findFlatArray();
     int[] ids = groups.getGroupIds();
     int rowCount = groups.getRowCount();

@@ -29,7 +29,7 @@ public final class IntegerSumAccumulator extends Accumulator {
     this.average = average;
     this.inputType = inputType;
     this.resultType = resultType;
-    this.sums = new IntegerSums(arena);
+    this.sums = new IntegerSums(average, arena);
   }
 
   @Override

@@ -27,7 +27,12 @@ final class IntegerSums {
   /** Pairs of low and high half. */
   private final GroupWords carries;
 
+  private final boolean countsRows;
   private int groupCount;
+
+  /** The groups below this one have a count above 0. */
+  private int countedGroupEnd;
+
   private boolean hasCarries;
 
   /** A bound on the sum of the magnitudes of all values, and so on that of any word. */
@@ -36,7 +41,9 @@ final class IntegerSums {
   private long[] partSums = {};
   private long[] upperSums = {};
 
-  IntegerSums(StateArena arena) {
+  /** Without {@code countsRows}, a count only tells whether the group has any row. */
+  IntegerSums(boolean countsRows, StateArena arena) {
+    this.countsRows = countsRows;
     this.words = new GroupWords(arena, 0);
     this.carries = new GroupWords(arena, 0);
   }
@@ -48,35 +55,47 @@ final class IntegerSums {
   }
 
   void clearGroups(int count) {
+    countedGroupEnd = 0;
     words.resetPrefix(2 * count);
     carries.resetPrefix(2 * count);
   }
 
   void addValues(Int64Vector vector, GroupAssignment groups) {
-    if (vector.hasBounds()) {
-      addValues(vector.getValues(), vector.getLowerBound(), vector.getUpperBound(), groups);
-    } else {
+    if (!vector.hasBounds()) {
       addValues(vector.getValues(), groups);
+      return;
     }
+    double maxMagnitude =
+        Math.max(-(double) vector.getLowerBound(), (double) vector.getUpperBound());
+    addValues(vector, maxMagnitude, groups);
   }
 
   void addValues(long[] values, GroupAssignment groups) {
-    long min = ~RowKernels.findGreatest(values, 0, groups.getRowCount(), -1);
-    addValues(values, min, RowKernels.findGreatest(values, 0, groups.getRowCount(), 0), groups);
+    addValues(new Int64Vector(values), findMaxMagnitude(values, groups.getRowCount()), groups);
   }
 
-  private void addValues(long[] values, long min, long max, GroupAssignment groups) {
+  private void addValues(Int64Vector vector, double maxMagnitude, GroupAssignment groups) {
     int rowCount = groups.getRowCount();
-    double batchMagnitude = Math.max(-(double) min, (double) max) * rowCount;
+    double batchMagnitude = maxMagnitude * rowCount;
     totalMagnitude += batchMagnitude;
+    for (int end = countsRows ? 0 : groups.findPresentGroupEnd(countedGroupEnd);
+        countedGroupEnd < end;
+        countedGroupEnd++) {
+      words.setLong(2 * countedGroupEnd + 1, 1);
+    }
     GroupTotals totals = groups.findTotals();
     if (totals != null) {
-      addTotals(values, totals, batchMagnitude > MAX_SAFE_MAGNITUDE);
+      addTotals(vector, totals, batchMagnitude > MAX_SAFE_MAGNITUDE);
       return;
     }
+    long[] values = vector.getValues();
     int[] ids = groups.getGroupIds();
-    long[] flat = words.findFlatArray();
-    if (flat != null && totalMagnitude <= MAX_SAFE_MAGNITUDE) {
+    long[] flat = totalMagnitude <= MAX_SAFE_MAGNITUDE ? words.findFlatArray() : null;
+    if (flat != null && countedGroupEnd >= groups.getGroupLimit()) {
+      for (int row = 0; row < rowCount; row++) {
+        flat[2 * ids[row]] += values[row];
+      }
+    } else if (flat != null) {
       for (int row = 0; row < rowCount; row++) {
         flat[2 * ids[row]] += values[row];
         flat[2 * ids[row] + 1]++;
@@ -179,9 +198,9 @@ final class IntegerSums {
   }
 
   /** If a total may wrap, the sum of its values' upper halves tells by how much. */
-  private void addTotals(long[] values, GroupTotals totals, boolean mayWrap) {
-    partSums = totals.sumValues(values, 0, partSums);
-    upperSums = mayWrap ? totals.sumValues(values, 32, upperSums) : upperSums;
+  private void addTotals(Int64Vector vector, GroupTotals totals, boolean mayWrap) {
+    partSums = totals.sumValues(vector, partSums);
+    upperSums = mayWrap ? totals.sumValues(vector.getValues(), 32, upperSums) : upperSums;
     for (int part = 0; part < totals.getPartCount(); part++) {
       addWord(totals.getGroup(part), partSums[part], totals.getRowCount(part));
       long carry = mayWrap ? (upperSums[part] - (partSums[part] >> 32) + (1L << 31)) >> 32 : 0;

@@ -44,7 +44,7 @@ public final class IntegerVarianceAccumulator extends Accumulator {
     this.inputType = inputType;
     this.resultType = resultType;
     this.sums = new IntegerSums[StateLayouts.countVarianceColumns(inputType) / COLUMNS_PER_SUM];
-    Arrays.setAll(sums, _ -> new IntegerSums(arena));
+    Arrays.setAll(sums, _ -> new IntegerSums(true, arena));
   }
 
   @Override

@@ -29,7 +29,7 @@ public final class IntervalSumAccumulator extends Accumulator {
   public IntervalSumAccumulator(boolean average, StateArena arena) {
     super(arena);
     this.average = average;
-    Arrays.setAll(fields, _ -> new IntegerSums(arena));
+    Arrays.setAll(fields, _ -> new IntegerSums(true, arena));
   }
 
   @Override

@@ -38,9 +38,10 @@ public final class LoggedDistinctSet implements DistinctSet {
   private final ColumnVector[] codeColumns = {codes};
   private final GroupAssignment codeGroups = new GroupAssignment();
   private @Nullable Dictionary dictionary;
-  private int[] firstRows = {};
-  private int[] laterRows = {};
+  private int[] rowBuffer = {};
+  private int[] flagBuffer = {};
   private int[] groupIds = {};
+  private long[] pairs = {};
   private boolean abandoned;
 
   /** Whether {@link #codes} holds pairs that the fallback has yet to accept. */
@@ -132,26 +133,34 @@ public final class LoggedDistinctSet implements DistinctSet {
 
   private void logRows(int[] rowCodes, GroupAssignment groups) {
     int rowCount = groups.getRowCount();
-    firstRows = arena.ensureBuffer(firstRows, rowCount);
-    laterRows = arena.ensureBuffer(laterRows, rowCount);
-    int[] firstFlags = firstRows;
-    int[] laterFlags = laterRows;
+    rowBuffer = arena.ensureBuffer(rowBuffer, rowCount);
+    flagBuffer = arena.ensureBuffer(flagBuffer, rowCount);
+    int[] rows = rowBuffer;
+    int[] firstFlags = flagBuffer;
     int[] ids = groups.getGroupIds();
+    stamps.readEntries(rowCodes, rowCount, -1, rows);
+    for (int row = 0; row < rowCount; row++) {
+      int difference = rows[row] ^ ids[row];
+      rows[row] = difference | -difference;
+    }
+    int count = RowKernels.listNegativeRows(rows, rowCount, rows);
+    pairs = arena.ensureBuffer(pairs, count);
+    long[] words = pairs;
     int[] entries = stamps.getEntries();
     int bias = stamps.getSlotBias();
-    for (int row = 0; row < rowCount; row++) {
-      int slot = rowCodes[row] - bias;
-      int stamp = ids[row] + 1;
-      int firstMask = (entries[slot] - 1) >> 31;
-      int firstStamp = entries[slot] | (stamp & firstMask);
-      entries[slot] = firstStamp;
-      firstFlags[row] = firstMask;
-      laterFlags[row] = -(firstStamp ^ stamp);
+    int[] laterFlags = rows;
+    for (int index = 0; index < count; index++) {
+      int code = rowCodes[rows[index]];
+      int group = ids[rows[index]];
+      int firstMask = (entries[code - bias] - 1) >> 31;
+      int firstStamp = entries[code - bias] | ((group + 1) & firstMask);
+      entries[code - bias] = firstStamp;
+      words[index] = PairLog.packPair(group, code);
+      firstFlags[index] = firstMask;
+      laterFlags[index] = -(firstStamp ^ (group + 1));
     }
-    firstPairs.appendRows(
-        ids, rowCodes, firstRows, RowKernels.listNegativeRows(firstFlags, rowCount, firstRows));
-    laterPairs.appendRows(
-        ids, rowCodes, laterRows, RowKernels.listNegativeRows(laterFlags, rowCount, laterRows));
+    firstPairs.appendFlaggedPairs(words, firstFlags, count);
+    laterPairs.appendFlaggedPairs(words, laterFlags, count);
   }
 
   /** Loads the next pairs of both logs, duplicates included, and returns whether there was any. */
@@ -180,8 +189,8 @@ public final class LoggedDistinctSet implements DistinctSet {
   /** Keeps the loaded pairs, which are sorted by group, that are new. Returns their number. */
   private int removeRepeatedPairs() {
     int count = codes.getRowCount();
-    firstRows = arena.ensureBuffer(firstRows, count);
-    int[] rows = firstRows;
+    rowBuffer = arena.ensureBuffer(rowBuffer, count);
+    int[] rows = rowBuffer;
     int[] ids = groupIds;
     int[] rowCodes = codes.getCodes();
     stamps.stampSlots(rowCodes, ids, count, rows);

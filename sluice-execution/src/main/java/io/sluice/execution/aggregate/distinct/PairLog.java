@@ -1,6 +1,7 @@
 package io.sluice.execution.aggregate.distinct;
 
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.RowKernels;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,6 @@ final class PairLog {
 
   private final StateArena arena;
 
-  /** For each pair, {@code group << 32 | code}. */
   private final PagedLongs pairs;
 
   private long[] buffer = {};
@@ -33,12 +33,17 @@ final class PairLog {
     return pairCount;
   }
 
-  /** Appends the pairs of the first {@code count} of {@code rows}. */
-  void appendRows(int[] groupIds, int[] codes, int[] rows, int count) {
+  static long packPair(int group, int code) {
+    return (long) group << 32 | code;
+  }
+
+  /** Appends the {@code candidates} whose flag is negative, and overwrites the flags. */
+  void appendFlaggedPairs(long[] candidates, int[] flags, int candidateCount) {
+    int count = RowKernels.listNegativeRows(flags, candidateCount, flags);
     buffer = arena.ensureBuffer(buffer, count);
     long[] words = buffer;
     for (int index = 0; index < count; index++) {
-      words[index] = (long) groupIds[rows[index]] << 32 | codes[rows[index]];
+      words[index] = candidates[flags[index]];
     }
     pairs.ensureLength(pairCount + count);
     pairs.writeRange(pairCount, count, words);

@@ -12,6 +12,8 @@ public final class GroupAssignment {
 
   private int rowCount;
   private int groupCount;
+  private int newGroupStart;
+  private int newGroupEnd;
   private int runCount;
   private int[] runEnds = new int[1];
   private int[] runGroups = new int[1];
@@ -32,6 +34,7 @@ public final class GroupAssignment {
   void setGroupIds(int[] groupIds, int rowCount, int groupCount) {
     this.groupCount = groupCount;
     this.totalsLoaded = false;
+    declareNewGroups(0, 0);
     this.groupIds = groupIds;
     this.rowCount = rowCount;
     this.runCount = 0;
@@ -49,6 +52,22 @@ public final class GroupAssignment {
     System.arraycopy(starts, 1, runEnds, 0, count - 1);
     runEnds[count - 1] = rowCount;
     System.arraycopy(groups, 0, runGroups, 0, count);
+  }
+
+  /** Declares that each of the groups {@code [start, end)} has a row in the batch. */
+  void declareNewGroups(int start, int end) {
+    newGroupStart = start;
+    newGroupEnd = end;
+  }
+
+  /** Returns a limit such that each group from {@code group} up to it has a row in the batch. */
+  public int findPresentGroupEnd(int group) {
+    return group == newGroupStart ? newGroupEnd : group;
+  }
+
+  /** Returns a number above all group ids of the batch, unless it has runs. */
+  public int getGroupLimit() {
+    return groupCount;
   }
 
   /** Removes all rows, so that {@link #appendRun} can add them. */
@@ -150,6 +169,7 @@ public final class GroupAssignment {
     rowCount = newRowCount;
     totalsLoaded = false;
     groupIds = EMPTY;
+    declareNewGroups(0, 0);
   }
 
   private int[] getOwnedIds(int count) {

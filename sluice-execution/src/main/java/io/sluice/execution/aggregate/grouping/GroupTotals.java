@@ -1,6 +1,9 @@
 package io.sluice.execution.aggregate.grouping;
 
+import io.sluice.columnar.DeferredRows;
+import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.RowKernels;
+import io.sluice.columnar.VectorRows;
 import java.util.Arrays;
 
 /**
@@ -14,6 +17,11 @@ public final class GroupTotals {
   private static final int STRIPE_COUNT = 4;
   private static final int MAX_GROUP_COUNT = 64;
   private static final int MIN_ROWS_PER_GROUP = 4 * STRIPE_COUNT;
+
+  /**
+   * Up to this many groups, one vector pass for each counts faster than one scalar pass for all.
+   */
+  private static final int MAX_COMPARED_GROUP_COUNT = 12;
 
   private final GroupAssignment groups;
   private int partCount;
@@ -43,11 +51,19 @@ public final class GroupTotals {
     int[] ids = groups.getGroupIds();
     stripedIds = stripedIds.length < rowCount ? new int[ids.length] : stripedIds;
     int[] indexes = stripedIds;
+    int[] rows = VectorRows.getIdentity();
+    for (int row = 0; row < rowCount; row++) {
+      indexes[row] = STRIPE_COUNT * ids[row] + (rows[row] & (STRIPE_COUNT - 1));
+    }
+    if (partCount <= MAX_COMPARED_GROUP_COUNT) {
+      for (int group = 0; group < partCount; group++) {
+        rowCounts[group] = RowKernels.countEqualRows(ids, rowCount, group);
+      }
+      return;
+    }
     long[] counts = clearStripes();
     for (int row = 0; row < rowCount; row++) {
-      int index = STRIPE_COUNT * ids[row] + (row & (STRIPE_COUNT - 1));
-      indexes[row] = index;
-      counts[index]++;
+      counts[indexes[row]]++;
     }
     foldStripes(rowCounts);
   }
@@ -62,6 +78,18 @@ public final class GroupTotals {
 
   public long getRowCount(int part) {
     return rowCounts[part];
+  }
+
+  /** Returns each part's wrapping sum, in {@code buffer} if it fits. */
+  public long[] sumValues(Int64Vector vector, long[] buffer) {
+    if (!groups.hasRuns() || !(vector.findDeferredRows() instanceof DeferredRows rows)) {
+      return sumValues(vector.getValues(), 0, buffer);
+    }
+    long[] sums = ensureLength(buffer, partCount);
+    for (int run = 0; run < partCount; run++) {
+      sums[run] = rows.sumRows(groups.getRunStart(run), groups.getRunEnd(run));
+    }
+    return sums;
   }
 
   /** Returns each part's wrapping sum of {@code value >> shift}, in {@code buffer} if it fits. */

@@ -5,6 +5,7 @@ import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.RowSelector;
+import io.sluice.columnar.SortedRuns;
 import io.sluice.execution.hash.KeyTable;
 import io.sluice.execution.state.StateArena;
 import java.util.Arrays;
@@ -31,6 +32,7 @@ public final class KeyGrouper {
 
   private int[] runStarts = {};
   private int[] ids = {};
+  private int assignedGroupCount;
 
   public KeyGrouper(Layout[] layouts, StateArena arena) {
     this.arena = arena;
@@ -55,6 +57,15 @@ public final class KeyGrouper {
       groups.setSingleGroup(0, rowCount);
       return true;
     }
+    if (!insertKeys(keys, rowCount)) {
+      return false;
+    }
+    groups.declareNewGroups(assignedGroupCount, table.getKeyCount());
+    assignedGroupCount = table.getKeyCount();
+    return true;
+  }
+
+  private boolean insertKeys(ColumnVector[] keys, int rowCount) {
     int runCount = findRuns(keys, rowCount);
     if (runCount == 0) {
       ids = arena.ensureBuffer(ids, rowCount);
@@ -113,6 +124,9 @@ public final class KeyGrouper {
     } else if (column instanceof Int64Vector longs && !longs.mayHaveNulls()) {
       if (longs.getLowerBound() == longs.getUpperBound()) {
         return rowCount;
+      }
+      if (longs.findDeferredRows() instanceof SortedRuns runs) {
+        return runs.getRunEnd(start);
       }
       long[] values = longs.getValues();
       mismatch = Arrays.mismatch(values, start, rowCount - 1, values, start + 1, rowCount);

@@ -46,6 +46,10 @@ public final class RowFilter {
     int[] indexes = VectorRows.getIndexes(condition);
     int[] source = rows;
     int[] target = switchToBuffer();
+    if (condition instanceof FlatVector && count == batchRowCount) {
+      count = RowKernels.listTrueRows(values, count, target);
+      return;
+    }
     int retainedCount = 0;
     for (int index = 0, end = count; index < end; index++) {
       int row = source[index];

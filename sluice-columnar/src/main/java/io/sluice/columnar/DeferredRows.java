@@ -1,0 +1,18 @@
+package io.sluice.columnar;
+
+/**
+ * The non-NULL rows of an {@link Int64Vector} in their producer's encoding. A consumer that needs
+ * only a few rows, the runs or a sum never decodes them.
+ */
+public interface DeferredRows {
+  /** Writes all rows to the start of {@code target}. */
+  void writeRows(long[] target);
+
+  long readRow(int row);
+
+  /** Returns the wrapping sum of the rows {@code [startRow, endRow)}. */
+  long sumRows(int startRow, int endRow);
+
+  /** Returns true only if the rows ascend. */
+  boolean isSorted();
+}

@@ -1,0 +1,118 @@
+package io.sluice.columnar;
+
+import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Ascending rows as runs of equal values, such as the time buckets of a sorted column. */
+public final class SortedRuns implements DeferredRows {
+  /** Searching for the ends of shorter runs costs more than computing every row. */
+  private static final int MIN_MEAN_RUN_LENGTH = 128;
+
+  private final int[] runEnds;
+  private final long[] runValues;
+  private int runCount;
+
+  private SortedRuns(int maxRunCount) {
+    this.runEnds = new int[maxRunCount];
+    this.runValues = new long[maxRunCount];
+  }
+
+  /**
+   * Sets each row of {@code result} to {@code function} of that of {@code source}, if that gives
+   * few runs which the bounds or the order of {@code source} reveal. Otherwise returns false.
+   *
+   * @param function never decreases or fails between the bounds of {@code source}
+   */
+  public static boolean tryMapRows(
+      Int64Vector source, LongUnaryOperator function, Int64Vector result) {
+    if (result.mayHaveNulls()) {
+      return false;
+    }
+    int rowCount = result.getRowCount();
+    long lowerBound = function.applyAsLong(source.getLowerBound());
+    SortedRuns runs;
+    if (lowerBound == function.applyAsLong(source.getUpperBound())) {
+      runs = new SortedRuns(1);
+      runs.appendRun(lowerBound, rowCount);
+    } else {
+      runs =
+          source.findDeferredRows() instanceof DeferredRows rows && rows.isSorted()
+              ? searchRuns(rows, rowCount, function)
+              : null;
+    }
+    if (runs != null) {
+      result.deferRows(rowCount, runs);
+      result.setBounds(runs.runValues[0], runs.runValues[runs.runCount - 1]);
+    }
+    return runs != null;
+  }
+
+  @Override
+  public void writeRows(long[] target) {
+    for (int run = 0, start = 0; run < runCount; start = runEnds[run++]) {
+      Arrays.fill(target, start, runEnds[run], runValues[run]);
+    }
+  }
+
+  @Override
+  public long readRow(int row) {
+    return runValues[findRun(row)];
+  }
+
+  @Override
+  public long sumRows(int startRow, int endRow) {
+    long sum = 0;
+    for (int run = findRun(startRow), start = startRow; start < endRow; start = runEnds[run++]) {
+      sum += runValues[run] * (Math.min(endRow, runEnds[run]) - start);
+    }
+    return sum;
+  }
+
+  @Override
+  public boolean isSorted() {
+    return true;
+  }
+
+  /** Returns the first row after {@code row} that has another value, or the row count. */
+  public int getRunEnd(int row) {
+    return runEnds[findRun(row)];
+  }
+
+  private static @Nullable SortedRuns searchRuns(
+      DeferredRows rows, int rowCount, LongUnaryOperator function) {
+    SortedRuns runs = new SortedRuns(rowCount / MIN_MEAN_RUN_LENGTH + 2);
+    long lastValue = function.applyAsLong(rows.readRow(rowCount - 1));
+    for (int start = 0; start < rowCount; ) {
+      if (runs.runCount > start / MIN_MEAN_RUN_LENGTH + 1) {
+        return null;
+      }
+      long value = function.applyAsLong(rows.readRow(start));
+      int end = rowCount;
+      for (int low = value == lastValue ? end : start + 1; low < end; ) {
+        int middle = (low + end) >>> 1;
+        if (function.applyAsLong(rows.readRow(middle)) == value) {
+          low = middle + 1;
+        } else {
+          end = middle;
+        }
+      }
+      runs.appendRun(value, end);
+      start = end;
+    }
+    return runs;
+  }
+
+  private void appendRun(long value, int endRow) {
+    runValues[runCount] = value;
+    runEnds[runCount++] = endRow;
+  }
+
+  private int findRun(int row) {
+    int run = 0;
+    while (runEnds[run] <= row) {
+      run++;
+    }
+    return run;
+  }
+}
