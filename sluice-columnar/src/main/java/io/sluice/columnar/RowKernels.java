@@ -140,21 +140,6 @@ public final class RowKernels {
     return row;
   }
 
-  /**
-   * Sets the bit of each negative element of {@code flags}, a multiple of 64, from {@code
-   * words[firstWord]} on.
-   */
-  public static void mergeSignBits(byte[] flags, long[] words, int firstWord) {
-    VectorSpecies<Byte> species = ByteVector.SPECIES_256;
-    for (int index = 0; IS_ENABLED && index < flags.length; index += species.length()) {
-      words[firstWord + (index >>> 6)] |=
-          ByteVector.fromArray(species, flags, index).lt((byte) 0).toLong() << index;
-    }
-    for (int index = 0; !IS_ENABLED && index < flags.length; index++) {
-      words[firstWord + (index >>> 6)] |= (long) (flags[index] >>> 31) << index;
-    }
-  }
-
   /** Returns the number of rows that have {@code value}. */
   public static int countEqualRows(int[] values, int rowCount, int value) {
     int count = 0;

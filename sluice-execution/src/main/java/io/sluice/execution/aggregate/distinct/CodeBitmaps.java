@@ -29,7 +29,6 @@ public final class CodeBitmaps {
   private final DictionaryVector codes = new DictionaryVector();
   private final GroupAssignment codeGroups = new GroupAssignment();
   private @Nullable Dictionary dictionary;
-  private @Nullable CodeMarks marks;
   private int wordsPerGroup;
   private int wordCount;
   private long maxWordCount;
@@ -75,9 +74,6 @@ public final class CodeBitmaps {
     if (dictionary != encoded.getDictionary() || requiredWordCount > maxWordCount) {
       return false;
     }
-    if (requiredWordCount > wordCount) {
-      flushMarks();
-    }
     wordCount = (int) requiredWordCount;
     bitmaps.ensureLength(wordCount);
     long[] words = bitmaps.findFlatArray();
@@ -86,14 +82,11 @@ public final class CodeBitmaps {
     }
     int[] rowCodes = encoded.getCodes();
     if (groups.hasRuns()) {
-      marks = marks == null ? new CodeMarks(wordsPerGroup, arena) : marks;
       for (int run = 0; run < groups.getRunCount(); run++) {
-        marks.addRun(
-            rowCodes,
-            groups.getRunStart(run),
-            groups.getRunEnd(run),
-            words,
-            groups.getRunGroup(run) * wordsPerGroup);
+        int firstWord = groups.getRunGroup(run) * wordsPerGroup;
+        for (int row = groups.getRunStart(run), end = groups.getRunEnd(run); row < end; row++) {
+          words[firstWord + (rowCodes[row] >>> 6)] |= 1L << rowCodes[row];
+        }
       }
     } else {
       int[] ids = groups.getGroupIds();
@@ -107,7 +100,6 @@ public final class CodeBitmaps {
 
   /** Reads up to {@code maxCount} bits to {@link #getCodes}, and returns whether there was any. */
   boolean readNextCodes(int maxCount) {
-    flushMarks();
     if (cursor == wordCount) {
       return false;
     }
@@ -125,7 +117,6 @@ public final class CodeBitmaps {
 
   /** Reads a bounded number of words, and passes their bit counts. No entry may be NULL. */
   void countNextCodes(DistinctSet.CountSink sink) {
-    flushMarks();
     for (int endIndex = Math.min(wordCount, cursor + COUNTED_WORDS_PER_STEP); cursor < endIndex; ) {
       int group = cursor / wordsPerGroup;
       int groupEndIndex = Math.min(endIndex, (group + 1) * wordsPerGroup);
@@ -151,7 +142,6 @@ public final class CodeBitmaps {
    * group of each list to {@code groupIds}, and returns their number, which is 0 at the end.
    */
   public int readNextLists(int[] groupIds, BytesVector lists) {
-    flushMarks();
     int maxCount =
         Accumulator.limitRowCount(
             Math.min(Batch.MAX_ROW_COUNT, (wordsPerGroup + 1) * Long.SIZE),
@@ -175,13 +165,6 @@ public final class CodeBitmaps {
       }
     }
     return lists.getRowCount();
-  }
-
-  /** Completes the bitmaps. This precedes their growth, after which they may be in pages. */
-  private void flushMarks() {
-    if (marks != null && bitmaps.findFlatArray() instanceof long[] words) {
-      marks.flushMarks(words);
-    }
   }
 
   private int readCodes(int firstWord, int[] target, int startCount, int maxCount) {
