@@ -2,7 +2,8 @@
 """Runs each of statements.py alone, and then from eight clients beside another tenant's light queries.
 
 Usage: LARGE_TENANT=ID run.py PORT STATE_DIRECTORY LIGHT_TENANT [NAME_REGEX]
-Prints the seconds alone; the light queries' p50, p99 and maximum; the seconds from cancelling the eight
+Prints the seconds alone; the light queries' p50, p99, maximum and share within 3 times the idle p50;
+the seconds from cancelling the eight
 clients until no query holds memory or a thread; the peak resident memory; and the answer.
 """
 
@@ -25,7 +26,7 @@ LIGHT_QUERY = "SELECT country, count(*) FROM events GROUP BY 1 ORDER BY 2 DESC L
 OTHER_INSTANCES = "SELECT sum(live_instance_count) > 1 OR sum(query_memory_bytes) > 16000000 FROM system.nodes"
 
 
-def measure_light_latencies(seconds: float, pause_seconds: float = 0.003) -> str:
+def measure_light_latencies(seconds: float, idle_millis: float, pause_seconds: float = 0.003) -> str:
     client = Client(PORT, LIGHT_TENANT)
     latencies = []
     end = time.monotonic() + seconds
@@ -35,7 +36,8 @@ def measure_light_latencies(seconds: float, pause_seconds: float = 0.003) -> str
         latencies.append(1000 * (time.monotonic() - start))
         time.sleep(pause_seconds)
     latencies.sort()
-    return f"{latencies[len(latencies) // 2]:5.1f} {latencies[len(latencies) * 99 // 100]:6.1f} {latencies[-1]:5.0f} ms"
+    share = sum(latency <= 3 * idle_millis for latency in latencies) / len(latencies)
+    return f"{latencies[len(latencies) // 2]:5.1f} {latencies[len(latencies) * 99 // 100]:6.1f} {latencies[-1]:5.0f} ms {share:6.1%}"
 
 
 def read_peak_megabytes() -> int:
@@ -58,7 +60,7 @@ def run_statement(name: str, statement: str) -> None:
 
     stopped = threading.Event()
     threads = [threading.Thread(target=repeat_statement, args=(client, statement, stopped)) for client in clients]
-    pending_latencies = light_process.apply_async(measure_light_latencies, (LOAD_SECONDS,))
+    pending_latencies = light_process.apply_async(measure_light_latencies, (LOAD_SECONDS, idle_median_millis))
     for thread in threads:
         thread.start()
     latencies = pending_latencies.get()
@@ -77,8 +79,10 @@ def run_statement(name: str, statement: str) -> None:
 
 with multiprocessing.get_context("fork").Pool(1) as light_process:
     monitor = Client(PORT)
-    measure_light_latencies(15, 0)
-    print(f"{'idle':30} {measure_light_latencies(LOAD_SECONDS)}", flush=True)
+    measure_light_latencies(15, 0, 0)
+    idle_latencies = measure_light_latencies(LOAD_SECONDS, 1)
+    idle_median_millis = float(idle_latencies.split()[0])
+    print(f"{'idle':30} {idle_latencies}", flush=True)
     for statement_name, statement_text in STATEMENTS.items():
         if re.search("".join(sys.argv[4:]), statement_name):
             run_statement(statement_name, statement_text)
