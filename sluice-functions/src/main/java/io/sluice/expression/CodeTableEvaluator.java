@@ -142,7 +142,13 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
     if (newCount > 0) {
       FlatVector entries = startEntries(dictionary);
       entries.appendRows(dictionary.getValues(), newCodes, 0, newCount);
-      storeResults((Int64Vector) evaluateEntries(entries));
+      try {
+storeResults((Int64Vector) evaluateEntries(entries));
+} catch (EvaluationSuspendedException suspension) {
+// Only a single row is suspended, and its next step lists the code again.
+states[newCodes[0]] = ABSENT;
+throw suspension;
+}
     }
     return true;
   }

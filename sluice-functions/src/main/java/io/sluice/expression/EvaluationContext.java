@@ -126,16 +126,7 @@ public final class EvaluationContext implements CallBudget {
     checkWork(MAX_UNDIVIDED_WORK);
   }
 
-  /** Returns the result of {@code evaluation}, which is not for the current row. */
-  FlatVector evaluateWithoutSuspension(Supplier<FlatVector> evaluation) {
-    long rowId = resumableRowId;
-    resumableRowId = NOT_RESUMABLE;
-    try {
-      return evaluation.get();
-    } finally {
-      resumableRowId = rowId;
-    }
-  }
+  
 
   public MemoryMark markMemory() {
     return new MemoryMark(buffers.size(), cacheBytes);

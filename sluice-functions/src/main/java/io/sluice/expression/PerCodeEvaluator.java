@@ -64,7 +64,7 @@ abstract class PerCodeEvaluator extends Evaluator {
     entryBatch.setColumn(columnIndex, values);
     entryBatch.setRowCount(values.getRowCount());
     Batch batch = entryBatch;
-    return context.evaluateWithoutSuspension(() -> rowEvaluator.evaluateFlat(batch));
+    return rowEvaluator.evaluateFlat(batch);
   }
 
   final void setCacheBytes(long byteCount) {
