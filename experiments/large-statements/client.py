@@ -8,8 +8,8 @@ CANCEL_REQUEST_CODE = 80877102
 
 
 class Client:
-    def __init__(self, port: int, tenant: str = "", host: str = "127.0.0.1") -> None:
-        self.address = (host, port)
+    def __init__(self, port: int, tenant: str = "") -> None:
+        self.address = ("127.0.0.1", port)
         self.socket = socket.create_connection(self.address)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.input = self.socket.makefile("rb")

@@ -143,12 +143,12 @@ final class CodeTableEvaluator extends PerCodeEvaluator {
       FlatVector entries = startEntries(dictionary);
       entries.appendRows(dictionary.getValues(), newCodes, 0, newCount);
       try {
-storeResults((Int64Vector) evaluateEntries(entries));
-} catch (EvaluationSuspendedException suspension) {
-// Only a single row is suspended, and its next step lists the code again.
-states[newCodes[0]] = ABSENT;
-throw suspension;
-}
+        storeResults((Int64Vector) evaluateEntries(entries));
+      } catch (EvaluationSuspendedException suspension) {
+        // Only a single row is suspended, and its next step lists the code again.
+        states[newCodes[0]] = ABSENT;
+        throw suspension;
+      }
     }
     return true;
   }

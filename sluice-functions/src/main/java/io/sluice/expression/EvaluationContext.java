@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +49,12 @@ public final class EvaluationContext implements CallBudget {
   private final BooleanSupplier longStepStarter;
   private final List<FlatVector> buffers = new ArrayList<>();
   private long cacheBytes;
+
+  /**
+   * The size of {@link #buffers} when they were last measured, plus their strings' later growth.
+   */
+  private long bufferBytes;
+
   private long reservedBytes;
   private long stepWork;
   private boolean isDivisible;
@@ -126,8 +131,6 @@ public final class EvaluationContext implements CallBudget {
     checkWork(MAX_UNDIVIDED_WORK);
   }
 
-  
-
   public MemoryMark markMemory() {
     return new MemoryMark(buffers.size(), cacheBytes);
   }
@@ -136,6 +139,7 @@ public final class EvaluationContext implements CallBudget {
   public void releaseMemory(MemoryMark mark) {
     buffers.subList(mark.bufferCount(), buffers.size()).clear();
     cacheBytes = mark.cacheBytes();
+    measureBuffers();
   }
 
   @Override
@@ -167,7 +171,10 @@ public final class EvaluationContext implements CallBudget {
   public FlatVector createBuffer(DataType type) {
     FlatVector buffer = type.createVector();
     if (buffer instanceof BytesVector strings) {
-      strings.setGrowthListener(this::reserveStringBytes);
+      strings.setGrowthListener((requiredBytes, addedBytes) -> {
+        reserveStringBytes(requiredBytes, addedBytes);
+        bufferBytes += addedBytes;
+      });
     }
     buffers.add(buffer);
     return buffer;
@@ -181,6 +188,7 @@ public final class EvaluationContext implements CallBudget {
 
   /** Reserves the buffers of the evaluated batch, and {@code outputBytes} of the caller's. */
   public void finishBatch(long outputBytes) {
+    measureBuffers();
     reserveRetainedBytes(outputBytes);
     isLongRow = false;
     if (rowLimit != null) {
@@ -207,6 +215,7 @@ public final class EvaluationContext implements CallBudget {
   void discardEvaluators() {
     isSuspended = false;
     buffers.clear();
+    bufferBytes = 0;
     cacheBytes = 0;
   }
 
@@ -260,12 +269,16 @@ public final class EvaluationContext implements CallBudget {
     reserveRetainedBytes((long) addedBytes + (requiredBytes > MAX_SLICE_BYTES ? requiredBytes : 0));
   }
 
+  private void measureBuffers() {
+    bufferBytes = 0;
+    for (int index = 0; index < buffers.size(); index++) {
+      bufferBytes += buffers.get(index).getRetainedBytes();
+    }
+  }
+
   /** The reservation never shrinks, because the next batch reuses the buffers. */
   private void reserveRetainedBytes(long extraBytes) {
-    long byteCount = cacheBytes + extraBytes;
-    for (int index = 0; index < buffers.size(); index++) {
-      byteCount += buffers.get(index).getRetainedBytes();
-    }
+    long byteCount = cacheBytes + bufferBytes + extraBytes;
     if (byteCount > reservedBytes) {
       reserver.accept(byteCount - reservedBytes);
       reservedBytes = byteCount;

@@ -30,6 +30,7 @@ import io.sluice.function.number.SizeFormatting;
 import io.sluice.function.string.BitEncoding;
 import io.sluice.function.string.Collations;
 import io.sluice.function.string.EncodingFunctions;
+import io.sluice.function.string.HashFunctions;
 import io.sluice.function.string.LikeKernel;
 import io.sluice.function.string.QuotingFunctions;
 import io.sluice.function.string.RegexFunctions;
@@ -64,6 +65,7 @@ public final class FunctionCatalog {
     MathFunctions.registerFunctions(REGISTRY);
     DecimalMath.registerFunctions(REGISTRY);
     TypeModifiers.registerFunctions(REGISTRY);
+    HashFunctions.registerFunctions(REGISTRY);
     ScaleFunctions.registerFunctions(REGISTRY);
     RoundingFunctions.registerFunctions(REGISTRY);
     SeriesFunctions.registerFunctions(REGISTRY);

@@ -21,7 +21,7 @@ public final class MissingFeatures {
               + "|jsonb?_(path_\\w+|populate_\\w+|each|each_text|to_record|to_recordset|object|insert|set_lax)"
               + "|json_(array|arrayagg|objectagg|scalar|serialize|strip_nulls|table)"
               + "|(sin|cos|tan|cot|asin|acos|atan|atan2)d|a(sin|cos|tan)h|erfc?|l?gamma"
-              + "|array_(sample|shuffle)|bit_count|[gs]et_bit|set_byte|crc32c?|hash\\w+|casefold|to_ascii|unistr"
+              + "|array_(sample|shuffle)|bit_count|[gs]et_bit|set_byte|hash\\w+|casefold|to_ascii|unistr"
               + "|random_normal|setseed|timeofday|uuidv7|convert|point|current_query|(next|curr|last|set)val");
 
   private MissingFeatures() {}

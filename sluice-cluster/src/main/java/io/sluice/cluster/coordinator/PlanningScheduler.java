@@ -1,11 +1,14 @@
 package io.sluice.cluster.coordinator;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.memory.PinnedMemory;
 import io.sluice.sql.budget.PlanningBudget;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -17,9 +20,9 @@ import java.util.function.Supplier;
  *
  * <p>Planning cannot be suspended. Each statement therefore starts in a queue with a short time
  * limit, and one that exceeds it starts again in a second queue, which has threads of its own.
- * Ordinary statements never wait for those. While a tenant has such a statement, its others start
- * in a third queue. The threads of both have a low priority, and so give their cores to other
- * tenants' queries.
+ * Ordinary statements never wait for those. While a tenant has such a statement, or has just had a
+ * slow one, its others start in a third queue. The threads of both have a low priority, and so give
+ * their cores to other tenants' queries.
  */
 public final class PlanningScheduler {
   /** The threads that each of the two executors must have. */
@@ -38,6 +41,15 @@ public final class PlanningScheduler {
 
   private static final int CHARGES_PER_CLOCK_READ = 16;
 
+  private static final Duration SLOW_TIME = Duration.ofMillis(5);
+  private static final Duration DEMOTION_TIME = Duration.ofMillis(100);
+
+  /**
+   * The tenants whose latest statement took more than {@link #SLOW_TIME} to plan, and ended
+   * recently.
+   */
+  private final Set<String> slowTenants;
+
   private final PlanningQueue shortTasks;
   private final PlanningQueue longTasks;
   private final PlanningQueue demotedTasks;
@@ -50,6 +62,14 @@ public final class PlanningScheduler {
     this.longTasks = new PlanningQueue(lowPriorityExecutor, THREAD_COUNT / 2);
     this.demotedTasks = new PlanningQueue(lowPriorityExecutor, THREAD_COUNT / 2);
     this.nanoClock = nanoClock;
+    this.slowTenants =
+        Collections.newSetFromMap(
+            Caffeine.newBuilder()
+                .ticker(nanoClock::getAsLong)
+                .executor(Runnable::run)
+                .expireAfterWrite(DEMOTION_TIME)
+                .<String, Boolean>build()
+                .asMap());
     this.pool = pool;
   }
 
@@ -84,7 +104,11 @@ public final class PlanningScheduler {
 
     void enqueueTask() {
       PlanningQueue queue =
-          isLong ? longTasks : longTasks.hasTasks(tenant) ? demotedTasks : shortTasks;
+          isLong
+              ? longTasks
+              : longTasks.hasTasks(tenant) || slowTenants.contains(tenant)
+                  ? demotedTasks
+                  : shortTasks;
       queue.submitTask(tenant, this);
       var _ =
           result.whenComplete((_, _) -> {
@@ -109,10 +133,16 @@ public final class PlanningScheduler {
     }
 
     private T planWithinBudget() {
+      long startNanos = nanoClock.getAsLong();
       try {
         return PlanningBudget.runWithin(this::chargeMemory, planner);
       } finally {
         memory.tryResize(0);
+        if (nanoClock.getAsLong() - startNanos > SLOW_TIME.toNanos()) {
+          slowTenants.add(tenant);
+        } else {
+          slowTenants.remove(tenant);
+        }
       }
     }
 

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * the way act on a spill request. A parked instance keeps no cursor and no stack.
  */
 public final class Driver implements Task, OperatorContext {
+  /** The runs after a very wide row in which operators may still copy, hash or encode it. */
+  private static final int WIDE_ROW_RUN_COUNT = 64;
+
   private final OperatorTree tree;
   private final QueryContext query;
   private final InstanceId instanceId;
@@ -39,6 +42,7 @@ public final class Driver implements Task, OperatorContext {
   private @Nullable WideBatchSplitter @Nullable [] splitters;
 
   private boolean opened;
+  private int remainingLongRunCount;
   private long outputRowCount;
   private boolean hasEnded;
   private volatile @Nullable InstanceProfile profile;
@@ -175,6 +179,12 @@ public final class Driver implements Task, OperatorContext {
   }
 
   private TaskStatus advanceOperators(Quantum quantum) {
+    if (remainingLongRunCount > 0) {
+      if (!query.getTaskGroup().tryStartLongStep() && !cancelled) {
+        return TaskStatus.YIELDED;
+      }
+      remainingLongRunCount--;
+    }
     int position = 0;
     while (!cancelled) {
       Operator operator = getOperator(position);
@@ -189,7 +199,10 @@ public final class Driver implements Task, OperatorContext {
           position = tree.getInput(position, operator.getRequestedInput());
           continue;
         }
-        case HAS_OUTPUT -> position = passOutput(position, takeOutput(position, splitter));
+        case HAS_OUTPUT -> {
+          Batch output = takeOutput(position, splitter);
+          position = output == null ? position : passOutput(position, output);
+        }
         case IN_PROGRESS -> {}
         case BLOCKED -> {
           if (!advanceIdleSpills(position)) {
@@ -224,8 +237,11 @@ public final class Driver implements Task, OperatorContext {
     return false;
   }
 
-  /** Returns the output of the operator at {@code position}, or its next part if it is too wide. */
-  private Batch takeOutput(int position, @Nullable WideBatchSplitter startedSplitter) {
+  /**
+   * Returns the output of the operator at {@code position}, or its next part if it is too wide.
+   * Returns null if that part must wait for a long step.
+   */
+  private @Nullable Batch takeOutput(int position, @Nullable WideBatchSplitter startedSplitter) {
     WideBatchSplitter splitter = startedSplitter;
     if (splitter == null) {
       Batch output = getOperator(position).getOutput();
@@ -236,6 +252,13 @@ public final class Driver implements Task, OperatorContext {
     }
     if (splitters == null) {
       splitters = new WideBatchSplitter[operators.length];
+    }
+    if (splitter.isAtVeryWideRow()) {
+      remainingLongRunCount = WIDE_ROW_RUN_COUNT;
+      if (!query.getTaskGroup().tryStartLongStep()) {
+        splitters[position] = splitter;
+        return null;
+      }
     }
     Batch part = splitter.takePart();
     splitters[position] = splitter.hasRows() ? splitter : null;

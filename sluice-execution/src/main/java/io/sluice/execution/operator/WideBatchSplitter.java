@@ -33,11 +33,18 @@ final class WideBatchSplitter {
         maxByteCount += strings.getDataLength();
       }
     }
-    return maxByteCount > MAX_DECODED_BYTES && countFittingRows(batch, 0) < batch.getRowCount();
+    return maxByteCount > MAX_DECODED_BYTES
+        && (countFittingRows(batch, 0) < batch.getRowCount()
+            || measureRow(batch, 0) > MAX_DECODED_BYTES);
   }
 
   boolean hasRows() {
     return slicer.hasRows();
+  }
+
+  /** Returns whether the next part is one row that exceeds the limit by itself. */
+  boolean isAtVeryWideRow() {
+    return measureRow(batch, nextRow) > MAX_DECODED_BYTES;
   }
 
   /** Returns the next rows, which are valid until the next call. */

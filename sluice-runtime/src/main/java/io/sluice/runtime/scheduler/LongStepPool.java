@@ -18,11 +18,12 @@ import org.jspecify.annotations.Nullable;
  * compute threads, which leaves cores to the background threads (journal/large-values.md).
  *
  * <p>A task in this pool is in the state QUEUED without a run queue entry. It returns to the run
- * queue after one run, or when its group is expedited. Tenants take turns.
+ * queue after a run without a long step, or when its group is expedited. Tenants take turns.
  */
 final class LongStepPool implements AutoCloseable {
   private final ThreadMXBean threadClocks = ManagementFactory.getThreadMXBean();
   private final ThreadPoolExecutor executor;
+  private final GarbagePacer pacer = new GarbagePacer();
   private final long quantumNanos;
 
   /** The tenants with waiting tasks, in the order in which they are served next. */
@@ -40,10 +41,17 @@ final class LongStepPool implements AutoCloseable {
             0,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
-            LongStepPool::createThread,
+            LongStepThread::new,
             new ThreadPoolExecutor.DiscardPolicy());
     // A thread that a background thread started would inherit its idle priority.
     executor.prestartAllCoreThreads();
+  }
+
+  /** Keeps the current task in its pool for another run, if it runs in one. */
+  static void recordLongStep() {
+    if (Thread.currentThread() instanceof LongStepThread thread) {
+      thread.hasLongStep = true;
+    }
   }
 
   /** Runs {@code task}, which has just yielded, once. */
@@ -92,24 +100,34 @@ final class LongStepPool implements AutoCloseable {
   }
 
   private void runNextTask() {
+    pacer.awaitFreeHeap();
     if (takeNextTask() instanceof ScheduledTask task) {
+      LongStepThread thread = (LongStepThread) Thread.currentThread();
+      thread.hasLongStep = false;
       long startCpuNanos = threadClocks.getCurrentThreadCpuTime();
       long startNanos = System.nanoTime();
       boolean requeue = task.runOnce(() -> System.nanoTime() - startNanos > quantumNanos);
       task.group.addCpuNanos(threadClocks.getCurrentThreadCpuTime() - startCpuNanos);
-      if (requeue) {
+      if (requeue && thread.hasLongStep) {
+        submitTask(task);
+      } else if (requeue) {
         task.group.scheduler.enqueueTask(task);
       }
     }
   }
 
-  private static Thread createThread(Runnable work) {
-    return Thread.ofPlatform()
-        .name("sluice-long-step")
-        .daemon()
-        .unstarted(() -> {
-          KernelScheduling.lowerPriority();
-          work.run();
-        });
+  private static final class LongStepThread extends Thread {
+    boolean hasLongStep;
+
+    LongStepThread(Runnable work) {
+      super(work, "sluice-long-step");
+      setDaemon(true);
+    }
+
+    @Override
+    public void run() {
+      KernelScheduling.lowerPriority();
+      super.run();
+    }
   }
 }

@@ -37,8 +37,8 @@ public interface TaskGroup {
   int getPriority();
 
   /**
-   * Returns whether the caller's current run may take many quanta. If not, the task must yield, and
-   * its next run may.
+   * Returns whether the caller's current run may take many quanta. If not, the task must yield. Its
+   * next run may in either case.
    */
   boolean tryStartLongStep();
 

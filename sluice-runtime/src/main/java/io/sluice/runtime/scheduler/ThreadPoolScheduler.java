@@ -117,6 +117,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
       thread.hasLongStepRequest = true;
       return false;
     }
+    LongStepPool.recordLongStep();
     return true;
   }
 

@@ -10,6 +10,7 @@ import io.sluice.function.MissingFeatures;
 import io.sluice.function.cast.Casts;
 import io.sluice.function.kernel.TypeCoercion;
 import io.sluice.function.kernel.TypeModifiers;
+import io.sluice.function.string.HashFunctions;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Constant;
 import io.sluice.plan.Expressions;
@@ -67,6 +68,16 @@ final class CastBinder {
       throw createError(
           SqlState.UNDEFINED_OBJECT, name.position(), "type \"%s\" does not exist", name.name());
     }
+    if (!name.array()
+        && cast.operand() instanceof Cast bits
+        && fitsInteger(bits.type(), baseType)) {
+      // Bit strings exist only in this idiom, which turns a prefix of a digest into a number.
+      return Expressions.createCall(
+          HashFunctions.PARSE_BITS,
+          baseType.getDataType(),
+          binder.bindAsType(bits.operand(), DataType.TEXT, "a cast to bit"),
+          TypeResolver.createInteger(bits.type().modifiers().getFirst()));
+    }
     if (name.array() && cast.operand() instanceof ArrayConstructor array) {
       return bindArray(array, name, baseType);
     }
@@ -105,6 +116,16 @@ final class CastBinder {
       return applyArrayModifier(types.convertType(operand, type), name, baseType);
     }
     return convertScalar(operand, type, name, baseType);
+  }
+
+  /** Returns whether {@code name} is a {@code bit(n)} whose bits fit in {@code integerType}. */
+  private static boolean fitsInteger(TypeName name, PostgresType integerType) {
+    return name.name().equals("bit")
+        && !name.array()
+        && name.modifiers().size() == 1
+        && (integerType == PostgresType.INT4 || integerType == PostgresType.INT8)
+        && name.modifiers().getFirst() > 0
+        && name.modifiers().getFirst() <= Byte.SIZE * integerType.getLength();
   }
 
   private Expression convertScalar(

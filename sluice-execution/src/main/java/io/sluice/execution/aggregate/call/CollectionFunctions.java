@@ -6,6 +6,7 @@ import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Layout;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
@@ -71,8 +72,14 @@ final class CollectionFunctions {
     DataType valueType = types.getFirst();
     boolean hasEqualValues =
         call.distinct() && call.arguments().size() == 1 && !valueType.hasBitwiseEquality();
+    int minBytesPerRow =
+        function == AggregateFunction.ARRAY_AGG && !hasEqualValues
+            ? (int)
+                ArrayBuilder.estimateBytes(
+                    valueType.getLayout() == Layout.BYTES ? Integer.BYTES : Long.BYTES, 1)
+            : 0;
     return (query, arena) -> {
-      Finisher builder = finisher.apply(query, arena);
+      Finisher builder = new LargeResultGuard(finisher.apply(query, arena), minBytesPerRow, query);
       return new HolisticAccumulator(
           new RowElements(order, arena),
           hasEqualValues ? new DistinctFilter(builder, valueType) : builder,
@@ -208,8 +215,11 @@ final class CollectionFunctions {
 
     @Override
     public long estimateResultBytes() {
-      long arrayBytes = values.getUsedBytes() + (long) Integer.BYTES * values.getRowCount();
-      return 2 * values.getUsedBytes() + 3 * arrayBytes;
+      return estimateBytes(values.getUsedBytes(), values.getRowCount());
+    }
+
+    static long estimateBytes(long vectorBytes, long elementCount) {
+      return 2 * vectorBytes + 3 * (vectorBytes + Integer.BYTES * elementCount);
     }
   }
 
