@@ -1,5 +1,6 @@
 package io.sluice.cluster.cache;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.sluice.cluster.config.NodeRuntime;
@@ -45,6 +46,9 @@ public final class ExtractService implements AutoCloseable {
   /** A worker that has failed to answer gets no requests for this long. */
   private static final Duration BACKOFF_TIME = Duration.ofSeconds(30);
 
+  /** Failures tend to recur, so for this long after one, sorted files are read directly. */
+  private static final Duration UNRELIABLE_TIME = Duration.ofMinutes(1);
+
   private record PendingRequest(
       NodeAddress peer,
       PeerRequest request,
@@ -61,6 +65,9 @@ public final class ExtractService implements AutoCloseable {
   private final Map<Long, PendingRequest> pendingRequests = new ConcurrentHashMap<>();
   private final Set<NodeAddress> failedPeers = ConcurrentHashMap.newKeySet();
   private volatile List<NodeAddress> peers = List.of();
+
+  @GuardedBy("this")
+  private int recentFailureCount;
 
   /** Creates the service, which registers its handlers and becomes the peers of {@code cache}. */
   public ExtractService(NodeRuntime runtime, SegmentCache cache, Executor serverExecutor) {
@@ -81,6 +88,9 @@ public final class ExtractService implements AutoCloseable {
   }
 
   void setPeers(List<NodeAddress> current) {
+    if (!current.isEmpty() && !current.containsAll(peers)) {
+      recordFailure();
+    }
     peers = current;
     cache
         .getLoader()
@@ -163,9 +173,20 @@ public final class ExtractService implements AutoCloseable {
 
   private void abandonPeer(NodeAddress peer) {
     if (peers.contains(peer) && failedPeers.add(peer)) {
+      recordFailure();
       timer.scheduleAction(BACKOFF_TIME.toNanos(), () -> failedPeers.remove(peer));
     }
     endRequests(peer::equals);
+  }
+
+  private void recordFailure() {
+    addRecentFailures(1);
+    timer.scheduleAction(UNRELIABLE_TIME.toNanos(), () -> addRecentFailures(-1));
+  }
+
+  private synchronized void addRecentFailures(int count) {
+    recentFailureCount += count;
+    cache.getLoader().setPeersReliable(recentFailureCount == 0);
   }
 
   private void endRequests(Predicate<NodeAddress> peerFilter) {

@@ -97,9 +97,14 @@ public final class CachePolicy {
     return missCount % MISSES_BETWEEN_PASSES == getHotMissCount(miss);
   }
 
-  /** Returns whether workers divide the decoding of a group, and ship each other the rows. */
-  static boolean usesPeers(int peerCount, boolean isArrival, BooleanSupplier isBelowLoadCostLimit) {
-    return isArrival
+  /**
+   * Returns whether workers divide the decoding of a group, and ship each other the rows.
+   *
+   * @param isSharedArrival whether all workers load it now, and are expected to answer promptly
+   */
+  static boolean usesPeers(
+      int peerCount, boolean isSharedArrival, BooleanSupplier isBelowLoadCostLimit) {
+    return isSharedArrival
         ? peerCount > 1
         : peerCount >= MIN_PEER_COUNT && !isBelowLoadCostLimit.getAsBoolean();
   }

@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -270,11 +271,35 @@ public final class CachedTable {
         .toList();
   }
 
-  /** Assigns the parts of the pinned {@code merged} group to it, and retires its inputs. */
-  synchronized void replaceGroups(List<FileGroup> inputs, FileGroup merged) {
-    merged.getParts().forEach(part -> groupsByPart.put(part.id(), merged));
+  /**
+   * Assigns the parts of the pinned {@code merged} group to it, and retires and returns their
+   * groups.
+   */
+  synchronized List<FileGroup> replaceGroups(FileGroup merged) {
+    Set<FileGroup> replaced = new LinkedHashSet<>();
+    for (FilePart part : merged.getParts()) {
+      FileGroup previous = groupsByPart.put(part.id(), merged);
+      if (previous != null) {
+        replaced.add(previous);
+      }
+    }
     partDeletes.moveDeletes(merged);
-    inputs.forEach(FileGroup::markRetired);
+    replaced.forEach(FileGroup::markRetired);
+    return List.copyOf(replaced);
+  }
+
+  /** Replaces {@code group} by up to {@code count} empty ones with its parts, and returns those. */
+  synchronized List<FileGroup> divideGroup(FileGroup group, int count) {
+    List<FilePart> parts =
+        group.getParts().stream()
+            .filter(part -> groupsByPart.get(part.id()) == group && !isObsolete(part))
+            .toList();
+    group.markRetired();
+    removeOutdatedCovers();
+    return parts.stream()
+        .gather(Gatherers.windowFixed(Math.ceilDiv(group.getParts().size(), count)))
+        .map(window -> createGroup(window, group.getManifestKey(), true))
+        .toList();
   }
 
   void removeGroup(FileGroup group) {
@@ -342,14 +367,18 @@ public final class CachedTable {
             manifest.isClustered() && !isLosingLargeFiles(),
             resources.queue().getCapacityBytes()));
     for (List<FilePart> parts : partLists) {
-      FileGroup group = new FileGroup(this, parts, manifest.key());
-      group.isDivided = partLists.size() > 1;
-      partsByGroup.put(group, parts);
-      if (group.tryAdmit()) {
-        parts.forEach(part -> groupsByPart.put(part.id(), group));
-        group.releasePin();
-      }
+      partsByGroup.put(createGroup(parts, manifest.key(), partLists.size() > 1), parts);
     }
     return partsByGroup;
+  }
+
+  private FileGroup createGroup(List<FilePart> parts, long manifestKey, boolean isDivided) {
+    FileGroup group = new FileGroup(this, parts, manifestKey);
+    group.isDivided = isDivided;
+    if (group.tryAdmit()) {
+      parts.forEach(part -> groupsByPart.put(part.id(), group));
+      group.releasePin();
+    }
+    return group;
   }
 }

@@ -77,6 +77,7 @@ public final class FileGroup extends CacheItem {
   /** Whether decoding a chunk has taken too much memory. */
   volatile boolean hasOversizedChunk;
 
+  private final AtomicBoolean hasVanishedFile = new AtomicBoolean();
   private volatile @Nullable SourceData data;
   private volatile boolean isRetired;
 
@@ -237,6 +238,17 @@ public final class FileGroup extends CacheItem {
 
   boolean hasLargeParts() {
     return getRowCount() / parts.size() > SourceChunk.MAX_ROW_COUNT;
+  }
+
+  /** Returns whether a load has failed because one of the files was deleted or replaced. */
+  boolean hasVanishedFile() {
+    return hasVanishedFile.get();
+  }
+
+  void recordVanishedFile() {
+    if (!hasVanishedFile.getAndSet(true) && isSmall() && parts.size() > 1) {
+      table.getMerges().divideGroup(this);
+    }
   }
 
   boolean isRetired() {

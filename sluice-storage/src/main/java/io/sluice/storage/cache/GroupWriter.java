@@ -2,6 +2,7 @@ package io.sluice.storage.cache;
 
 import io.netty.buffer.Unpooled;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.SegmentBuilder;
 import io.sluice.storage.segment.SegmentCodec;
@@ -55,6 +56,8 @@ final class GroupWriter implements AutoCloseable {
     } catch (QueryException failure) {
       if (LoadBudget.isRefusal(failure)) {
         return null;
+      } else if (failure.getSqlState() == SqlState.UNDEFINED_FILE) {
+        group.recordVanishedFile();
       }
       throw failure;
     } finally {

@@ -35,6 +35,8 @@ final class MergeScheduler {
 
   private static final int ROWS_PER_STEP = 128 * 1024;
 
+  private static final int MAX_DIVIDED_GROUP_COUNT = 32;
+
   private final SegmentCache cache;
   private final CacheResources resources;
   private final BackgroundQueue steps;
@@ -64,6 +66,30 @@ final class MergeScheduler {
               MERGE_DELAY.toNanos(),
               () -> examineManifest(requireNonNull(dueManifests.remove(manifest.key()))));
     }
+  }
+
+  /**
+   * Replaces a small {@code group} that can no longer be loaded by several, and loads those whose
+   * files still exist. Each retry of a query then depends on fewer files that may vanish in turn.
+   */
+  void divideGroup(FileGroup group) {
+    var _ =
+        steps.submitFirst(
+            LoadPriority.ARRIVAL,
+            List.of(group),
+            _ -> {
+              CachedTable table = group.getTable();
+              List<FileGroup> groups = table.divideGroup(group, MAX_DIVIDED_GROUP_COUNT);
+              scheduleEviction(List.of(group));
+              BitSet buckets = ownership.listActiveBuckets(table, true);
+              List<CachedColumn> columns = table.listColumns(table.listUsedColumns());
+              return steps.submitFirst(
+                  LoadPriority.ARRIVAL,
+                  groups,
+                  each ->
+                      loadMissing(LoadPriority.ARRIVAL, each, buckets, columns)
+                          .thenRun(() -> each.isPreloaded = true));
+            });
   }
 
   /** Replaces a small {@code group} by one in which each tenant with a dictionary has a segment. */
@@ -123,7 +149,7 @@ final class MergeScheduler {
                 !view.getGroup().isBusy.get()
                     && view.listParts(true).stream().allMatch(table::isObsolete))
             .map(GroupView::getGroup)
-            .filter(group -> group.isPreloaded || !group.isDivided)
+            .filter(group -> (group.isPreloaded || !group.isDivided) && !group.hasVanishedFile())
             .filter(group -> !(group.hasLargeParts() && table.isLosingLargeFiles()))
             .toList();
     List<FileGroup> bySize =
@@ -139,7 +165,7 @@ final class MergeScheduler {
     }
   }
 
-  /** Returns null if an input is busy. Inputs stay busy, because the merge always retires them. */
+  /** Returns null if an input is busy. */
   private @Nullable CompletableFuture<Void> startMerge(List<FileGroup> inputs) {
     List<FileGroup> claimed =
         inputs.stream().filter(group -> group.isBusy.compareAndSet(false, true)).toList();
@@ -147,22 +173,34 @@ final class MergeScheduler {
       claimed.forEach(group -> group.isBusy.set(false));
       return null;
     }
+    GroupMerge merge = new GroupMerge(inputs, cache.getLoader());
+    BitSet buckets = merge.listLoadedBuckets();
+    buckets.and(ownership.listActiveBuckets(inputs.getFirst().getTable(), true));
     return steps
-        .submitFirst(LoadPriority.MERGE, List.of(inputs), this::runMerge)
-        .thenRun(() -> {
-          inputs.forEach(FileGroup::markRetired);
-          scheduleEviction(inputs);
+        .submitFirst(
+            LoadPriority.MERGE,
+            merge.getMergedGroup().getParts().isEmpty() ? List.<FileGroup>of() : inputs,
+            input -> loadMissing(LoadPriority.MERGE, input, buckets, merge.getColumns()))
+        .thenCompose(_ -> {
+          // The merged group would have only the columns and buckets that all inputs have.
+          if (inputs.size() > 1 && inputs.stream().anyMatch(FileGroup::hasVanishedFile)) {
+            inputs.forEach(input -> input.isBusy.set(false));
+            return BackgroundQueue.DONE;
+          }
+          return steps
+              .submitFirst(LoadPriority.MERGE, List.of(merge), _ -> runMerge(merge, buckets))
+              .thenRun(() -> {
+                inputs.forEach(FileGroup::markRetired);
+                scheduleEviction(inputs);
+              });
         });
   }
 
-  private CompletableFuture<Void> runMerge(List<FileGroup> inputs) {
-    GroupMerge merge = new GroupMerge(inputs, cache.getLoader());
+  private CompletableFuture<Void> runMerge(GroupMerge merge, BitSet buckets) {
     FileGroup merged = merge.getMergedGroup();
     if (merged.getParts().isEmpty() || !merged.tryAdmit()) {
       return BackgroundQueue.DONE;
     }
-    BitSet buckets = merge.listLoadedBuckets();
-    buckets.and(ownership.listActiveBuckets(merged.getTable(), true));
     int bucketsPerStep =
         Math.clamp(
             (long) ROWS_PER_STEP * TenantBuckets.COUNT / merged.getRowCount(),
@@ -172,30 +210,28 @@ final class MergeScheduler {
         buckets.stream().boxed().gather(Gatherers.windowFixed(bucketsPerStep)).toList();
     return steps
         .submitFirst(
-            LoadPriority.MERGE, inputs, input -> completeInput(input, buckets, merge.getColumns()))
-        .thenCompose(_ ->
-            steps.submitFirst(
-                LoadPriority.MERGE,
-                batches,
-                batch -> {
-                  batch.forEach(merge::mergeBucket);
-                  return BackgroundQueue.DONE;
-                }))
+            LoadPriority.MERGE,
+            batches,
+            batch -> {
+              batch.forEach(merge::mergeBucket);
+              return BackgroundQueue.DONE;
+            })
         .thenRun(() -> {
-          merged.getTable().replaceGroups(inputs, merged);
+          // These include groups that were formed after an input was evicted or divided.
+          scheduleEviction(merged.getTable().replaceGroups(merged));
           merged.releasePin();
         });
   }
 
-  /** Loads what an input lacks, so that the merge does not lose what the largest input has. */
-  private CompletableFuture<Void> completeInput(
-      FileGroup input, BitSet buckets, List<CachedColumn> columns) {
-    if (cache.getLoader().isOnDisk(input, List.of(), buckets, columns)) {
+  /** Loads what {@code group} has neither in memory nor on disk. */
+  private CompletableFuture<Void> loadMissing(
+      LoadPriority priority, FileGroup group, BitSet buckets, List<CachedColumn> columns) {
+    if (cache.getLoader().isOnDisk(group, List.of(), buckets, columns)) {
       return BackgroundQueue.DONE;
     }
     List<SegmentLoad> loads =
-        cache.getLoader().planMissingLoads(input, buckets, columns, LoadCause.DEMAND);
-    return cache.getPreloader().submitLoads(LoadPriority.MERGE, loads, LoadCause.DEMAND, _ -> true);
+        cache.getLoader().planMissingLoads(group, buckets, columns, LoadCause.DEMAND);
+    return cache.getPreloader().submitLoads(priority, loads, LoadCause.DEMAND, _ -> true);
   }
 
   private void scheduleEviction(List<FileGroup> groups) {

@@ -37,6 +37,7 @@ public final class SegmentLoader {
   private final SegmentWriter segmentWriter;
   private volatile ExtractSource peers = ExtractSource.NONE;
   private volatile int peerCount;
+  private volatile boolean arePeersReliable = true;
 
   /** Creates a loader that gives a segment of its own to each tenant that has a dictionary. */
   SegmentLoader(
@@ -59,6 +60,11 @@ public final class SegmentLoader {
     this.peerCount = peerCount;
   }
 
+  /** Sets whether no worker has recently failed to answer a request, or has left. */
+  public void setPeersReliable(boolean areReliable) {
+    arePeersReliable = areReliable;
+  }
+
   PartDeletes.Reader createDeleteReader(FooterCache footers) {
     return new SharedDeleteReader(peers, peerCount, footers);
   }
@@ -69,7 +75,7 @@ public final class SegmentLoader {
         && !group.hasOversizedChunk
         && CachePolicy.usesPeers(
             peerCount,
-            cause == LoadCause.ARRIVAL,
+            cause == LoadCause.ARRIVAL && (arePeersReliable || group.isSmall()),
             () -> group.isSmall() || group.openData().getIndex().isClustered());
   }
 

@@ -1,11 +1,13 @@
 package io.sluice.storage.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.columnar.Value;
 import io.sluice.plan.ScanPredicate;
 import io.sluice.storage.DuckDbFiles;
 import io.sluice.storage.TestWorker;
+import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.catalog.TableSnapshot;
 import io.sluice.storage.segment.ExtractSource;
@@ -81,6 +83,28 @@ class SharedDecodingTest {
       worker.deleteTable(table);
       assertThat(worker.getCache().getReservedBytes()).isZero();
     }
+  }
+
+  @Test
+  void cachesOtherFilesOfGroupWhoseFileHasVanished(@TempDir Path tables) throws Exception {
+    List<Path> paths = new ArrayList<>();
+    try (DuckDbFiles files = new DuckDbFiles(tables)) {
+      for (int index = 0; index < 4; index++) {
+        paths.add(
+            files.writeFile(
+                "t/" + index + ".parquet", "SELECT i % 9 AS tenant_id FROM range(5000) t(i)"));
+      }
+    }
+    TestWorker worker = new TestWorker(tables.toString(), 1 << 28);
+    RefreshingCatalog catalog = worker.getStorage().openCatalog("tenant_id");
+    Files.delete(paths.get(1));
+    assertThatThrownBy(() -> worker.readTable(catalog.getSnapshot().findTable("t")))
+        .hasMessageContaining("1.parquet");
+    worker.runOperations();
+
+    catalog.refreshSnapshot();
+    Files.delete(paths.get(2));
+    assertThat(worker.readTable(catalog.getSnapshot().findTable("t"))).hasSize(15_000);
   }
 
   @Test
