@@ -256,6 +256,10 @@ public final class ClusterNode implements AutoCloseable {
     cache.setArrivalExecutor(
         startThreads(
             Thread.ofPlatform().name("sluice-arrival-", 0).daemon().factory(), threadCount));
+    Executor writeExecutor =
+        startThreads(Thread.ofPlatform().name("sluice-cache-writer").daemon().factory(), 1);
+    writeExecutor.execute(KernelScheduling::lowerPriority);
+    cache.setWriteExecutor(writeExecutor);
     ExtractService extracts =
         new ExtractService(
             runtime,

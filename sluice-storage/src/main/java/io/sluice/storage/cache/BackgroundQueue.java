@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +77,9 @@ final class BackgroundQueue {
   private record Step(LoadPriority priority, Action action, CompletableFuture<Void> end) {}
 
   private final IoExecutor ioExecutor;
+  private final BooleanSupplier hasAmpleMemory;
   private volatile Executor arrivalExecutor;
+  private volatile Executor writeExecutor;
   private final Timer timer;
   private final Clock clock;
 
@@ -102,11 +105,16 @@ final class BackgroundQueue {
     int runningCount;
   }
 
-  BackgroundQueue(IoExecutor ioExecutor, Timer timer, Clock clock) {
+  /**
+   * Creates a queue whose writes yield to the loads of owned tenants while {@code hasAmpleMemory}.
+   */
+  BackgroundQueue(IoExecutor ioExecutor, Timer timer, Clock clock, BooleanSupplier hasAmpleMemory) {
+    this.hasAmpleMemory = hasAmpleMemory;
     this.ioExecutor = ioExecutor;
     this.timer = timer;
     this.clock = clock;
     this.arrivalExecutor = action -> ioExecutor.execute(null, action);
+    this.writeExecutor = arrivalExecutor;
   }
 
   IoExecutor getIoExecutor() {
@@ -115,6 +123,10 @@ final class BackgroundQueue {
 
   void setArrivalExecutor(Executor executor) {
     arrivalExecutor = executor;
+  }
+
+  void setWriteExecutor(Executor executor) {
+    writeExecutor = executor;
   }
 
   static CompletableFuture<Void> joinFutures(Stream<CompletableFuture<Void>> futures) {
@@ -167,6 +179,11 @@ final class BackgroundQueue {
     return getLane(priority).steps.size();
   }
 
+  /** Returns whether cold scans have continued for longer than a short burst. */
+  synchronized boolean hasSustainedColdScans() {
+    return coldScanCount >= COLD_SCANS_PER_THREAD;
+  }
+
   /** Counts a cold scan of tenants. A contended one justifies another thread by itself. */
   void recordColdScan(boolean isContended) {
     synchronized (this) {
@@ -192,10 +209,11 @@ final class BackgroundQueue {
   private void startSteps() {
     for (Step next = pollStep(); next != null; next = pollStep()) {
       Step step = next;
-      if (step.priority() == LoadPriority.ARRIVAL) {
-        arrivalExecutor.execute(() -> runStep(step));
-      } else {
-        ioExecutor.execute(null, () -> runStep(step));
+      Runnable action = () -> runStep(step);
+      switch (step.priority()) {
+        case ARRIVAL -> arrivalExecutor.execute(action);
+        case WRITE -> writeExecutor.execute(action);
+        default -> ioExecutor.execute(null, action);
       }
     }
   }
@@ -221,7 +239,9 @@ final class BackgroundQueue {
     return switch (priority) {
       case ARRIVAL -> getLane(priority).runningCount < ioExecutor.getThreadCount();
       case MERGE -> getLane(priority).runningCount < Math.ceilDiv(ioExecutor.getThreadCount(), 2);
-      case WRITE -> getLane(priority).runningCount < Math.ceilDiv(ioExecutor.getThreadCount(), 4);
+      case WRITE ->
+          getLane(priority).runningCount == 0
+              && !(isBusy(LoadPriority.OWNED) && hasAmpleMemory.getAsBoolean());
       case REQUESTED, OWNED, OVERFLOW -> countRunningLoads() < loadLimit;
       case STANDBY, STANDBY_OVERFLOW ->
           countRunningLoads() < (isUnrestricted ? loadLimit : Math.min(1, loadLimit))

@@ -79,9 +79,7 @@ public final class CachePolicy {
   public static MissAction chooseAction(Miss miss) {
 
     boolean isLoadDue = miss.isClustered() || miss.missCount() >= getHotMissCount(miss);
-    if (miss.isLoadCheap()
-        || (miss.isContended() && isLoadDue)
-        || (miss.isClustered() && miss.isRepeated())) {
+    if (miss.isLoadCheap() || miss.isContended() || (miss.isClustered() && miss.isRepeated())) {
       return MissAction.LOAD;
     }
     return isLoadDue ? MissAction.STREAM_THEN_LOAD : MissAction.STREAM;
@@ -89,7 +87,7 @@ public final class CachePolicy {
 
   /** Returns whether the load also takes the owned tenants that share its row groups. */
   public static boolean includesNeighbors(Miss miss) {
-    return !miss.isClustered() || (miss.isContended() && miss.missCount() >= MISSES_BEFORE_HOT);
+    return !miss.isClustered() || miss.isContended();
   }
 
   /** Returns whether a column's miss number {@code missCount} loads it for all owned tenants. */

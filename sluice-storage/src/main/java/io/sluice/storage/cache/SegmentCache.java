@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentCache {
   private static final int MAX_STREAMING_SCAN_COUNT = 4;
 
+  /** Above this share of the pool, segments might be evicted before a deferred write. */
+  private static final double DEFERRED_WRITE_MEMORY_LIMIT = 0.5;
+
   /** A worker that has only restarted is back by then, and its buckets need no new standby. */
   private static final Duration STANDBY_DELAY = Duration.ofSeconds(30);
 
@@ -74,7 +77,9 @@ public final class SegmentCache {
     this.ownership = new Ownership(queue);
     this.extractServer = new ExtractServer(resources);
 
-    this.steps = new BackgroundQueue(ioExecutor, timer, clock);
+    this.steps =
+        new BackgroundQueue(
+            ioExecutor, timer, clock, () -> queue.getUsedShare(0) < DEFERRED_WRITE_MEMORY_LIMIT);
     this.loader = new SegmentLoader(queue, extractServer, steps, this::hasDictionary);
     this.warmUp = new WarmUp(steps, clock);
     this.preloader = new Preloader(this, loader, steps, ownership);
@@ -89,6 +94,14 @@ public final class SegmentCache {
   /** Loads arriving files on {@code executor}, so that they do not queue behind other reads. */
   public void setArrivalExecutor(Executor executor) {
     steps.setArrivalExecutor(executor);
+  }
+
+  /**
+   * Writes to the disk tier on {@code executor}, so that the writes keep up with the loads of
+   * queries.
+   */
+  public void setWriteExecutor(Executor executor) {
+    steps.setWriteExecutor(executor);
   }
 
   public SegmentLoader getLoader() {
@@ -199,10 +212,11 @@ public final class SegmentCache {
 
   /**
    * Counts a scan of tenants that has to read files, until it is closed. Returns whether it is
-   * contended: so many are open that they had better share loads than stream.
+   * contended: so many are open or recent that they had better share loads than stream.
    */
   public boolean openColdScan() {
-    boolean isContended = coldScanCount.incrementAndGet() > MAX_STREAMING_SCAN_COUNT;
+    boolean isContended =
+        coldScanCount.incrementAndGet() > MAX_STREAMING_SCAN_COUNT || steps.hasSustainedColdScans();
     steps.recordColdScan(isContended);
     return isContended;
   }
@@ -252,7 +266,7 @@ public final class SegmentCache {
     return resources.diskTier() != null;
   }
 
-  boolean hasFreeDiskSpace() {
+  public boolean hasFreeDiskSpace() {
     DiskTier diskTier = resources.diskTier();
     return diskTier != null && diskTier.hasFreeSpace();
   }

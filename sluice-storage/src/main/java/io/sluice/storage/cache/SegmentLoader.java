@@ -202,11 +202,7 @@ public final class SegmentLoader {
                 load.group().recordLoad(load.buckets(), load.columns());
                 writer.loadSegments(load, builder::getBuilder);
                 List<Segment> loaded = writer.takeSegments();
-                // While memory is being filled, the writes are left to the pass that follows.
-                if (cause != LoadCause.OVERFLOW
-                    && builder.builder != null
-                    && !(steps.isBusy(BackgroundQueue.LoadPriority.OWNED)
-                        && queue.hasFreeBytes(0))) {
+                if (cause != LoadCause.OVERFLOW && builder.builder != null) {
                   segmentWriter.scheduleWrite(load.group(), loaded);
                 }
                 return loaded;

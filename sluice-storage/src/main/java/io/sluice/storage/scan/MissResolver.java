@@ -161,7 +161,8 @@ final class MissResolver {
 
   /** Plans the loads of tenants whose row groups have {@code rowCount} rows. */
   private @Nullable Plan planTenantLoads(GroupMiss miss, CachePolicy.Miss facts, long rowCount) {
-    boolean keepsOnDisk = !facts.isClustered() && !group.isSmall() && cache.hasDiskTier();
+    boolean keepsOnDisk =
+        !group.isSmall() && (facts.isClustered() ? cache.hasFreeDiskSpace() : cache.hasDiskTier());
     if (CachePolicy.includesNeighbors(facts) && (keepsOnDisk || cache.hasFreeBytes(0))) {
       Plan plan = planNeighborLoads(miss, facts.isClustered());
       if (plan != null
