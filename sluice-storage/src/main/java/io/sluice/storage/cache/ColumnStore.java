@@ -71,7 +71,7 @@ final class ColumnStore implements ColumnTarget {
     RecordKey key = createRecordKey(segment);
     if (!diskTier.hasRecord(key)) {
       try (ScopedBudget scratch = new ScopedBudget(budget)) {
-        diskTier.writeRecord(key, encodeColumn(segment, diskTier, scratch));
+        writeColumn(key, segment, diskTier, scratch);
       }
     }
   }
@@ -117,24 +117,25 @@ final class ColumnStore implements ColumnTarget {
     segment.addColumn(column, encoded, isUndecided && DictionaryDomain.mayBeKey(encoded));
   }
 
-  /**
-   * Returns the content of a column's record, after storing the dictionary entries that it uses.
-   */
-  private ByteBuffer encodeColumn(Segment segment, DiskTier diskTier, ScopedBudget scratch) {
+  /** Writes the dictionary entries that the column uses, and then the column. */
+  private void writeColumn(
+      RecordKey key, Segment segment, DiskTier diskTier, ScopedBudget scratch) {
     EncodedColumn encoded = segment.getColumn(column);
     scratch.reserve(encoded.getRetainedBytes());
     ByteBuffer content = SegmentCodec.allocateBuffer(encoded.getRetainedBytes());
     DictionaryDomain domain = encoded.getDomain();
+    int dictionaryId = RecordIndex.NO_DICTIONARY;
     if (domain == null) {
       content.putInt(NO_GENERATION);
     } else {
       SharedDictionary dictionary = segment.getDictionary(domain);
       content
           .putInt(dictionary.getKey().generation())
-          .putLong(dictionary.saveEntries(diskTier, scratch));
+          .putLong(dictionary.getChain().saveEntries(domain, diskTier, scratch));
+      dictionaryId = dictionary.getChain().computeDictionaryId();
     }
     SegmentCodec.encodeColumn(encoded, content);
-    return content.flip();
+    diskTier.writeRecord(key, dictionaryId, content.flip());
   }
 
   private @Nullable EncodedColumn decodeColumn(Segment segment, ByteBuffer input) {
@@ -144,7 +145,7 @@ final class ColumnStore implements ColumnTarget {
       SharedDictionary dictionary =
           segment.attachDictionary(
               family.pinDictionary(new SharedDictionary.Key(segment.getKey(), generation), budget));
-      if (!dictionary.hasCheckpoint(input.getLong())) {
+      if (!dictionary.getChain().hasCheckpoint(input.getLong())) {
         return null;
       }
       domain = dictionary.getDomain();

@@ -23,6 +23,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.roaringbitmap.RoaringBitmap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,10 +46,14 @@ public final class DiskTier implements AutoCloseable {
   private static final int MAX_FILE_COUNT = 512;
   private static final long TARGET_FILE_BYTES = 64 << 20;
 
-  /** The index has one entry, of 20 bytes, for this many bytes of the pool. */
+  /** The index has one entry, of 24 bytes, for this many bytes of the pool. */
   private static final int POOL_BYTES_PER_RECORD = 1024;
 
   private static final int MAX_RECORD_COUNT = 1 << 24;
+
+  /** Unused dictionaries are sought whenever deleted groups have freed this fraction of the log. */
+  private static final int SWEEP_DIVISOR = 16;
+
   private static final int SMALL_BUFFER_COUNT = 16;
 
   /**
@@ -75,6 +80,9 @@ public final class DiskTier implements AutoCloseable {
 
   @GuardedBy("this")
   private long endPosition;
+
+  @GuardedBy("this")
+  private long freedBytesSinceSweep;
 
   /** Opens or creates the tier in {@code directory}, which no other process uses. */
   public DiskTier(Path directory, long capacityBytes, long poolBytes) {
@@ -152,7 +160,7 @@ public final class DiskTier implements AutoCloseable {
     } catch (IOException failure) {
       // The file may just have been deleted. Deleting a damaged one here would wait for a writer.
       LOGGER.debug("discarding a cache record: " + failure);
-      index.removeExtent(key.computeHash(), extent);
+      forgetRecord(key.groupId(), key.computeHash(), extent);
       return null;
     } finally {
       if (pooled != null) {
@@ -161,24 +169,68 @@ public final class DiskTier implements AutoCloseable {
     }
   }
 
-  /** Stores {@code content}, in place of any earlier record with that key. */
-  void writeRecord(RecordKey key, ByteBuffer content) {
-    appendRecord(key, LogFile.createHeader(key, content), content);
+  /**
+   * Stores {@code content}, in place of any earlier record with that key.
+   *
+   * @param dictionaryId that of the dictionary whose codes or entries the record has
+   */
+  void writeRecord(RecordKey key, int dictionaryId, ByteBuffer content) {
+    int dictionaryTag = key.groupId() == RecordKey.NO_GROUP ? -dictionaryId : dictionaryId;
+    appendRecord(key, dictionaryTag, LogFile.createHeader(key, dictionaryTag, content), content);
   }
 
-  /** Forgets a record that is of no use, so that it is written again. */
+  /** Forgets a record that is of no use. */
   void removeRecord(RecordKey key) {
     long hash = key.computeHash();
-    index.removeExtent(hash, index.findExtent(hash));
+    forgetRecord(key.groupId(), hash, index.findExtent(hash));
   }
 
-  /** Deletes the records of the file groups in {@code groupIds}. */
-  void deleteGroups(LongPredicate groupIds) {
+  /**
+   * Deletes the records of the file groups in {@code groupIds}, and in time the dictionaries that
+   * only they used.
+   */
+  synchronized void deleteGroups(LongPredicate groupIds) {
+    long previousBytes = usedBytes.get();
+    files.values().forEach(file -> file.removeGroups(groupIds));
+    replaceSparseFiles();
+    freedBytesSinceSweep += previousBytes - usedBytes.get();
+    if (freedBytesSinceSweep > usedBytes.get() / SWEEP_DIVISOR) {
+      freedBytesSinceSweep = 0;
+      forgetUnusedDictionaries();
+      replaceSparseFiles();
+    }
+  }
+
+  private void replaceSparseFiles() {
     for (LogFile file : List.copyOf(files.values())) {
-      file.removeGroups(groupIds);
       if (file.countLiveBytes() < file.getSize() / 2) {
         replaceFile(file, file.listGroupIds()::contains);
       }
+    }
+  }
+
+  private void forgetUnusedDictionaries() {
+    RoaringBitmap usedIds = new RoaringBitmap();
+    index.visitTaggedRecords((extent, _) -> {
+      if (extent.dictionaryTag() > 0 && findFile(extent) != null) {
+        usedIds.add(extent.dictionaryTag());
+      }
+    });
+    index.visitTaggedRecords((extent, hash) -> {
+      if (extent.dictionaryTag() < 0 && !usedIds.contains(-extent.dictionaryTag())) {
+        forgetRecord(RecordKey.NO_GROUP, hash, extent);
+      }
+    });
+  }
+
+  private void forgetRecord(long groupId, long hash, RecordIndex.@Nullable Extent extent) {
+    index.removeExtent(hash, extent);
+    markObsolete(groupId, extent);
+  }
+
+  private void markObsolete(long groupId, RecordIndex.@Nullable Extent extent) {
+    if (extent != null && findFile(extent) instanceof LogFile file) {
+      file.markObsolete(groupId, extent);
     }
   }
 
@@ -215,9 +267,10 @@ public final class DiskTier implements AutoCloseable {
     commitRecord(key, prepareFile().copyRecord(source, key, extent));
   }
 
-  private synchronized void appendRecord(RecordKey key, ByteBuffer header, ByteBuffer content) {
+  private synchronized void appendRecord(
+      RecordKey key, int dictionaryTag, ByteBuffer header, ByteBuffer content) {
     try {
-      commitRecord(key, prepareFile().appendRecord(key, header, content));
+      commitRecord(key, prepareFile().appendRecord(key, dictionaryTag, header, content));
     } catch (IOException failure) {
       abandonOpenFile(failure);
     }
@@ -236,7 +289,9 @@ public final class DiskTier implements AutoCloseable {
 
   @GuardedBy("this")
   private void commitRecord(RecordKey key, RecordIndex.Extent extent) {
-    index.putExtent(key.computeHash(), extent);
+    long hash = key.computeHash();
+    markObsolete(key.groupId(), index.findExtent(hash));
+    index.putExtent(hash, extent);
     advanceLog(extent.length());
   }
 

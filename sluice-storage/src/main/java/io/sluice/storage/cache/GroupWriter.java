@@ -219,7 +219,7 @@ final class GroupWriter implements AutoCloseable {
       DiskTier target, RecordKey key, long byteCount, Supplier<ByteBuffer> encoder) {
     if (!target.hasRecord(key)) {
       budget.reserve(byteCount);
-      target.writeRecord(key, encoder.get());
+      target.writeRecord(key, RecordIndex.NO_DICTIONARY, encoder.get());
       budget.release(byteCount);
     }
   }

@@ -18,13 +18,14 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One file of the disk tier's log. A record is a CRC-32C of the rest, its length, its group, the
- * length of its name, the name and the content. Nothing is synced, because a torn or damaged record
- * only causes its data to be read from Parquet again. One thread at a time appends; any may read.
+ * One file of the disk tier's log. A record is a CRC-32C of the rest, its length, its group, its
+ * dictionary tag, the length of its name, the name and the content. Nothing is synced, because a
+ * torn or damaged record only causes its data to be read from Parquet again. One thread at a time
+ * appends; any may read.
  */
 final class LogFile {
   private static final int LENGTH_OFFSET = Integer.BYTES;
-  private static final int HEADER_BYTES = 3 * Integer.BYTES + Long.BYTES;
+  private static final int HEADER_BYTES = 4 * Integer.BYTES + Long.BYTES;
 
   /** The JDK keeps a direct buffer of the largest transfer size for each thread. */
   static final int MAX_TRANSFER_BYTES = 256 * 1024;
@@ -72,6 +73,10 @@ final class LogFile {
         .removeIf(groupId -> groupId != RecordKey.NO_GROUP && groupIds.test(groupId));
   }
 
+  void markObsolete(long groupId, RecordIndex.Extent extent) {
+    byteCountsByGroup.computeIfPresent(groupId, (_, byteCount) -> byteCount - extent.length());
+  }
+
   long countGroupBytes(long groupId) {
     return byteCountsByGroup.getOrDefault(groupId, 0L);
   }
@@ -95,6 +100,7 @@ final class LogFile {
       readFully(offset, header.clear().limit((int) Math.min(header.capacity(), end - offset)));
       int length = header.position(LENGTH_OFFSET).getInt();
       long groupId = header.getLong();
+      int dictionaryTag = header.getInt();
       int nameLength = header.getInt();
       if (length > end - offset || nameLength < 0 || (long) HEADER_BYTES + nameLength > length) {
         return;
@@ -106,7 +112,8 @@ final class LogFile {
         readFully(offset + HEADER_BYTES, ByteBuffer.wrap(name));
       }
       visitor.visitRecord(
-          new RecordKey(groupId, name), new RecordIndex.Extent(startPosition + offset, length));
+          new RecordKey(groupId, name),
+          new RecordIndex.Extent(startPosition + offset, length, dictionaryTag));
       offset += length;
     }
   }
@@ -118,7 +125,8 @@ final class LogFile {
     if (buffer.getInt() != computeChecksum(buffer)) {
       throw new IOException("record at position=" + extent.position() + " has a wrong checksum");
     }
-    ByteBuffer expected = encodeHeader(key, extent.length()).position(LENGTH_OFFSET);
+    ByteBuffer expected =
+        encodeHeader(key, extent.dictionaryTag(), extent.length()).position(LENGTH_OFFSET);
     int contentOffset = expected.limit();
     return contentOffset <= buffer.limit()
             && expected.equals(buffer.slice(LENGTH_OFFSET, expected.remaining()))
@@ -127,13 +135,14 @@ final class LogFile {
   }
 
   /** Returns what precedes {@code content} in its record, with the checksum of both. */
-  static ByteBuffer createHeader(RecordKey key, ByteBuffer content) {
-    ByteBuffer header = encodeHeader(key, HEADER_BYTES + key.name().length + content.remaining());
+  static ByteBuffer createHeader(RecordKey key, int dictionaryTag, ByteBuffer content) {
+    ByteBuffer header =
+        encodeHeader(key, dictionaryTag, HEADER_BYTES + key.name().length + content.remaining());
     return header.putInt(0, computeChecksum(header.duplicate().position(LENGTH_OFFSET), content));
   }
 
-  RecordIndex.Extent appendRecord(RecordKey key, ByteBuffer header, ByteBuffer content)
-      throws IOException {
+  RecordIndex.Extent appendRecord(
+      RecordKey key, int dictionaryTag, ByteBuffer header, ByteBuffer content) throws IOException {
     int length = header.remaining() + content.remaining();
     long offset = getSize();
     for (ByteBuffer buffer : List.of(header, content)) {
@@ -143,7 +152,7 @@ final class LogFile {
         offset += byteCount;
       }
     }
-    return commitRecord(key, length);
+    return commitRecord(key, dictionaryTag, length);
   }
 
   /** Appends a record of {@code source} as it is, without holding it in memory. */
@@ -161,12 +170,12 @@ final class LogFile {
       }
       copiedBytes += byteCount;
     }
-    return commitRecord(key, extent.length());
+    return commitRecord(key, extent.dictionaryTag(), extent.length());
   }
 
-  private RecordIndex.Extent commitRecord(RecordKey key, int length) {
+  private RecordIndex.Extent commitRecord(RecordKey key, int dictionaryTag, int length) {
     byteCountsByGroup.merge(key.groupId(), (long) length, Long::sum);
-    return new RecordIndex.Extent(startPosition + size.getAndAdd(length), length);
+    return new RecordIndex.Extent(startPosition + size.getAndAdd(length), length, dictionaryTag);
   }
 
   void closeFile(boolean isDeleted) throws IOException {
@@ -188,11 +197,12 @@ final class LogFile {
     buffer.flip();
   }
 
-  private static ByteBuffer encodeHeader(RecordKey key, int length) {
+  private static ByteBuffer encodeHeader(RecordKey key, int dictionaryTag, int length) {
     return ByteBuffer.allocate(HEADER_BYTES + key.name().length)
         .putInt(0)
         .putInt(length)
         .putLong(key.groupId())
+        .putInt(dictionaryTag)
         .putInt(key.name().length)
         .put(key.name())
         .flip();

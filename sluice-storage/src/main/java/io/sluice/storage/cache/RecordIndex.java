@@ -1,6 +1,7 @@
 package io.sluice.storage.cache;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,8 +12,15 @@ final class RecordIndex {
   /** With fewer ways, many sets overflow while the table is half empty. */
   private static final int WAY_COUNT = 64;
 
-  /** A range of the log. */
-  record Extent(long position, int length) {}
+  static final int NO_DICTIONARY = 0;
+
+  /**
+   * A record's range of the log.
+   *
+   * @param dictionaryTag the id of the dictionary whose codes the record has, or the negated id of
+   *     the one whose entries it has
+   */
+  record Extent(long position, int length, int dictionaryTag) {}
 
   private final int setCount;
 
@@ -25,18 +33,20 @@ final class RecordIndex {
   @GuardedBy("this")
   private final int[] lengths;
 
+  @GuardedBy("this")
+  private final int[] dictionaryTags;
+
   RecordIndex(int capacity) {
     this.setCount = Math.ceilDiv(capacity, WAY_COUNT);
     this.hashes = new long[setCount * WAY_COUNT];
     this.endPositions = new long[hashes.length];
     this.lengths = new int[hashes.length];
+    this.dictionaryTags = new int[hashes.length];
   }
 
   synchronized @Nullable Extent findExtent(long hash) {
     int slot = findSlot(hash);
-    return hashes[slot] == hash
-        ? new Extent(endPositions[slot] - lengths[slot], lengths[slot])
-        : null;
+    return hashes[slot] == hash ? getExtent(slot) : null;
   }
 
   synchronized void putExtent(long hash, Extent extent) {
@@ -44,6 +54,7 @@ final class RecordIndex {
     hashes[slot] = hash;
     endPositions[slot] = extent.position() + extent.length();
     lengths[slot] = extent.length();
+    dictionaryTags[slot] = extent.dictionaryTag();
   }
 
   /** Forgets the record of {@code hash}, unless it has moved away from {@code extent}. */
@@ -52,7 +63,28 @@ final class RecordIndex {
       int slot = findSlot(hash);
       hashes[slot] = 0;
       endPositions[slot] = 0;
+      dictionaryTags[slot] = NO_DICTIONARY;
     }
+  }
+
+  /**
+   * Passes the extent and the hash of each record with a dictionary tag, locking one set at a time.
+   */
+  void visitTaggedRecords(ObjLongConsumer<Extent> visitor) {
+    for (int set = 0; set < setCount; set++) {
+      synchronized (this) {
+        for (int slot = set * WAY_COUNT; slot < (set + 1) * WAY_COUNT; slot++) {
+          if (dictionaryTags[slot] != NO_DICTIONARY) {
+            visitor.accept(getExtent(slot), hashes[slot]);
+          }
+        }
+      }
+    }
+  }
+
+  @GuardedBy("this")
+  private Extent getExtent(int slot) {
+    return new Extent(endPositions[slot] - lengths[slot], lengths[slot], dictionaryTags[slot]);
   }
 
   /** Returns the slot of {@code hash}, or else the oldest one of its set. */

@@ -54,7 +54,7 @@ final class StoredGroups {
       ByteBuffer content =
           ByteBuffer.allocate(Long.BYTES * partIds.length).order(ByteOrder.LITTLE_ENDIAN);
       content.asLongBuffer().put(partIds);
-      diskTier.writeRecord(key, content);
+      diskTier.writeRecord(key, RecordIndex.NO_DICTIONARY, content);
       putGroup(group.getId(), partIds);
     }
   }

@@ -9,6 +9,7 @@ import io.sluice.storage.catalog.TableSnapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -101,12 +102,33 @@ class DiskTierTest {
     worker.runOperations();
     assertThat(listCacheFiles()).isNotEmpty().isEqualTo(files);
 
-    long filledBytes = worker.getCache().getDiskBytes();
     worker.deleteTable(table);
-    assertThat(listCacheFiles()).doesNotContainAnyElementsOf(files);
-    assertThat(worker.getCache().getDiskBytes())
-        .as("the tenants' dictionaries")
-        .isLessThan(filledBytes / 4);
+    assertThat(listCacheFiles()).isEmpty();
+  }
+
+  @Test
+  void restoresDictionariesThatGrewInManySteps() throws Exception {
+    TestWorker worker = startWorker(1 << 30);
+    List<Path> paths = new ArrayList<>();
+    try (DuckDbFiles files = new DuckDbFiles(directory)) {
+      for (int step = 0; step < 9; step++) {
+        paths.add(
+            files.writeFile(
+                "data/grown/" + step + ".parquet",
+                "SELECT i %% 2 AS tenant_id, 'value-' || (%d + i %% 201) AS text FROM range(9000) t(i)"
+                    .formatted(100 * step)));
+        table = worker.getStorage().openCatalog("tenant_id").getSnapshot().findTable("grown");
+        worker.readTable(table);
+        worker.runOperations();
+        worker = step % 4 == 0 ? startWorker(1 << 30) : worker;
+      }
+      expectedRows = files.readRows("'" + directory + "/data/grown/*.parquet'", table.getColumns());
+    }
+    for (Path path : paths) {
+      Files.delete(path);
+    }
+
+    TestWorker.assertSameRows(worker.readTable(table), expectedRows);
   }
 
   @Test

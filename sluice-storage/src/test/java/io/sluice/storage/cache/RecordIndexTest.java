@@ -12,7 +12,8 @@ class RecordIndexTest {
     RecordIndex index = new RecordIndex(100_000);
     long[] hashes = new Random(1).longs(50_000).toArray();
     for (int position = 0; position < hashes.length; position++) {
-      index.putExtent(hashes[position], new RecordIndex.Extent(position, 1));
+      index.putExtent(
+          hashes[position], new RecordIndex.Extent(position, 1, RecordIndex.NO_DICTIONARY));
     }
 
     assertThat(Arrays.stream(hashes).filter(hash -> index.findExtent(hash) == null)).isEmpty();

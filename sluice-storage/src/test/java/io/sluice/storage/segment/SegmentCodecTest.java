@@ -25,6 +25,6 @@ class SegmentCodecTest {
     }
 
     assertThat(List.of(SegmentCodec.FORMAT_VERSION, output.flip().hashCode()))
-        .containsExactly(3, -801067611);
+        .containsExactly(4, -801067611);
   }
 }

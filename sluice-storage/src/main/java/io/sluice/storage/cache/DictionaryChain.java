@@ -1,0 +1,150 @@
+package io.sluice.storage.cache;
+
+import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.VectorHasher;
+import io.sluice.storage.segment.DictionaryDomain;
+import io.sluice.storage.segment.SegmentCodec;
+import io.sluice.storage.store.MemoryBudget;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records of one shared dictionary in the disk tier. Thread-safe. Calls block, except {@link
+ * #hasCheckpoint}.
+ *
+ * <p>A <em>checkpoint</em> is a hash of all entries that had been saved at some time. A stored
+ * column names one, and is valid only if the dictionary has it, so a lost or replaced record never
+ * changes the meaning of a code. A record's key is the checkpoint that precedes its entries. A new
+ * record absorbs the last ones unless they are much larger, so the chain has logarithmic length.
+ */
+final class DictionaryChain {
+  /** A record stays apart if it has more than this many times the entries that follow it. */
+  private static final int MERGE_RATIO = 4;
+
+  /** The end of a record, as an index into the checkpoints and a number of entries. */
+  private record Boundary(int checkpointIndex, int entryCount) {}
+
+  private record Increment(long[] checkpoints, FlatVector entries) {}
+
+  private final ColumnFamily family;
+  private final SharedDictionary.Key key;
+
+  /** Begins with that of the empty dictionary. */
+  private volatile long[] checkpoints = {0};
+
+  @GuardedBy("this")
+  private final List<Boundary> boundaries = new ArrayList<>(List.of(new Boundary(0, 0)));
+
+  DictionaryChain(ColumnFamily family, SharedDictionary.Key key) {
+    this.family = family;
+    this.key = key;
+  }
+
+  /**
+   * Returns the positive number by which records refer to the dictionary. It need not be unique.
+   */
+  int computeDictionaryId() {
+    return 1 + Math.floorMod(createRecordKey(new Boundary(0, 0)).computeHash(), Integer.MAX_VALUE);
+  }
+
+  /** Reads the entries that {@code diskTier} has, if any. This is the first call. */
+  synchronized FlatVector restoreEntries(@Nullable DiskTier diskTier, MemoryBudget scratch) {
+    List<FlatVector> vectors = new ArrayList<>();
+    while (diskTier != null
+        && diskTier.readRecord(
+                createRecordKey(boundaries.getLast()), scratch, this::decodeIncrement)
+            instanceof Increment next) {
+      scratch.reserve(2 * next.entries().getRetainedBytes());
+      vectors.add(next.entries());
+      addBoundary(
+          next.checkpoints(), boundaries.getLast().entryCount() + next.entries().getRowCount());
+    }
+    return switch (vectors.size()) {
+      case 0 -> family.getType().createVector();
+      case 1 -> vectors.getFirst();
+      default -> FlatVector.concatenateVectors(vectors);
+    };
+  }
+
+  /** Stores what the disk tier lacks or has lost of {@code domain}, and returns its checkpoint. */
+  synchronized long saveEntries(DictionaryDomain domain, DiskTier diskTier, MemoryBudget scratch) {
+    FlatVector entries = domain.getDictionary().getValues();
+    int intactCount = 0;
+    while (intactCount < boundaries.size() - 1
+        && diskTier.hasRecord(createRecordKey(boundaries.get(intactCount)))) {
+      intactCount++;
+    }
+    if (boundaries.get(intactCount).entryCount() < entries.getRowCount()) {
+      replaceRecords(
+          countKeptRecords(intactCount, entries.getRowCount()), entries, diskTier, scratch);
+    }
+    return checkpoints[checkpoints.length - 1];
+  }
+
+  boolean hasCheckpoint(long checkpoint) {
+    return Arrays.stream(checkpoints).anyMatch(known -> known == checkpoint);
+  }
+
+  @GuardedBy("this")
+  private int countKeptRecords(int intactCount, int entryCount) {
+    for (int count = intactCount; count > 0; count--) {
+      int end = boundaries.get(count).entryCount();
+      if (end - boundaries.get(count - 1).entryCount() > (long) MERGE_RATIO * (entryCount - end)) {
+        return count;
+      }
+    }
+    return 0;
+  }
+
+  /** Writes one record in place of all but the first {@code keptCount}. */
+  @GuardedBy("this")
+  private void replaceRecords(
+      int keptCount, FlatVector entries, DiskTier diskTier, MemoryBudget scratch) {
+    Boundary start = boundaries.get(keptCount);
+    int addedCount = entries.getRowCount() - start.entryCount();
+    scratch.reserve(2 * entries.getUsedBytes() * addedCount / entries.getRowCount());
+    FlatVector added = family.getType().createVector();
+    added.appendRange(entries, start.entryCount(), addedCount);
+
+    // The checkpoint at the start is hashed in the place of the new one.
+    int checkpointCount = checkpoints.length - start.checkpointIndex();
+    ByteBuffer content =
+        SegmentCodec.allocateBuffer((long) Long.BYTES * checkpointCount + added.getRetainedBytes());
+    content.putLong(checkpoints[start.checkpointIndex()]).putInt(checkpointCount);
+    Arrays.stream(checkpoints).skip(start.checkpointIndex() + 1L).forEach(content::putLong);
+    SegmentCodec.encodeVector(added, content);
+    long checkpoint =
+        VectorHasher.computeFingerprint(content.array(), content.arrayOffset(), content.position());
+    diskTier.writeRecord(
+        createRecordKey(start), computeDictionaryId(), content.putLong(0, checkpoint).flip());
+
+    while (boundaries.size() > keptCount + 1) {
+      diskTier.removeRecord(createRecordKey(boundaries.removeLast()));
+    }
+    addBoundary(new long[] {checkpoint}, entries.getRowCount());
+  }
+
+  private Increment decodeIncrement(ByteBuffer input) {
+    long lastCheckpoint = input.getLong();
+    long[] added = new long[input.getInt()];
+    Arrays.setAll(added, index -> index < added.length - 1 ? input.getLong() : lastCheckpoint);
+    return new Increment(added, SegmentCodec.decodeVector(input, family.getType()));
+  }
+
+  @GuardedBy("this")
+  private void addBoundary(long[] addedCheckpoints, int entryCount) {
+    checkpoints =
+        LongStream.concat(Arrays.stream(checkpoints), Arrays.stream(addedCheckpoints)).toArray();
+    boundaries.add(new Boundary(checkpoints.length - 1, entryCount));
+  }
+
+  private RecordKey createRecordKey(Boundary start) {
+    return RecordKey.forDictionary(
+        family.getId(), key.segmentKey(), key.generation(), checkpoints[start.checkpointIndex()]);
+  }
+}
