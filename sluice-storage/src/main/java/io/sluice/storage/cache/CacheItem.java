@@ -20,7 +20,6 @@ abstract sealed class CacheItem permits Segment, FileGroup, SharedDictionary, Ca
   // Hints for eviction. A stale read only changes which item is evicted.
   boolean isProtected;
   long lastUseNanos;
-  long probationStartNanos;
 
   /** Prevents eviction until {@link #releasePin}. Returns false if the item has been evicted. */
   public final boolean tryPin() {

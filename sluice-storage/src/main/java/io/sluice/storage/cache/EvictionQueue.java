@@ -15,12 +15,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cache's memory and the order in which items give it back. Thread-safe.
  *
- * <p>Items start in the probationary queue, which is evicted first, and a segment returns to it
- * when it gains a column. Those that a selective scan has used move to the protected queue when
- * they reach its head. There, the least valuable column of the next few segments is evicted. While
- * that is necessary, a column is admitted to the protected queue only if it is more valuable than
- * what it would displace, as in TinyLFU. The others are freed right after their scan, when the
- * garbage collector has not yet copied them. A hit takes no lock.
+ * <p>Items start in the probationary queue, which is evicted first. Those that a selective scan has
+ * used move to the protected queue when they reach its head. There, the least valuable column of
+ * the next few segments is evicted. While that is necessary, a column is admitted to the protected
+ * queue only if it is more valuable than what it would displace, as in TinyLFU. A hit takes no
+ * lock.
+ *
+ * <p>Segments that are read from the disk tier are <em>candidates</em>, whose admission is decided
+ * right after their scan. Most are freed then, before the garbage collector has copied them.
  */
 final class EvictionQueue {
   /** The share of the pool up to which loads that may not evict fill it. */
@@ -28,8 +30,14 @@ final class EvictionQueue {
 
   private static final int SAMPLE_SIZE = 16;
 
-  /** An item that has been on probation for this long shows that memory is not short. */
-  private static final long MAX_PROBATION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  /** Admitted candidates displace other items above this share, which leaves room for the next. */
+  private static final double ADMISSION_MEMORY_LIMIT = 0.9;
+
+  /** The weight of one sample in {@link #admissionValue}. */
+  private static final double SAMPLE_WEIGHT = 1.0 / 16;
+
+  /** Each new candidate leads to the examination of this many. */
+  private static final int TURNS_PER_CANDIDATE = 8;
 
   /** Items unused for this long make room even for loads that may not evict. */
   private static final long PROBATIONARY_IDLE_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -53,6 +61,16 @@ final class EvictionQueue {
   private final SequencedSet<CacheItem> smallItems = new LinkedHashSet<>();
 
   @GuardedBy("this")
+  private final SequencedSet<CacheItem> candidates = new LinkedHashSet<>();
+
+  /** The mean value of the recently sampled victims. */
+  @GuardedBy("this")
+  private double admissionValue;
+
+  @GuardedBy("this")
+  private long candidateCount;
+
+  @GuardedBy("this")
   private long lastSweepNanos;
 
   EvictionQueue(MemoryPool pool, Clock clock) {
@@ -66,15 +84,30 @@ final class EvictionQueue {
   /** Queues an item that the caller has pinned. */
   synchronized void addItem(CacheItem item) {
     item.lastUseNanos = clock.getNanos();
-    item.probationStartNanos = item.lastUseNanos;
-    (item.isProtected ? getProtectedItems(item) : probationaryItems).add(item);
+
+    getQueue(item).add(item);
   }
 
-  /** Makes the columns that are added to the pinned {@code segment} subject to admission. */
-  synchronized void restartProbation(Segment segment) {
-    segment.probationStartNanos = clock.getNanos();
-    getProtectedItems(segment).remove(segment);
-    probationaryItems.addLast(segment);
+  /**
+   * Makes the pinned {@code segment} a candidate, and decides on earlier ones whose scans have
+   * ended.
+   */
+  void addCandidate(Segment segment) {
+    boolean hasRoom = hasFreeBytes(0);
+    long evictedBytes;
+    synchronized (this) {
+      removeItem(segment);
+      if (!hasRoom && candidateCount++ % SAMPLE_SIZE == 0) {
+        var _ = sampleVictim();
+      }
+      evictedBytes =
+          admitItems(candidates, TURNS_PER_CANDIDATE, Long.MAX_VALUE, hasRoom ? 0 : admissionValue);
+      candidates.add(segment);
+    }
+    release(evictedBytes);
+    if (getUsedShare(0) > ADMISSION_MEMORY_LIMIT) {
+      evictBytes(1, true);
+    }
   }
 
   FrequencySketch getSketch() {
@@ -89,8 +122,7 @@ final class EvictionQueue {
       if (evictedBytes < 0) {
         return !item.isPinned();
       }
-      probationaryItems.remove(item);
-      getProtectedItems(item).remove(item);
+      removeItem(item);
     }
     release(evictedBytes);
     return true;
@@ -138,9 +170,10 @@ final class EvictionQueue {
   private long evictBytes(long bytes, boolean includeProtected) {
     long evictedBytes;
     synchronized (this) {
-      CacheItem victim = includeProtected ? sampleVictim() : null;
-      evictedBytes =
-          evictProbationary(bytes, victim instanceof Segment ? victim.estimateValue() : 0);
+      double minValue = includeProtected ? admissionValue : 0;
+      evictedBytes = admitItems(candidates, Integer.MAX_VALUE, bytes, minValue);
+      evictedBytes +=
+          admitItems(probationaryItems, Integer.MAX_VALUE, bytes - evictedBytes, minValue);
       if (includeProtected) {
         evictedBytes += evictProtected(bytes - evictedBytes);
       }
@@ -149,24 +182,43 @@ final class EvictionQueue {
     return evictedBytes;
   }
 
+  /**
+   * Takes the first of {@code items} until {@code bytes} are evicted. Of a protected one, the parts
+   * above {@code minValue} are admitted. A candidate that is not protected goes on probation.
+   */
   @GuardedBy("this")
-  private long evictProbationary(long bytes, double victimValue) {
-    long nanos = clock.getNanos();
+  private long admitItems(
+      SequencedSet<CacheItem> items, int maxTurnCount, long bytes, double minValue) {
     long evictedBytes = 0;
-    for (int turns = probationaryItems.size(); turns > 0 && evictedBytes < bytes; turns--) {
-      CacheItem item = probationaryItems.removeFirst();
-      double admissionValue =
-          nanos - item.probationStartNanos < MAX_PROBATION_NANOS ? victimValue : 0;
-      long itemBytes =
-          !item.isProtected
-              ? item.tryEvict()
-              : item.estimateValue() < admissionValue ? item.tryShrink(admissionValue) : 0;
+    for (int turns = Math.min(maxTurnCount, items.size());
+        turns > 0 && evictedBytes < bytes;
+        turns--) {
+      CacheItem item = items.removeFirst();
+      long itemBytes = 0;
+      if (item.isProtected && item.estimateValue() < minValue) {
+        itemBytes = item.tryShrink(minValue);
+      } else if (!item.isProtected
+          && (items == probationaryItems || minValue > 0 || item.isPinned())) {
+        itemBytes = item.tryEvict();
+      }
       if (!item.isEvicted()) {
-        (itemBytes < 0 ? probationaryItems : getProtectedItems(item)).add(item);
+        (itemBytes < 0 ? items : getQueue(item)).add(item);
       }
       evictedBytes += Math.max(0, itemBytes);
     }
     return evictedBytes;
+  }
+
+  @GuardedBy("this")
+  private void removeItem(CacheItem item) {
+    candidates.remove(item);
+    probationaryItems.remove(item);
+    getProtectedItems(item).remove(item);
+  }
+
+  @GuardedBy("this")
+  private SequencedSet<CacheItem> getQueue(CacheItem item) {
+    return item.isProtected ? getProtectedItems(item) : probationaryItems;
   }
 
   @GuardedBy("this")
@@ -204,6 +256,9 @@ final class EvictionQueue {
           victimValue = value;
         }
       }
+    }
+    if (victim != null && victim.isBulkData()) {
+      admissionValue += SAMPLE_WEIGHT * (victimValue - admissionValue);
     }
     return victim;
   }

@@ -117,11 +117,6 @@ final class GroupWriter implements AutoCloseable {
         load.listKeys().stream()
             .filter(key -> !tryPinSegment(key) && !tryRestoreSegment(key))
             .toList();
-    for (Segment segment : segments) {
-      if (segment.isProtected && !segment.hasColumns(columns)) {
-        group.getResources().queue().restartProbation(segment);
-      }
-    }
     if (!absentKeys.isEmpty()) {
       Iterator<SourceRows> located =
           builder

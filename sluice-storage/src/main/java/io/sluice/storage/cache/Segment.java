@@ -204,6 +204,8 @@ public final class Segment extends CacheItem {
   @Override
   long detachItem() {
     group.removeSegment(this);
+    // A dead segment in the old generation would keep young columns alive.
+    columns = new EncodedColumn[0];
     return detachDictionaries(_ -> true);
   }
 

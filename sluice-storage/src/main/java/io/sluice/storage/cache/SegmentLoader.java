@@ -204,6 +204,8 @@ public final class SegmentLoader {
                 List<Segment> loaded = writer.takeSegments();
                 if (cause != LoadCause.OVERFLOW && builder.builder != null) {
                   segmentWriter.scheduleWrite(load.group(), loaded);
+                } else if (cause == LoadCause.DEMAND && load.group().findDiskTier() != null) {
+                  loaded.forEach(queue::addCandidate);
                 }
                 return loaded;
               }

@@ -118,8 +118,11 @@ class DiskTierTest {
                 "SELECT i %% 2 AS tenant_id, 'value-' || (%d + i %% 201) AS text FROM range(9000) t(i)"
                     .formatted(100 * step)));
         table = worker.getStorage().openCatalog("tenant_id").getSnapshot().findTable("grown");
-        worker.readTable(table);
-        worker.runOperations();
+        // The second scan finds the empty buckets of a merged group.
+        for (int scan = 0; scan < 2; scan++) {
+          worker.readTable(table);
+          worker.runOperations();
+        }
         worker = step % 4 == 0 ? startWorker(1 << 30) : worker;
       }
       expectedRows = files.readRows("'" + directory + "/data/grown/*.parquet'", table.getColumns());
