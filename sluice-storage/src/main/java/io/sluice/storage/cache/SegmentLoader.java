@@ -113,7 +113,10 @@ public final class SegmentLoader {
                 try (LazyBuilder builder =
                     new LazyBuilder(
                         SegmentLoad.forBuckets(group, buckets, List.of()), cause, budget)) {
-                  return readDirectories(writer, buckets, builder);
+                  if (readDirectories(writer, buckets, builder)) {
+                    segmentWriter.scheduleWrite(group, List.of());
+                  }
+                  return group;
                 }
               })
           != null;

@@ -27,7 +27,10 @@ final class SegmentWriter {
     this.steps = steps;
   }
 
-  /** Queues the write of the pinned {@code segments} of {@code group}. Does not block. */
+  /**
+   * Queues the write of the directories of {@code group} and of its pinned {@code segments}. Does
+   * not block.
+   */
   void scheduleWrite(FileGroup group, List<Segment> segments) {
     if (group.findDiskTier() == null
         || steps.countSteps(LoadPriority.WRITE) >= MAX_QUEUED_WRITE_COUNT) {

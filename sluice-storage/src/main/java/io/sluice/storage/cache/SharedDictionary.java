@@ -123,8 +123,4 @@ final class SharedDictionary extends CacheItem {
     family.removeDictionary(this);
     return 0;
   }
-
-  private static RecordKey createRecordKey(ColumnFamily family, Key key, long checkpoint) {
-    return RecordKey.forDictionary(family.getId(), key.segmentKey(), key.generation(), checkpoint);
-  }
 }

@@ -77,10 +77,11 @@ final class ColumnEncoder {
     this.codesByPosition = budget.allocateInts(maxUsedCount);
     this.positionsByEntry = budget.allocateInts(sharedCount);
     Arrays.fill(positionsByEntry, 0, sharedCount, 0);
-    this.interner = new ValueInterner(type.getLayout(), budget);
+
     int valueCount = Math.min(maxUsedCount, 2 * MAX_INITIAL_DISTINCT_COUNT);
-    interner.allocateValues(
-        valueCount, (valueCount - 1) * EncodedColumn.getMeanValueBytes(staged.entries()));
+    int dataBytes = (valueCount - 1) * EncodedColumn.getMeanValueBytes(staged.entries());
+    this.interner =
+        new ValueInterner(budget.allocateVector(type.getLayout(), valueCount, dataBytes), budget);
   }
 
   /**

@@ -17,6 +17,9 @@ final class ColumnStager {
   /** Dictionaries are copied whole while that gives at most this many entries per row. */
   private static final int MAX_ENTRIES_PER_ROW = 2;
 
+  /** Scattered rows are interned until there is one entry for this many rows of the load. */
+  private static final int MIN_ROWS_PER_INTERNED_ENTRY = 12;
+
   private static final int MAX_PREALLOCATED_BYTES = 512 << 20;
 
   /** The entries get room for this many times the average of as many rows. */
@@ -32,6 +35,14 @@ final class ColumnStager {
   private @Nullable Dictionary dictionary;
 
   private int dictionaryStart;
+
+  /**
+   * Interns values while they are in the CPU's cache. Null if their segments will read them in
+   * order.
+   */
+  private final @Nullable ValueInterner interner;
+
+  private int[] internedCodes = {};
 
   private ColumnStager(
       RowGroupIndex index,
@@ -57,6 +68,7 @@ final class ColumnStager {
       this.entries = budget.allocateVector(layout, rowCount, 0);
       entries.extendRows(rowCount);
     }
+    this.interner = isIndexed && !placement.isInOrder() ? new ValueInterner(entries, budget) : null;
     this.initialEntryBytes = entries.getRetainedBytes();
   }
 
@@ -86,7 +98,8 @@ final class ColumnStager {
       }
       start += chunk.getRowCount();
     }
-    return new StagedColumn(entries, entryIndexes, dictionary != null);
+    return new StagedColumn(
+        entries, entryIndexes, dictionary != null || entries.getRowCount() < placement.rowCount());
   }
 
   private void stageWords(ColumnVector chunk, int start) {
@@ -135,6 +148,13 @@ final class ColumnStager {
       } else {
         scatterIndexes(encoded.getCodes(), dictionaryStart, count, destinations, start, target);
       }
+    } else if (interner != null
+        && chunk instanceof FlatVector values
+        && entries.getRowCount() < placement.rowCount() / MIN_ROWS_PER_INTERNED_ENTRY) {
+      internedCodes = internedCodes.length < count ? new int[count] : internedCodes;
+      RowPlacement.fillAscending(internedCodes, 0, 0, count);
+      interner.internRows(values, internedCodes, 0, count, internedCodes);
+      scatterIndexes(internedCodes, 0, count, destinations, start, target);
     } else {
       scatterAscending(entries.getRowCount(), count, destinations, start, target);
       entries.appendRange(chunk, 0, count);

@@ -21,7 +21,7 @@ final class TenantCoder {
 
   TenantCoder(TableLayout layout, MemoryBudget budget) {
     this.interner =
-        new ValueInterner(layout.getType(layout.tenantColumnIndex()).getLayout(), budget);
+        new ValueInterner(layout.getType(layout.tenantColumnIndex()).createVector(), budget);
   }
 
   /** Returns the tenants that have been seen, by code. */

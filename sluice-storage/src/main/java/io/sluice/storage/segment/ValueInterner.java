@@ -4,7 +4,6 @@ import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
-import io.sluice.columnar.Layout;
 import io.sluice.columnar.LittleEndian;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.columnar.order.ValueOrder;
@@ -35,28 +34,28 @@ final class ValueInterner {
   private final int[] prefetched = new int[HASH_BATCH_SIZE];
 
   private final MemoryBudget scratch;
-  private FlatVector values;
+  private final FlatVector values;
 
   /** Each slot is 0, or the upper half of a hash above a code plus one. */
   private long[] slots = new long[INITIAL_SLOT_COUNT];
 
   private long[] spareSlots = {};
   private int slotCount = INITIAL_SLOT_COUNT;
+  private int usedSlotCount;
 
-  ValueInterner(Layout layout, MemoryBudget budget) {
-    this.values = layout.createVector();
+  /**
+   * Creates an interner that appends to {@code values}. It does not know the rows that others add.
+   */
+  ValueInterner(FlatVector values, MemoryBudget budget) {
+    this.values = values;
     this.scratch = budget;
     this.budget = new ScopedBudget(budget);
-  }
-
-  /** Gives the unused interner room for {@code valueCount} values of {@code dataBytes} in all. */
-  void allocateValues(int valueCount, int dataBytes) {
-    values = scratch.allocateVector(values.getLayout(), valueCount, dataBytes);
   }
 
   /** Removes all values, and sizes the table for {@code expectedCount} of them. */
   void reset(int expectedCount) {
     values.clear();
+    usedSlotCount = 0;
     slotCount = Math.max(INITIAL_SLOT_COUNT, 4 * Integer.highestOneBit(expectedCount));
     clearSlots();
   }
@@ -200,7 +199,7 @@ final class ValueInterner {
     } else {
       values.appendRow(source, row);
     }
-    if (2 * code > slotCount) {
+    if (2 * ++usedSlotCount > slotCount) {
       growTable();
     }
     return code;
