@@ -8,11 +8,10 @@ import io.sluice.columnar.VectorRows;
 import io.sluice.execution.aggregate.accumulator.Accumulator;
 import io.sluice.execution.aggregate.accumulator.CountAccumulator;
 import io.sluice.execution.aggregate.call.Aggregator;
-import io.sluice.execution.aggregate.distinct.BitmapDistinctSet;
+import io.sluice.execution.aggregate.distinct.CodedDistinctSet;
 import io.sluice.execution.aggregate.distinct.DistinctSet;
 import io.sluice.execution.aggregate.distinct.HashedDistinctSet;
 import io.sluice.execution.aggregate.distinct.ListDistinctSet;
-import io.sluice.execution.aggregate.distinct.LoggedDistinctSet;
 import io.sluice.execution.aggregate.grouping.GroupAssignment;
 import io.sluice.execution.aggregate.grouping.RowFilter;
 import io.sluice.execution.aggregate.holistic.ElementLists;
@@ -199,12 +198,8 @@ final class CompleteTable extends AggregationTable {
       return new ListDistinctSet(layouts[0], hashed, sink, arena);
     }
     return layouts.length == 1
-        ? new BitmapDistinctSet(
-            new LoggedDistinctSet(hashed, this::getGroupCount, sink, arena),
-            this::getGroupCount,
-            sink,
-            findCountSink(inputIndex),
-            arena)
+        ? CodedDistinctSet.createSet(
+            hashed, this::getGroupCount, sink, findCountSink(inputIndex), arena)
         : hashed;
   }
 

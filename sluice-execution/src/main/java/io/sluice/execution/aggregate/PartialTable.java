@@ -132,7 +132,7 @@ final class PartialTable extends AggregationTable {
     if (!groupsPersist) {
       logs[index].passValues(values[0], groups);
     } else if (getGroupCount() > MAX_BITMAP_GROUP_COUNT
-        || !bitmaps[index].trySetBits(values[0], groups, getGroupCount())) {
+        || !bitmaps[index].tryAddRows(values[0], groups, getGroupCount())) {
       logs[index].addRows(values, groups);
     }
   }

@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  * ON}, with an aggregation that selects each column of that row.
  */
 final class FirstRowSelection {
-  /** Each selected column stores all sort keys, so wide rows are sorted instead. */
-  private static final int MAX_STORED_VALUE_COUNT = 16;
+  /** Each selected column stores the sort keys before it, so wide rows are sorted instead. */
+  private static final int MAX_SORT_KEY_COUNT = 5;
 
   private FirstRowSelection() {}
 
@@ -65,7 +65,7 @@ final class FirstRowSelection {
             .filter(key -> !keys.contains(key.column()))
             .toList();
     // Rows that tie must be identical, or the calls could select different ones.
-    if (columns.size() * order.size() > MAX_STORED_VALUE_COUNT
+    if (order.size() > MAX_SORT_KEY_COUNT
         || !Stream.concat(keys.stream(), order.stream().map(SortKey::column))
             .allMatch(column -> column.type().hasBitwiseEquality())) {
       return null;
@@ -92,8 +92,9 @@ final class FirstRowSelection {
   }
 
   private static AggregateCall createSelection(ColumnReference column, List<SortKey> order) {
-    // The argument is the last key anyway.
-    int keyCount = order.size() - (order.getLast().equals(SortKey.createAscending(column)) ? 1 : 0);
+    // Later keys cannot change the column's value, and the argument is itself an ascending key.
+    int index = order.stream().map(SortKey::column).toList().indexOf(column);
+    int keyCount = index + (order.get(index).equals(SortKey.createAscending(column)) ? 0 : 1);
     return AggregateCall.createPlain(AggregateCatalog.FIRST_ELEMENT, column.type(), column)
         .withOrderKeys(order.subList(0, keyCount));
   }

@@ -2,22 +2,16 @@ package io.sluice.execution.aggregate.distinct;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
-import io.sluice.columnar.ColumnVector;
-import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.RowKernels;
 import io.sluice.execution.aggregate.accumulator.Accumulator;
 import io.sluice.execution.aggregate.grouping.GroupAssignment;
 import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.StateArena;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One bitmap of codes per group, for as long as the values are codes of one dictionary and the
- * bitmaps are small relative to the input.
- */
-public final class CodeBitmaps {
+/** One bitmap of codes per group, for as long as they are small relative to the input. */
+public final class CodeBitmaps extends CodePairs {
   /** The words that the bitmaps may have: these, more for the first batch, and one per row. */
   private static final int INITIAL_WORD_COUNT = 8192;
 
@@ -26,9 +20,7 @@ public final class CodeBitmaps {
 
   private final StateArena arena;
   private final GroupWords bitmaps;
-  private final DictionaryVector codes = new DictionaryVector();
-  private final GroupAssignment codeGroups = new GroupAssignment();
-  private @Nullable Dictionary dictionary;
+
   private int wordsPerGroup;
   private int wordCount;
   private long maxWordCount;
@@ -43,35 +35,23 @@ public final class CodeBitmaps {
     this.bitmaps = new GroupWords(arena, 0);
   }
 
-  DictionaryVector getCodes() {
-    return codes;
-  }
-
-  /** Returns the groups of {@link #getCodes}, as ascending runs. */
-  GroupAssignment getCodeGroups() {
-    return codeGroups;
-  }
-
+  @Override
   void rewindCursor() {
     cursor = 0;
     readBits = 0;
   }
 
-  /** Adds the rows, or returns false and adds none. All ids are below {@code groupCount}. */
-  public boolean trySetBits(ColumnVector column, GroupAssignment groups, int groupCount) {
-    if (!(column instanceof DictionaryVector encoded) || !encoded.getDictionary().isDistinct()) {
-      return false;
-    }
+  @Override
+  boolean tryAddCodes(
+      DictionaryVector encoded, GroupAssignment groups, int groupCount, boolean isFirstBatch) {
     int rowCount = groups.getRowCount();
-    if (dictionary == null) {
-      dictionary = encoded.getDictionary();
-      codes.resetRows(dictionary, 0);
-      wordsPerGroup = Math.ceilDiv(dictionary.getEntryCount(), Long.SIZE);
+    if (isFirstBatch) {
+      wordsPerGroup = Math.ceilDiv(encoded.getDictionary().getEntryCount(), Long.SIZE);
       maxWordCount = INITIAL_WORD_COUNT + (long) WORDS_PER_INITIAL_ROW * rowCount;
     }
     maxWordCount = Math.min(maxWordCount + rowCount, arena.getMaxArrayBytes() / Long.BYTES);
     long requiredWordCount = (long) wordsPerGroup * groupCount;
-    if (dictionary != encoded.getDictionary() || requiredWordCount > maxWordCount) {
+    if (requiredWordCount > maxWordCount) {
       return false;
     }
     wordCount = (int) requiredWordCount;
@@ -98,12 +78,12 @@ public final class CodeBitmaps {
     return true;
   }
 
-  /** Reads up to {@code maxCount} bits to {@link #getCodes}, and returns whether there was any. */
+  @Override
   boolean readNextCodes(int maxCount) {
     if (cursor == wordCount) {
       return false;
     }
-    int[] target = codes.resetRows(Objects.requireNonNull(dictionary), maxCount);
+    int[] target = codes.resetRows(codes.getDictionary(), maxCount);
     int count = 0;
     codeGroups.clearRuns();
     while (cursor < wordCount && count < maxCount) {
@@ -111,12 +91,23 @@ public final class CodeBitmaps {
       count = readCodes(group * wordsPerGroup, target, count, maxCount);
       codeGroups.appendRun(group, count);
     }
-    codes.resetRows(dictionary, count);
+    codes.resetRows(codes.getDictionary(), count);
     return count > 0;
   }
 
+  @Override
+  boolean finishInput(
+      int groupCount, DistinctSet.Sink sink, DistinctSet.@Nullable CountSink countSink) {
+    if (countSink != null && !codes.mayHaveNulls()) {
+      countNextCodes(countSink);
+    } else if (readNextCodes(Batch.MAX_ROW_COUNT)) {
+      sink.addValues(codeColumns, codeGroups);
+    }
+    return !hasUnreadWords();
+  }
+
   /** Reads a bounded number of words, and passes their bit counts. No entry may be NULL. */
-  void countNextCodes(DistinctSet.CountSink sink) {
+  private void countNextCodes(DistinctSet.CountSink sink) {
     for (int endIndex = Math.min(wordCount, cursor + COUNTED_WORDS_PER_STEP); cursor < endIndex; ) {
       int group = cursor / wordsPerGroup;
       int groupEndIndex = Math.min(endIndex, (group + 1) * wordsPerGroup);
@@ -127,10 +118,6 @@ public final class CodeBitmaps {
       sink.addCount(group, count);
       cursor = groupEndIndex;
     }
-  }
-
-  boolean mayHaveNulls() {
-    return dictionary != null && dictionary.getValues().mayHaveNulls();
   }
 
   public boolean hasUnreadWords() {

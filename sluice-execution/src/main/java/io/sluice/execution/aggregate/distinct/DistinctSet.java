@@ -7,8 +7,7 @@ import io.sluice.execution.aggregate.grouping.GroupAssignment;
  * Passes each pair of a group and a value to a sink once, at the latest in {@link #finishInput}. A
  * method that returns false has done a bounded amount of work, and the caller repeats that call.
  */
-public sealed interface DistinctSet
-    permits HashedDistinctSet, BitmapDistinctSet, LoggedDistinctSet, ListDistinctSet {
+public sealed interface DistinctSet permits HashedDistinctSet, CodedDistinctSet, ListDistinctSet {
   /** Receives one or more rows that are new to their groups. */
   interface Sink {
     void addValues(ColumnVector[] values, GroupAssignment groups);

@@ -1,0 +1,124 @@
+package io.sluice.execution.aggregate.distinct;
+
+import io.sluice.columnar.Batch;
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.RowKernels;
+import io.sluice.execution.aggregate.grouping.GroupAssignment;
+import io.sluice.execution.hash.CodeCache;
+import io.sluice.execution.state.StateArena;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pairs of any groups, in any order.
+ *
+ * <p>Each code records the first group in which it occurs, which decides all rows if a value
+ * determines its group. Rows of other groups are logged, and after the input they are sorted by
+ * group and deduplicated one group at a time.
+ */
+final class StampedPairs extends LoggedPairs {
+  private static final int MAX_GROUP_COUNT = 1 << 19;
+
+  /** For each code, its first group plus one; during deduplication, its latest. */
+  private final CodeCache stamps;
+
+  private int[] rowBuffer = {};
+  private int[] flagBuffer = {};
+  private long[] pairs = {};
+
+  StampedPairs(StateArena arena) {
+    super(arena);
+    this.stamps = new CodeCache(1, arena);
+  }
+
+  @Override
+  boolean tryAddCodes(
+      DictionaryVector column, GroupAssignment groups, int groupCount, boolean isFirstBatch) {
+    boolean isCovered =
+        !isFull()
+            && groupCount <= MAX_GROUP_COUNT
+            && (stamps.coverBatch(new ColumnVector[] {column}, groups.getRowCount())
+                || (isFirstBatch && stamps.resetForBatch()));
+    if (isCovered) {
+      logRows(
+          column.getCodes(), groups.getGroupIds(), listUnstampedRows(column.getCodes(), groups));
+    }
+    return isCovered;
+  }
+
+  @Override
+  boolean finishInput(
+      int groupCount, DistinctSet.Sink sink, DistinctSet.@Nullable CountSink countSink) {
+    if (hasUnreadUniquePairs() || otherPairs.getPairCount() == 0) {
+      return super.finishInput(groupCount, sink, countSink);
+    }
+    if (otherPairs.sortByGroup(groupCount) instanceof PairLog sorted) {
+      if (!readNextCodes(sorted, Batch.MAX_ROW_COUNT)) {
+        return true;
+      }
+      if (removeRepeatedPairs() > 0) {
+        sink.addValues(codeColumns, codeGroups);
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Lists the rows whose code lacks their group's stamp. This short loop also takes the cache
+   * misses.
+   */
+  private int listUnstampedRows(int[] rowCodes, GroupAssignment groups) {
+    int rowCount = groups.getRowCount();
+    rowBuffer = arena.ensureBuffer(rowBuffer, rowCount);
+    int[] rows = rowBuffer;
+    int[] ids = groups.getGroupIds();
+    stamps.readEntries(rowCodes, rowCount, -1, rows);
+    for (int row = 0; row < rowCount; row++) {
+      int difference = rows[row] ^ ids[row];
+      rows[row] = difference | -difference;
+    }
+    return RowKernels.listNegativeRows(rows, rowCount, rows);
+  }
+
+  /** Logs the first {@code count} rows of {@link #rowBuffer}. */
+  private void logRows(int[] rowCodes, int[] ids, int count) {
+    flagBuffer = arena.ensureBuffer(flagBuffer, count);
+    pairs = arena.ensureBuffer(pairs, count);
+    int[] rows = rowBuffer;
+    int[] uniqueFlags = flagBuffer;
+    int[] otherFlags = rows;
+    long[] rowPairs = pairs;
+    int[] entries = stamps.getEntries();
+    int bias = stamps.getSlotBias();
+    for (int index = 0; index < count; index++) {
+      int code = rowCodes[rows[index]];
+      int group = ids[rows[index]];
+      int firstMask = (entries[code - bias] - 1) >> 31;
+      int firstStamp = entries[code - bias] | ((group + 1) & firstMask);
+      entries[code - bias] = firstStamp;
+      rowPairs[index] = PairLog.packPair(group, code);
+      uniqueFlags[index] = firstMask;
+      otherFlags[index] = -(firstStamp ^ (group + 1));
+    }
+    uniquePairs.appendFlaggedPairs(rowPairs, uniqueFlags, count);
+    otherPairs.appendFlaggedPairs(rowPairs, otherFlags, count);
+  }
+
+  /** Keeps the loaded pairs, which are sorted by group, that are new. Returns their number. */
+  private int removeRepeatedPairs() {
+    int count = codes.getRowCount();
+    rowBuffer = arena.ensureBuffer(rowBuffer, count);
+    int[] rows = rowBuffer;
+    int[] ids = codeGroups.getGroupIds();
+    int[] rowCodes = codes.getCodes();
+    stamps.stampSlots(rowCodes, ids, count, rows);
+    int newCount = RowKernels.listNegativeRows(rows, count, rows);
+    for (int index = 0; index < newCount; index++) {
+      rowCodes[index] = rowCodes[rows[index]];
+      ids[index] = ids[rows[index]];
+    }
+    codes.resetRows(codes.getDictionary(), newCount);
+    codeGroups.setGroupIds(ids, newCount);
+    return newCount;
+  }
+}
