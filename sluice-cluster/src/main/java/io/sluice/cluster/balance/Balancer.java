@@ -31,7 +31,7 @@ public final class Balancer {
   /** Each map is sent to all nodes, so workers that join a large cluster share one. */
   private static final long TICK_NANOS_PER_WORKER = TimeUnit.MILLISECONDS.toNanos(2);
 
-  private static final long PLANNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long PLANNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long TRAFFIC_HALF_LIFE_NANOS = TimeUnit.MINUTES.toNanos(30);
 
   /** A worker that has only restarted is back by then. Second owners serve its units meanwhile. */

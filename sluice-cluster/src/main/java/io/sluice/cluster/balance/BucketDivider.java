@@ -31,7 +31,12 @@ final class BucketDivider {
 
   private static final double REPLICABLE_POOL_SHARE = 0.25;
 
-  // A shard count stays while the required count is within these multiples of it.
+  /** A hot unit gets this many times the workers that its load would fill on a busy cluster. */
+  private static final double REPLICA_SLACK = 2.5;
+
+  private static final int MAX_REPLICA_COUNT = 64;
+
+  // A count of shards or replicas stays while the required count is within these multiples of it.
   private static final double MIN_COUNT_FACTOR = 0.3;
   private static final double MAX_COUNT_FACTOR = 1.5;
 
@@ -153,10 +158,18 @@ final class BucketDivider {
     boolean isReplicable =
         weight.bytes() <= Math.max(MAX_COUNT_FACTOR * maxReplicableBytes, minShardBytes);
     return new WeightedUnit(
-        new PlacementUnit(bucket, shard, isReplicable),
+        new PlacementUnit(bucket, shard, isReplicable, isReplicable ? chooseReplicaCount(bucket, shard, weight) : 0),
         isReplicable
             ? new Weight(weight.bytes(), Math.min(weight.load(), 2 * MAX_UNIT_WEIGHT.load()))
             : weight,
         shard == null ? 1 : (float) (weight.bytes() / bucketWeight.bytes()));
+  }
+
+private int chooseReplicaCount(int bucket, @Nullable Shard shard, Weight weight) {
+    PlacementMap.Entry entry = previous.findEntry(new PlacementUnit(bucket, shard, true, 0).getKey());
+    int previousCount = entry == null ? 0 : entry.unit().replicaCount();
+    int requiredCount = (int) Math.min(MAX_REPLICA_COUNT, REPLICA_SLACK * weight.load());
+    return demand.isLoadMeasured() && (requiredCount > MAX_COUNT_FACTOR * previousCount || REPLICA_SLACK * weight.load() < MIN_COUNT_FACTOR * previousCount)
+        ? requiredCount : previousCount;
   }
 }

@@ -1,5 +1,6 @@
 package io.sluice.cluster.membership;
 
+import io.sluice.storage.cache.PreloadState;
 import io.sluice.cluster.protocol.Assignment;
 import io.sluice.cluster.protocol.JoinMessage;
 import io.sluice.cluster.protocol.NodeDescription;
@@ -63,7 +64,8 @@ public final class Member {
   private boolean isUsageChanging;
 
   private @Nullable OwnedRows sentRows;
-  private boolean hasLoadedSentRows;
+  
+private final CacheProgress cacheProgress = new CacheProgress();
 
   /** Unknown before the first status. */
   private long mapVersion = Long.MAX_VALUE;
@@ -127,7 +129,9 @@ public final class Member {
     return lastStatusNanos;
   }
 
-  public NodeUsage getUsage() {
+  public CacheProgress getCacheProgress() { return cacheProgress; }
+
+public NodeUsage getUsage() {
     return usage;
   }
 
@@ -219,7 +223,7 @@ public final class Member {
     usage = status.usage();
     isDraining = status.isDraining();
     isLoading = status.isLoading();
-    hasLoadedSentRows |= !status.isLoading() && !status.isPreloading();
+    cacheProgress.recordStatus(status, nowNanos);
     mapVersion = status.mapVersion();
   }
 
@@ -228,8 +232,7 @@ public final class Member {
     return ownedRows != null && !ownedRows.equals(sentRows);
   }
 
-  boolean hasLoadedRows(@Nullable OwnedRows ownedRows) {
-    return ownedRows == null || (hasLoadedSentRows && !needsRows(ownedRows));
+  boolean hasReachedState(@Nullable OwnedRows ownedRows, PreloadState expected) { return ownedRows == null || (cacheProgress.hasReachedState(expected) && !needsRows(ownedRows));
   }
 
   /** Sends a probe. {@code ownedRows} is null if the node is not among the current workers. */
@@ -242,7 +245,7 @@ public final class Member {
     hasNewActivity = false;
     detector.recordProbe();
     boolean isChanged = needsRows(ownedRows);
-    hasLoadedSentRows &= !isChanged;
+    if (isChanged) { cacheProgress.recordChangedRows(); }
     sentRows = ownedRows != null ? ownedRows : sentRows;
     sendMessage(
         new ProbeMessage(

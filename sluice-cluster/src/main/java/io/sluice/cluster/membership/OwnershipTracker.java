@@ -1,5 +1,7 @@
 package io.sluice.cluster.membership;
 
+import java.util.function.IntFunction;
+import io.sluice.storage.cache.PreloadState;
 import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.protocol.PlacementUnit;
 import io.sluice.storage.cache.OwnedRows;
@@ -63,7 +65,7 @@ final class OwnershipTracker {
     if (activeMap == latestMap
         || (++pendingTickCount < ACTIVATION_TIMEOUT_TICKS
             && !view.members().stream()
-                .allMatch(member -> member.hasLoadedRows(findOwnedRows(member, view))))) {
+                .allMatch(member -> member.hasReachedState(findOwnedRows(member, view), getRequiredState())))) {
       return false;
     }
     LOGGER.info("Queries follow placement map {}", latestMap.getVersion());
@@ -110,14 +112,15 @@ final class OwnershipTracker {
 
   private static void addUnits(WorkerRing ring, Map<Member, OwnedRows> rows) {
     for (PlacementMap.Entry entry : ring.getMap().getEntries()) {
-      WorkerRing.Owners owners = ring.findOwners(entry.unit().getKey());
-      addUnit(
-          entry.unit(),
-          Objects.requireNonNull(rows.get(ring.getWorker(owners.firstIndex()))).first());
+PlacementUnit unit = entry.unit();
+      IntFunction<OwnedRows> rowsByIndex = index -> Objects.requireNonNull(rows.get(ring.getWorker(index)));
+      WorkerRing.Owners owners = ring.findOwners(unit.getKey());
+      addUnit(unit, rowsByIndex.apply(owners.firstIndex()).first());
       if (owners.secondIndex() != owners.firstIndex()) {
-        addUnit(
-            entry.unit(),
-            Objects.requireNonNull(rows.get(ring.getWorker(owners.secondIndex()))).second());
+        addUnit(unit, rowsByIndex.apply(owners.secondIndex()).second());
+      }
+      for (int rank = 0; rank < Math.min(unit.replicaCount(), ring.getWorkerCount() - 2); rank++) {
+        addUnit(unit, rowsByIndex.apply(ring.findReplica(owners, rank)).second());
       }
     }
   }
@@ -128,5 +131,10 @@ final class OwnershipTracker {
     } else {
       units.buckets().set(unit.bucket());
     }
+  }
+
+/** A new worker is idle until the map is active, so it does not wait for second owners. */
+  private PreloadState getRequiredState() {
+    return latestMap.getWorkerHashes().size() > activeMap.getWorkerHashes().size() ? PreloadState.LOADING_SECOND : PreloadState.MEMORY_LOADED;
   }
 }

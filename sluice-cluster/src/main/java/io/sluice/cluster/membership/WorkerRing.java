@@ -1,5 +1,8 @@
 package io.sluice.cluster.membership;
 
+import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.columnar.VectorHasher;
 import java.util.Arrays;
@@ -23,13 +26,17 @@ public final class WorkerRing {
    * The positions of a key's owners. They are equal only in a ring of one worker.
    *
    * @param isReplicable whether other workers may cache the key's rows too
+   * @param copyCount how many workers have loaded them ahead: the owners, and then the replicas
    */
-  public record Owners(long key, int firstIndex, int secondIndex, boolean isReplicable) {}
+  public record Owners(long key, int firstIndex, int secondIndex, boolean isReplicable, int copyCount) {}
 
   private final Member[] workers;
   private final long[] hashes;
   private final int threadCount;
   private final PlacementMap map;
+
+  /** For each hot key, the indexes of the workers besides its owners, by descending score. */
+  private final Map<Long, int[]> replicaIndexes = new ConcurrentHashMap<>();
 
   /** Direct-mapped. Its entries are immutable, so a race costs only a repeated computation. */
   private final @Nullable Owners[] cachedOwners;
@@ -62,6 +69,15 @@ public final class WorkerRing {
   /** Returns the worker at {@code index}, which wraps around. */
   public Member getWorker(int index) {
     return workers[index % workers.length];
+  }
+
+  /** Returns the index of a key's replica. {@code rank} is below the worker count less two. */
+  public int findReplica(Owners owners, int rank) {
+    return replicaIndexes.computeIfAbsent(owners.key, key -> IntStream.range(0, workers.length)
+        .filter(index -> index != owners.firstIndex && index != owners.secondIndex)
+        .boxed()
+        .sorted(Comparator.comparingLong(index -> ~computeScore(key, hashes[index])))
+        .mapToInt(Integer::intValue).toArray())[rank];
   }
 
   /** Returns the index of {@code worker}, which is in the ring. */
@@ -114,7 +130,13 @@ public final class WorkerRing {
     PlacementMap.Entry entry = map.findEntry(key);
     int firstIndex = findOwnerExcept(key, entry, -1);
     int secondIndex = workers.length == 1 ? 0 : findOwnerExcept(key, entry, firstIndex);
-    return new Owners(key, firstIndex, secondIndex, entry == null || entry.unit().isReplicable());
+    if (entry == null) {
+      return new Owners(key, firstIndex, secondIndex, true, 2);
+    }
+    // The worker that replaces an absent one has yet to load the rows.
+    int replicaCount = entry.unit().replicaCount();
+    boolean lacksCopy = replicaCount > 0 ? workers.length < map.getWorkerHashes().size() : hashes[secondIndex] != entry.secondOwner();
+    return new Owners(key, firstIndex, secondIndex, entry.unit().isReplicable(), replicaCount + (lacksCopy ? 1 : 2));
   }
 
   private int findOwnerExcept(long key, PlacementMap.@Nullable Entry entry, int excludedIndex) {

@@ -1,5 +1,6 @@
 package io.sluice.cluster.protocol;
 
+import io.sluice.storage.cache.PreloadState;
 import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.transport.Message;
@@ -12,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isDraining whether the node is about to stop, and so wants no new attempts
  * @param isLoading whether the worker has just started, and is loading its cache
- * @param isPreloading whether it is still loading the rows of which it is the first owner
  * @param mapVersion that of the node's placement map
  * @param map that map, if it is newer than the coordinator's
  * @param attempts the session's attempts that have run since the previous status
@@ -21,7 +21,7 @@ public record StatusMessage(
     long sessionId,
     boolean isDraining,
     boolean isLoading,
-    boolean isPreloading,
+    PreloadState preloadState,
     long mapVersion,
     @Nullable PlacementMap map,
     NodeUsage usage,
@@ -38,7 +38,7 @@ public record StatusMessage(
   @Override
   public void encode(ByteBuf output) {
     output.writeLong(sessionId).writeBoolean(isDraining).writeBoolean(isLoading);
-    PlacementMap.encode(output.writeBoolean(isPreloading).writeLong(mapVersion), map);
+    PlacementMap.encode(output.writeByte(preloadState.ordinal()).writeLong(mapVersion), map);
     usage.encode(output);
     WirePrimitives.writeList(output, attempts, attempt -> attempt.encode(output));
   }
@@ -48,8 +48,7 @@ public record StatusMessage(
         input.readLong(),
         input.readBoolean(),
         input.readBoolean(),
-        input.readBoolean(),
-        input.readLong(),
+        PreloadState.values()[input.readByte()], input.readLong(),
         PlacementMap.decode(input),
         NodeUsage.decode(input),
         WirePrimitives.readList(input, () -> AttemptUsage.decode(input)));

@@ -1,5 +1,6 @@
 package io.sluice.cluster.worker;
 
+import io.sluice.storage.cache.PreloadState;
 import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.protocol.AttemptUsage;
@@ -177,7 +178,7 @@ public final class SessionManager {
             session.getSessionId(),
             isDraining,
             segmentCache != null && segmentCache.getWarmUp().isLoading(),
-            segmentCache != null && segmentCache.isPreloading(),
+            segmentCache == null ? PreloadState.STORED : segmentCache.getPreloadState(),
             map.getVersion(),
             map.getVersion() > coordinatorMapVersion ? map : null,
             measureUsage(),

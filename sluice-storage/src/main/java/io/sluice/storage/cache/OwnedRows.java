@@ -14,7 +14,7 @@ import java.util.Set;
  * are sent.
  *
  * @param first those whose queries the worker gets
- * @param second those whose queries it gets if their first owner fails
+ * @param second those whose queries it gets if their first owner fails or is busy
  */
 public record OwnedRows(Units first, Units second, ShardKeys shardKeys) {
   /** Whole tenant buckets, and shards of other buckets. */

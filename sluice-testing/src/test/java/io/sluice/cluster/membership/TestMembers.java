@@ -1,5 +1,6 @@
 package io.sluice.cluster.membership;
 
+import io.sluice.storage.cache.PreloadState;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.ProcessUsage;
 import io.sluice.cluster.protocol.JoinMessage;
@@ -40,7 +41,7 @@ public final class TestMembers {
   public static void setUptime(Member worker, long uptimeMillis) {
     NodeUsage usage = new NodeUsage(0, 0, 0, 0, new ProcessUsage(uptimeMillis, 0, 0, 0, 0));
     worker.recordStatus(
-        new StatusMessage(worker.getSessionId(), false, false, false, 0, null, usage, List.of()),
+        new StatusMessage(worker.getSessionId(), false, false, PreloadState.STORED, 0, null, usage, List.of()),
         0);
   }
 

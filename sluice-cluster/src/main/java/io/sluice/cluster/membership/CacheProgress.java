@@ -1,0 +1,52 @@
+package io.sluice.cluster.membership;
+
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
+import io.sluice.cluster.protocol.StatusMessage;
+import io.sluice.storage.cache.PreloadState;
+/** What a coordinator knows of one worker's loads. Only the membership's event loop changes it. */
+public final class CacheProgress {
+  /** Columns become hot one after another, so a shorter pause does not end the first loads. */
+  private static final long FILL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** The furthest state since the worker's rows last changed. */
+  private PreloadState reachedState = PreloadState.LOADING_FIRST;
+
+  private volatile PreloadState currentState = PreloadState.MEMORY_LOADED;
+  private volatile boolean hasFilledCache;
+
+  /** The last time at which the worker was loading its own rows; null before it began. */
+  private @Nullable Long loadingNanos;
+
+  CacheProgress() {}
+
+  /** Returns whether the worker is loading its own rows for the first time. */
+  public boolean isFillingCache() {
+    return !hasFilledCache && currentState == PreloadState.LOADING_FIRST;
+  }
+
+  /** Returns whether the worker's disk tier has the rows of which it is the second owner. */
+  public boolean hasStoredStandbyRows() {
+    return currentState == PreloadState.STORED;
+  }
+
+  boolean hasReachedState(PreloadState expected) {
+    return reachedState.compareTo(expected) >= 0;
+  }
+
+  void recordChangedRows() {
+    reachedState = PreloadState.LOADING_FIRST;
+  }
+
+  void recordStatus(StatusMessage status, long nanos) {
+    currentState = status.preloadState();
+    if (!status.isLoading() && !hasReachedState(currentState)) {
+      reachedState = currentState;
+    }
+    if (currentState == PreloadState.LOADING_FIRST) {
+      loadingNanos = nanos;
+    } else if (loadingNanos != null && nanos - loadingNanos > FILL_TIMEOUT_NANOS) {
+      hasFilledCache = true;
+    }
+  }
+}
