@@ -158,18 +158,26 @@ final class BucketDivider {
     boolean isReplicable =
         weight.bytes() <= Math.max(MAX_COUNT_FACTOR * maxReplicableBytes, minShardBytes);
     return new WeightedUnit(
-        new PlacementUnit(bucket, shard, isReplicable, isReplicable ? chooseReplicaCount(bucket, shard, weight) : 0),
+        new PlacementUnit(
+            bucket,
+            shard,
+            isReplicable,
+            isReplicable ? chooseReplicaCount(bucket, shard, weight) : 0),
         isReplicable
             ? new Weight(weight.bytes(), Math.min(weight.load(), 2 * MAX_UNIT_WEIGHT.load()))
             : weight,
         shard == null ? 1 : (float) (weight.bytes() / bucketWeight.bytes()));
   }
 
-private int chooseReplicaCount(int bucket, @Nullable Shard shard, Weight weight) {
-    PlacementMap.Entry entry = previous.findEntry(new PlacementUnit(bucket, shard, true, 0).getKey());
+  private int chooseReplicaCount(int bucket, @Nullable Shard shard, Weight weight) {
+    PlacementMap.Entry entry =
+        previous.findEntry(new PlacementUnit(bucket, shard, true, 0).getKey());
     int previousCount = entry == null ? 0 : entry.unit().replicaCount();
     int requiredCount = (int) Math.min(MAX_REPLICA_COUNT, REPLICA_SLACK * weight.load());
-    return demand.isLoadMeasured() && (requiredCount > MAX_COUNT_FACTOR * previousCount || REPLICA_SLACK * weight.load() < MIN_COUNT_FACTOR * previousCount)
-        ? requiredCount : previousCount;
+    return demand.isLoadMeasured()
+            && (requiredCount > MAX_COUNT_FACTOR * previousCount
+                || REPLICA_SLACK * weight.load() < MIN_COUNT_FACTOR * previousCount)
+        ? requiredCount
+        : previousCount;
   }
 }

@@ -1,9 +1,10 @@
 package io.sluice.cluster.membership;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
 import io.sluice.cluster.protocol.StatusMessage;
 import io.sluice.storage.cache.PreloadState;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /** What a coordinator knows of one worker's loads. Only the membership's event loop changes it. */
 public final class CacheProgress {
   /** Columns become hot one after another, so a shorter pause does not end the first loads. */

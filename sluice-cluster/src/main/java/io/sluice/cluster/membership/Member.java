@@ -1,6 +1,5 @@
 package io.sluice.cluster.membership;
 
-import io.sluice.storage.cache.PreloadState;
 import io.sluice.cluster.protocol.Assignment;
 import io.sluice.cluster.protocol.JoinMessage;
 import io.sluice.cluster.protocol.NodeDescription;
@@ -16,6 +15,7 @@ import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
 import io.sluice.storage.cache.OwnedRows;
+import io.sluice.storage.cache.PreloadState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -64,8 +64,8 @@ public final class Member {
   private boolean isUsageChanging;
 
   private @Nullable OwnedRows sentRows;
-  
-private final CacheProgress cacheProgress = new CacheProgress();
+
+  private final CacheProgress cacheProgress = new CacheProgress();
 
   /** Unknown before the first status. */
   private long mapVersion = Long.MAX_VALUE;
@@ -129,9 +129,11 @@ private final CacheProgress cacheProgress = new CacheProgress();
     return lastStatusNanos;
   }
 
-  public CacheProgress getCacheProgress() { return cacheProgress; }
+  public CacheProgress getCacheProgress() {
+    return cacheProgress;
+  }
 
-public NodeUsage getUsage() {
+  public NodeUsage getUsage() {
     return usage;
   }
 
@@ -232,7 +234,8 @@ public NodeUsage getUsage() {
     return ownedRows != null && !ownedRows.equals(sentRows);
   }
 
-  boolean hasReachedState(@Nullable OwnedRows ownedRows, PreloadState expected) { return ownedRows == null || (cacheProgress.hasReachedState(expected) && !needsRows(ownedRows));
+  boolean hasReachedState(@Nullable OwnedRows ownedRows, PreloadState expected) {
+    return ownedRows == null || (cacheProgress.hasReachedState(expected) && !needsRows(ownedRows));
   }
 
   /** Sends a probe. {@code ownedRows} is null if the node is not among the current workers. */
@@ -245,7 +248,9 @@ public NodeUsage getUsage() {
     hasNewActivity = false;
     detector.recordProbe();
     boolean isChanged = needsRows(ownedRows);
-    if (isChanged) { cacheProgress.recordChangedRows(); }
+    if (isChanged) {
+      cacheProgress.recordChangedRows();
+    }
     sentRows = ownedRows != null ? ownedRows : sentRows;
     sendMessage(
         new ProbeMessage(

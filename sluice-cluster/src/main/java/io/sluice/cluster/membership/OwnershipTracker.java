@@ -1,10 +1,9 @@
 package io.sluice.cluster.membership;
 
-import java.util.function.IntFunction;
-import io.sluice.storage.cache.PreloadState;
 import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.cluster.protocol.PlacementUnit;
 import io.sluice.storage.cache.OwnedRows;
+import io.sluice.storage.cache.PreloadState;
 import io.sluice.storage.source.Shard;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,7 +65,8 @@ final class OwnershipTracker {
     if (activeMap == latestMap
         || (++pendingTickCount < ACTIVATION_TIMEOUT_TICKS
             && !view.members().stream()
-                .allMatch(member -> member.hasReachedState(findOwnedRows(member, view), getRequiredState())))) {
+                .allMatch(member ->
+                    member.hasReachedState(findOwnedRows(member, view), getRequiredState())))) {
       return false;
     }
     LOGGER.info("Queries follow placement map {}", latestMap.getVersion());
@@ -112,8 +113,9 @@ final class OwnershipTracker {
 
   private static void addUnits(WorkerRing ring, Map<Member, OwnedRows> rows) {
     for (PlacementMap.Entry entry : ring.getMap().getEntries()) {
-PlacementUnit unit = entry.unit();
-      IntFunction<OwnedRows> rowsByIndex = index -> Objects.requireNonNull(rows.get(ring.getWorker(index)));
+      PlacementUnit unit = entry.unit();
+      IntFunction<OwnedRows> rowsByIndex =
+          index -> Objects.requireNonNull(rows.get(ring.getWorker(index)));
       WorkerRing.Owners owners = ring.findOwners(unit.getKey());
       addUnit(unit, rowsByIndex.apply(owners.firstIndex()).first());
       if (owners.secondIndex() != owners.firstIndex()) {
@@ -133,8 +135,10 @@ PlacementUnit unit = entry.unit();
     }
   }
 
-/** A new worker is idle until the map is active, so it does not wait for second owners. */
+  /** A new worker is idle until the map is active, so it does not wait for second owners. */
   private PreloadState getRequiredState() {
-    return latestMap.getWorkerHashes().size() > activeMap.getWorkerHashes().size() ? PreloadState.LOADING_SECOND : PreloadState.MEMORY_LOADED;
+    return latestMap.getWorkerHashes().size() > activeMap.getWorkerHashes().size()
+        ? PreloadState.LOADING_SECOND
+        : PreloadState.MEMORY_LOADED;
   }
 }

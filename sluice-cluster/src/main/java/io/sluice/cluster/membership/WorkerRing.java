@@ -1,14 +1,14 @@
 package io.sluice.cluster.membership;
 
-import java.util.stream.IntStream;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import io.sluice.cluster.protocol.PlacementMap;
 import io.sluice.columnar.VectorHasher;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,8 @@ public final class WorkerRing {
    * @param isReplicable whether other workers may cache the key's rows too
    * @param copyCount how many workers have loaded them ahead: the owners, and then the replicas
    */
-  public record Owners(long key, int firstIndex, int secondIndex, boolean isReplicable, int copyCount) {}
+  public record Owners(
+      long key, int firstIndex, int secondIndex, boolean isReplicable, int copyCount) {}
 
   private final Member[] workers;
   private final long[] hashes;
@@ -73,11 +74,16 @@ public final class WorkerRing {
 
   /** Returns the index of a key's replica. {@code rank} is below the worker count less two. */
   public int findReplica(Owners owners, int rank) {
-    return replicaIndexes.computeIfAbsent(owners.key, key -> IntStream.range(0, workers.length)
-        .filter(index -> index != owners.firstIndex && index != owners.secondIndex)
-        .boxed()
-        .sorted(Comparator.comparingLong(index -> ~computeScore(key, hashes[index])))
-        .mapToInt(Integer::intValue).toArray())[rank];
+    return replicaIndexes
+        .computeIfAbsent(
+            owners.key,
+            key ->
+                IntStream.range(0, workers.length)
+                    .filter(index -> index != owners.firstIndex && index != owners.secondIndex)
+                    .boxed()
+                    .sorted(Comparator.comparingLong(index -> ~computeScore(key, hashes[index])))
+                    .mapToInt(Integer::intValue)
+                    .toArray())[rank];
   }
 
   /** Returns the index of {@code worker}, which is in the ring. */
@@ -135,8 +141,16 @@ public final class WorkerRing {
     }
     // The worker that replaces an absent one has yet to load the rows.
     int replicaCount = entry.unit().replicaCount();
-    boolean lacksCopy = replicaCount > 0 ? workers.length < map.getWorkerHashes().size() : hashes[secondIndex] != entry.secondOwner();
-    return new Owners(key, firstIndex, secondIndex, entry.unit().isReplicable(), replicaCount + (lacksCopy ? 1 : 2));
+    boolean lacksCopy =
+        replicaCount > 0
+            ? workers.length < map.getWorkerHashes().size()
+            : hashes[secondIndex] != entry.secondOwner();
+    return new Owners(
+        key,
+        firstIndex,
+        secondIndex,
+        entry.unit().isReplicable(),
+        replicaCount + (lacksCopy ? 1 : 2));
   }
 
   private int findOwnerExcept(long key, PlacementMap.@Nullable Entry entry, int excludedIndex) {

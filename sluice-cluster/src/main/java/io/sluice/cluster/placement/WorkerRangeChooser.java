@@ -10,10 +10,10 @@ import java.util.function.IntSupplier;
  * Chooses a query's worker range: the consecutive workers of a ring on which it runs. Thread-safe.
  *
  * <p>A range starts at the first owner of the query's key, where the data is cached. Only a hot key
- * whose range is busy also uses the second owner, and its replicas: those that have loaded it ahead,
- * or as many as its current load would fill if that is far more. A worker that is filling its cache
- * takes no other worker's keys. Interactive and other attempts have separate choosers, because the
- * scheduler keeps the two from delaying each other.
+ * whose range is busy also uses the second owner, and its replicas: those that have loaded it
+ * ahead, or as many as its current load would fill if that is far more. A worker that is filling
+ * its cache takes no other worker's keys. Interactive and other attempts have separate choosers,
+ * because the scheduler keeps the two from delaying each other.
  *
  * <p>A first owner that has just started gets an interactive attempt only while it has a free
  * thread. The second owner, which served the key meanwhile, takes the rest, so the new worker's
@@ -93,26 +93,34 @@ final class WorkerRangeChooser {
           isInteractive
               && sumLoad(ring, chosenIndex, 1)
                   > OVERLOAD_FACTOR * (second.getWorkPerThread() + rowCount);
-      return isOverloaded && second.getCacheProgress().hasStoredStandbyRows() && !isColdAndBusy(second, ring.getWorker(chosenIndex))
+      return isOverloaded
+              && second.getCacheProgress().hasStoredStandbyRows()
+              && !isColdAndBusy(second, ring.getWorker(chosenIndex))
           ? owners.secondIndex()
           : chosenIndex;
     }
     double busyWorkerCount = Math.min(ringSize, estimateBusyWorkers(view, ring) * workerCount);
-int requiredCount = (int) (OWNER_SLACK * share * busyWorkerCount);
+    int requiredCount = (int) (OWNER_SLACK * share * busyWorkerCount);
     int loadedCount = owners.copyCount() - 2;
-    int replicaCount = Math.min(ringSize - 2, requiredCount > 2 * Math.max(0, loadedCount) + 1 ? requiredCount : loadedCount);
+    int replicaCount =
+        Math.min(
+            ringSize - 2,
+            requiredCount > 2 * Math.max(0, loadedCount) + 1 ? requiredCount : loadedCount);
     long chosenLoad = sumLoad(ring, chosenIndex, workerCount);
     int sampleCount = Math.min(replicaCount, SAMPLED_RANGE_COUNT);
     for (int sample = 0; sample <= sampleCount; sample++) {
       int index = owners.secondIndex();
       if (sample > 0) {
-        int rank = Math.floorMod(randomBits + (long) sample * replicaCount / sampleCount, replicaCount);
+        int rank =
+            Math.floorMod(randomBits + (long) sample * replicaCount / sampleCount, replicaCount);
         // Overlapping ranges mostly agree on the worker of each split.
         index = workerCount == 1 ? ring.findReplica(owners, rank) : owners.firstIndex() + 1 + rank;
       }
       Member worker = ring.getWorker(index);
       long load = sumLoad(ring, index, workerCount);
-      if (load < chosenLoad && !worker.getCacheProgress().isFillingCache() && !isColdAndBusy(worker, ring.getWorker(chosenIndex))) {
+      if (load < chosenLoad
+          && !worker.getCacheProgress().isFillingCache()
+          && !isColdAndBusy(worker, ring.getWorker(chosenIndex))) {
         chosenIndex = index % ringSize;
         chosenLoad = load;
       }

@@ -12,14 +12,18 @@ import org.jspecify.annotations.Nullable;
  * @param isReplicable whether the rows are few enough for further workers to cache them under load
  * @param replicaCount how many workers besides the two owners load them ahead
  */
-public record PlacementUnit(int bucket, @Nullable Shard shard, boolean isReplicable, int replicaCount) {
+public record PlacementUnit(
+    int bucket, @Nullable Shard shard, boolean isReplicable, int replicaCount) {
   public long getKey() {
     return shard == null ? TenantBuckets.getPlacementKey(bucket) : shard.getPlacementKey();
   }
 
   static PlacementUnit decode(ByteBuf input) {
     return new PlacementUnit(
-        input.readShort(), input.readBoolean() ? Shard.decode(input) : null, input.readBoolean(), input.readShort());
+        input.readShort(),
+        input.readBoolean() ? Shard.decode(input) : null,
+        input.readBoolean(),
+        input.readShort());
   }
 
   void encode(ByteBuf output) {

@@ -1,10 +1,10 @@
 package io.sluice.cluster.protocol;
 
-import io.sluice.storage.cache.PreloadState;
 import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.MessageType;
+import io.sluice.storage.cache.PreloadState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +48,8 @@ public record StatusMessage(
         input.readLong(),
         input.readBoolean(),
         input.readBoolean(),
-        PreloadState.values()[input.readByte()], input.readLong(),
+        PreloadState.values()[input.readByte()],
+        input.readLong(),
         PlacementMap.decode(input),
         NodeUsage.decode(input),
         WirePrimitives.readList(input, () -> AttemptUsage.decode(input)));

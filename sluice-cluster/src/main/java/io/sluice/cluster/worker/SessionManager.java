@@ -1,6 +1,5 @@
 package io.sluice.cluster.worker;
 
-import io.sluice.storage.cache.PreloadState;
 import io.sluice.cluster.api.InstanceWait;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.protocol.AttemptUsage;
@@ -14,6 +13,7 @@ import io.sluice.cluster.protocol.StatusMessage;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
+import io.sluice.storage.cache.PreloadState;
 import io.sluice.storage.cache.SegmentCache;
 import java.util.ArrayList;
 import java.util.List;

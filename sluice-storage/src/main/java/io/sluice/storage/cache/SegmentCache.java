@@ -156,13 +156,16 @@ public final class SegmentCache {
     return ownership.listBuckets(table.getDefinition(), false);
   }
 
-public PreloadState getPreloadState() {
-    if (steps.isBusy(BackgroundQueue.LoadPriority.OWNED) || steps.isBusy(BackgroundQueue.LoadPriority.OVERFLOW)) {
+  public PreloadState getPreloadState() {
+    if (steps.isBusy(BackgroundQueue.LoadPriority.OWNED)
+        || steps.isBusy(BackgroundQueue.LoadPriority.OVERFLOW)) {
       return PreloadState.LOADING_FIRST;
     } else if (steps.isBusy(BackgroundQueue.LoadPriority.STANDBY)) {
       return PreloadState.LOADING_SECOND;
     }
-    return hasFreeDiskSpace() && !steps.isBusy(BackgroundQueue.LoadPriority.STANDBY_OVERFLOW) ? PreloadState.STORED : PreloadState.MEMORY_LOADED;
+    return hasFreeDiskSpace() && !steps.isBusy(BackgroundQueue.LoadPriority.STANDBY_OVERFLOW)
+        ? PreloadState.STORED
+        : PreloadState.MEMORY_LOADED;
   }
 
   /** Starts removing the rows of {@code partIds}, which have left their tables. */

@@ -1,6 +1,5 @@
 package io.sluice.cluster.membership;
 
-import io.sluice.storage.cache.PreloadState;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.ProcessUsage;
 import io.sluice.cluster.protocol.JoinMessage;
@@ -11,6 +10,7 @@ import io.sluice.cluster.protocol.StatusMessage;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
 import io.sluice.simulation.Simulation;
+import io.sluice.storage.cache.PreloadState;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -41,7 +41,8 @@ public final class TestMembers {
   public static void setUptime(Member worker, long uptimeMillis) {
     NodeUsage usage = new NodeUsage(0, 0, 0, 0, new ProcessUsage(uptimeMillis, 0, 0, 0, 0));
     worker.recordStatus(
-        new StatusMessage(worker.getSessionId(), false, false, PreloadState.STORED, 0, null, usage, List.of()),
+        new StatusMessage(
+            worker.getSessionId(), false, false, PreloadState.STORED, 0, null, usage, List.of()),
         0);
   }
 
