@@ -83,9 +83,29 @@ public final class ExpressionCompiler {
     if (scope == Scope.CODES || inner.getSource() instanceof ColumnReference) {
       return inner;
     }
+    return cacheByCode(
+        call,
+        DayTextEvaluator.splitCall(call) instanceof DayTextEvaluator.Parts parts
+            ? new CompiledExpression(
+                call,
+                columns,
+                false,
+                false,
+                (_, context) -> new DayTextEvaluator(context, inner, parts))
+            : inner);
+  }
+
+  /**
+   * Compiles {@code call}, which reads only column 0, without changing how it reads that column.
+   */
+  static CompiledExpression compilePerCode(Call call) {
+    return cacheByCode(call, compileCall(call, new int[] {0}, Scope.CODES));
+  }
+
+  private static CompiledExpression cacheByCode(Call call, CompiledExpression inner) {
     return new CompiledExpression(
         call,
-        columns,
+        inner.getColumnIndexes(),
         false,
         inner.isSpeculable(),
         (self, context) ->

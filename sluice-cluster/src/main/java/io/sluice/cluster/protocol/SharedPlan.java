@@ -1,6 +1,7 @@
 package io.sluice.cluster.protocol;
 
 import io.sluice.execution.operator.OperatorFactory;
+import io.sluice.plan.PlanNode;
 import io.sluice.plan.QueryPlan;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 public final class SharedPlan {
   /** A decoded and compiled plan takes about this many times its encoded size. */
   private static final int EXPANSION_FACTOR = 4;
+
+  /** A plan with this many encoded bytes or nodes takes several quanta to compile. */
+  private static final int LARGE_ENCODED_BYTES = 128 << 10;
+
+  private static final int LARGE_NODE_COUNT = 200;
 
   private final Object key = new Object();
   private volatile @Nullable QueryPlan plan;
@@ -49,6 +55,17 @@ public final class SharedPlan {
   public long estimateSentBytes() {
     byte[] encoded = encodedPlan;
     return encoded == null ? 0 : (long) EXPANSION_FACTOR * encoded.length;
+  }
+
+  /** Returns whether compiling the plan is a long step. */
+  public boolean isLarge() {
+    byte[] encoded = encodedPlan;
+    return encoded != null
+        ? encoded.length > LARGE_ENCODED_BYTES
+        : getPlan().stages().stream()
+                .mapToInt(stage -> stage.listNodes(PlanNode.class).size())
+                .sum()
+            > LARGE_NODE_COUNT;
   }
 
   /** Returns the compiled plan, or null if no attempt has compiled it yet. */

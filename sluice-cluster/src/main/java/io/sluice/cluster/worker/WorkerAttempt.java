@@ -131,6 +131,12 @@ final class WorkerAttempt implements InstanceListener {
     }
     taskGroup
         .createTask(_ -> {
+          if (plan == null
+              && attempt.plan().isLarge()
+              && !isStopped()
+              && !taskGroup.tryStartLongStep()) {
+            return TaskStatus.YIELDED;
+          }
           runSetup();
           return TaskStatus.FINISHED;
         })
@@ -236,6 +242,10 @@ final class WorkerAttempt implements InstanceListener {
             reason -> reason == WaitReason.RESULT_CREDIT || reason == WaitReason.EXCHANGE_CREDIT);
   }
 
+  private synchronized boolean isStopped() {
+    return outcome != null;
+  }
+
   private void runSetup() {
     try {
       // The attempt keeps its plan alive after the session's dictionary has dropped it.
@@ -246,7 +256,7 @@ final class WorkerAttempt implements InstanceListener {
       synchronized (this) {
         drivers = newDrivers;
         openCount += newDrivers.size();
-        isStopped = outcome != null;
+        isStopped = isStopped();
       }
       newDrivers.forEach(
           isStopped

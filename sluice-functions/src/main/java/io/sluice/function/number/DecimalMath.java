@@ -196,6 +196,33 @@ public final class DecimalMath {
   }
 
   private static void findBucket(Row row) {
+    double value = getEstimate(row, 0);
+    double first = getEstimate(row, 1);
+    double last = getEstimate(row, 2);
+    double density = row.getInt(3) / (last - first);
+    double position = (value - first) * density;
+    // The bound covers the rounding of the operands, which their differences magnify.
+    double maxError =
+        1e-14
+            * (Math.abs(value) + Math.abs(first) + Math.abs(last))
+            * Math.abs(density)
+            * (1 + Math.abs(position));
+    if (row.getInt(3) > 0 && Math.abs(position - Math.rint(position)) > maxError) {
+      returnBucket(row, Math.floor(position));
+    } else {
+      findExactBucket(row);
+    }
+  }
+
+  private static double getEstimate(Row row, int index) {
+    return row.getUnscaled(index).toDouble(row.getType(index).scale());
+  }
+
+  private static void returnBucket(Row row, double index) {
+    row.returnUnscaled(row.startNumber((long) Math.clamp(index, -1, row.getInt(3)) + 1));
+  }
+
+  private static void findExactBucket(Row row) {
     BigDecimal first = row.getDecimal(1);
     BigDecimal width = row.getDecimal(2).subtract(first);
     if (row.getInt(3) <= 0 || width.signum() == 0) {
@@ -207,7 +234,6 @@ public final class DecimalMath {
             .subtract(first)
             .multiply(row.getDecimal(3))
             .divide(width, 0, RoundingMode.FLOOR);
-    row.returnUnscaled(
-        row.startNumber((long) Math.clamp(bucket.doubleValue(), -1, row.getInt(3)) + 1));
+    returnBucket(row, bucket.doubleValue());
   }
 }

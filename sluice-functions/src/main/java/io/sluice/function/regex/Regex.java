@@ -11,6 +11,7 @@ public final class Regex {
   /** The syntax tree of one character of a pattern. */
   private static final int NODE_BYTES = 64;
 
+  private final @Nullable RequiredLiteral literal;
   private final LazyDfa dfa;
   private final Backtracker backtracker;
   private final @Nullable GroupResolver groupResolver;
@@ -41,6 +42,7 @@ public final class Regex {
     global = flags.contains("g");
 
     growthMeter.accept((long) INSTRUCTION_BYTES * program.getInstructionCount());
+    literal = program.isAnchored() ? null : RequiredLiteral.findLiteral(root);
     dfa = new LazyDfa(program, workMeter, growthMeter);
     backtracker = new Backtracker(program, groupCount, root.isGreedy(), workMeter, growthMeter);
     groupResolver =
@@ -93,7 +95,8 @@ public final class Regex {
 
   /** Returns whether there is a match within the UTF-8 text {@code data[start, end)}. */
   public boolean matches(byte[] data, int start, int end) {
-    return dfa.matches(data, start, end);
+    int offset = findEarliestStart(data, start, end);
+    return offset >= 0 && dfa.matches(data, offset, end);
   }
 
   /** Like {@link #matches}, and makes the bounds of the first match available. */
@@ -106,7 +109,7 @@ public final class Regex {
     this.data = data;
     this.start = start;
     this.end = end;
-    return dfa.matches(data, start, end) && findMatch(from);
+    return matches(data, start, end) && findMatch(from);
   }
 
   /** After a match, finds the next one that does not overlap it. */
@@ -132,7 +135,12 @@ public final class Regex {
 
   private boolean findMatch(int from) {
     groupsResolved = false;
-    return backtracker.findMatch(data, start, end, from);
+    int offset = findEarliestStart(data, from, end);
+    return offset >= 0 && backtracker.findMatch(data, start, end, offset);
+  }
+
+  private int findEarliestStart(byte[] data, int start, int end) {
+    return literal == null ? start : literal.findEarliestStart(data, start, end);
   }
 
   private int getBound(int slot) {

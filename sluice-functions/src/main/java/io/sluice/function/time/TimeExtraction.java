@@ -34,7 +34,9 @@ public final class TimeExtraction implements Kernel {
   private static final DataType EPOCH_TYPE =
       DataType.createDecimal(DataType.MAX_INT64_DECIMAL_PRECISION, MICROS_SCALE);
 
-  private static final Bounds EPOCH_RANGE = Bounds.getTypeRange(EPOCH_TYPE);
+  /** Twice this many days fit in {@link #EPOCH_TYPE}. */
+  private static final int MAX_PLAIN_DAYS = 5_000_000;
+
   private static final int CACHED_DAY_COUNT = 512;
 
   /** A direct-mapped cache of a date field, whose entries are {@code epochDay << 32 | value}. */
@@ -300,8 +302,10 @@ public final class TimeExtraction implements Kernel {
       case MONTH -> months % 12;
       case QUARTER -> months % 12 / 3 + (months < 0 ? -1 : 1);
       case EPOCH -> {
-        if (highWord == 0 && EPOCH_RANGE.contains(micros)) {
-          yield micros;
+        if (months == 0
+            && Math.abs((long) days) < MAX_PLAIN_DAYS
+            && Math.abs(micros / Dates.MICROS_PER_DAY) < MAX_PLAIN_DAYS) {
+          yield days * Dates.MICROS_PER_DAY + micros;
         }
         // A year has 365.25 days, which is 1461 quarter days.
         MutableInt128 total = new MutableInt128();

@@ -137,7 +137,7 @@ record TimeTemplate(List<Item> items) {
         || (character > ' ' && character <= '~' && !Character.isLetterOrDigit(character));
   }
 
-  private static TimeTemplate parseTemplate(String template) {
+  static TimeTemplate parseTemplate(String template) {
     TemplateText.checkLength(template);
     List<Item> items = new ArrayList<>();
     for (int position = 0; position < template.length(); ) {

@@ -33,6 +33,8 @@ public final class TimeTemplateFormatter implements RowFunction {
   private static final Set<Keyword> SIGN_IN_WIDTH =
       EnumSet.of(Keyword.DD, Keyword.DDD, Keyword.WW, Keyword.Y_YYY);
 
+  private static final Set<Keyword> DATE_FIELDS = EnumSet.range(Keyword.Y_YYY, Keyword.RM);
+
   private boolean interval;
   private long epochDay;
   private int year;
@@ -46,6 +48,12 @@ public final class TimeTemplateFormatter implements RowFunction {
       registry.addKernel(
           "to_char(" + type + ", text) text", () -> new RowKernel(new TimeTemplateFormatter()));
     }
+  }
+
+  /** Returns whether {@code template} gives the same text for all times of a day. */
+  public static boolean readsOnlyDate(String template) {
+    return TimeTemplate.parseTemplate(template).items().stream()
+        .allMatch(item -> item.keyword() == null || DATE_FIELDS.contains(item.keyword()));
   }
 
   @Override

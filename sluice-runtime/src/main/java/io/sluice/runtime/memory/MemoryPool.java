@@ -30,6 +30,14 @@ public final class MemoryPool {
   /** The share up to which queries are admitted and buffers grow. The rest is headroom. */
   private static final double DEFERRABLE_LIMIT = 0.8;
 
+  /** The share that small queries together may hold, however much the large ones have. */
+  private static final double SMALL_QUERIES_SHARE = 0.04;
+
+  /** The share up to which queries may reserve {@link #LARGE_VALUE_BYTES} or more at once. */
+  private static final double LARGE_VALUE_LIMIT = 0.95;
+
+  private static final long LARGE_VALUE_BYTES = 2 << 20;
+
   /** Below this share in queries, spillable state displaces protected cache entries too. */
   private static final double GUARANTEED_QUERY_SHARE = 0.4;
 
@@ -245,17 +253,37 @@ public final class MemoryPool {
   @GuardedBy("this")
   private long computeLimit(QueryMemory query, long bytes, ReservationKind kind) {
     return switch (kind) {
-      case REQUIRED -> capacityBytes;
-      case DEFERRABLE -> computeQueryShare(DEFERRABLE_LIMIT);
+      case REQUIRED ->
+          bytes < LARGE_VALUE_BYTES ? capacityBytes : computeQueryShare(LARGE_VALUE_LIMIT);
+      case DEFERRABLE -> computeDeferrableLimit(query, bytes);
       case SPILLABLE -> {
         long targetBytes = query.getGrantedBytes() + bytes;
         if (targetBytes < largeQueryBytes) {
-          yield computeQueryShare(DEFERRABLE_LIMIT);
+          yield computeDeferrableLimit(query, bytes);
         }
         long fairBytes = computeQueryShare(SPILL_THRESHOLD) / Math.max(1, largeQueries.size());
         yield computeQueryShare(targetBytes <= fairBytes ? SPILLABLE_LIMIT : SPILL_THRESHOLD);
       }
     };
+  }
+
+  /**
+   * Large queries can exceed the limit with what they require, which must not shut out the small
+   * ones.
+   */
+  @GuardedBy("this")
+  private long computeDeferrableLimit(QueryMemory query, long bytes) {
+    long limitBytes = computeQueryShare(DEFERRABLE_LIMIT);
+    long smallBytes = computeQueryShare(SMALL_QUERIES_SHARE);
+    if (queryBytes + bytes <= limitBytes || query.getGrantedBytes() + bytes >= smallBytes) {
+      return limitBytes;
+    }
+    long largeBytes =
+        largeQueries.stream()
+            .mapToLong(QueryMemory::getGrantedBytes)
+            .filter(grantedBytes -> grantedBytes >= smallBytes)
+            .sum();
+    return Math.min(largeBytes, computeQueryShare(LARGE_VALUE_LIMIT)) + smallBytes;
   }
 
   boolean evictCaches(long bytes, boolean mayEvictProtected) {

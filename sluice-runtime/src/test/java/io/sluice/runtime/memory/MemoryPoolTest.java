@@ -29,6 +29,16 @@ class MemoryPoolTest {
   }
 
   @Test
+  void largeValuesLeaveRoomToAdmitSmallQueries() {
+    MemoryAccount values = pool.createQueryMemory().createAccount();
+    values.reserve(93 * MEBIBYTE);
+
+    assertThatThrownBy(() -> values.reserve(4 * MEBIBYTE)).isInstanceOf(QueryException.class);
+    assertThat(pool.tryAdmitQuery(2 * MEBIBYTE, Long.MAX_VALUE)).isNull();
+    assertThat(pool.tryAdmitQuery(MEBIBYTE / 2, Long.MAX_VALUE)).isNotNull();
+  }
+
+  @Test
   void spillableStateLeavesAQuarterOfTheQueryLimit() {
     long limitBytes = 40 << 20;
     QueryMemory query = new MemoryPool(1 << 30).tryAdmitQuery(0, limitBytes);
@@ -135,7 +145,10 @@ class MemoryPoolTest {
     assertThat(pool.getPagePool().acquireLongs()).isSameAs(page);
     pool.getPagePool().releasePage(page);
     assertThat(pool.getUsedBytes()).isEqualTo(PagePool.PAGE_BYTES);
-    pool.createQueryMemory().createAccount().reserve(pool.getCapacityBytes());
+    MemoryAccount account = pool.createQueryMemory().createAccount();
+    while (account.getReservedBytes() < pool.getCapacityBytes()) {
+      account.reserve(MEBIBYTE);
+    }
     assertThat(pool.getUsedBytes()).isEqualTo(pool.getCapacityBytes());
   }
 

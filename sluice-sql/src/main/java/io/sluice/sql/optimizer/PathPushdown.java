@@ -7,6 +7,7 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.NestedType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
+import io.sluice.columnar.text.JsonTree;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
@@ -86,8 +87,51 @@ final class PathPushdown {
   }
 
   LogicalPlan pushPaths(LogicalPlan plan) {
-    LogicalPlan rewritten = PlanRewriter.mapAllExpressions(plan, this::rewriteExpression);
+    LogicalPlan rewritten =
+        PlanRewriter.mapAllExpressions(pushContainment(plan), this::rewriteExpression);
     return derivedByBase.isEmpty() ? plan : extendScans(rewritten);
+  }
+
+  /** In a filter, NULL equals FALSE, so a test of containment can read single members. */
+  private LogicalPlan pushContainment(LogicalPlan plan) {
+    LogicalPlan node = PlanRewriter.mapInputs(plan, this::pushContainment);
+    return node instanceof LogicalPlan.Filter(LogicalPlan input, Expression predicate)
+        ? Plans.addFilter(
+            input,
+            Expressions.splitConjuncts(predicate).stream().map(this::splitContainment).toList())
+        : node;
+  }
+
+  /** Turns {@code document @> object}, whose members are scalars, into one equality for each. */
+  private Expression splitContainment(Expression test) {
+    if (!(test instanceof Call call
+        && call.name().equals("@>")
+        && call.getArgument(1).type().equals(DataType.JSONB)
+        && matchDocument(call.getArgument(0)) instanceof Part document
+        && constantReader.apply(call.getArgument(1)) instanceof Value.Bytes pattern
+        && JsonTree.parseJson(pattern.toText()) instanceof Map<?, ?> members
+        && !members.isEmpty()
+        && members.size() <= MAX_KEY_COUNT
+        && members.values().stream()
+            .noneMatch(value -> value instanceof Map || value instanceof List))) {
+      return test;
+    }
+    List<Expression> equalities = new ArrayList<>();
+    for (Map.Entry<?, ?> member : members.entrySet()) {
+      Expression json =
+          deriveColumn(
+              document.appendKeys(List.of(member.getKey().toString())), DataType.TEXT, false);
+      if (json == null) {
+        return test;
+      }
+      equalities.add(
+          Expressions.createPredicate(
+              FunctionNames.EQUAL,
+              Expressions.createCall(FunctionNames.CAST, DataType.JSONB, json),
+              new Constant(
+                  Value.fromText(JsonTree.formatJsonb(member.getValue())), DataType.JSONB)));
+    }
+    return Expressions.combineConjuncts(equalities);
   }
 
   private LogicalPlan extendScans(LogicalPlan plan) {
