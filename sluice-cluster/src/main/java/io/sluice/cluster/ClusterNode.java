@@ -242,7 +242,7 @@ public final class ClusterNode implements AutoCloseable {
   }
 
   private Catalog openCatalog(Storage storage, Timer timer) {
-    RefreshingCatalog catalog = storage.openCatalog(config.tenantColumn(), config.timeColumns());
+    RefreshingCatalog catalog = storage.openCatalog(config.tenantColumn(), config.design());
     closeActions.push(catalog::close);
     catalog.startRefreshing(config.refreshSchedule(), timer);
     return catalog;

@@ -1,5 +1,6 @@
 package io.sluice.cluster;
 
+import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.NodeSettings;
 import io.sluice.runtime.transport.TransportConfig;
@@ -23,7 +24,7 @@ public record ClusterNodeConfig(
     NodeRole role,
     StorageConfig storage,
     String tenantColumn,
-    Map<String, String> timeColumns,
+    PhysicalDesign design,
     RefreshSchedule refreshSchedule,
     int threadCount,
     long poolBytes,

@@ -1,5 +1,6 @@
 package io.sluice.storage;
 
+import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.io.Timer;
@@ -45,12 +46,12 @@ public final class Storage implements AutoCloseable {
 
   /** Lists all tables and reads their footers. Blocks. */
   public RefreshingCatalog openCatalog(String tenantColumn) {
-    return openCatalog(tenantColumn, Map.of());
+    return openCatalog(tenantColumn, PhysicalDesign.INFERRED);
   }
 
-  /** The same, with the declared {@code timeColumns} by table name. */
-  public RefreshingCatalog openCatalog(String tenantColumn, Map<String, String> timeColumns) {
-    return RefreshingCatalog.openCatalog(location, tenantColumn, timeColumns, footers, pool, clock);
+  /** The same, with a declared {@code design}. */
+  public RefreshingCatalog openCatalog(String tenantColumn, PhysicalDesign design) {
+    return RefreshingCatalog.openCatalog(location, tenantColumn, design, footers, pool, clock);
   }
 
   public SegmentCache getSegmentCache() {

@@ -38,6 +38,13 @@ public final class CommonOptions {
   public Map<String, String> timeColumns = Map.of();
 
   @Option(
+      names = "--shard-keys",
+      paramLabel = "TABLE=COLUMN",
+      split = ",",
+      description = "Columns by which large tenants are divided. Default: inferred from the tables.")
+  public Map<String, String> shardKeys = Map.of();
+
+  @Option(
       names = "--shared-tables",
       paramLabel = "NAME",
       split = ",",

@@ -1,5 +1,6 @@
 package io.sluice.server.node;
 
+import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.cluster.ClusterNode;
 import io.sluice.cluster.ClusterNodeConfig;
 import io.sluice.cluster.config.NodeSettings;
@@ -165,7 +166,7 @@ public final class SluiceNode implements AutoCloseable {
         options.role,
         common.storage.createStorageConfig(options),
         common.tenantColumn,
-        common.timeColumns,
+        new PhysicalDesign(common.timeColumns, common.shardKeys),
         new RefreshSchedule(common.refreshInterval, common.maxStaleness),
         options.threadCount,
         MemoryLayout.divideCap(options.getMemoryCap()).poolBytes(),

@@ -25,13 +25,13 @@ public final class CatalogSnapshot implements CatalogMetadata {
   private final long schemaVersion;
 
   public CatalogSnapshot(List<TableSnapshot> tables) {
-    this(tables, Map.of());
+    this(tables, Map.of(), Map.of());
   }
 
-  CatalogSnapshot(List<TableSnapshot> tables, Map<String, TableDefects> defectsByTable) {
+  CatalogSnapshot(List<TableSnapshot> tables, Map<String, TableDefects> defectsByTable, Map<String, String> declaredShardKeys) {
     this.defectsByTable = defectsByTable;
     this.tables = tables.stream().sorted(Comparator.comparing(TableSnapshot::getName)).toList();
-    this.shardKeyIndexes = ShardKeySelector.selectKeys(this.tables);
+    this.shardKeyIndexes = ShardKeySelector.selectKeys(this.tables, declaredShardKeys);
     StringBuilder schemas = new StringBuilder();
     for (TableSnapshot table : this.tables) {
       tablesByName.put(table.getName(), table);

@@ -43,7 +43,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
 
   private final TableNamespace namespace;
   private final String tenantColumn;
-  private final Map<String, String> timeColumns;
+  private final PhysicalDesign design;
   private final FooterCache footers;
   private final MemoryPool pool;
   private final Clock clock;
@@ -67,7 +67,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   private RefreshingCatalog(
       String location,
       String tenantColumn,
-      Map<String, String> timeColumns,
+      PhysicalDesign design,
       FooterCache footers,
       MemoryPool pool,
       Clock clock) {
@@ -76,7 +76,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
             ? new RestNamespace(new RestCatalogClient(location, footers.getStore()))
             : new DirectoryNamespace(footers.getStore(), location);
     this.tenantColumn = tenantColumn;
-    this.timeColumns = timeColumns;
+    this.design = design;
     this.footers = footers;
     this.pool = pool;
     this.clock = clock;
@@ -87,12 +87,12 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   public static RefreshingCatalog openCatalog(
       String location,
       String tenantColumn,
-      Map<String, String> timeColumns,
+      PhysicalDesign design,
       FooterCache footers,
       MemoryPool pool,
       Clock clock) {
     RefreshingCatalog catalog =
-        new RefreshingCatalog(location, tenantColumn, timeColumns, footers, pool, clock);
+        new RefreshingCatalog(location, tenantColumn, design, footers, pool, clock);
     long startNanos = clock.getNanos();
     catalog.refreshSnapshot();
     if (clock.getNanos() - startNanos > PAUSE_THRESHOLD.toNanos()) {
@@ -239,7 +239,7 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
   private TableTracker createTracker(String name) {
     String location = namespace.getTableLocation(name);
     FileReservation reservation = new FileReservation(location, pool);
-    TimeColumnSelector timeColumn = new TimeColumnSelector(timeColumns.get(name));
+    TimeColumnSelector timeColumn = new TimeColumnSelector(design.timeColumns().get(name));
     TableAssembler assembler =
         new TableAssembler(name, location, tenantColumn, timeColumn, footers);
     TableContext context =
@@ -269,6 +269,6 @@ public final class RefreshingCatalog implements Catalog, AutoCloseable {
         defectsByTable.put(name, state.defects());
       }
     });
-    snapshot = new CatalogSnapshot(tables, defectsByTable);
+    snapshot = new CatalogSnapshot(tables, defectsByTable, design.shardKeys());
   }
 }

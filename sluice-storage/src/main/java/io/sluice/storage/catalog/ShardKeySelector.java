@@ -37,8 +37,8 @@ final class ShardKeySelector {
     }
   }
 
-  /** Returns the key's column index by table name, for the tables that are divided. */
-  static Map<String, Integer> selectKeys(List<TableSnapshot> allTables) {
+  /** Returns the key's column index by table name, for the tables that are divided. A declared column that a table lacks, or whose type cannot be hashed, is ignored. */
+  static Map<String, Integer> selectKeys(List<TableSnapshot> allTables, Map<String, String> declaredKeys) {
     List<TableSnapshot> tables =
         allTables.stream()
             .filter(TableSnapshot::isClusteredByTenant)
@@ -49,7 +49,8 @@ final class ShardKeySelector {
     Column mainKey = null;
     for (TableSnapshot table : tables) {
       List<Column> columns = listQualifiedColumns(table);
-      int keyIndex = mainKey == null ? -1 : columns.indexOf(mainKey);
+      int keyIndex = table.getColumns().stream().map(Column::name).toList().indexOf(declaredKeys.get(table.getName()));
+if (keyIndex < 0 || !isHashable(table, keyIndex)) { keyIndex = mainKey == null ? -1 : columns.indexOf(mainKey); }
       if (keyIndex < 0
           && (double) table.getRowCount() / tables.getFirst().getRowCount() >= MIN_TABLE_SHARE) {
         keyIndex = selector.selectOwnKey(table, columns);
@@ -75,12 +76,14 @@ final class ShardKeySelector {
         .orElse(-1);
   }
 
-  private static boolean dividesEvenly(TableSnapshot table, int columnIndex) {
-    Column column = table.getColumns().get(columnIndex);
+  private static boolean isHashable(TableSnapshot table, int columnIndex) {
+Column column = table.getColumns().get(columnIndex);
+return columnIndex != table.getTenantColumnIndex() && column.type().hasBitwiseEquality() && column.nestedType() == null; }
+
+private static boolean dividesEvenly(TableSnapshot table, int columnIndex) {
+    
     ColumnStatistics statistics = table.getStatistics(columnIndex);
-    return columnIndex != table.getTenantColumnIndex()
-        && column.type().hasBitwiseEquality()
-        && column.nestedType() == null
+    return isHashable(table, columnIndex)
         && statistics.nullFraction() <= MAX_NULL_FRACTION
         && statistics.distinctCount()
             >= Math.min(MIN_DISTINCT_COUNT, table.getRowCount() / MAX_ROWS_PER_VALUE);

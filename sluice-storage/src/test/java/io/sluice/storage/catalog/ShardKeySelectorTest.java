@@ -1,0 +1,43 @@
+package io.sluice.storage.catalog;
+
+import org.junit.jupiter.api.Test;
+import io.sluice.columnar.DataType;
+import java.util.Collections;
+import org.junit.jupiter.api.BeforeEach;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import io.sluice.columnar.Value;
+import java.util.Map;
+import io.sluice.columnar.Column;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class ShardKeySelectorTest {
+  private final MemoryCatalog catalog = new MemoryCatalog("tenant_id");
+
+  @BeforeEach
+  void createTables() {
+    putTable("events", 10_000, "tenant_id", "event_id", "user_id");
+    putTable("users", 50, "tenant_id", "age", "id");
+    putTable("logs", 5_000, "tenant_id", "size", "trace_id");
+    putTable("campaigns", 50, "tenant_id", "campaign_id");
+  }
+
+  @Test
+  void prefersTheIdentifierThatTablesShareAndSkipsOtherSmallTables() {
+    assertThat(selectKeys(Map.of())).isEqualTo(Map.of("events", 2, "users", 2, "logs", 2));
+  }
+
+  @Test
+  void usesADeclaredKeyUnlessItIsUnusable() {
+    assertThat(selectKeys(Map.of("events", "event_id", "logs", "tenant_id", "users", "absent"))).isEqualTo(Map.of("events", 1, "logs", 2));
+  }
+
+  private Map<String, Integer> selectKeys(Map<String, String> declaredKeys) {
+    return ShardKeySelector.selectKeys(catalog.getSnapshot().listTables(), declaredKeys);
+  }
+
+  private void putTable(String name, int rowCount, String... columnNames) {
+    catalog.putTable(name, Stream.of(columnNames).map(column -> new Column(column, DataType.BIGINT)).toList(),
+        IntStream.range(0, rowCount).mapToObj(row -> Collections.nCopies(columnNames.length, Value.fromLong(row))).toList(), 1_000);
+  }
+}
