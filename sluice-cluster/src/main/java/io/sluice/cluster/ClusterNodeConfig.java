@@ -1,14 +1,13 @@
 package io.sluice.cluster;
 
-import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.NodeSettings;
 import io.sluice.runtime.transport.TransportConfig;
 import io.sluice.storage.StorageConfig;
+import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.storage.catalog.RefreshSchedule;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 
 /**
  * All that a {@link ClusterNode} needs to start.

@@ -1,17 +1,16 @@
 package io.sluice.storage;
 
-import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.io.Timer;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.storage.cache.DiskTier;
 import io.sluice.storage.cache.SegmentCache;
+import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.source.FooterCache;
 import io.sluice.storage.store.RoutingObjectStore;
 import java.nio.file.Path;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A node's access to a data location: its catalog if it coordinates, its cache if it scans. */

@@ -41,7 +41,8 @@ public final class CommonOptions {
       names = "--shard-keys",
       paramLabel = "TABLE=COLUMN",
       split = ",",
-      description = "Columns by which large tenants are divided. Default: inferred from the tables.")
+      description =
+          "Columns by which large tenants are divided. Default: inferred from the tables.")
   public Map<String, String> shardKeys = Map.of();
 
   @Option(

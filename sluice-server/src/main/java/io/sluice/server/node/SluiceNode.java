@@ -1,6 +1,5 @@
 package io.sluice.server.node;
 
-import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.cluster.ClusterNode;
 import io.sluice.cluster.ClusterNodeConfig;
 import io.sluice.cluster.config.NodeSettings;
@@ -17,6 +16,7 @@ import io.sluice.server.config.ViewFiles;
 import io.sluice.server.monitoring.LogConfigurator;
 import io.sluice.server.security.SecurityDirectory;
 import io.sluice.sql.catalog.CatalogSettings;
+import io.sluice.storage.catalog.PhysicalDesign;
 import io.sluice.storage.catalog.RefreshSchedule;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -28,7 +28,10 @@ public final class CatalogSnapshot implements CatalogMetadata {
     this(tables, Map.of(), Map.of());
   }
 
-  CatalogSnapshot(List<TableSnapshot> tables, Map<String, TableDefects> defectsByTable, Map<String, String> declaredShardKeys) {
+  CatalogSnapshot(
+      List<TableSnapshot> tables,
+      Map<String, TableDefects> defectsByTable,
+      Map<String, String> declaredShardKeys) {
     this.defectsByTable = defectsByTable;
     this.tables = tables.stream().sorted(Comparator.comparing(TableSnapshot::getName)).toList();
     this.shardKeyIndexes = ShardKeySelector.selectKeys(this.tables, declaredShardKeys);

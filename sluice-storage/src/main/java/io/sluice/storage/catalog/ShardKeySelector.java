@@ -37,8 +37,12 @@ final class ShardKeySelector {
     }
   }
 
-  /** Returns the key's column index by table name, for the tables that are divided. A declared column that a table lacks, or whose type cannot be hashed, is ignored. */
-  static Map<String, Integer> selectKeys(List<TableSnapshot> allTables, Map<String, String> declaredKeys) {
+  /**
+   * Returns the key's column index by table name, for the tables that are divided. A declared
+   * column that a table lacks, or whose type cannot be hashed, is ignored.
+   */
+  static Map<String, Integer> selectKeys(
+      List<TableSnapshot> allTables, Map<String, String> declaredKeys) {
     List<TableSnapshot> tables =
         allTables.stream()
             .filter(TableSnapshot::isClusteredByTenant)
@@ -49,8 +53,14 @@ final class ShardKeySelector {
     Column mainKey = null;
     for (TableSnapshot table : tables) {
       List<Column> columns = listQualifiedColumns(table);
-      int keyIndex = table.getColumns().stream().map(Column::name).toList().indexOf(declaredKeys.get(table.getName()));
-if (keyIndex < 0 || !isHashable(table, keyIndex)) { keyIndex = mainKey == null ? -1 : columns.indexOf(mainKey); }
+      int keyIndex =
+          table.getColumns().stream()
+              .map(Column::name)
+              .toList()
+              .indexOf(declaredKeys.get(table.getName()));
+      if (keyIndex < 0 || !isHashable(table, keyIndex)) {
+        keyIndex = mainKey == null ? -1 : columns.indexOf(mainKey);
+      }
       if (keyIndex < 0
           && (double) table.getRowCount() / tables.getFirst().getRowCount() >= MIN_TABLE_SHARE) {
         keyIndex = selector.selectOwnKey(table, columns);
@@ -77,11 +87,14 @@ if (keyIndex < 0 || !isHashable(table, keyIndex)) { keyIndex = mainKey == null ?
   }
 
   private static boolean isHashable(TableSnapshot table, int columnIndex) {
-Column column = table.getColumns().get(columnIndex);
-return columnIndex != table.getTenantColumnIndex() && column.type().hasBitwiseEquality() && column.nestedType() == null; }
+    Column column = table.getColumns().get(columnIndex);
+    return columnIndex != table.getTenantColumnIndex()
+        && column.type().hasBitwiseEquality()
+        && column.nestedType() == null;
+  }
 
-private static boolean dividesEvenly(TableSnapshot table, int columnIndex) {
-    
+  private static boolean dividesEvenly(TableSnapshot table, int columnIndex) {
+
     ColumnStatistics statistics = table.getStatistics(columnIndex);
     return isHashable(table, columnIndex)
         && statistics.nullFraction() <= MAX_NULL_FRACTION

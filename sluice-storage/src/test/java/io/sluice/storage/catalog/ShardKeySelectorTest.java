@@ -1,15 +1,16 @@
 package io.sluice.storage.catalog;
 
-import org.junit.jupiter.api.Test;
-import io.sluice.columnar.DataType;
-import java.util.Collections;
-import org.junit.jupiter.api.BeforeEach;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import io.sluice.columnar.Value;
-import java.util.Map;
-import io.sluice.columnar.Column;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.columnar.Column;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import java.util.Collections;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class ShardKeySelectorTest {
   private final MemoryCatalog catalog = new MemoryCatalog("tenant_id");
@@ -29,7 +30,8 @@ class ShardKeySelectorTest {
 
   @Test
   void usesADeclaredKeyUnlessItIsUnusable() {
-    assertThat(selectKeys(Map.of("events", "event_id", "logs", "tenant_id", "users", "absent"))).isEqualTo(Map.of("events", 1, "logs", 2));
+    assertThat(selectKeys(Map.of("events", "event_id", "logs", "tenant_id", "users", "absent")))
+        .isEqualTo(Map.of("events", 1, "logs", 2));
   }
 
   private Map<String, Integer> selectKeys(Map<String, String> declaredKeys) {
@@ -37,7 +39,12 @@ class ShardKeySelectorTest {
   }
 
   private void putTable(String name, int rowCount, String... columnNames) {
-    catalog.putTable(name, Stream.of(columnNames).map(column -> new Column(column, DataType.BIGINT)).toList(),
-        IntStream.range(0, rowCount).mapToObj(row -> Collections.nCopies(columnNames.length, Value.fromLong(row))).toList(), 1_000);
+    catalog.putTable(
+        name,
+        Stream.of(columnNames).map(column -> new Column(column, DataType.BIGINT)).toList(),
+        IntStream.range(0, rowCount)
+            .mapToObj(row -> Collections.nCopies(columnNames.length, Value.fromLong(row)))
+            .toList(),
+        1_000);
   }
 }

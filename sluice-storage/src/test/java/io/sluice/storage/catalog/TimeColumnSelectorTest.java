@@ -28,7 +28,10 @@ class TimeColumnSelectorTest extends CatalogFixture {
   @Test
   void keepsADeclaredColumn() throws Exception {
     files.writeFile("t/a.parquet", ROWS);
-    RefreshingCatalog catalog = worker.getStorage().openCatalog("tenant_id", new PhysicalDesign(Map.of("t", "day"), Map.of()));
+    RefreshingCatalog catalog =
+        worker
+            .getStorage()
+            .openCatalog("tenant_id", new PhysicalDesign(Map.of("t", "day"), Map.of()));
     assertThat(restrictAndRefresh(catalog, 1, 1000)).isEqualTo(2);
   }
 
