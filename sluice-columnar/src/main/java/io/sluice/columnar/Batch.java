@@ -36,7 +36,7 @@ public final class Batch {
   }
 
   /**
-   * Returns whether the rows are partial states whose keys occur in no other row of their producer.
+   * Returns whether the rows are partial states whose keys occur in no other row of their exchange.
    */
   public boolean hasUniqueKeys() {
     return hasUniqueKeys;
@@ -84,7 +84,9 @@ public final class Batch {
         copies[index] = copy;
       }
     }
-    return new Batch(rowCount, copies);
+    Batch batch = new Batch(rowCount, copies);
+    batch.hasUniqueKeys = hasUniqueKeys;
+    return batch;
   }
 
   /** Returns the bytes that the vectors' own arrays occupy. */

@@ -84,7 +84,7 @@ public final class SimulatedStage {
   public List<List<Value>> runPlan(PlanNode root, int instanceCount) {
     OperatorTree tree = new OperatorTree(_ -> new Sink(), root, this::compileNode);
     for (int index = 0; index < instanceCount; index++) {
-      InstanceId id = new InstanceId(0, index, instanceCount, index, instanceCount);
+      InstanceId id = new InstanceId(0, index, instanceCount, index, instanceCount, false);
       drivers.add(new Driver(tree, query, id, this::recordEnd, null));
     }
     drivers.forEach(Driver::start);

@@ -163,6 +163,7 @@ public sealed interface PlanNode {
   /** The part of an aggregation that a node computes. */
   enum AggregateStep {
     SINGLE,
+    /** Any instance on a node may emit the states of another's rows, so an exchange must follow. */
     PARTIAL,
     FINAL,
     /**

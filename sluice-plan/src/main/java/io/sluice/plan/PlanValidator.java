@@ -61,6 +61,15 @@ public final class PlanValidator {
             "uses a spool but is not parallel");
         node.getInputs().forEach(input -> validateNode(stage, input, false));
       }
+      case PlanNode.Aggregate aggregate -> {
+        PlanNode top =
+            stage.root() instanceof PlanNode.Expand expand ? expand.input() : stage.root();
+        checkRule(
+            aggregate.step() != PlanNode.AggregateStep.PARTIAL || aggregate.equals(top),
+            stage,
+            "has a partial aggregation that no exchange follows");
+        validateNode(stage, aggregate.input(), false);
+      }
       case PlanNode.Join join -> {
         boolean isBroadcast = join.scope() == TableScope.BROADCAST;
         checkRule(

@@ -14,6 +14,7 @@ import io.sluice.sql.optimizer.CardinalityEstimator;
 import io.sluice.sql.optimizer.LogicalOptimizer;
 import io.sluice.sql.stage.StagePlanner;
 import io.sluice.sql.stage.Topology;
+import io.sluice.sql.stage.Topology.ShardUse;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,8 @@ public final class QueryOptimizer {
           Topology.createParallel(64, 64),
           Topology.createParallel(4, 4),
           Topology.createParallel(4, 1),
-          Topology.createSharded(4));
+          Topology.createSharded(4, ShardUse.JOINS),
+          Topology.createSharded(4, ShardUse.ALL));
 
   /**
    * Only large tenants get parallel plans, and only this many of their rows get a further worker.
@@ -57,12 +59,12 @@ public final class QueryOptimizer {
     plans.put(Topology.SINGLE_INSTANCE, singleStagePlan);
     QueryPlan previous = null;
     for (Topology topology : PARALLEL_TOPOLOGIES) {
-      if (topology.isSharded() && !readsShardKey(singleStagePlan, catalog)) {
+      if (topology.shardUse() != ShardUse.NONE && !readsShardKey(singleStagePlan, catalog)) {
         continue;
       }
       QueryPlan plan =
           previous == null
-                  || topology.isSharded()
+                  || topology.shardUse() == ShardUse.ALL
                   || dependsOnWorkerCounts(singleStagePlan.getFinalStage())
               ? planStages(
                   query,

@@ -8,12 +8,14 @@ import io.sluice.columnar.Value;
 import io.sluice.plan.Stage;
 import io.sluice.sql.catalog.CatalogSettings;
 import io.sluice.sql.stage.Topology;
+import io.sluice.sql.stage.Topology.ShardUse;
 import io.sluice.storage.catalog.MemoryCatalog;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -70,7 +72,15 @@ class StagePlanningTest {
           local-hash hash hash gather           | SELECT sum(n), max(id) FROM (SELECT user_id, count(*) AS n FROM visits GROUP BY 1) v FULL JOIN facts ON key = user_id
           """)
   void keepsRowsOfAShardOnTheirWorker(String expected, String sql) {
-    assertExchanges(Topology.createSharded(8), expected, sql);
+    assertExchanges(Topology.createSharded(8, ShardUse.ALL), expected, sql);
+  }
+
+  @Test
+  void repartitionsGroupsOfAShardIfOnlyJoinsUseShards() {
+    assertExchanges(
+        Topology.createSharded(8, ShardUse.JOINS),
+        "hash gather",
+        "SELECT user_id, max(v.item + p.item) FROM visits v JOIN purchases p USING (user_id) GROUP BY 1");
   }
 
   private static void assertExchanges(Topology topology, String expected, String sql) {

@@ -62,6 +62,7 @@ final class Attempt {
   private long cpuNanos;
   private long scannedRowCount;
   private boolean isProfiled;
+  private boolean countsAsInteractiveLoad;
   private long startNanos;
   private long lastProgressNanos;
 
@@ -77,6 +78,7 @@ final class Attempt {
     this.attemptId = context.allocateId();
     this.result = new ResultBuffer(context.runtime().pool(), deliveredPrefix);
     this.usages = new AttemptUsage[placement.shares().size()];
+    this.countsAsInteractiveLoad = placement.isInteractive();
     // A queued attempt counts too, so that placement spreads a backlog.
     for (int index = 0; index < usages.length; index++) {
       addLoad(index, 1);
@@ -256,6 +258,7 @@ final class Attempt {
           return;
         }
         state = state.transitionTo(State.COMPLETE);
+        removeInteractiveLoad();
 
         cancelWorkers();
         supervisor.handleResultProgress(this);
@@ -365,11 +368,27 @@ final class Attempt {
   }
 
   private void addLoad(int workerIndex, int sign) {
-    Placement.Share share = placement.shares().get(workerIndex);
-    share.worker().addAttempts(sign);
-    if (placement.isInteractive()) {
+    getWorker(workerIndex).addAttempts(sign);
+    addInteractiveLoad(workerIndex, sign);
+  }
+
+  private void addInteractiveLoad(int workerIndex, int sign) {
+    if (countsAsInteractiveLoad) {
+      Placement.Share share = placement.shares().get(workerIndex);
       share.worker().addInteractiveLoad(sign, sign * share.getWork());
     }
+  }
+
+  /**
+   * The client's next query must find the threads free, although some ends are still unreported.
+   */
+  private void removeInteractiveLoad() {
+    for (int index = 0; index < usages.length; index++) {
+      if (usages[index] != null) {
+        addInteractiveLoad(index, -1);
+      }
+    }
+    countsAsInteractiveLoad = false;
   }
 
   private void settleIfEnded() {

@@ -5,6 +5,7 @@ import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.membership.WorkerRing;
 import io.sluice.sql.stage.Topology;
+import io.sluice.sql.stage.Topology.ShardUse;
 import io.sluice.storage.catalog.Split;
 import java.util.HashSet;
 import java.util.List;
@@ -148,8 +149,8 @@ public final class QueryPlacer {
     PlanForm form =
         selectForm(
             parallelism,
-            !isForced && ownerCount > 1 && query.readsOneDividedTenant()
-                ? Topology.createSharded(ownerCount)
+            ownerCount > 1 && query.readsOneDividedTenant()
+                ? Topology.createSharded(ownerCount, isForced ? ShardUse.JOINS : ShardUse.ALL)
                 : Topology.createParallel(workerCount, ownerCount));
     if (form.parallelStageCount() == 0
         || (partitionCount == 1 && !isForced && parallelism.isInteractive())) {

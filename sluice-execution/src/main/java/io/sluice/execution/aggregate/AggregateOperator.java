@@ -45,6 +45,7 @@ final class AggregateOperator implements MergingAggregation {
   private @Nullable Batch output;
   private @Nullable OutputCopier outputCopier;
   private boolean spilling;
+  private boolean hasUniqueKeys;
   private int distinctInputIndex;
   private int emittedGroupCount;
 
@@ -59,7 +60,8 @@ final class AggregateOperator implements MergingAggregation {
 
   @Override
   public OperatorStatus advance() {
-    if (input != null && input.hasUniqueKeys() && plan.readsStates && !plan.writesStates) {
+    hasUniqueKeys |= input != null && input.hasUniqueKeys() && plan.readsStates;
+    if (input != null && hasUniqueKeys && plan.convertsUniqueStates && !plan.writesStates) {
       output = getTable().convertToResults(input);
       input = null;
       return OperatorStatus.HAS_OUTPUT;
@@ -162,7 +164,7 @@ final class AggregateOperator implements MergingAggregation {
 
   /** Returns whether the table's DISTINCT calls are incomplete, and so are spilled as pairs. */
   private boolean holdsPairs() {
-    return phase == Phase.READING_INPUT || phase == Phase.FINISHING_INPUT;
+    return !hasUniqueKeys && (phase == Phase.READING_INPUT || phase == Phase.FINISHING_INPUT);
   }
 
   private void startSpill(Phase nextPhase) {

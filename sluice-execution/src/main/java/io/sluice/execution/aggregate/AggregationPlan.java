@@ -73,6 +73,9 @@ public final class AggregationPlan implements OperatorFactory {
   /** Whether a batch of states with unique keys can become results in one step, without a table. */
   final boolean convertsUniqueStates;
 
+  /** Whether there are DISTINCT inputs, and only the number of their values matters. */
+  final boolean countsDistinctValues;
+
   private final List<AggregateCall> calls;
   private final boolean isPartial;
 
@@ -90,6 +93,13 @@ public final class AggregationPlan implements OperatorFactory {
     this.calls = calls;
     this.convertsUniqueStates =
         !keyTypes.isEmpty() && calls.stream().allMatch(AggregationPlan::hasCheapResult);
+    this.countsDistinctValues =
+        calls.stream()
+            .filter(AggregateCatalog::removesDuplicates)
+            .map(AggregateCall::name)
+            .distinct()
+            .toList()
+            .equals(List.of("count"));
     this.readsStates = readsStates;
     this.writesStates = writesStates;
     this.resultTypes = calls.stream().map(AggregateCall::type).toList();

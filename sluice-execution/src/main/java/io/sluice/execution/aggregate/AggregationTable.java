@@ -91,13 +91,12 @@ abstract sealed class AggregationTable permits CompleteTable, PartialTable {
 
   /** Adds rows or states, as the plan's input has them, to the calls without DISTINCT. */
   final void addToPlainCalls(Batch batch) {
+    if (plan.readsStates) {
+      mergePlainCalls(batch, plan.partialStateIndexes);
+      return;
+    }
     for (int call = 0; call < aggregators.length; call++) {
-      if (plan.distinctCalls[call]) {
-        continue;
-      }
-      if (plan.readsStates) {
-        mergeCallStates(call, batch, plan.partialStateIndexes[call]);
-      } else {
+      if (!plan.distinctCalls[call]) {
         aggregators[call].addRows(batch, grouper.getGroups());
       }
     }
@@ -116,20 +115,22 @@ abstract sealed class AggregationTable permits CompleteTable, PartialTable {
               sliceColumns(rows, keyCount, rows.getColumnCount() - keyCount));
       return !hasPendingPairs;
     }
-    for (int call = 0; call < aggregators.length; call++) {
-      if (!plan.distinctCalls[call]) {
-        mergeCallStates(call, rows, plan.spilledStateIndexes[call]);
-      }
-    }
+    mergePlainCalls(rows, plan.spilledStateIndexes);
     return true;
   }
 
   /** Adds values, which have passed the FILTER of a DISTINCT input, to the assigned groups. */
   abstract boolean addDistinctInput(int inputIndex, ColumnVector[] values);
 
-  private void mergeCallStates(int call, Batch batch, int firstColumn) {
-    aggregators[call].mergeStates(
-        sliceColumns(batch, firstColumn, plan.specs[call].stateTypes.size()), grouper.getGroups());
+  /** Merges the states of the calls without DISTINCT, which start at {@code stateIndexes}. */
+  final void mergePlainCalls(Batch batch, int[] stateIndexes) {
+    for (int call = 0; call < aggregators.length; call++) {
+      if (!plan.distinctCalls[call]) {
+        aggregators[call].mergeStates(
+            sliceColumns(batch, stateIndexes[call], plan.specs[call].stateTypes.size()),
+            grouper.getGroups());
+      }
+    }
   }
 
   /** Returns the rows that pass the FILTER of a DISTINCT input. */

@@ -1,6 +1,7 @@
 package io.sluice.execution.aggregate;
 
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Layout;
@@ -9,6 +10,7 @@ import io.sluice.execution.aggregate.accumulator.Accumulator;
 import io.sluice.execution.aggregate.accumulator.CountAccumulator;
 import io.sluice.execution.aggregate.call.Aggregator;
 import io.sluice.execution.aggregate.distinct.CodedDistinctSet;
+import io.sluice.execution.aggregate.distinct.DistinctLists;
 import io.sluice.execution.aggregate.distinct.DistinctSet;
 import io.sluice.execution.aggregate.distinct.HashedDistinctSet;
 import io.sluice.execution.aggregate.distinct.ListDistinctSet;
@@ -214,7 +216,12 @@ final class CompleteTable extends AggregationTable {
   private boolean addToDistinctSet(int inputIndex, Batch batch) {
     DistinctSet distinctSet = distinctSets[inputIndex];
     if (plan.readsStates) {
-      int column = plan.partialStateIndexes[plan.distinctInputs[inputIndex].callIndexes()[0]];
+      int[] calls = plan.distinctInputs[inputIndex].callIndexes();
+      int column = plan.partialStateIndexes[calls[0]];
+      if (batch.hasUniqueKeys()) {
+        addDistinctCounts(calls, (BytesVector) batch.getColumn(column));
+        return true;
+      }
       return distinctSet.addRows(sliceColumns(batch, column, 1), grouper.getGroups());
     }
     RowFilter selection = filterDistinctRows(inputIndex, batch);
@@ -222,6 +229,16 @@ final class CompleteTable extends AggregationTable {
         || distinctSet.addRows(
             selection.selectColumns(getDistinctColumns(inputIndex, batch)),
             selection.selectGroups(grouper.getGroups()));
+  }
+
+  private void addDistinctCounts(int[] calls, BytesVector states) {
+    int[] groupIds = grouper.getGroups().getGroupIds();
+    for (int call : calls) {
+      CountAccumulator counts = (CountAccumulator) aggregators[call].getAccumulator();
+      for (int row = 0; row < states.getRowCount(); row++) {
+        counts.addCount(groupIds[row], DistinctLists.readCount(states, row));
+      }
+    }
   }
 
   private void addDistinctValues(int inputIndex, ColumnVector[] values, GroupAssignment groups) {

@@ -5,7 +5,6 @@ import io.sluice.execution.aggregate.grouping.KeyClustering;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.execution.state.StateArena;
-import io.sluice.runtime.memory.MemoryAccount;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A PARTIAL step. It never spills: it emits its groups and starts again when they outgrow the
  * caches or the memory. If that table hardly reduced its input, the following rows pass through as
  * single-row states, and then another table is tried. Clustered keys are emitted sooner; see {@link
- * KeyClustering}.
+ * KeyClustering}. The last tables of a node's instances meet in a {@link TableCombiner}.
  */
 final class PartialAggregateOperator implements MergingAggregation {
   /** At this size a table that does not reduce its input is abandoned. */
@@ -31,16 +30,23 @@ final class PartialAggregateOperator implements MergingAggregation {
 
   private final AggregationPlan plan;
   private final OperatorContext context;
-  private final MemoryAccount memory;
-  private final StateArena arena;
+  private final TableCombiner combiner;
   private final KeyClustering clustering;
   private @Nullable PartialTable table;
+
+  /** Another instance's table, which is being merged into {@link #table}. */
+  private @Nullable PartialTable inputTable;
+
   private @Nullable Batch input;
   private @Nullable StateBatch inputState;
   private @Nullable Batch output;
   private boolean inputFinished;
   private boolean flushing;
-  private boolean hasEmittedEarly;
+  private boolean hasInput;
+
+  /** Whether the flush has all rows of the exchange, as states that need no merge. */
+  private boolean flushesUniqueKeys;
+
   private int emittedGroupCount;
   private long tableRowCount;
   private long rowsToPassThrough;
@@ -52,8 +58,13 @@ final class PartialAggregateOperator implements MergingAggregation {
     this.plan = plan;
     this.context = context;
     this.clustering = new KeyClustering(plan.keyIndexes);
-    this.memory = context.createMemoryAccount();
-    this.arena = new StateArena(memory, context.getQuery().getMemory().getPool().getPagePool());
+    int instanceCount = context.getInstanceId().localCount();
+    this.combiner =
+        instanceCount == 1
+            ? new TableCombiner(1)
+            : context
+                .getQuery()
+                .getSharedState(plan, TableCombiner.class, () -> new TableCombiner(instanceCount));
   }
 
   @Override
@@ -86,21 +97,23 @@ final class PartialAggregateOperator implements MergingAggregation {
       tableRowCount += (long) StateBatch.MIN_REDUCTION * inputState.rows().getRowCount();
       inputState = null;
     }
-    flushing = tableRowCount > 0 && shouldFlush();
-    if (flushing) {
-      return emitGroups();
+    if (inputFinished) {
+      return inputTable == null ? combineTables() : mergeTable(inputTable);
     }
-    return inputFinished ? OperatorStatus.FINISHED : OperatorStatus.NEEDS_INPUT;
+    flushing = tableRowCount > 0 && shouldFlush();
+    return flushing ? emitGroups() : OperatorStatus.NEEDS_INPUT;
   }
 
   @Override
   public void addInput(Batch batch) {
+    recordInput();
     input = batch;
     flushing = clustering.startBatch(batch);
   }
 
   @Override
   public void addState(StateBatch state) {
+    recordInput();
     if (passedThrough) {
       releaseTable();
     }
@@ -121,19 +134,69 @@ final class PartialAggregateOperator implements MergingAggregation {
   @Override
   public void close() {
     releaseTable();
-    memory.releaseAll();
+    if (inputTable != null) {
+      inputTable.close();
+    }
+    combiner.closeInstance();
+  }
+
+  private void recordInput() {
+    if (!hasInput) {
+      hasInput = true;
+      combiner.recordFirstInput();
+    }
+  }
+
+  private OperatorStatus combineTables() {
+    if (tableRowCount == 0) {
+      releaseTable();
+    }
+    switch (combiner.chooseAction(table)) {
+      case TableCombiner.Merge(PartialTable other) when table == null -> {
+        table = other;
+        tableRowCount = other.getGroupCount();
+      }
+      case TableCombiner.Merge(PartialTable other) -> inputTable = other;
+      case TableCombiner.Emit(boolean hasAllRows) -> {
+        flushing = true;
+        flushesUniqueKeys =
+            hasAllRows
+                && context.getInstanceId().isOnOnlyProducerNode()
+                && getTable().tryComplete();
+      }
+      case TableCombiner.Finish _ -> {
+        table = null;
+        return OperatorStatus.FINISHED;
+      }
+    }
+    return OperatorStatus.IN_PROGRESS;
+  }
+
+  /** The DISTINCT values that this instance's bitmaps cannot take are emitted. */
+  private OperatorStatus mergeTable(PartialTable other) {
+    if (!getTable().addTable(other)) {
+      return OperatorStatus.IN_PROGRESS;
+    }
+    output = other.readBitmapStates();
+    if (output != null) {
+      combiner.recordOutput();
+      return OperatorStatus.HAS_OUTPUT;
+    }
+    other.close();
+    inputTable = null;
+    return OperatorStatus.IN_PROGRESS;
   }
 
   private boolean shouldFlush() {
     int groupCount = getTable().getGroupCount();
+    StateArena arena = getTable().arena;
     if (arena.getReservedBytes() >= MIN_FLUSH_BYTES) {
-      memory.markSpillable(context.getWaker());
+      getTable().getMemory().markSpillable(context.getWaker());
       if (arena.isExhausted()) {
         return true;
       }
     }
-    return inputFinished
-        || getTable().isFull()
+    return getTable().isFull()
         || groupCount >= MAX_GROUP_COUNT
         || (groupCount >= TRIAL_GROUP_COUNT && !reducesInput());
   }
@@ -149,8 +212,8 @@ final class PartialAggregateOperator implements MergingAggregation {
         return OperatorStatus.IN_PROGRESS;
       }
       emittedGroupCount += output.getRowCount();
-      hasEmittedEarly |= !inputFinished;
-      output.setUniqueKeys(plan.convertsUniqueStates && !hasEmittedEarly);
+      combiner.recordOutput();
+      output.setUniqueKeys(flushesUniqueKeys);
       return OperatorStatus.HAS_OUTPUT;
     }
     output = getTable().readBitmapStates();
@@ -168,16 +231,18 @@ final class PartialAggregateOperator implements MergingAggregation {
 
   private PartialTable getTable() {
     if (table == null) {
-      table = new PartialTable(plan, context.getQuery(), arena);
+      table = new PartialTable(plan, context.getQuery(), context.createMemoryAccount());
     }
     return table;
   }
 
   private void releaseTable() {
+    if (table != null) {
+      table.close();
+    }
     table = null;
     output = null;
     clustering.startTable();
-    arena.releaseAll();
     flushing = false;
     emittedGroupCount = 0;
     tableRowCount = 0;

@@ -4,6 +4,7 @@ import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.VectorRows;
 import io.sluice.execution.aggregate.accumulator.Accumulator;
 import io.sluice.execution.aggregate.distinct.CodeBitmaps;
 import io.sluice.execution.aggregate.distinct.ValueLog;
@@ -11,6 +12,7 @@ import io.sluice.execution.aggregate.grouping.GroupAssignment;
 import io.sluice.execution.aggregate.grouping.RowFilter;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.state.StateArena;
+import io.sluice.runtime.memory.MemoryAccount;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -22,18 +24,79 @@ final class PartialTable extends AggregationTable {
   /** With more groups, the further rows cost more than the bitmaps save. */
   private static final int MAX_BITMAP_GROUP_COUNT = 1024;
 
+  /** One thread merges larger tables more slowly than several emit them. */
+  private static final int MAX_MERGED_GROUP_COUNT = 1 << 15;
+
+  private final MemoryAccount memory;
   private final CodeBitmaps[] bitmaps;
   private final ValueLog[] logs;
   private final BytesVector[] lists;
 
-  PartialTable(AggregationPlan plan, QueryContext query, StateArena arena) {
-    super(plan, query, arena);
+  private boolean isComplete;
+
+  /**
+   * As the argument of {@link #addTable}: the groups that are merged, and the states of the next.
+   */
+  private int mergedGroupCount;
+
+  private @Nullable Batch unmergedStates;
+
+  PartialTable(AggregationPlan plan, QueryContext query, MemoryAccount memory) {
+    super(plan, query, new StateArena(memory, query.getMemory().getPool().getPagePool()));
+    this.memory = memory;
     this.logs = new ValueLog[plan.distinctInputs.length];
     this.lists = new BytesVector[logs.length];
     this.bitmaps = new CodeBitmaps[logs.length];
     Arrays.setAll(bitmaps, _ -> new CodeBitmaps(arena));
     Arrays.setAll(logs, index -> new ValueLog(plan.distinctInputs[index].layouts()[0], arena));
     Arrays.setAll(lists, _ -> new BytesVector());
+  }
+
+  MemoryAccount getMemory() {
+    return memory;
+  }
+
+  void close() {
+    arena.releaseAll();
+    memory.releaseAll();
+  }
+
+  boolean isCheapToMerge() {
+    return getGroupCount() <= MAX_MERGED_GROUP_COUNT && !hasLoggedValues() && !arena.isExhausted();
+  }
+
+  /**
+   * Merges some groups of {@code other}, which {@link #isCheapToMerge}, and returns whether none
+   * was left. The bitmaps that cannot be merged remain in {@code other}.
+   */
+  boolean addTable(PartialTable other) {
+    int startGroup = other.mergedGroupCount;
+    if (startGroup == other.getGroupCount()) {
+      return true;
+    }
+    if (other.unmergedStates == null) {
+      other.unmergedStates = other.readStates(startGroup);
+    }
+    Batch states = other.unmergedStates;
+    if (states == null || !assignGroups(states, VectorRows.getIdentity())) {
+      return false;
+    }
+    mergePlainCalls(states, plan.partialStateIndexes);
+    for (int index = 0; index < bitmaps.length; index++) {
+      bitmaps[index].moveBitmaps(other.bitmaps[index], startGroup, grouper.getGroups());
+    }
+    other.mergedGroupCount += states.getRowCount();
+    other.unmergedStates = null;
+    return false;
+  }
+
+  /**
+   * Declares that no other table has rows, and returns whether the states are then those of {@link
+   * Batch#hasUniqueKeys}.
+   */
+  boolean tryComplete() {
+    isComplete = plan.convertsUniqueStates || (plan.countsDistinctValues && !hasLoggedValues());
+    return isComplete;
   }
 
   boolean isFull() {
@@ -56,6 +119,9 @@ final class PartialTable extends AggregationTable {
   /** Returns the next states from {@code startGroup} on, or null after preparatory work. */
   @Nullable Batch readStates(int startGroup) {
     int count = limitGroupCount(startGroup);
+    for (CodeBitmaps bitmap : bitmaps) {
+      count = bitmap.limitGroupCount(startGroup, count);
+    }
     for (ValueLog log : logs) {
       if (!log.sortValues()) {
         return null;
@@ -67,7 +133,7 @@ final class PartialTable extends AggregationTable {
 
   /** Returns the next lists of the values in bitmaps, or null at their end. */
   @Nullable Batch readBitmapStates() {
-    for (int index = 0; index < bitmaps.length; index++) {
+    for (int index = 0; index < bitmaps.length && !isComplete; index++) {
       if (bitmaps[index].hasUnreadWords()) {
         int[] groupIds =
             new int
@@ -105,6 +171,15 @@ final class PartialTable extends AggregationTable {
     for (ValueLog log : logs) {
       log.ensureGroupCount(groupCount);
     }
+  }
+
+  private boolean hasLoggedValues() {
+    for (ValueLog log : logs) {
+      if (!log.isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void addRows(Batch batch, boolean groupsPersist) {
@@ -164,7 +239,11 @@ final class PartialTable extends AggregationTable {
     }
     for (int index = 0; index < logs.length; index++) {
       lists[index].clear();
-      logs[index].appendLists(startGroup, count, lists[index]);
+      if (isComplete) {
+        bitmaps[index].appendCounts(startGroup, count, lists[index]);
+      } else {
+        logs[index].appendLists(startGroup, count, lists[index]);
+      }
       for (int call : plan.distinctInputs[index].callIndexes()) {
         columns[plan.partialStateIndexes[call]] = lists[index];
       }

@@ -5,7 +5,6 @@ import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.runtime.scheduler.WaitReason;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Passes an instance's rows to its stage's output. It requests input only while every consumer has
@@ -21,7 +20,7 @@ final class ExchangeSinkOperator implements Operator {
 
   private final OperatorContext context;
   private final ExchangeOutput output;
-  private @Nullable Batch pendingBatch;
+
   private State state = State.ACCEPTING;
 
   ExchangeSinkOperator(OperatorContext context, ExchangeOutput output) {
@@ -35,12 +34,7 @@ final class ExchangeSinkOperator implements Operator {
     if (state == State.FINISHED || targets.isClosed()) {
       return OperatorStatus.FINISHED;
     }
-    if (pendingBatch != null) {
-      addInput(pendingBatch);
-      return pendingBatch == null
-          ? OperatorStatus.IN_PROGRESS
-          : context.blockOn(WaitReason.EXCHANGE_CREDIT);
-    }
+
     if (state == State.AWAITING_DELIVERY) {
       return targets.isDelivered(context.getWaker())
           ? OperatorStatus.FINISHED
@@ -60,24 +54,18 @@ final class ExchangeSinkOperator implements Operator {
 
   @Override
   public void addInput(Batch input) {
-    pendingBatch = input;
-    if (output.getTargets().uniqueness().tryDecide(input, context.getWaker())) {
-      pendingBatch = null;
-      output.appendBatch(input);
-    }
+    output.appendBatch(input);
   }
 
   @Override
   public void finishInput() {
-    output.getTargets().uniqueness().finishSink();
+
     state = output.finishSink() ? State.FLUSHING : State.FINISHED;
   }
 
   @Override
   public void close() {
-    if (state == State.ACCEPTING) {
-      output.getTargets().uniqueness().abandonSink();
-    }
+
     output.closeSink();
   }
 }

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 record ExchangeTargets(
     boolean broadcast,
     boolean keepsCodes,
-    KeyUniqueness uniqueness,
     StageLocation consumers,
     @Nullable Inbox inbox,
     @Nullable FrameSender sender) {
@@ -76,7 +75,7 @@ record ExchangeTargets(
   void sendBatches(int targetIndex, @Nullable Batch[] batches, Flush flush) {
     int ownIndex = consumers.ownIndex();
     if (sender != null && (broadcast || targetIndex != ownIndex) && !sender.isComplete()) {
-      Frame frame = FrameLayout.encodeFrame(batches, uniqueness.isUnique());
+      Frame frame = FrameLayout.encodeFrame(batches);
       int endIndex = broadcast ? consumers.nodes().size() : targetIndex + 1;
       for (int nodeIndex = targetIndex; nodeIndex < endIndex; nodeIndex++) {
         if (nodeIndex != ownIndex && (frame.length() > 0 || flush == Flush.LAST)) {
@@ -90,11 +89,7 @@ record ExchangeTargets(
           Arrays.setAll(
               batches, index -> batches[index] instanceof Batch batch ? batch.copyBatch() : null);
         }
-        for (Batch batch : batches) {
-          if (batch != null) {
-            batch.setUniqueKeys(uniqueness.isUnique());
-          }
-        }
+
         inbox.addBatches(batches, flush == Flush.FINAL || flush == Flush.LAST);
       }
       if (flush == Flush.LAST) {

@@ -23,7 +23,7 @@ final class FrameLayout {
   private FrameLayout() {}
 
   /** Encodes the non-null {@code batches}, whose positions are their queue indexes. */
-  static Frame encodeFrame(@Nullable Batch[] batches, boolean hasUniqueKeys) {
+  static Frame encodeFrame(@Nullable Batch[] batches) {
     int byteCount = 0;
     int rowCount = 0;
     for (Batch batch : batches) {
@@ -41,7 +41,11 @@ final class FrameLayout {
       Batch batch = batches[queueIndex];
       if (batch != null) {
         int start =
-            output.putInt(queueIndex).putInt(0).put((byte) (hasUniqueKeys ? 1 : 0)).position();
+            output
+                .putInt(queueIndex)
+                .putInt(0)
+                .put((byte) (batch.hasUniqueKeys() ? 1 : 0))
+                .position();
         BatchCodec.encodeBatch(batch, output);
         output.putInt(start - 1 - Integer.BYTES, output.position() - start);
       }

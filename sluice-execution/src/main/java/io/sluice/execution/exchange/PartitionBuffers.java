@@ -34,6 +34,10 @@ final class PartitionBuffers {
   private final @Nullable Dictionary[] dictionaries;
 
   private boolean hasSeenRows;
+
+  /** The same for all batches of an exchange. */
+  private boolean hasUniqueKeys;
+
   private int nextPartition;
 
   PartitionBuffers(ExchangeDefinition definition, ExchangeTargets targets, MemoryAccount memory) {
@@ -59,8 +63,10 @@ final class PartitionBuffers {
    * Copies {@code batch}, and sends the targets whose rows fill their share of {@code bufferBytes}.
    */
   void appendBatch(Batch batch, int bufferBytes) {
+    hasUniqueKeys = batch.hasUniqueKeys();
     Batch rows = batch;
-    if (definition.distinctValues() instanceof Distribution.DistinctValues layout) {
+    if (!hasUniqueKeys
+        && definition.distinctValues() instanceof Distribution.DistinctValues layout) {
       for (int listIndex : layout.lists().keySet()) {
         SCRATCH
             .get()
@@ -181,7 +187,9 @@ final class PartitionBuffers {
     for (int queueIndex = 0; queueIndex < batches.length; queueIndex++) {
       PartitionBuilder builder = builders[queueIndex * targetCount + target];
       if (builder != null && builder.getRowCount() > 0) {
-        batches[queueIndex] = builder.viewBatch();
+        Batch batch = builder.viewBatch();
+        batch.setUniqueKeys(hasUniqueKeys);
+        batches[queueIndex] = batch;
       }
     }
     targets.sendBatches(target, batches, flush);

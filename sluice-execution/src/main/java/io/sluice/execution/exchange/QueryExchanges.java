@@ -122,12 +122,20 @@ public final class QueryExchanges implements AutoCloseable {
             scanId -> query.getService(ScanInputs.class).getMaxReaderCount(scanId));
     for (int stageId = 0; stageId < locations.size(); stageId++) {
       StageLocation location = locations.get(stageId);
+      boolean isOnlyProducerNode =
+          stageId < definitions.size()
+              && (definitions.get(stageId).isLocal() || !location.hasRemoteNodes());
       for (int index = 0; index < location.localCount(); index++) {
         int partitionIndex =
             (index * placement.workers().size() + workerIndex) % location.partitionCount();
         instances.add(
             new InstanceId(
-                stageId, partitionIndex, location.partitionCount(), index, location.localCount()));
+                stageId,
+                partitionIndex,
+                location.partitionCount(),
+                index,
+                location.localCount(),
+                isOnlyProducerNode));
       }
     }
     for (ExchangeDefinition definition : definitions) {
@@ -194,14 +202,7 @@ public final class QueryExchanges implements AutoCloseable {
     if (producers.isLocal()) {
       FrameSender sender = openSender(channelId, consumers, producers.ownIndex());
       ends.outputs =
-          List.of(
-              createOutput(
-                  definition,
-                  producers.localCount(),
-                  !producers.hasRemoteNodes(),
-                  consumers,
-                  inbox,
-                  sender));
+          List.of(createOutput(definition, producers.localCount(), consumers, inbox, sender));
     }
   }
 
@@ -226,13 +227,13 @@ public final class QueryExchanges implements AutoCloseable {
     FrameSender sender =
         openSender(createChannelId(definition, producers.ownIndex()), consumers, 0);
     ends.outputs =
-        new ArrayList<>(List.of(createOutput(definition, 1, false, consumers, nodeRun, sender)));
+        new ArrayList<>(List.of(createOutput(definition, 1, consumers, nodeRun, sender)));
     ends.localRuns = new ArrayList<>();
     StageLocation merger = StageLocation.createSingle(service.getStreams().getLocalAddress(), true);
     for (int localIndex = 1; localIndex < producers.localCount(); localIndex++) {
       Inbox run = createInbox(definition, 1, 1, 1, producers.localCount());
       ends.localRuns.add(run);
-      ends.outputs.add(createOutput(definition, 1, false, merger, run, null));
+      ends.outputs.add(createOutput(definition, 1, merger, run, null));
     }
   }
 
@@ -255,18 +256,13 @@ public final class QueryExchanges implements AutoCloseable {
   private ExchangeOutput createOutput(
       ExchangeDefinition definition,
       int sinkCount,
-      boolean isOnlyProducer,
       StageLocation consumers,
       @Nullable Inbox inbox,
       @Nullable FrameSender sender) {
     ExchangeTargets targets =
         new ExchangeTargets(
-            definition.broadcast(),
-            definition.broadcastScan() != null,
-            new KeyUniqueness(isOnlyProducer && definition.isScanDriven(), sinkCount),
-            consumers,
-            inbox,
-            sender);
+            definition.broadcast(), definition.broadcastScan() != null, consumers, inbox, sender);
+
     return new ExchangeOutput(
         this::getBufferBytes, definition, sinkCount, targets, query.getMemory());
   }

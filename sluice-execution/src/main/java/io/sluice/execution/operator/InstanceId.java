@@ -5,12 +5,18 @@ package io.sluice.execution.operator;
  *
  * @param partitionIndex the position among the stage's {@code partitionCount} instances
  * @param localIndex the position among the stage's {@code localCount} instances on this node
+ * @param isOnOnlyProducerNode whether the stage's consumers get rows from no other node
  */
 public record InstanceId(
-    int stageId, int partitionIndex, int partitionCount, int localIndex, int localCount) {
+    int stageId,
+    int partitionIndex,
+    int partitionCount,
+    int localIndex,
+    int localCount,
+    boolean isOnOnlyProducerNode) {
 
   /** Creates the id of the only instance of a stage. */
   public static InstanceId createSingle(int stageId) {
-    return new InstanceId(stageId, 0, 1, 0, 1);
+    return new InstanceId(stageId, 0, 1, 0, 1, false);
   }
 }

@@ -45,6 +45,17 @@ public final class GroupWords {
     }
   }
 
+  /**
+   * Sets the bits of a range of {@code source} from {@code targetIndex} on, and clears them there.
+   */
+  public void moveBits(GroupWords source, int sourceIndex, int count, int targetIndex) {
+    for (int index = 0; index < count; index++) {
+      setLong(
+          targetIndex + index, getLong(targetIndex + index) | source.getLong(sourceIndex + index));
+      source.setLong(sourceIndex + index, 0);
+    }
+  }
+
   public void addLong(int index, long increment) {
     if (paged == null) {
       flat[index] += increment;

@@ -65,16 +65,34 @@ final class AggregationRunner {
   List<List<Value>> runInTwoSteps(List<Batch> input, int partitionCount) {
     List<Batch> states = new ArrayList<>();
     for (int partition = 0; partition < partitionCount; partition++) {
-      List<Batch> share = new ArrayList<>();
-      for (int index = partition; index < input.size(); index += partitionCount) {
-        share.add(input.get(index));
-      }
-      states.addAll(runStep(AggregateStep.PARTIAL, share));
+      states.addAll(runStep(AggregateStep.PARTIAL, selectShare(input, partition, partitionCount)));
     }
     return listRows(runStep(AggregateStep.FINAL, states));
   }
 
+  /** Deals the batches to the instances of a PARTIAL step on the only producer node. */
+  List<Batch> runPartialStage(List<Batch> input, int instanceCount) {
+    return runInstances(
+        AggregateStep.PARTIAL,
+        input,
+        IntStream.range(0, instanceCount)
+            .mapToObj(index -> new InstanceId(0, index, instanceCount, index, instanceCount, true))
+            .toList());
+  }
+
   List<Batch> runStep(AggregateStep step, List<Batch> input) {
+    return runInstances(step, input, List.of(InstanceId.createSingle(0)));
+  }
+
+  private static List<Batch> selectShare(List<Batch> input, int shareIndex, int shareCount) {
+    return IntStream.range(0, input.size())
+        .filter(index -> index % shareCount == shareIndex)
+        .mapToObj(input::get)
+        .toList();
+  }
+
+  private List<Batch> runInstances(
+      AggregateStep step, List<Batch> input, List<InstanceId> instances) {
     List<DataType> types = new ArrayList<>(keyIndexes.stream().map(inputTypes::get).toList());
     for (AggregateCall call : calls) {
       types.addAll(
@@ -90,8 +108,12 @@ final class AggregationRunner {
             new PlanNode.Aggregate(source, step, keyIndexes, calls, types),
             node ->
                 node == source
-                    ? _ -> new BatchListSource(input)
-                    : StageCompiler.compileNode(node)));
+                    ? context ->
+                        new BatchListSource(
+                            selectShare(
+                                input, context.getInstanceId().localIndex(), instances.size()))
+                    : StageCompiler.compileNode(node)),
+        instances);
     return output;
   }
 
@@ -109,7 +131,7 @@ final class AggregationRunner {
     return rows;
   }
 
-  private void runTree(OperatorTree tree) {
+  private void runTree(OperatorTree tree, List<InstanceId> instances) {
     Simulation simulation = new Simulation(1);
     SimulatedNode node = simulation.startNode(new NodeAddress("worker", 0), 1);
     MemoryPool pool = new MemoryPool(memoryBytes);
@@ -121,21 +143,26 @@ final class AggregationRunner {
         new QueryContext(List.of(), FormatSettings.DEFAULT, memory, group, node.getIoExecutor());
     query.registerService(SpillContext.class, spill);
     List<Optional<QueryException>> outcomes = new ArrayList<>();
-    new Driver(
-            tree,
-            query,
-            InstanceId.createSingle(0),
-            (_, failure) -> outcomes.add(Optional.ofNullable(failure)),
-            null)
-        .start();
-    assertThat(simulation.runUntil(() -> !outcomes.isEmpty(), Duration.ofHours(1))).isTrue();
+    for (InstanceId instance : instances) {
+      new Driver(
+              tree,
+              query,
+              instance,
+              (_, failure) -> outcomes.add(Optional.ofNullable(failure)),
+              null)
+          .start();
+    }
+    assertThat(simulation.runUntil(() -> outcomes.size() == instances.size(), Duration.ofHours(1)))
+        .isTrue();
     simulation.runFor(Duration.ofSeconds(10));
     memory.close();
     spilledBytes += spill.getWrittenBytes();
     assertThat(pool.getQueryBytes()).as("reserved bytes after the run").isZero();
     assertThat(space.getUsedBytes()).as("spill bytes after the run").isZero();
-    if (outcomes.getFirst().isPresent()) {
-      throw outcomes.getFirst().get();
+    for (Optional<QueryException> outcome : outcomes) {
+      if (outcome.isPresent()) {
+        throw outcome.get();
+      }
     }
   }
 
@@ -153,6 +180,7 @@ final class AggregationRunner {
       assertThat(input.getRowCount()).isBetween(1, Batch.MAX_ROW_COUNT);
       builder.appendBatch(input);
       output.add(builder.takeBatch());
+      output.getLast().setUniqueKeys(input.hasUniqueKeys());
       return null;
     }
   }

@@ -21,6 +21,7 @@ import io.sluice.plan.PlanNode.AggregateStep;
 import io.sluice.plan.SortKey;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -82,9 +83,12 @@ final class RandomAggregationTest {
         calls.stream()
             .filter(call -> !call.distinct() || AggregateCatalog.hasPartialState(call))
             .toList();
+    AggregationRunner runner = new AggregationRunner(TYPES, keyIndexes, mergeable);
+    List<List<Value>> expected = ReferenceAggregates.aggregateRows(rows, keyIndexes, mergeable);
+    assertSameRows(runner.runInTwoSteps(batches, 3), expected);
+    List<Batch> states = runner.runPartialStage(batches, random.nextInt(1, 6));
     assertSameRows(
-        new AggregationRunner(TYPES, keyIndexes, mergeable).runInTwoSteps(batches, 3),
-        ReferenceAggregates.aggregateRows(rows, keyIndexes, mergeable));
+        AggregationRunner.listRows(runner.runStep(AggregateStep.FINAL, states)), expected);
   }
 
   @ParameterizedTest
@@ -247,6 +251,47 @@ final class RandomAggregationTest {
           ReferenceAggregates.aggregateRows(
               AggregationRunner.listRows(batches), keyIndexes, calls));
     }
+  }
+
+  /** With two dictionaries, or too little memory for all bitmaps, some values remain lists. */
+  @ParameterizedTest
+  @CsvSource({"0, 1, 1024, true", "1, 1, 1024, true", "1, 2, 1024, false", "1, 1, 16, false"})
+  void combinesTheBitmapsOfInstancesIntoCounts(
+      int keyColumnCount, int dictionaryCount, long memoryMebibytes, boolean expectsCounts) {
+    Random random = new Random(1);
+    int instanceCount = 4;
+    List<Dictionary> dictionaries =
+        Stream.generate(() ->
+                new Dictionary(
+                    new Int64Vector(random.longs(0, 40_000).distinct().limit(30_000).toArray()),
+                    true))
+            .limit(dictionaryCount)
+            .toList();
+    List<Batch> batches = new ArrayList<>();
+    for (int batch = 0; batch < 3 * instanceCount; batch++) {
+      int firstKey = 5 * (batch % instanceCount);
+      Int64Vector keys =
+          new Int64Vector(random.longs(Batch.MAX_ROW_COUNT, firstKey, firstKey + 8).toArray());
+      DictionaryVector values = new DictionaryVector();
+      Arrays.setAll(
+          values.resetRows(dictionaries.get(batch % dictionaryCount), Batch.MAX_ROW_COUNT),
+          _ -> random.nextInt(30_000));
+      batches.add(new Batch(Batch.MAX_ROW_COUNT, new ColumnVector[] {keys, values}));
+    }
+    List<Integer> keyIndexes = List.of(SMALL_KEY).subList(0, keyColumnCount);
+    List<AggregateCall> calls =
+        List.of(
+            createCall("count", WIDE_KEY, true, false), createCall("sum", WIDE_KEY, false, false));
+    AggregationRunner runner =
+        new AggregationRunner(TYPES.subList(0, 2), keyIndexes, calls)
+            .limitMemory(memoryMebibytes << 20);
+
+    List<Batch> states = runner.runPartialStage(batches, instanceCount);
+
+    assertThat(states).allMatch(batch -> batch.hasUniqueKeys() == expectsCounts);
+    assertSameRows(
+        AggregationRunner.listRows(runner.runStep(AggregateStep.FINAL, states)),
+        ReferenceAggregates.aggregateRows(AggregationRunner.listRows(batches), keyIndexes, calls));
   }
 
   private static void assertSameRows(List<List<Value>> actual, List<List<Value>> expected) {

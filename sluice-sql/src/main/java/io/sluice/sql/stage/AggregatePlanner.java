@@ -143,16 +143,19 @@ final class AggregatePlanner {
   private Fragment removeDuplicates(Fragment input) {
     if (!calls.stream().allMatch(AggregateCall::distinct)
         || !input.columns().stream().allMatch(column -> column.type().hasBitwiseEquality())
-        || input.columns().isEmpty()) {
+        || input.columns().isEmpty()
+        || input.partitioning().colocates(input.columns())) {
       return input;
     }
-    return input.withNode(
+    return new Fragment(
         new PlanNode.Aggregate(
             input.node(),
             AggregateStep.PARTIAL,
             input.getIndexes(input.columns()),
             List.of(),
-            Expressions.getTypes(input.columns())));
+            Expressions.getTypes(input.columns())),
+        input.columns(),
+        Partitioning.createSharded(input.partitioning().shardKeys()));
   }
 
   private Fragment addTwoSteps(Fragment input, AggregateStep firstStep) {

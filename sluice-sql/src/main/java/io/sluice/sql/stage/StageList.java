@@ -16,13 +16,18 @@ import java.util.List;
  */
 final class StageList {
   private final List<Stage> stages = new ArrayList<>();
+  private final Topology.ShardUse shardUse;
+
+  StageList(Topology.ShardUse shardUse) {
+    this.shardUse = shardUse;
+  }
 
   /** Brings rows that agree on {@code keys} to one partition; without keys, all rows. */
   Fragment colocateRows(Fragment input, List<ColumnReference> keys) {
     if (input.partitioning().colocates(keys)) {
       return input;
     }
-    if (input.partitioning().hasShardKeyAmong(keys)) {
+    if (shardUse == Topology.ShardUse.ALL && input.partitioning().hasShardKeyAmong(keys)) {
       return addExchange(
           input,
           new Distribution.Hash(input.getIndexes(keys), true),

@@ -44,7 +44,7 @@ public final class StagePlanner {
   private final ColumnAllocator allocator;
   private final CardinalityEstimator estimator;
   private final Topology topology;
-  private final StageList stages = new StageList();
+  private final StageList stages;
   private final ScanPlanner scans;
   private final SpoolPlanner spools;
   private final Copartitioning copartitioning;
@@ -66,12 +66,14 @@ public final class StagePlanner {
     this.allocator = allocator;
     this.estimator = estimator;
     this.topology = topology;
+    this.stages = new StageList(topology.shardUse());
     this.copartitioning = new Copartitioning(estimator);
     Partitioning leafPartitioning =
         topology.isParallel() ? Partitioning.ARBITRARY : Partitioning.SINGLE;
     this.scans =
         new ScanPlanner(
-            leafPartitioning, topology.isSharded() ? estimator::findShardKeyIndex : _ -> -1);
+            leafPartitioning,
+            topology.shardUse() != Topology.ShardUse.NONE ? estimator::findShardKeyIndex : _ -> -1);
     this.spools = new SpoolPlanner(this, leafPartitioning);
   }
 

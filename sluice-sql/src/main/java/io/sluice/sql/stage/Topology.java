@@ -10,19 +10,31 @@ import java.util.Map;
  * @param isParallel false for one instance of one stage
  * @param workerCount if it is 1, the plan is valid only on one worker, whose instances share state
  * @param scanWorkerCount how many of the workers have splits
- * @param isSharded whether the plan is valid only if all scans of tables with a shard key read the
- *     rows with equal keys on one worker
  */
 public record Topology(
-    boolean isParallel, int workerCount, int scanWorkerCount, boolean isSharded) {
-  public static final Topology SINGLE_INSTANCE = new Topology(false, 1, 1, false);
-
-  public static Topology createParallel(int workerCount, int scanWorkerCount) {
-    return new Topology(true, workerCount, scanWorkerCount, false);
+    boolean isParallel, int workerCount, int scanWorkerCount, ShardUse shardUse) {
+  /**
+   * What a plan keeps on one worker, because all scans of tables with a shard key read the rows
+   * with equal keys there.
+   */
+  public enum ShardUse {
+    NONE,
+    /**
+     * Joins on the key, and its DISTINCT values. Groups and windows repartition among all workers.
+     */
+    JOINS,
+    /** Also the groups and window partitions that include the key. */
+    ALL
   }
 
-  public static Topology createSharded(int workerCount) {
-    return new Topology(true, workerCount, workerCount, workerCount > 1);
+  public static final Topology SINGLE_INSTANCE = new Topology(false, 1, 1, ShardUse.NONE);
+
+  public static Topology createParallel(int workerCount, int scanWorkerCount) {
+    return new Topology(true, workerCount, scanWorkerCount, ShardUse.NONE);
+  }
+
+  public static Topology createSharded(int workerCount, ShardUse shardUse) {
+    return new Topology(true, workerCount, workerCount, workerCount > 1 ? shardUse : ShardUse.NONE);
   }
 
   /**
@@ -30,8 +42,8 @@ public record Topology(
    * not apply here. A plan that uses shards is the nearest wherever it applies.
    */
   private double measureDistance(Topology other) {
-    if (other.isSharded) {
-      return isSharded ? 0 : Double.POSITIVE_INFINITY;
+    if (other.shardUse != ShardUse.NONE) {
+      return shardUse == other.shardUse ? 0 : Double.POSITIVE_INFINITY;
     }
     return isParallel == other.isParallel && (workerCount == 1) == (other.workerCount == 1)
         ? computeRatio(workerCount, other.workerCount)

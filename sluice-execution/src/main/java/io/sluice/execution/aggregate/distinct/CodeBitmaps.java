@@ -78,6 +78,48 @@ public final class CodeBitmaps extends CodePairs {
     return true;
   }
 
+  /** Returns how many of {@code count} groups, at least one, have the words of one step. */
+  public int limitGroupCount(int startGroup, int count) {
+    return hasBitmap(startGroup)
+        ? Math.clamp(COUNTED_WORDS_PER_STEP / wordsPerGroup, 1, count)
+        : count;
+  }
+
+  /**
+   * Moves the bits of {@code source}'s groups from {@code startGroup} on to {@code groups}, as far
+   * as the dictionary and the size of the bitmaps allow. No rows may be added afterwards.
+   */
+  public void moveBitmaps(CodeBitmaps source, int startGroup, GroupAssignment groups) {
+    if (wordCount == 0) {
+      codes.resetRows(source.codes.getDictionary(), 0);
+      wordsPerGroup = source.wordsPerGroup;
+    }
+    if (codes.getDictionary() != source.codes.getDictionary()) {
+      return;
+    }
+    for (int row = 0; row < groups.getRowCount() && source.hasBitmap(startGroup + row); row++) {
+      long endWord = (groups.getGroupIds()[row] + 1L) * wordsPerGroup;
+      if (endWord <= arena.getMaxArrayBytes() / Long.BYTES) {
+        wordCount = Math.max(wordCount, (int) endWord);
+        bitmaps.ensureLength(wordCount);
+        bitmaps.moveBits(
+            source.bitmaps,
+            (startGroup + row) * wordsPerGroup,
+            wordsPerGroup,
+            (int) endWord - wordsPerGroup);
+      }
+    }
+  }
+
+  /** Appends the bit counts of a range of groups, in the format of {@link DistinctLists}. */
+  public void appendCounts(int startGroup, int count, BytesVector target) {
+    for (int group = startGroup; group < startGroup + count; group++) {
+      DistinctLists.appendCount(
+          hasBitmap(group) ? countBits(group * wordsPerGroup, (group + 1) * wordsPerGroup) : 0,
+          target);
+    }
+  }
+
   @Override
   boolean readNextCodes(int maxCount) {
     if (cursor == wordCount) {
@@ -111,11 +153,7 @@ public final class CodeBitmaps extends CodePairs {
     for (int endIndex = Math.min(wordCount, cursor + COUNTED_WORDS_PER_STEP); cursor < endIndex; ) {
       int group = cursor / wordsPerGroup;
       int groupEndIndex = Math.min(endIndex, (group + 1) * wordsPerGroup);
-      long count = 0;
-      for (int index = cursor; index < groupEndIndex; index++) {
-        count += Long.bitCount(bitmaps.getLong(index));
-      }
-      sink.addCount(group, count);
+      sink.addCount(group, countBits(cursor, groupEndIndex));
       cursor = groupEndIndex;
     }
   }
@@ -152,6 +190,18 @@ public final class CodeBitmaps extends CodePairs {
       }
     }
     return lists.getRowCount();
+  }
+
+  private boolean hasBitmap(int group) {
+    return (long) group * wordsPerGroup < wordCount;
+  }
+
+  private long countBits(int startWord, int endWord) {
+    long count = 0;
+    for (int index = startWord; index < endWord; index++) {
+      count += Long.bitCount(bitmaps.getLong(index));
+    }
+    return count;
   }
 
   private int readCodes(int firstWord, int[] target, int startCount, int maxCount) {

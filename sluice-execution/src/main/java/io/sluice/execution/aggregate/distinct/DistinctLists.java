@@ -1,5 +1,6 @@
 package io.sluice.execution.aggregate.distinct;
 
+import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
@@ -13,7 +14,8 @@ import io.sluice.columnar.VectorRows;
 /**
  * The format of the PARTIAL state of a DISTINCT call: a byte string of non-NULL values, possibly
  * with duplicates. A value is its little-endian words, the high one first, or a length and its
- * bytes.
+ * bytes. In a batch with {@linkplain Batch#hasUniqueKeys unique keys}, the state is instead the
+ * number of distinct values.
  */
 public final class DistinctLists {
   private DistinctLists() {}
@@ -25,6 +27,15 @@ public final class DistinctLists {
       case INT128 -> 2 * Long.BYTES;
       case BYTES -> Integer.BYTES + LittleEndian.readInt(data, offset);
     };
+  }
+
+  public static long readCount(BytesVector states, int row) {
+    return LittleEndian.readLong(states.getData(), states.getOffset(row));
+  }
+
+  static void appendCount(long count, BytesVector target) {
+    LittleEndian.writeLong(target.reserveData(Long.BYTES), target.getDataLength(), count);
+    target.appendReserved(Long.BYTES);
   }
 
   /** Returns a bound on the encoded length of the values of {@code column}. */

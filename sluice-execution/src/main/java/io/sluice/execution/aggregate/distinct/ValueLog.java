@@ -68,6 +68,10 @@ public final class ValueLog {
     positions.ensureLength(count);
   }
 
+  public boolean isEmpty() {
+    return valueCount == 0;
+  }
+
   public boolean isFull() {
     // A change of dictionary hashes all wide values in one step.
     long maxCount = wideValues == null ? MAX_VALUE_COUNT : MAX_WIDE_VALUE_COUNT;
