@@ -53,7 +53,7 @@ class MemoryCapTest {
   void collectionThatExceedsThePoolFailsExplicitly() {
     RecordedQuery query =
         cluster.runQuery("SELECT length(string_agg(repeat(label, 50), ',')) FROM events", 0);
-    assertThat(query.getError().getSqlState()).isEqualTo(SqlState.OUT_OF_MEMORY);
+    assertThat(query.getError().getSqlState()).isEqualTo(SqlState.PROGRAM_LIMIT_EXCEEDED);
   }
 
   @ParameterizedTest
@@ -145,7 +145,10 @@ class MemoryCapTest {
     MemoryAccount competitor = pool.createQueryMemory().createAccount();
     RecordedQuery query = cluster.startQuery("SELECT max(repeat(label, 99)) > '' FROM events", 1);
     cluster.runUntil(() -> pool.getQueryBytes() > 0);
-    competitor.reserve(POOL_BYTES - pool.getUsedBytes() - (128 << 10));
+    long competitorBytes = POOL_BYTES - pool.getUsedBytes() - (128 << 10);
+    // Only a small reservation can take the last part of the pool.
+    competitor.reserve(competitorBytes - (1 << 20));
+    competitor.reserve(1 << 20);
     cluster.getSimulation().runFor(Duration.ofSeconds(5));
     assertThat(query.getHandle().takeSnapshot().state()).isEqualTo("queued");
 

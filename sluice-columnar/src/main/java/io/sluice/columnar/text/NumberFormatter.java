@@ -63,6 +63,9 @@ public final class NumberFormatter {
         digitCount--) {
       target.setLength(target.getLength() - (digitCount == 1 ? ".0" : "0").length());
     }
+    for (; digitCount < minScale; digitCount++) {
+      target.appendText(digitCount == 0 ? ".0" : "0");
+    }
     return digitCount;
   }
 

@@ -5,6 +5,7 @@ import io.sluice.columnar.Value;
 import io.sluice.columnar.decimal.DecimalTypes;
 import io.sluice.columnar.text.TextParser;
 import io.sluice.function.kernel.Registry;
+import io.sluice.function.kernel.Row;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
 import java.math.BigDecimal;
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * one value.
  */
 public final class NumberTemplateParser {
+  /** The display scale of a result of {@code to_number}. */
+  public static final String PARSE_SCALE = "to_number.scale";
+
   private final NumberTemplate template;
   private final int[] characters;
   private final StringBuilder digits = new StringBuilder();
@@ -37,17 +41,26 @@ public final class NumberTemplateParser {
 
   public static void registerFunctions(Registry registry) {
     registry.addRowFunction(
+        PARSE_SCALE + "(text, text) int4",
+        row ->
+            row.returnLong(
+                row.getLength(1) == 0
+                    ? 0
+                    : Math.clamp(parseRow(row).scale(), 0, DecimalTypes.QUOTIENT_SCALE)));
+    registry.addRowFunction(
         "to_number(text, text) numeric",
         NumberTemplateParser::getResultType,
         row -> {
           if (row.getLength(1) == 0) {
             row.returnNull();
           } else {
-            row.returnDecimal(
-                new NumberTemplateParser(NumberTemplate.getTemplate(row), row.getText(0))
-                    .parseNumber());
+            row.returnDecimal(parseRow(row));
           }
         });
+  }
+
+  private static BigDecimal parseRow(Row row) {
+    return new NumberTemplateParser(NumberTemplate.getTemplate(row), row.getText(0)).parseNumber();
   }
 
   private static DataType getResultType(

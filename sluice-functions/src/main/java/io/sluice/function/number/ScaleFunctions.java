@@ -61,7 +61,7 @@ public final class ScaleFunctions {
     registry.addRowFunction(
         TO_NUMBER + "(numeric, int4) jsonb",
         row -> {
-          formatDecimal(row, Math.max(row.getInt(1), 0));
+          formatDecimal(row, getScaleArgument(row));
           row.returnBuffer();
         });
     registry.addRowFunction(
@@ -76,7 +76,7 @@ public final class ScaleFunctions {
 
   /**
    * Writes the first argument to the row's buffer with at least {@code minScale} fractional digits,
-   * or all of its type's, and returns their number.
+   * and returns their number.
    */
   private static int formatDecimal(Row row, int minScale) {
     TextBuffer buffer = row.startBuffer();
@@ -84,6 +84,10 @@ public final class ScaleFunctions {
     return row.getPrepared(0, 0, NumberFormatter.class, _ -> new NumberFormatter(1))
         .appendDecimal(
             unscaled.getHigh(), unscaled.getLow(), row.getType(0).scale(), minScale, buffer);
+  }
+
+  private static int getScaleArgument(Row row) {
+    return Math.clamp(row.getInt(1), 0, DataType.MAX_DECIMAL_PRECISION);
   }
 
   /** The text is a valid number or JSON's null. */
@@ -123,6 +127,6 @@ public final class ScaleFunctions {
     long high = Math.clamp(unscaled.getHigh(), -MAX_PACKED_HIGH_WORD, MAX_PACKED_HIGH_WORD);
     row.returnWords(
         (high << SCALE_BITS) | (unscaled.getLow() >>> (Long.SIZE - SCALE_BITS)),
-        (unscaled.getLow() << SCALE_BITS) | Math.clamp(row.getInt(1), 0, row.getType(0).scale()));
+        (unscaled.getLow() << SCALE_BITS) | getScaleArgument(row));
   }
 }

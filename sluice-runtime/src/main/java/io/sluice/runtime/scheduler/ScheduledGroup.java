@@ -83,7 +83,7 @@ final class ScheduledGroup implements TaskGroup {
 
   @Override
   public boolean tryStartLongStep() {
-    return scheduler.tryStartLongStep();
+    return scheduler.tryStartLongStep() && !expedited;
   }
 
   @Override

@@ -38,7 +38,7 @@ public interface TaskGroup {
 
   /**
    * Returns whether the caller's current run may take many quanta. If not, the task must yield. Its
-   * next run may in either case.
+   * next run may in either case, unless the group is expedited.
    */
   boolean tryStartLongStep();
 

@@ -2,6 +2,9 @@ package io.sluice.sql.binder;
 
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.Value;
+import io.sluice.columnar.decimal.DecimalTypes;
+import io.sluice.function.number.NumberTemplateParser;
 import io.sluice.function.number.ScaleFunctions;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
@@ -179,12 +182,8 @@ final class DecimalScales {
       case FunctionNames.CAST -> isMarked(call) ? null : findCastCompanion(call);
       case "nullif" -> buildCompanion(call.getArgument(0));
       case "round", "trunc" ->
-          call.arguments().size() == 2
-                  && context.getParameters().readConstant(call.getArgument(1)) == null
-              ? limitScale(
-                  types.resolveCall("greatest", call.getArgument(1), TypeResolver.createInteger(0)),
-                  call)
-              : null;
+          call.arguments().size() == 2 ? findRoundedScale(call.getArgument(1)) : null;
+      case "to_number" -> types.resolveCall(NumberTemplateParser.PARSE_SCALE, call.arguments());
       case "+", "-", "%", "mod", "gcd", "lcm", "abs", "@", "*" -> combineScales(call);
       case FunctionNames.CASE, FunctionNames.COALESCE, "greatest", "least" -> chooseCompanion(call);
       default -> isArray(call) || call.name().equals("subscript") ? moveElements(call) : null;
@@ -217,22 +216,31 @@ final class DecimalScales {
             types.convertType(texts, DataType.createArray(DataType.TEXT)));
   }
 
+  private Expression findRoundedScale(Expression digitCount) {
+    return context.getParameters().readConstant(digitCount) instanceof Value.Int64(long count)
+        ? TypeResolver.createInteger(Math.clamp(count, 0, DataType.MAX_DECIMAL_PRECISION))
+        : limitScale(
+            types.resolveCall("greatest", digitCount, TypeResolver.createInteger(0)),
+            DataType.MAX_DECIMAL_PRECISION);
+  }
+
   private Expression combineScales(Call call) {
     List<Expression> scales = call.arguments().stream().map(this::buildCompanion).toList();
+    int maxScale = Math.max(call.type().scale(), DecimalTypes.QUOTIENT_SCALE);
     Expression scale =
         call.name().equals("*")
-            ? limitScale(types.resolveCall("+", scales), call)
+            ? limitScale(types.resolveCall("+", scales), maxScale)
             : types.resolveCall("greatest", scales);
     if (!scales.stream().allMatch(Constant.class::isInstance)) {
       return scale;
     }
     LongStream values = scales.stream().mapToLong(each -> ((Constant) each).value().toLong());
     long value = call.name().equals("*") ? values.sum() : values.max().orElseThrow();
-    return TypeResolver.createInteger((int) Math.min(value, call.type().scale()));
+    return TypeResolver.createInteger((int) Math.min(value, maxScale));
   }
 
-  private Expression limitScale(Expression scale, Expression value) {
-    return types.resolveCall("least", scale, getTypeScale(value));
+  private Expression limitScale(Expression scale, int maxScale) {
+    return types.resolveCall("least", scale, TypeResolver.createInteger(maxScale));
   }
 
   /** Returns the companion of the argument that {@code choice} returns. */
