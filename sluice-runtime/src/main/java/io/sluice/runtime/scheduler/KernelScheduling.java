@@ -36,6 +36,8 @@ public final class KernelScheduling {
   private static final int NICE_INCREMENT = 10;
 
   private static final int MAX_NICE = 19;
+  private static final long CALLING_THREAD = 0;
+  private static final int SCHED_BATCH = 3;
   private static final int SCHED_IDLE = 5;
   private static final int ATTRIBUTES_BYTES = 48;
   private static final int POLICY_OFFSET = 4;
@@ -61,7 +63,7 @@ public final class KernelScheduling {
    * their quantum. Its share of the CPU does not change. Kernels before 6.12 ignore this.
    */
   public static void requestShortQuantum() {
-    updateAttributes(
+    updateAttributes(CALLING_THREAD,
         attributes -> attributes.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, SHORT_QUANTUM_NANOS));
   }
 
@@ -71,6 +73,16 @@ public final class KernelScheduling {
    */
   public static void lowerPriority() {
     addNice(NICE_INCREMENT);
+  }
+
+  /** Leaves the calling thread 2% of a core that a foreground thread also wants. */
+  public static void requestLowestPriority() {
+    addNice(MAX_NICE);
+  }
+
+  /** Keeps the thread with the kernel's {@code threadId} from preempting others when it wakes. */
+  public static void requestBatchPolicy(long threadId) {
+    setPolicy(threadId, SCHED_BATCH);
   }
 
   /** Keeps nearly the normal priority; see {@link CpuContentionMonitor} for the difference. */
@@ -86,7 +98,7 @@ public final class KernelScheduling {
   static BitSet getAllowedCores() {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment mask = arena.allocate(CORE_MASK_BYTES, Long.BYTES);
-      tryCallKernel(SystemCalls::getAffinity, 0, CORE_MASK_BYTES, mask.address());
+      tryCallKernel(SystemCalls::getAffinity, CALLING_THREAD, CORE_MASK_BYTES, mask.address());
       return BitSet.valueOf(mask.toArray(ValueLayout.JAVA_LONG));
     }
   }
@@ -99,30 +111,33 @@ public final class KernelScheduling {
   static void requestIdlePriority() {
     lowerPriority();
     if (usesIdlePriority()) {
-      updateAttributes(
-          attributes -> attributes.set(ValueLayout.JAVA_INT, POLICY_OFFSET, SCHED_IDLE));
+      setPolicy(CALLING_THREAD, SCHED_IDLE);
     }
   }
 
+  private static void setPolicy(long threadId, int policy) {
+    updateAttributes(threadId, attributes -> attributes.set(ValueLayout.JAVA_INT, POLICY_OFFSET, policy));
+  }
+
   private static void addNice(int increment) {
-    updateAttributes(attributes -> {
+    updateAttributes(CALLING_THREAD, attributes -> {
       int nice = attributes.get(ValueLayout.JAVA_INT, NICE_OFFSET) + increment;
       attributes.set(ValueLayout.JAVA_INT, NICE_OFFSET, Math.min(nice, MAX_NICE));
     });
   }
 
-  /** Applies {@code update} to the calling thread's {@code struct sched_attr}. */
-  private static void updateAttributes(Consumer<MemorySegment> update) {
+  /** Applies {@code update} to a thread's {@code struct sched_attr}. */
+  private static void updateAttributes(long threadId, Consumer<MemorySegment> update) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
-      if (tryCallKernel(SystemCalls::getAttributes, 0, attributes.address(), ATTRIBUTES_BYTES)) {
+      if (tryCallKernel(SystemCalls::getAttributes, threadId, attributes.address(), ATTRIBUTES_BYTES)) {
         update.accept(attributes);
-        tryCallKernel(SystemCalls::setAttributes, 0, attributes.address(), 0);
+        tryCallKernel(SystemCalls::setAttributes, threadId, attributes.address(), 0);
       }
     }
   }
 
-  /** Makes a system call for a thread, of which 0 is the calling one. Returns its success. */
+  /** Makes a system call for a thread, and returns its success. */
   @CanIgnoreReturnValue
   private static boolean tryCallKernel(
       ToLongFunction<SystemCalls> call, long threadId, long firstArgument, long secondArgument) {

@@ -3,7 +3,8 @@ package io.sluice.server.cli;
 import io.sluice.server.config.NodeOptions;
 import io.sluice.server.launcher.JvmOptions;
 import io.sluice.server.monitoring.LogConfigurator;
-import io.sluice.server.node.HeapPretoucher;
+import io.sluice.server.node.HeapSizer;
+import io.sluice.server.node.JvmThreads;
 import io.sluice.server.node.SluiceNode;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
@@ -42,7 +43,8 @@ final class NodeCommand implements Callable<Integer> {
     }
     LogConfigurator.setLevel(options.common.logLevel);
     SluiceNode node = SluiceNode.startNode(options);
-    HeapPretoucher.startThreads(Math.ceilDiv(options.threadCount, 4));
+    JvmThreads.disableWakeUpPreemption();
+    HeapSizer.startSizing(options.threadCount);
     CountDownLatch stopped = new CountDownLatch(1);
     Runtime.getRuntime()
         .addShutdownHook(

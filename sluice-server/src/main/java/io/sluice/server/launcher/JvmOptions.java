@@ -68,7 +68,7 @@ public final class JvmOptions {
             && layout.heapBytes() >= CONCURRENT_COLLECTOR_HEAP_BYTES;
     if (usesZgc) {
       Collections.addAll(
-          options, "-XX:+UseZGC", "-Xms256m", "-XX:-ZUncommit", "-XX:TrimNativeHeapInterval=5000");
+          options, "-XX:+UseZGC", "-Xms256m", "-XX:-ZUncommit", "-XX:TrimNativeHeapInterval=30000");
     } else {
       // The cache holds compressed pointers, which ZGC does not use.
       options.addAll(AotCache.listJvmOptions());
