@@ -63,7 +63,8 @@ public final class KernelScheduling {
    * their quantum. Its share of the CPU does not change. Kernels before 6.12 ignore this.
    */
   public static void requestShortQuantum() {
-    updateAttributes(CALLING_THREAD,
+    updateAttributes(
+        CALLING_THREAD,
         attributes -> attributes.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, SHORT_QUANTUM_NANOS));
   }
 
@@ -116,21 +117,25 @@ public final class KernelScheduling {
   }
 
   private static void setPolicy(long threadId, int policy) {
-    updateAttributes(threadId, attributes -> attributes.set(ValueLayout.JAVA_INT, POLICY_OFFSET, policy));
+    updateAttributes(
+        threadId, attributes -> attributes.set(ValueLayout.JAVA_INT, POLICY_OFFSET, policy));
   }
 
   private static void addNice(int increment) {
-    updateAttributes(CALLING_THREAD, attributes -> {
-      int nice = attributes.get(ValueLayout.JAVA_INT, NICE_OFFSET) + increment;
-      attributes.set(ValueLayout.JAVA_INT, NICE_OFFSET, Math.min(nice, MAX_NICE));
-    });
+    updateAttributes(
+        CALLING_THREAD,
+        attributes -> {
+          int nice = attributes.get(ValueLayout.JAVA_INT, NICE_OFFSET) + increment;
+          attributes.set(ValueLayout.JAVA_INT, NICE_OFFSET, Math.min(nice, MAX_NICE));
+        });
   }
 
   /** Applies {@code update} to a thread's {@code struct sched_attr}. */
   private static void updateAttributes(long threadId, Consumer<MemorySegment> update) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
-      if (tryCallKernel(SystemCalls::getAttributes, threadId, attributes.address(), ATTRIBUTES_BYTES)) {
+      if (tryCallKernel(
+          SystemCalls::getAttributes, threadId, attributes.address(), ATTRIBUTES_BYTES)) {
         update.accept(attributes);
         tryCallKernel(SystemCalls::setAttributes, threadId, attributes.address(), 0);
       }

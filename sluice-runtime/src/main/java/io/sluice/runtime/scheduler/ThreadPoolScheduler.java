@@ -50,6 +50,12 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
   /** While readings of the clock are this close, only every fourth step reads it. */
   private static final long SHORT_STEP_NANOS = 10_000;
 
+  /**
+   * Linux passes over a thread that has exceeded its share, even for one of idle priority, and
+   * reconsiders only at the next timer tick. Background threads ask it to do so at this interval.
+   */
+  private static final long KERNEL_YIELD_INTERVAL_NANOS = 100_000;
+
   private static final long NOT_SUSPENDED = -1;
 
   private final long quantumNanos;
@@ -269,8 +275,12 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
       boolean hasExpired = nanos - deadlineNanos > 0;
       untimedStepCount = !hasExpired && nanos - lastClockNanos < SHORT_STEP_NANOS ? 3 : 0;
       lastClockNanos = nanos;
+      handleClockReading(nanos);
       return hasExpired;
     }
+
+    /** Called between two steps, whenever {@link #shouldYield} has read the clock. */
+    void handleClockReading(long nanos) {}
 
     boolean runsGroup(ScheduledGroup group) {
       return turn.task != null && turn.task.group == group;
@@ -393,6 +403,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     private final ThreadMXBean threadClocks = ManagementFactory.getThreadMXBean();
     private long totalCpuNanos;
     private boolean wasPreempted;
+    private long lastKernelYieldNanos;
 
     BackgroundThread(int index) {
       super("sluice-background-" + index);
@@ -417,6 +428,15 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
         idleBackgroundThreads.addLast(this);
       }
       return claimForegroundThread();
+    }
+
+    @Override
+    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the yield.
+    void handleClockReading(long nanos) {
+      if (nanos - lastKernelYieldNanos > KERNEL_YIELD_INTERVAL_NANOS) {
+        lastKernelYieldNanos = nanos;
+        Thread.yield();
+      }
     }
 
     /** Leaves out the time for which the kernel has preempted this thread. */

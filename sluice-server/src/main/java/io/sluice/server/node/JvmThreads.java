@@ -13,7 +13,8 @@ import org.slf4j.LoggerFactory;
 public final class JvmThreads {
   private static final Logger LOGGER = LoggerFactory.getLogger(JvmThreads.class);
   private static final Path THREADS_DIRECTORY = Path.of("/proc/self/task");
-  private static final Pattern NAME_PREFIX = Pattern.compile("C[12] Compiler|ZWorker|ZDirector|ZDriver");
+  private static final Pattern NAME_PREFIX =
+      Pattern.compile("C[12] Compiler|ZWorker|ZDirector|ZDriver");
 
   private JvmThreads() {}
 
