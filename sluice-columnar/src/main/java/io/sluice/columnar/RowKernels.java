@@ -74,18 +74,19 @@ public final class RowKernels {
     return listNegativeRows(rows, rowCount, rows);
   }
 
-  /** Lists the rows whose value, which is 0 or 1, is 1, and returns their number. */
-  public static int listTrueRows(long[] values, int rowCount, int[] rows) {
+  /** Lists the rows whose value, which is not negative, is positive, and returns their number. */
+  public static int listPositiveRows(long[] values, int rowCount, int[] rows) {
     int row = 0;
     for (; IS_ENABLED && row <= rowCount - LONGS.length(); row += LONGS.length()) {
       ((IntVector)
               LongVector.fromArray(LONGS, values, row)
+                  .min(1)
                   .convertShape(VectorOperators.L2I, HALF_INTS, 0))
           .neg()
           .intoArray(rows, row);
     }
     for (; row < rowCount; row++) {
-      rows[row] = -(int) values[row];
+      rows[row] = (int) (-values[row] >> 63);
     }
     return listNegativeRows(rows, rowCount, rows);
   }

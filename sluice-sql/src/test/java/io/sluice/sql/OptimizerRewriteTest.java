@@ -81,13 +81,34 @@ class OptimizerRewriteTest {
           grouping set reduction | SELECT sum(v) FROM facts GROUP BY GROUPING SETS ((k, t), (k)) | Aggregate(Expand(Aggregate(facts[0])))
               subplan sharing | WITH s AS (SELECT max(v) m FROM facts) SELECT a.m + b.m FROM s a, s b | Union(SpoolWrite(Aggregate(facts[0])), INNER(SpoolRead(), SpoolRead()))
               top-N | SELECT v FROM facts ORDER BY v LIMIT 5 | Limit(Sort(facts[0]))
-              rank filter | SELECT DISTINCT ON (k) v FROM facts ORDER BY k, t | Sort(Filter(Window(Sort(RankFilter(facts[0])))))
+              rank filter | SELECT v FROM (SELECT v, row_number() OVER (PARTITION BY k ORDER BY t) n FROM facts) s WHERE n = 2 | Filter(Window(Sort(RankFilter(facts[0]))))
+              first rows by aggregation | SELECT v FROM (SELECT v, row_number() OVER (PARTITION BY k ORDER BY t) n FROM facts) s WHERE n = 1 | Filter(Aggregate(facts[0]))
+              DISTINCT ON by aggregation | SELECT DISTINCT ON (k) v FROM facts ORDER BY k, t | Sort(Filter(Aggregate(facts[0])))
+              no aggregation for tied ranks | SELECT v FROM (SELECT v, rank() OVER (PARTITION BY k ORDER BY t) n FROM facts) s WHERE n = 1 | Filter(Window(Sort(RankFilter(facts[0]))))
+              no aggregation if equal values may differ | SELECT DISTINCT ON (k) v::float8 FROM facts ORDER BY k, t | Sort(Filter(Window(Sort(RankFilter(facts[0])))))
               no sort of generated rows | SELECT n FROM generate_series(1, 9) n WHERE n > 2 LIMIT 5 | Limit(Filter(TableFunction(ValuesList())))
           """)
   void producesTheExpectedPlan(String rewrite, String sql, String expectedOutline) {
     assertThat(outlineNode(planQuery(sql).getFinalStage().root()))
         .as(rewrite)
         .isEqualTo(expectedOutline);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "count(DISTINCT CASE WHEN k = 1 THEN v END), true",
+    "min(CASE WHEN k = 1 THEN t END), true",
+    "sum(CASE WHEN k = 1 THEN v ELSE 0 END), false",
+    "array_agg(CASE WHEN k = 1 THEN v END), false"
+  })
+  void turnsCaseIntoAFilterIfTheCallIgnoresNulls(String call, boolean expectsFilter) {
+    assertThat(
+            planQuery("SELECT " + call + " FROM facts")
+                .getFinalStage()
+                .listNodes(PlanNode.Aggregate.class))
+        .flatMap(PlanNode.Aggregate::calls)
+        .map(each -> each.filter() != null)
+        .containsExactly(expectsFilter);
   }
 
   @Test

@@ -95,7 +95,7 @@ class StagePlanningTest {
         .containsExactly((expected + " result").split(" "));
   }
 
-  static OptimizedQuery planQuery(String sql) {
+  private static OptimizedQuery planQuery(String sql) {
     PlanRequest<?> request =
         new PlanRequest<>(
             sql, List.of(), List.of(), StatementPlannerTest.UNRESTRICTED, CATALOG.getSnapshot(), 0);

@@ -31,6 +31,14 @@ final class AggregateOperator implements MergingAggregation {
   /** Partitions that are still too large at this level consist of single huge groups. */
   private static final int MAX_SPILL_LEVEL = 8;
 
+  /**
+   * Clearing and emitting one call's state of an empty group costs as much as looking up this many
+   * rows.
+   */
+  private static final int MIN_ROWS_PER_STATE = 2;
+
+  private static final int MAX_STATE_BYTES = 2 * Long.BYTES;
+
   private final AggregationPlan plan;
   private final OperatorContext context;
   private final int level;
@@ -44,6 +52,7 @@ final class AggregateOperator implements MergingAggregation {
   private @Nullable StateBatch inputState;
   private @Nullable Batch output;
   private @Nullable OutputCopier outputCopier;
+  private @Nullable EmptyGroupFilter emptyGroupFilter;
   private boolean spilling;
   private boolean hasUniqueKeys;
   private int distinctInputIndex;
@@ -65,6 +74,9 @@ final class AggregateOperator implements MergingAggregation {
       output = getTable().convertToResults(input);
       input = null;
       return OperatorStatus.HAS_OUTPUT;
+    }
+    if (input != null && table == null && spill == null && plan.rowCountIndex >= 0) {
+      tryUseCodesAsGroups(input);
     }
     if (input != null) {
       boolean added =
@@ -95,8 +107,8 @@ final class AggregateOperator implements MergingAggregation {
       case READING_INPUT -> OperatorStatus.NEEDS_INPUT;
       case FINISHING_INPUT -> finishTable();
       case FOLDING_PAIRS -> foldPairs();
-      case EMITTING_TABLE -> emitTable();
-      case MERGING_STATES -> mergeStates();
+      case EMITTING_TABLE -> removeEmptyGroups(emitTable());
+      case MERGING_STATES -> removeEmptyGroups(mergeStates());
     };
   }
 
@@ -142,9 +154,36 @@ final class AggregateOperator implements MergingAggregation {
     if (outputCopier != null) {
       outputCopier.releaseMemory();
     }
+    if (emptyGroupFilter != null) {
+      emptyGroupFilter.releaseMemory();
+    }
     if (spill != null) {
       spill.close();
     }
+  }
+
+  private void tryUseCodesAsGroups(Batch firstBatch) {
+    // A short batch suggests that an operator below has dropped rows.
+    long rowCount = context.getExpectedRowCount() * firstBatch.getRowCount() / Batch.MAX_ROW_COUNT;
+    long maxGroupCount =
+        Math.min(
+            rowCount / ((long) MIN_ROWS_PER_STATE * plan.specs.length),
+            arena.getMaxArrayBytes() / MAX_STATE_BYTES / plan.specs.length);
+    if (getTable().tryAddAllGroups(firstBatch, (int) maxGroupCount)) {
+      emptyGroupFilter =
+          new EmptyGroupFilter(
+              plan.rowCountIndex,
+              plan.keyIndexes.length + plan.specs.length,
+              context.createMemoryAccount());
+    }
+  }
+
+  private OperatorStatus removeEmptyGroups(OperatorStatus status) {
+    if (status != OperatorStatus.HAS_OUTPUT || emptyGroupFilter == null) {
+      return status;
+    }
+    output = emptyGroupFilter.filterResults(getOutput());
+    return output == null ? OperatorStatus.IN_PROGRESS : status;
   }
 
   private boolean shouldSpill() {

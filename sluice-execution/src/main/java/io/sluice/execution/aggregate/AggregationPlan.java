@@ -73,6 +73,12 @@ public final class AggregationPlan implements OperatorFactory {
   /** Whether a batch of states with unique keys can become results in one step, without a table. */
   final boolean convertsUniqueStates;
 
+  /**
+   * The output column of {@code count(*)}, if groups without rows are cheap and it reveals them;
+   * else -1.
+   */
+  final int rowCountIndex;
+
   /** Whether there are DISTINCT inputs, and only the number of their values matters. */
   final boolean countsDistinctValues;
 
@@ -102,6 +108,11 @@ public final class AggregationPlan implements OperatorFactory {
             .equals(List.of("count"));
     this.readsStates = readsStates;
     this.writesStates = writesStates;
+    int countCall = calls.indexOf(AggregateCall.createPlain("count", DataType.BIGINT));
+    this.rowCountIndex =
+        countCall >= 0 && convertsUniqueStates && !readsStates && !writesStates
+            ? keyTypes.size() + countCall
+            : -1;
     this.resultTypes = calls.stream().map(AggregateCall::type).toList();
     this.specs = new AggregateSpec[calls.size()];
     this.distinctCalls = new boolean[calls.size()];

@@ -56,12 +56,16 @@ abstract sealed class AggregationTable permits CompleteTable, PartialTable {
     return grouper.getGroupCount();
   }
 
+  /**
+   * Before the first batch, tries to create a group for each possible key; see {@link KeyGrouper}.
+   */
+  final boolean tryAddAllGroups(Batch batch, int maxGroupCount) {
+    return grouper.tryAddAllGroups(loadKeys(batch, plan.keyIndexes), maxGroupCount);
+  }
+
   /** Groups the rows of {@code batch} by the columns that {@code keyIndexes} starts with. */
   final boolean assignGroups(Batch batch, int[] keyIndexes) {
-    for (int key = 0; key < keyCount; key++) {
-      keys[key] = batch.getColumn(keyIndexes[key]);
-    }
-    boolean assigned = grouper.assignGroups(keys, batch.getRowCount());
+    boolean assigned = grouper.assignGroups(loadKeys(batch, keyIndexes), batch.getRowCount());
     ensureGroupCount(getGroupCount());
     return assigned;
   }
@@ -121,6 +125,13 @@ abstract sealed class AggregationTable permits CompleteTable, PartialTable {
 
   /** Adds values, which have passed the FILTER of a DISTINCT input, to the assigned groups. */
   abstract boolean addDistinctInput(int inputIndex, ColumnVector[] values);
+
+  private ColumnVector[] loadKeys(Batch batch, int[] keyIndexes) {
+    for (int key = 0; key < keyCount; key++) {
+      keys[key] = batch.getColumn(keyIndexes[key]);
+    }
+    return keys;
+  }
 
   /** Merges the states of the calls without DISTINCT, which start at {@code stateIndexes}. */
   final void mergePlainCalls(Batch batch, int[] stateIndexes) {

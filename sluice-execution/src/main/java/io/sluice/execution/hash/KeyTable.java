@@ -42,6 +42,9 @@ public final class KeyTable {
   /** Holds all keys for as long as one of their columns determines the others. */
   private @Nullable DependentKeys dependentKeys;
 
+  /** Holds all keys, if the caller has permitted that, for as long as the dictionaries last. */
+  private @Nullable DirectKeys directKeys;
+
   private boolean hasInput;
   private boolean dependencyTried;
 
@@ -70,11 +73,29 @@ public final class KeyTable {
   }
 
   /**
+   * Before the first insertion, tries to add every combination of the entries of the dictionaries
+   * of {@code keys}, if there are at most {@code maxKeyCount}. Rows then need no lookup.
+   */
+  public boolean tryAddAllKeys(ColumnVector[] keys, int maxKeyCount) {
+    directKeys = DirectKeys.tryCreate(keys, layouts.length, maxKeyCount);
+    keyCount = directKeys == null ? 0 : directKeys.getKeyCount();
+    return directKeys != null;
+  }
+
+  /**
    * Writes the id of each row to {@code ids}, adding the keys that are absent. Returns false after
    * a bounded amount of preparatory work; the caller then repeats the call with the same rows.
    */
   public boolean insertKeys(ColumnVector[] keys, int rowCount, int[] ids) {
     trackDictionaries(keys);
+    if (directKeys != null) {
+      if (directKeys.matchesDictionaries(dictionaries)) {
+        directKeys.computeIds(keys, rowCount, ids);
+        return true;
+      }
+      directKeys = hashDeferredKeys() ? null : directKeys;
+      return false;
+    }
     if (dependentKeys != null) {
       return insertDependentKeys(dependentKeys, keys, rowCount, ids);
     }
@@ -100,6 +121,10 @@ public final class KeyTable {
    * valid until the next call of any method.
    */
   public void readKeys(int[] ids, int count, ColumnVector[] target) {
+    if (directKeys != null) {
+      directKeys.readKeys(ids, count, target);
+      return;
+    }
     if (retiredKeys != null) {
       retiredKeys.readKeys(ids, count, target);
       return;

@@ -44,6 +44,7 @@ public final class Driver implements Task, OperatorContext {
   private boolean opened;
   private int remainingLongRunCount;
   private long outputRowCount;
+  private long expectedRowCount;
   private boolean hasEnded;
   private volatile @Nullable InstanceProfile profile;
   private volatile boolean cancelled;
@@ -141,6 +142,16 @@ public final class Driver implements Task, OperatorContext {
   @Override
   public @Nullable ScanFilter getScanFilter(int filterId) {
     return scanFilters == null ? null : scanFilters.get(filterId);
+  }
+
+  @Override
+  public void setExpectedRowCount(long rowCount) {
+    expectedRowCount = rowCount;
+  }
+
+  @Override
+  public long getExpectedRowCount() {
+    return expectedRowCount;
   }
 
   @Override

@@ -23,6 +23,14 @@ public interface OperatorContext {
   /** Returns the filter that an operator above the calling scan has published, if any. */
   @Nullable ScanFilter getScanFilter(int filterId);
 
+  /** Records how many rows the instance's running scan expects to return; 0 once it has ended. */
+  default void setExpectedRowCount(long rowCount) {}
+
+  /** Returns the latest value of {@link #setExpectedRowCount}, or 0. */
+  default long getExpectedRowCount() {
+    return 0;
+  }
+
   /** Creates an account, which the operator releases in {@link Operator#close}. */
   default MemoryAccount createMemoryAccount() {
     return getQuery().getMemory().createAccount();

@@ -164,6 +164,7 @@ final class ScanOperator implements Operator {
 
     void close() {
       gate.admitAllReaders();
+      context.setExpectedRowCount(0);
       scan.reportRequests(inputs.getCounters());
       scan.closeCursor(cursor);
 
@@ -255,6 +256,13 @@ final class ScanOperator implements Operator {
     }
 
     private void decodeOutput() {
+      if (output.getRowCount() == 0) {
+        context.setExpectedRowCount(
+            scan.getEstimatedRowCount()
+                * outputRows.getRowCount()
+                / (outputRows.getLastRow() - outputRows.getFirstRow() + 1)
+                / context.getInstanceId().localCount());
+      }
       output.setRowCount(outputRows.getRowCount());
       for (int position = 0; position < output.getColumnCount(); position++) {
         output.setColumn(position, decoder.readColumn(position, outputRows));

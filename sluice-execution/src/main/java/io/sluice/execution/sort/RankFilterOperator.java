@@ -7,6 +7,7 @@ import io.sluice.columnar.Layout;
 import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.Value;
 import io.sluice.execution.hash.KeyTable;
+import io.sluice.execution.operator.BatchSelection;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorFactory;

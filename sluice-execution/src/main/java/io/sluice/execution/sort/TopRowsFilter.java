@@ -3,6 +3,7 @@ package io.sluice.execution.sort;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.Layout;
+import io.sluice.execution.operator.BatchSelection;
 import io.sluice.execution.operator.ScanFilter;
 import io.sluice.plan.SortKey;
 import java.util.Arrays;

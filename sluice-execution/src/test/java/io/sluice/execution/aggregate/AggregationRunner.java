@@ -11,6 +11,7 @@ import io.sluice.execution.StageCompiler;
 import io.sluice.execution.operator.BatchListSource;
 import io.sluice.execution.operator.Driver;
 import io.sluice.execution.operator.InstanceId;
+import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorTree;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.operator.StreamingOperator;
@@ -109,9 +110,10 @@ final class AggregationRunner {
             node ->
                 node == source
                     ? context ->
-                        new BatchListSource(
+                        createSource(
                             selectShare(
-                                input, context.getInstanceId().localIndex(), instances.size()))
+                                input, context.getInstanceId().localIndex(), instances.size()),
+                            context)
                     : StageCompiler.compileNode(node)),
         instances);
     return output;
@@ -129,6 +131,12 @@ final class AggregationRunner {
       }
     }
     return rows;
+  }
+
+  /** Overestimates the rows, so that small inputs use codes as group ids too. */
+  private static BatchListSource createSource(List<Batch> input, OperatorContext context) {
+    context.setExpectedRowCount(1 << 24);
+    return new BatchListSource(input);
   }
 
   private void runTree(OperatorTree tree, List<InstanceId> instances) {

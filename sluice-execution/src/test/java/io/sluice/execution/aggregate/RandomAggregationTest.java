@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -239,18 +240,49 @@ final class RandomAggregationTest {
       }
       batches.add(new Batch(Batch.MAX_ROW_COUNT, columns));
     }
-    List<AggregateCall> calls =
+    List<AggregateCall> distinctCalls =
         List.of(
             createCall("count", WIDE_KEY, true, false),
             createCall("sum", WIDE_KEY, true, false),
             createCall("sum", WIDE_KEY, false, false));
 
-    for (List<Integer> keyIndexes : List.of(List.of(SMALL_KEY), List.of(SMALL_KEY, WIDE_KEY))) {
-      assertSameRows(
-          new AggregationRunner(types, keyIndexes, calls).runSingle(batches),
-          ReferenceAggregates.aggregateRows(
-              AggregationRunner.listRows(batches), keyIndexes, calls));
+    List<AggregateCall> plainCalls =
+        List.of(
+            createCall("sum", WIDE_KEY, false, false),
+            AggregateCall.createPlain("count", DataType.BIGINT));
+    for (List<AggregateCall> calls : List.of(distinctCalls, plainCalls)) {
+      for (List<Integer> keyIndexes : List.of(List.of(SMALL_KEY), List.of(SMALL_KEY, WIDE_KEY))) {
+        assertSameRows(
+            new AggregationRunner(types, keyIndexes, calls).runSingle(batches),
+            ReferenceAggregates.aggregateRows(
+                AggregationRunner.listRows(batches), keyIndexes, calls));
+      }
     }
+  }
+
+  @Test
+  void omitsUnusedCodesAfterASpill() {
+    DictionaryVector encoded = new DictionaryVector();
+    encoded.resetRows(
+        new Dictionary(new Int64Vector(new long[] {-1, -2, 5}), true), Batch.MAX_ROW_COUNT);
+    List<Batch> batches =
+        new ArrayList<>(List.of(new Batch(Batch.MAX_ROW_COUNT, new ColumnVector[] {encoded})));
+    for (long start = 0; start < 400_000; start += Batch.MAX_ROW_COUNT) {
+      batches.add(
+          new Batch(
+              Batch.MAX_ROW_COUNT,
+              new ColumnVector[] {
+                new Int64Vector(LongStream.range(start, start + Batch.MAX_ROW_COUNT).toArray())
+              }));
+    }
+    List<AggregateCall> calls = List.of(AggregateCall.createPlain("count", DataType.BIGINT));
+    AggregationRunner runner =
+        new AggregationRunner(List.of(DataType.BIGINT), List.of(0), calls).limitMemory(6 << 20);
+
+    assertSameRows(
+        runner.runSingle(batches),
+        ReferenceAggregates.aggregateRows(AggregationRunner.listRows(batches), List.of(0), calls));
+    assertThat(runner.getSpilledBytes()).isPositive();
   }
 
   /** With two dictionaries, or too little memory for all bitmaps, some values remain lists. */

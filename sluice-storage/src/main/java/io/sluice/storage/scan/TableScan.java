@@ -155,6 +155,10 @@ public final class TableScan {
     return isDescending;
   }
 
+  public long getEstimatedRowCount() {
+    return estimatedRowCount;
+  }
+
   public ScanConditions getConditions() {
     return conditions;
   }

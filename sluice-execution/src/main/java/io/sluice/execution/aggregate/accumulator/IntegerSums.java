@@ -101,10 +101,30 @@ final class IntegerSums {
         flat[2 * ids[row] + 1]++;
       }
     } else {
-      for (int row = 0; row < rowCount; row++) {
+      for (int row = addUntilOverflow(values, ids, rowCount); row < rowCount; row++) {
         addWord(ids[row], values[row], 1);
       }
     }
+  }
+
+  /** Returns the first row that was not added. */
+  private int addUntilOverflow(long[] values, int[] ids, int rowCount) {
+    long[] flat = words.findFlatArray();
+    int row = 0;
+    for (; flat != null && row < rowCount; row++) {
+      long word = flat[2 * ids[row]];
+      long sum = word + values[row];
+      if (hasOverflowed(word, values[row], sum)) {
+        break;
+      }
+      flat[2 * ids[row]] = sum;
+      flat[2 * ids[row] + 1]++;
+    }
+    return row;
+  }
+
+  private static boolean hasOverflowed(long word, long value, long sum) {
+    return ((word ^ sum) & (value ^ sum)) < 0;
   }
 
   /** Adds 128-bit values. */
@@ -215,7 +235,7 @@ final class IntegerSums {
     long sum = word + value;
     words.setLong(2 * group, sum);
     words.addLong(2 * group + 1, count);
-    if (((word ^ sum) & (value ^ sum)) < 0) {
+    if (hasOverflowed(word, value, sum)) {
       addCarry(group, value >> 63, value >> 63 | 1);
     }
   }

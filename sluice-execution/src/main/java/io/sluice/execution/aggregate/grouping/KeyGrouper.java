@@ -51,6 +51,13 @@ public final class KeyGrouper {
     return groups;
   }
 
+  /** See {@link KeyTable#tryAddAllKeys}. */
+  public boolean tryAddAllGroups(ColumnVector[] keys, int maxGroupCount) {
+    boolean isAdded = table.tryAddAllKeys(keys, maxGroupCount);
+    assignedGroupCount = table.getKeyCount();
+    return isAdded;
+  }
+
   /** Returns false after bounded work if the caller must repeat the call with the same rows. */
   public boolean assignGroups(ColumnVector[] keys, int rowCount) {
     if (keys.length == 0) {

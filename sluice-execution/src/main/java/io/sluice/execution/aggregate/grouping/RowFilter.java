@@ -47,7 +47,7 @@ public final class RowFilter {
     int[] source = rows;
     int[] target = switchToBuffer();
     if (condition instanceof FlatVector && count == batchRowCount) {
-      count = RowKernels.listTrueRows(values, count, target);
+      count = RowKernels.listPositiveRows(values, count, target);
       return;
     }
     int retainedCount = 0;

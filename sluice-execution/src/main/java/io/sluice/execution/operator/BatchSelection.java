@@ -1,21 +1,21 @@
-package io.sluice.execution.sort;
+package io.sluice.execution.operator;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.RowSelector;
 
 /** A reusable batch for some of the rows of other batches. */
-final class BatchSelection {
+public final class BatchSelection {
   private final RowSelector[] selectors;
   private final Batch selection;
   private long retainedBytes;
 
-  BatchSelection(int columnCount) {
+  public BatchSelection(int columnCount) {
     this.selectors = RowSelector.createSelectors(columnCount);
     this.selection = new Batch(columnCount);
   }
 
   /** Returns the ascending rows {@code rows[0, count)}; {@code batch} itself if that is all. */
-  Batch selectRows(Batch batch, int[] rows, int count) {
+  public Batch selectRows(Batch batch, int[] rows, int count) {
     if (count == batch.getRowCount()) {
       return batch;
     }
@@ -28,7 +28,7 @@ final class BatchSelection {
     return selection;
   }
 
-  long getRetainedBytes() {
+  public long getRetainedBytes() {
     return retainedBytes;
   }
 }
