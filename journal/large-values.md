@@ -46,3 +46,35 @@ The first run found, beyond the known cases:
 - 15 million elements cast to `text[]`. The factor for text was too small, and the array's encoder asked for 20 bytes an element where it writes 5.
 - A result row of 600 MB ended two workers of 1 GB, although every growth was reserved. A buffer that doubles needs three times its old size for a moment, in two contiguous arrays.
   A row is now limited to a tenth of the pool.
+
+## Steps that cannot yield
+
+One call on 30 MB is one step of 60 ms to 1 s. Eight clients of such statements held every compute thread.
+
+| Option | Outcome |
+|---|---|
+| Resumable kernels | Not built: over 300 overloads, and the operators that copy, hash and encode such a value would remain. |
+| Move the query to the background threads | Not built: the starvation floor and a busy machine both bring it back to the foreground, and large light queries would wait there too. |
+| Start a spare thread when a step overruns | Not built: the number of threads would follow the clients, at the priority of light queries. |
+| A step that is known to be long asks first, and is repeated on a third set of threads with nice 10 | Chosen. Work is charged before it is done, so little is repeated. |
+
+Each fix exposed the next cause. Another tenant's p99 / maximum in ms, beside eight clients for 4 s; one node with four cores and 2 GB,
+single runs, idle p99 1.5 to 2.8 ms. Each column includes those before it.
+
+| Statement | Before | Calls in long steps | Rows above 2 MB and collections too; pacing | Room for small queries |
+|---|---|---|---|---|
+| 8 hashes of 30 MB in `IN` | 1,099 / 1,099 | 7 / 119 | 10 / 16 | 12 / 19 |
+| 100 constants of 30 MB | 4,206 / 4,206 | 28 / 2,381 | 10 / 1,721 | 10 / 20 |
+| 30 MB to `text[]` | 2,747 / 2,747 | 1,144 / 1,211 | 15 / 1,203 | 9 / 311 |
+| 30 MB to `jsonb` | 1,432 / 1,432 | 23 / 924 | 9 / 1,384 | 7 / 9 |
+| A result row of 600 MB | 1,145 / 1,145 | 1,419 / 1,419 | 6 / 18 | |
+
+- **The collector.** We expected the threads to be the whole problem. But these steps allocate gigabytes a second, and ZGC then stalled
+  every allocating thread, for up to 1.5 s. A long step now first waits for a collection if under 1 GB of the heap is free. No stall remained in these five cases.
+- **Admission.** Memory that a query cannot run without had no limit below the pool's, while admission stopped at 80%. Once, the other tenant's query
+  waited for its whole queue timeout. Small queries now get 4% beyond what the large ones hold.
+- **Safepoints.** The JVM hashes a whole array without one, so digests take 32 kB at a time. We did not measure that by itself.
+
+The `IN` list of eight hashes had been error 54000, because a row could not yield while it filled a dictionary's table of results. It can now.
+
+Beside 300 `count(DISTINCT ...)` calls the collector still stalls, and p99 is about 100 ms. One batch updates all 300 sets in one step.

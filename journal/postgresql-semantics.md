@@ -36,7 +36,10 @@ Decorrelation joins a subquery with all outer rows, including those that take an
 | Always evaluate over the domain of the rows that take the branch | Rejected: it reads the outer input twice for every subquery in a `CASE`. |
 | Guard only what can fail | Chosen. The branch's condition joins the single-row join's condition; the final projection moves into the branch; only a call that can fail on an outer value gets the exact domain. |
 
-An uncorrelated error below the final projection is still raised when no row takes the branch.
+That left errors that do not depend on the outer row, and everything under `OR` and `IN`: 10 of 14 such statements failed.
+Joining the subquery with a one-row gate does not help, because push-down moves the failing filter below the gate. Instead each division and each cast of text
+in the subquery becomes `CASE WHEN flag THEN ... END`, where the flag is the outer row's guard, and ordinary decorrelation does the rest.
+Equalities of columns are left alone, since a flag on both sides would make their join a nested loop. One of the 14 still fails: a subquery over no outer rows.
 
 ## numeric results
 

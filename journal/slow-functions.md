@@ -1,6 +1,6 @@
 # The slowest functions and operators
 
-`experiments/function-costs/run.sh` times 61 expressions on 100,000 rows of `workloads/families`. The cores were shared, and unchanged functions varied by up to twice between runs.
+The first version of `experiments/function-costs` timed 61 expressions on 100,000 rows of `workloads/families`. The cores were shared, and unchanged functions varied by up to twice between runs.
 
 | Expression | Before, ns a row | After | Change |
 |---|---|---|---|
@@ -15,6 +15,23 @@ Before that table's first run, the host pattern took 6,900 ns, because its `(?:w
 in `a?(?:ab)?(b?)`, PostgreSQL makes the first two items together as long as possible, and backtracking does not.
 
 `format`, `to_date`, `to_char` of numbers and `jsonb_build_object` remain at 600 to 1,100 ns.
+
+## Beside DuckDB
+
+`FunctionCosts.java` times the minimum of 109 expressions over 1 million rows on one thread of both engines, scan included. Single runs on a virtual machine:
+
+| Expression | Before, ns a row | After | DuckDB | Change |
+|---|---|---|---|---|
+| `to_char(event_time, 'YYYY-MM-DD')` | 190 | 14 | | Days become codes of a range, so each is formatted once, and grouping hashes no string |
+| `event_time::date::text` | 45 | 12 | 50 | The same |
+| `url ~ 'Site1[0-9]+\.'` | 174 | 47 | 64 | The pattern's literal is searched first, eight bytes at a time. The automaton needs 3 ns a byte, one dependent load each |
+| `substring(url FROM 'ref=(\d+)')` | 562 | 230 | | The same, and the backtracker starts at the literal |
+| `width_bucket(amount, 0, 10000, 20)` | 166 | 68 | | Doubles decide unless the value is within their error of a boundary |
+| `extract(epoch FROM a - b)` | 55 | 12 | 15 | No 128-bit arithmetic for intervals with days |
+
+In a filter, `document @> '{"plan": "pro"}'` (734 ns) now compares the derived column of each key. That pins the literal in the plan cache, which costs a planning for each new value.
+
+The first line of the list took 70 ns for `id * 3 + category`. We suspected the overflow checks, but it was the first statement of a new JVM.
 
 ## Operators
 

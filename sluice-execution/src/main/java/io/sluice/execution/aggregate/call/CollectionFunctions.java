@@ -218,8 +218,9 @@ final class CollectionFunctions {
       return estimateBytes(values.getUsedBytes(), values.getRowCount());
     }
 
+    /** The vector doubles, and its array is copied once before the operator reserves its output. */
     static long estimateBytes(long vectorBytes, long elementCount) {
-      return 2 * vectorBytes + 3 * (vectorBytes + Integer.BYTES * elementCount);
+      return 2 * vectorBytes + 2 * (vectorBytes + Integer.BYTES * elementCount);
     }
   }
 
