@@ -1,5 +1,6 @@
 package io.sluice.cluster.cache;
 
+import java.util.Optional;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.protocol.CacheAdvice;
@@ -112,7 +113,8 @@ final class AdvicePlanner {
 
   private static CacheAdvice.Target subtractTarget(
       CacheAdvice.Target target, CacheAdvice.@Nullable Target advised) {
-    if (advised == null || !advised.columns().equals(target.columns())) {
+    // A new schema changes all manifests, and may move the columns.
+    if (advised == null || (!advised.columns().equals(target.columns()) && findTableId(advised).equals(findTableId(target)))) {
       return target;
     }
     Set<Long> advisedIds =
@@ -128,7 +130,9 @@ final class AdvicePlanner {
         true);
   }
 
-  private static Set<Long> collectKeys(Map<String, CacheAdvice.Target> targets) {
+  private static Optional<Long> findTableId(CacheAdvice.Target target) { return target.manifests().stream().findAny().map(manifest -> manifest.table().getId()); }
+
+private static Set<Long> collectKeys(Map<String, CacheAdvice.Target> targets) {
     return targets.values().stream()
         .flatMap(target -> target.manifests().stream())
         .map(Manifest::key)

@@ -1,5 +1,7 @@
 package io.sluice.storage.cache;
 
+import io.sluice.columnar.Column;
+import io.sluice.storage.source.TableDefinition;
 import io.sluice.columnar.ColumnPath;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.Value;
@@ -16,7 +18,7 @@ public final class CachedColumn {
   private static final int DEFAULT_STRING_BYTES = 16;
   private static final float SAMPLE_WEIGHT = 1f / 128;
 
-  private final TableLayout layout;
+  private final TableDefinition table; private final TableLayout layout;
   private final int index;
   private final long id;
   private final ColumnFamily family;
@@ -29,16 +31,10 @@ public final class CachedColumn {
   /** A hint for eviction. A race only loses a sample. */
   private float scanShare = 1;
 
-  CachedColumn(TableLayout layout, int index, ColumnFamily family) {
-    this.layout = layout;
+  CachedColumn(TableDefinition table, int index, ColumnFamily family) { this.table = table; this.layout = table.getLayout();
     this.index = index;
     this.family = family;
-    ColumnPath path = layout.getColumn(index).path();
-    this.id =
-        path == null
-            ? family.getId()
-            : VectorHasher.hashWords(
-                family.getId(), VectorHasher.hashValue(Value.fromText(path.base().name())));
+    this.id = VectorHasher.hashWords(family.getId(), table.computeColumnId(layout.getColumn(index)));
     this.bytesPerRow =
         family.getType().getLayout() == Layout.INT64 ? Integer.BYTES : DEFAULT_STRING_BYTES;
   }
@@ -62,12 +58,14 @@ public final class CachedColumn {
     return index;
   }
 
-  /** Returns what identifies the column within its table, in every process. */
+  /** Returns what identifies the column within its table, in every process and every schema. */
   long getId() {
     return id;
   }
 
-  ColumnFamily getFamily() {
+  Column getColumn() { return layout.getColumn(index); }
+
+ColumnFamily getFamily() {
     return family;
   }
 
@@ -100,7 +98,7 @@ public final class CachedColumn {
   boolean isReferencedKey() {
     Boolean isKey = isReferencedKey;
     if (isKey == null && family.isReferenced()) {
-      isKey = family.isReferencedKey(layout);
+      isKey = family.isReferencedKey(table);
       isReferencedKey = isKey;
     }
     return isKey != null && isKey;

@@ -1,5 +1,6 @@
 package io.sluice.storage.cache;
 
+import java.util.Optional;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.Column;
 import io.sluice.storage.source.DeletedRows;
@@ -48,6 +49,10 @@ public final class CachedTable {
   private final Map<Integer, CachedColumn> derivedColumns = new ConcurrentHashMap<>();
   private final Function<Column, ColumnFamily> families;
   private final MergeScheduler merges;
+
+  /** All tables of the worker, by the id of their definition. */
+  private final Map<Long, CachedTable> tables;
+
   private final Map<Long, FileGroup> groupsByPart = new ConcurrentHashMap<>();
 
   /** By manifest key, the latest first. */
@@ -72,7 +77,7 @@ public final class CachedTable {
       TableDefinition definition,
       CacheResources resources,
       Function<Column, ColumnFamily> families,
-      MergeScheduler merges) {
+      MergeScheduler merges, Map<Long, CachedTable> tables) { this.tables = tables;
     this.definition = definition;
     this.resources = resources;
     this.partDeletes = new PartDeletes(definition);
@@ -83,7 +88,7 @@ public final class CachedTable {
     this.churnEndNanos = resources.clock().getNanos();
     this.usedColumns = new RecentUses(resources.clock().getNanos());
     for (Column column : definition.getLayout().columns()) {
-      columns.add(new CachedColumn(definition.getLayout(), columns.size(), families.apply(column)));
+      columns.add(new CachedColumn(definition, columns.size(), families.apply(column)));
     }
   }
 
@@ -110,19 +115,18 @@ public final class CachedTable {
     usedBuckets.recordUse(bucket, nanos);
   }
 
-  /** Returns a cover of {@code manifest}, or null if that needs delete files to be read. */
+  /** Returns a cover of {@code manifest}, or null if {@link #openCover} would block. */
   public @Nullable Cover findCover(Manifest manifest) {
     Cover known = findKnownCover(manifest);
     if (known != null) {
       return known;
     }
     Map<Long, DeletedRows> deletes = new HashMap<>();
-    return partDeletes.collectKnown(manifest.parts(), deletes).isEmpty()
-        ? createCover(manifest, deletes)
+    return partDeletes.collectKnown(manifest.parts(), deletes).isEmpty() && listTransferableGroups(manifest.parts()).isEmpty() ? createCover(manifest, deletes)
         : null;
   }
 
-  /** Returns a cover of {@code manifest}. Blocks while it reads delete files. */
+  /** Returns a cover of {@code manifest}. Blocks while it reads delete files or copies groups. */
   public Cover openCover(Manifest manifest) {
     Cover known = findCover(manifest);
     return known != null
@@ -139,7 +143,7 @@ public final class CachedTable {
   List<Cover> openCovers(List<Manifest> manifests, PartDeletes.Reader reader) {
     List<FilePart> parts =
         manifests.stream().flatMap(manifest -> manifest.parts().stream()).toList();
-    synchronized (deleteLock) {
+    listTransferableGroups(parts).forEach(group -> GroupTransfer.transferGroup(group, this)); synchronized (deleteLock) {
       Map<Long, DeletedRows> deletes = new HashMap<>();
       List<DeletedRows> read =
           partDeletes.readDeletes(partDeletes.collectKnown(parts, deletes), reader);
@@ -186,12 +190,22 @@ public final class CachedTable {
         : derivedColumns.computeIfAbsent(
             index,
             _ ->
-                new CachedColumn(
-                    layout,
+                new CachedColumn(definition,
                     index,
                     families.apply(
                         new Column(layout.getColumn(index).name(), layout.getType(index)))));
   }
+
+  /** Returns the column with the values of {@code other}, which belongs to another schema. */
+  Optional<CachedColumn> findEqualColumn(CachedColumn other) {
+    TableLayout layout = definition.getLayout();
+    return Optional.of(other.getColumn())
+        .filter(column -> layout.columns().contains(column.findBaseColumn()))
+        .map(column -> getColumn(layout.getColumnIndex(column)))
+        .filter(column -> column.getId() == other.getId());
+  }
+
+  @Nullable FileGroup findGroup(FilePart part) { return groupsByPart.get(part.id()); }
 
   TableDefinition getDefinition() {
     return definition;
@@ -324,6 +338,15 @@ public final class CachedTable {
           List<Cover> current = known.stream().filter(Cover::isCurrent).toList();
           return current.isEmpty() ? null : current;
         });
+  }
+
+  /** Returns the groups that other schemas of the table have for {@code parts} without a group. */
+  private List<FileGroup> listTransferableGroups(List<FilePart> parts) {
+    return tables.values().stream()
+        .filter(other -> other != this && other.definition.getRowOrderId() == definition.getRowOrderId())
+        .flatMap(other -> parts.stream().filter(part -> findGroup(part) == null).flatMap(part -> Stream.ofNullable(other.findGroup(part))))
+        .distinct()
+        .toList();
   }
 
   private Cover createCover(Manifest manifest, Map<Long, DeletedRows> deletes) {

@@ -1,5 +1,6 @@
 package io.sluice.storage.cache;
 
+import io.sluice.storage.source.TableDefinition;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
@@ -45,8 +46,8 @@ final class ColumnFamily {
 
   private final AtomicBoolean isSweepScheduled = new AtomicBoolean();
 
-  /** The schema of the first table in which the column was found to repeat. */
-  private volatile @Nullable List<Column> referencingColumns;
+  /** The first table in which the column was found to repeat. */
+  private volatile @Nullable TableDefinition referencingTable;
 
   /** Creates the family of {@code column} among the rows that {@code scopeId} identifies. */
   ColumnFamily(Column column, long scopeId, CacheResources resources) {
@@ -70,15 +71,11 @@ final class ColumnFamily {
 
   /** Returns whether the column has been found to repeat in some table. Never changes back. */
   boolean isReferenced() {
-    return referencingColumns != null;
+    return referencingTable != null;
   }
 
   /** Returns whether the column of {@code table} should have a dictionary even if it is unique. */
-  boolean isReferencedKey(TableLayout table) {
-    List<Column> referencing = referencingColumns;
-    return referencing != null
-        && table.tenantColumnIndex() >= 0
-        && !referencing.equals(table.columns());
+  boolean isReferencedKey(TableDefinition table) { TableDefinition referencing = referencingTable; return referencing != null && table.getLayout().tenantColumnIndex() >= 0 && !referencing.isSameTable(table);
   }
 
   boolean hasDictionaries() {
@@ -123,8 +120,8 @@ final class ColumnFamily {
         || !type.hasBitwiseEquality()
         || (segment.getRowCount() < MIN_EVIDENCE_COUNT && !hasDictionaries())) {
       return column;
-    } else if (referencingColumns == null && valueCount >= MIN_EVIDENCE_COUNT) {
-      referencingColumns = segment.getGroup().getLayout().columns();
+    } else if (referencingTable == null && valueCount >= MIN_EVIDENCE_COUNT) {
+      referencingTable = segment.getGroup().getTable().getDefinition();
     }
     boolean isSmallGroup = segment.getGroup().isSmall();
     if (isSmallGroup) {

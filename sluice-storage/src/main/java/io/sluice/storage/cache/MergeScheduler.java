@@ -1,5 +1,6 @@
 package io.sluice.storage.cache;
 
+import io.sluice.storage.catalog.PartInventory;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.storage.cache.BackgroundQueue.LoadPriority;
@@ -90,6 +91,12 @@ final class MergeScheduler {
                       loadMissing(LoadPriority.ARRIVAL, each, buckets, columns)
                           .thenRun(() -> each.isPreloaded = true));
             });
+  }
+
+  /** Publishes the pinned {@code copy}, and evicts {@code source} once no query needs its schema. */
+  void completeTransfer(FileGroup source, FileGroup copy) {
+    scheduleEviction(copy.getTable().replaceGroups(copy));
+    resources.timer().scheduleAction(PartInventory.RETENTION_TIME.toNanos(), () -> retireGroups(List.of(source)));
   }
 
   /** Replaces a small {@code group} by one in which each tenant with a dictionary has a segment. */
@@ -189,10 +196,7 @@ final class MergeScheduler {
           }
           return steps
               .submitFirst(LoadPriority.MERGE, List.of(merge), _ -> runMerge(merge, buckets))
-              .thenRun(() -> {
-                inputs.forEach(FileGroup::markRetired);
-                scheduleEviction(inputs);
-              });
+              .thenRun(() -> retireGroups(inputs));
         });
   }
 
@@ -234,7 +238,9 @@ final class MergeScheduler {
     return cache.getPreloader().submitLoads(priority, loads, LoadCause.DEMAND, _ -> true);
   }
 
-  private void scheduleEviction(List<FileGroup> groups) {
+  private void retireGroups(List<FileGroup> groups) { groups.forEach(FileGroup::markRetired); scheduleEviction(groups); }
+
+private void scheduleEviction(List<FileGroup> groups) {
     resources
         .timer()
         .scheduleAction(

@@ -218,6 +218,11 @@ public final class Preloader {
 
   private synchronized Target updateTarget(Manifest manifest, BitSet columns, boolean isLatest) {
     Target target = targets.computeIfAbsent(manifest.key(), _ -> new Target(manifest));
+    if (target.manifest.table().getId() != manifest.table().getId()) {
+      // The positions of columns differ between schemas.
+      if (!isLatest) { return target; }
+      target.columns.clear();
+    }
     target.manifest = isLatest ? manifest : target.manifest;
     target.columns.or(columns);
     if (targets.size() > MAX_TARGET_COUNT) {

@@ -23,7 +23,7 @@ public final class Segment extends CacheItem {
   /** Apart from its bytes, a miss of a column costs as much as reading this many. */
   private static final double FIXED_MISS_BYTES = 64 * 1024;
 
-  /** Equal exactly as long as the rows and their order are, on any worker. */
+  /** Equal exactly as long as the schema, the rows and their order are, on any worker. */
   public record Identity(long groupId, SegmentKey key, long membershipHash) {}
 
   /** The mask for one {@link GroupView#getMaskId}. */
@@ -55,7 +55,7 @@ public final class Segment extends CacheItem {
   /** Creates a pinned segment of the pinned {@code group}, and reserves its memory. */
   Segment(FileGroup group, SegmentKey key, SourceRows sourceRows, LoadBudget budget) {
     this.group = group;
-    this.identity = new Identity(group.getId(), key, group.hashMembership(key));
+    this.identity = new Identity(VectorHasher.hashWords(group.getTable().getDefinition().getId(), group.getId()), key, group.hashMembership(key));
     this.sourceRows = sourceRows;
     this.frequencyHash = VectorHasher.hashWords(group.getManifestKey(), key.hashCode());
     long maskBytes = 2L * sourceRows.getRowCount() / Byte.SIZE;

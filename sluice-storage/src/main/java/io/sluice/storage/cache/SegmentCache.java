@@ -136,8 +136,7 @@ public final class SegmentCache {
                 new CachedTable(
                     definition,
                     resources,
-                    column -> getFamily(definition.getLayout(), column),
-                    merges));
+                    column -> getFamily(definition.getLayout(), column), merges, tables));
   }
 
   /**

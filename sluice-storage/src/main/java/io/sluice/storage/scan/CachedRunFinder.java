@@ -127,7 +127,7 @@ final class CachedRunFinder {
           .forEach(split -> split.manifests().forEach(manifest -> addViews(manifest, views)));
       if (pendingCoverCount == 0) {
         remainingScopes.remove(next.getKey());
-        queueScope(next.getKey(), isDescending ? views.reversed() : views);
+        queueScope(next.getKey(), GroupView.uniteViews(isDescending ? views.reversed() : views));
       }
     }
     return !visits.isEmpty();

@@ -1,5 +1,7 @@
 package io.sluice.storage.source;
 
+import io.sluice.columnar.VectorHasher;
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.NestedType;
@@ -74,6 +76,32 @@ public record FileBinder(TableLayout layout, String location, List<FieldIdentity
     return bindings;
   }
 
+  /** Returns a hash of all that decides, besides the file, which values a column has. */
+  long hashColumn(int index) {
+    Column column = layout.columns().get(index);
+    ByteBuf output = Unpooled.buffer();
+    TableLayout.encodeColumn(output, column);
+    if (identities.isEmpty()) {
+      String foldedName = FileSchema.foldName(column.name());
+      layout.columns().stream().map(Column::name).filter(name -> FileSchema.foldName(name).equals(foldedName)).forEach(name -> WirePrimitives.writeText(output, name));
+    } else {
+      identities.get(index).encode(output);
+    }
+    return hashBytes(output);
+  }
+
+  /** Returns a hash of all that decides which rows of a file a segment has, and in which order. */
+  long hashRowOrder() {
+    ByteBuf output = Unpooled.buffer();
+    WirePrimitives.writeText(output, location);
+    ShardFilter filter = layout.shardFilter();
+    ShardFilter.encode(output, filter);
+    for (int index : new int[] {layout.tenantColumnIndex(), layout.timeColumnIndex(), filter == null ? -1 : filter.keyColumnIndex()}) {
+      output.writeLong(index < 0 ? 0 : hashColumn(index));
+    }
+    return hashBytes(output);
+  }
+
   void encode(ByteBuf output) {
     WirePrimitives.writeText(output, location);
     WirePrimitives.writeList(output, identities, identity -> identity.encode(output));
@@ -86,7 +114,9 @@ public record FileBinder(TableLayout layout, String location, List<FieldIdentity
         WirePrimitives.readList(input, () -> FieldIdentity.decode(input)));
   }
 
-  private static ColumnBinding bindMember(
+  private static long hashBytes(ByteBuf bytes) { return VectorHasher.computeFingerprint(bytes.array(), bytes.arrayOffset(), bytes.writerIndex()); }
+
+private static ColumnBinding bindMember(
       FileSchema schema, int memberIndex, Column column, @Nullable FieldIdentity identity) {
     ParquetField field = schema.root().members().get(memberIndex).field();
     NestedType target =

@@ -9,7 +9,7 @@ import java.util.List;
  * Consecutive row groups of one version of a file, in serialized form. It is the smallest unit that
  * enters or leaves a table.
  *
- * @param id identifies the stored rows: a hash of the table's definition and the file's version
+ * @param id identifies the stored rows: a hash of the table's row order and the file's version
  * @param versionId also covers the delete files, and equals {@code id} if there are none
  * @param rowCount the stored rows, deleted ones included; at least 1
  * @param descriptor what the part's {@link TableDefinition} needs to open it

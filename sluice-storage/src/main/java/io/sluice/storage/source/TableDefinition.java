@@ -1,5 +1,7 @@
 package io.sluice.storage.source;
 
+import io.sluice.columnar.Value;
+import io.sluice.columnar.Column;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -42,7 +44,7 @@ public final class TableDefinition {
   private final @Nullable FileBinder binder;
 
   private final byte[] descriptor;
-  private final long id;
+  private final long id; private final long rowOrderId;
 
   /** The results of {@link #selectShard}. */
   private final Map<Optional<ShardFilter>, TableDefinition> variants = new ConcurrentHashMap<>();
@@ -57,7 +59,7 @@ public final class TableDefinition {
       binder.encode(output);
     }
     this.descriptor = ByteBufUtil.getBytes(output);
-    this.id = VectorHasher.computeFingerprint(descriptor, 0, descriptor.length);
+    this.id = VectorHasher.computeFingerprint(descriptor, 0, descriptor.length); this.rowOrderId = binder == null ? id : binder.hashRowOrder();
   }
 
   public static TableDefinition defineFileTable(FileBinder binder) {
@@ -81,6 +83,24 @@ public final class TableDefinition {
 
   public long getId() {
     return id;
+  }
+
+  /**
+   * Returns a hash that is equal for definitions whose segments have the same rows in the same
+   * order. Adding, dropping or changing a column preserves it, except the tenant and time columns.
+   */
+  public long getRowOrderId() { return rowOrderId; }
+
+  /** Returns a hash that is equal for columns with the same values, given the same row order. */
+  public long computeColumnId(Column column) {
+    int baseIndex = layout.getColumnIndex(column.findBaseColumn());
+    long baseId = binder == null ? baseIndex : binder.hashColumn(baseIndex);
+    return column.path() == null ? baseId : VectorHasher.hashWords(baseId, VectorHasher.hashValue(Value.fromText(column.type() + " " + column.name())));
+  }
+
+  /** Returns whether {@code other} defines the same table, with any schema and in any shard. */
+  public boolean isSameTable(TableDefinition other) {
+    return binder == null || other.binder == null ? layout.columns().equals(other.layout.columns()) : binder.location().equals(other.binder.location());
   }
 
   public TableLayout getLayout() {
@@ -107,11 +127,10 @@ public final class TableDefinition {
   /** Describes {@code range}, whose row groups store {@code rowCount} rows. */
   public FilePart describeRange(RowGroupRange range, int rowCount) {
     byte[] encoded = encodeRange(range);
-    long versionId = hashDescriptor(encoded);
-    long partId =
-        range.overlay().deletes().isEmpty()
-            ? versionId
-            : hashDescriptor(encodeRange(range.withDeletes(List.of())));
+    boolean hasDeletes = !range.overlay().deletes().isEmpty();
+    long partId = hashDescriptor(hasDeletes ? encodeRange(range.withDeletes(List.of())) : encoded);
+    // Equality deletes refer to columns by their position in this schema.
+    long versionId = hasDeletes ? VectorHasher.hashWords(id, hashDescriptor(encoded)) : partId;
     return new FilePart(partId, versionId, rowCount, encoded);
   }
 
@@ -189,6 +208,6 @@ public final class TableDefinition {
   }
 
   private long hashDescriptor(byte[] encoded) {
-    return VectorHasher.hashWords(id, VectorHasher.computeFingerprint(encoded, 0, encoded.length));
+    return VectorHasher.hashWords(rowOrderId, VectorHasher.computeFingerprint(encoded, 0, encoded.length));
   }
 }

@@ -107,15 +107,13 @@ public record TableLayout(
     WirePrimitives.writeList(
         output,
         columns,
-        column -> {
-          WirePrimitives.writeText(output, column.name());
-          encodeType(output, column.type());
-          encodeNestedType(output, column.nestedType());
-        });
+        column -> encodeColumn(output, column));
     ShardFilter.encode(output.writeInt(tenantColumnIndex).writeInt(timeColumnIndex), shardFilter);
   }
 
-  static TableLayout decode(ByteBuf input) {
+  static void encodeColumn(ByteBuf output, Column column) { WirePrimitives.writeText(output, column.name()); encodeType(output, column.type()); encodeNestedType(output, column.nestedType()); }
+
+static TableLayout decode(ByteBuf input) {
     List<Column> columns =
         WirePrimitives.readList(
             input,

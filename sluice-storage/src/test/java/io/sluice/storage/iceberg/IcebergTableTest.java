@@ -1,5 +1,6 @@
 package io.sluice.storage.iceberg;
 
+import io.sluice.storage.StorageConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -134,6 +135,35 @@ class IcebergTableTest extends CatalogFixture {
         .commit();
     deleteTenant(1);
     assertRows(catalog, "FROM (" + allRows + ") WHERE tenant_id <> 1");
+  }
+
+  @Test
+  void keepsCachedColumnsAcrossSchemaChanges() throws Exception {
+    createTable(3, PartitionSpec.unpartitioned());
+    appendFile("a", ROWS, "", FIELD_IDS);
+    RefreshingCatalog catalog = new TestWorker(directory.toString(), 1 << 28).getStorage().openCatalog("tenant_id");
+    StorageConfig config = TestWorker.configureDisk(directory.toString(), directory.resolve("_cache"), 1 << 26);
+    worker = new TestWorker(config, 1 << 24);
+    assertRows(catalog, ROWS);
+    worker.runOperations();
+    long readBytes = worker.getCache().getReadBytes();
+
+    table.updateSchema().deleteColumn("id").commit();
+    assertRows(catalog, "SELECT tenant_id, name FROM (" + ROWS + ")");
+    assertThat(worker.getCache().getReadBytes()).isEqualTo(readBytes);
+    assertThat(worker.getCache().getDiskReadBytes()).isZero();
+    worker.runOperations();
+    assertThat(worker.getCache().countGroups()).isEqualTo(1);
+
+    worker.getStorage().close();
+    worker = new TestWorker(config, 1 << 24);
+    table.updateSchema().moveFirst("name").commit();
+    assertRows(catalog, "SELECT name, tenant_id FROM (" + ROWS + ")");
+    assertThat(worker.getCache().getReadBytes()).isZero();
+
+    table.updateSchema().deleteColumn("name").addColumn("name", Types.StringType.get(), Literal.of("none")).commit();
+    assertRows(catalog, "SELECT tenant_id, 'none' AS name FROM (" + ROWS + ")");
+    worker.getStorage().close();
   }
 
   @Test
