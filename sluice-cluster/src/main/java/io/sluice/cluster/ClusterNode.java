@@ -249,13 +249,12 @@ public final class ClusterNode implements AutoCloseable {
   }
 
   private void startCacheAgent(NodeRuntime runtime, SegmentCache cache) {
-    // The I/O threads give way to queries, but a snapshot waits for its arrivals. Both kinds may
-    // all
-    // be waiting for extracts, so yet others have to supply those.
-    int threadCount = Math.ceilDiv(config.threadCount(), 2);
+    // The I/O threads give way to queries, but a snapshot waits for its arrivals. All threads of
+    // both kinds may be waiting for extracts, so yet others have to supply those.
     cache.setArrivalExecutor(
         startThreads(
-            Thread.ofPlatform().name("sluice-arrival-", 0).daemon().factory(), threadCount));
+            Thread.ofPlatform().name("sluice-arrival-", 0).daemon().factory(),
+            cache.getArrivalThreadCount()));
     Executor writeExecutor =
         startThreads(Thread.ofPlatform().name("sluice-cache-writer").daemon().factory(), 1);
     writeExecutor.execute(KernelScheduling::lowerPriority);
@@ -265,7 +264,8 @@ public final class ClusterNode implements AutoCloseable {
             runtime,
             cache,
             startThreads(
-                Thread.ofPlatform().name("sluice-extract-", 0).daemon().factory(), threadCount));
+                Thread.ofPlatform().name("sluice-extract-", 0).daemon().factory(),
+                2 + config.threadCount() / 2));
     closeActions.push(extracts::close);
 
     cache.startWarmUp(ManagementFactory.getCompilationMXBean()::getTotalCompilationTime);

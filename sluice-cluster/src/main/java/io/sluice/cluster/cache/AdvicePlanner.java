@@ -1,6 +1,5 @@
 package io.sluice.cluster.cache;
 
-import java.util.Optional;
 import io.sluice.cluster.membership.ClusterView;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.protocol.CacheAdvice;
@@ -17,6 +16,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -114,7 +114,9 @@ final class AdvicePlanner {
   private static CacheAdvice.Target subtractTarget(
       CacheAdvice.Target target, CacheAdvice.@Nullable Target advised) {
     // A new schema changes all manifests, and may move the columns.
-    if (advised == null || (!advised.columns().equals(target.columns()) && findTableId(advised).equals(findTableId(target)))) {
+    if (advised == null
+        || (!advised.columns().equals(target.columns())
+            && findTableId(advised).equals(findTableId(target)))) {
       return target;
     }
     Set<Long> advisedIds =
@@ -130,9 +132,11 @@ final class AdvicePlanner {
         true);
   }
 
-  private static Optional<Long> findTableId(CacheAdvice.Target target) { return target.manifests().stream().findAny().map(manifest -> manifest.table().getId()); }
+  private static Optional<Long> findTableId(CacheAdvice.Target target) {
+    return target.manifests().stream().findAny().map(manifest -> manifest.table().getId());
+  }
 
-private static Set<Long> collectKeys(Map<String, CacheAdvice.Target> targets) {
+  private static Set<Long> collectKeys(Map<String, CacheAdvice.Target> targets) {
     return targets.values().stream()
         .flatMap(target -> target.manifests().stream())
         .map(Manifest::key)

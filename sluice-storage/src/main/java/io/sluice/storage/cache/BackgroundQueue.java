@@ -35,6 +35,9 @@ final class BackgroundQueue {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundQueue.class);
   private static final int COLD_SCANS_PER_THREAD = 32;
 
+  /** Loads of small files mostly wait for storage, so those of several tables overlap. */
+  private static final int MIN_ARRIVAL_LIMIT = 4;
+
   /** A burst of cold scans ends when none has started for this long. */
   private static final Duration BURST_TIMEOUT = Duration.ofSeconds(2);
 
@@ -45,6 +48,8 @@ final class BackgroundQueue {
   enum LoadPriority {
     /** Loads new files, whose snapshot a coordinator is holding back. */
     ARRIVAL,
+    /** Does so for large files, which must not delay the small ones. */
+    LARGE_ARRIVAL,
     MERGE,
     /** Writes loaded segments to the disk tier. */
     WRITE,
@@ -119,6 +124,10 @@ final class BackgroundQueue {
 
   IoExecutor getIoExecutor() {
     return ioExecutor;
+  }
+
+  int getArrivalThreadCount() {
+    return Math.max(MIN_ARRIVAL_LIMIT, getHalfThreadCount()) + getHalfThreadCount();
   }
 
   void setArrivalExecutor(Executor executor) {
@@ -211,7 +220,7 @@ final class BackgroundQueue {
       Step step = next;
       Runnable action = () -> runStep(step);
       switch (step.priority()) {
-        case ARRIVAL -> arrivalExecutor.execute(action);
+        case ARRIVAL, LARGE_ARRIVAL -> arrivalExecutor.execute(action);
         case WRITE -> writeExecutor.execute(action);
         default -> ioExecutor.execute(null, action);
       }
@@ -237,8 +246,9 @@ final class BackgroundQueue {
             ? ioExecutor.getThreadCount()
             : Math.max(coldScanCount / COLD_SCANS_PER_THREAD, burstTimeout == null ? 1 : 0);
     return switch (priority) {
-      case ARRIVAL -> getLane(priority).runningCount < ioExecutor.getThreadCount();
-      case MERGE -> getLane(priority).runningCount < Math.ceilDiv(ioExecutor.getThreadCount(), 2);
+      case ARRIVAL ->
+          getLane(priority).runningCount < Math.max(MIN_ARRIVAL_LIMIT, getHalfThreadCount());
+      case LARGE_ARRIVAL, MERGE -> getLane(priority).runningCount < getHalfThreadCount();
       case WRITE ->
           getLane(priority).runningCount == 0
               && !(isBusy(LoadPriority.OWNED) && hasAmpleMemory.getAsBoolean());
@@ -253,6 +263,7 @@ final class BackgroundQueue {
   private int countRunningLoads() {
     return lanes.values().stream().mapToInt(lane -> lane.runningCount).sum()
         - getLane(LoadPriority.ARRIVAL).runningCount
+        - getLane(LoadPriority.LARGE_ARRIVAL).runningCount
         - getLane(LoadPriority.MERGE).runningCount
         - getLane(LoadPriority.WRITE).runningCount;
   }
@@ -279,6 +290,10 @@ final class BackgroundQueue {
       var _ = successors.whenComplete((_, _) -> step.end().complete(null));
       startSteps();
     }
+  }
+
+  private int getHalfThreadCount() {
+    return Math.ceilDiv(ioExecutor.getThreadCount(), 2);
   }
 
   private void endPause() {

@@ -1,12 +1,10 @@
 package io.sluice.storage.cache;
 
 import io.sluice.columnar.Column;
-import io.sluice.storage.source.TableDefinition;
-import io.sluice.columnar.ColumnPath;
 import io.sluice.columnar.Layout;
-import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.source.RowGroupIndex;
+import io.sluice.storage.source.TableDefinition;
 import io.sluice.storage.source.TableLayout;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +16,8 @@ public final class CachedColumn {
   private static final int DEFAULT_STRING_BYTES = 16;
   private static final float SAMPLE_WEIGHT = 1f / 128;
 
-  private final TableDefinition table; private final TableLayout layout;
+  private final TableDefinition table;
+  private final TableLayout layout;
   private final int index;
   private final long id;
   private final ColumnFamily family;
@@ -31,10 +30,13 @@ public final class CachedColumn {
   /** A hint for eviction. A race only loses a sample. */
   private float scanShare = 1;
 
-  CachedColumn(TableDefinition table, int index, ColumnFamily family) { this.table = table; this.layout = table.getLayout();
+  CachedColumn(TableDefinition table, int index, ColumnFamily family) {
+    this.table = table;
+    this.layout = table.getLayout();
     this.index = index;
     this.family = family;
-    this.id = VectorHasher.hashWords(family.getId(), table.computeColumnId(layout.getColumn(index)));
+    this.id =
+        VectorHasher.hashWords(family.getId(), table.computeColumnId(layout.getColumn(index)));
     this.bytesPerRow =
         family.getType().getLayout() == Layout.INT64 ? Integer.BYTES : DEFAULT_STRING_BYTES;
   }
@@ -63,9 +65,11 @@ public final class CachedColumn {
     return id;
   }
 
-  Column getColumn() { return layout.getColumn(index); }
+  Column getColumn() {
+    return layout.getColumn(index);
+  }
 
-ColumnFamily getFamily() {
+  ColumnFamily getFamily() {
     return family;
   }
 

@@ -1,6 +1,5 @@
 package io.sluice.storage.cache;
 
-import java.util.Optional;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.Column;
 import io.sluice.storage.source.DeletedRows;
@@ -17,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -77,7 +77,9 @@ public final class CachedTable {
       TableDefinition definition,
       CacheResources resources,
       Function<Column, ColumnFamily> families,
-      MergeScheduler merges, Map<Long, CachedTable> tables) { this.tables = tables;
+      MergeScheduler merges,
+      Map<Long, CachedTable> tables) {
+    this.tables = tables;
     this.definition = definition;
     this.resources = resources;
     this.partDeletes = new PartDeletes(definition);
@@ -122,7 +124,9 @@ public final class CachedTable {
       return known;
     }
     Map<Long, DeletedRows> deletes = new HashMap<>();
-    return partDeletes.collectKnown(manifest.parts(), deletes).isEmpty() && listTransferableGroups(manifest.parts()).isEmpty() ? createCover(manifest, deletes)
+    return partDeletes.collectKnown(manifest.parts(), deletes).isEmpty()
+            && listTransferableGroups(manifest.parts()).isEmpty()
+        ? createCover(manifest, deletes)
         : null;
   }
 
@@ -143,7 +147,8 @@ public final class CachedTable {
   List<Cover> openCovers(List<Manifest> manifests, PartDeletes.Reader reader) {
     List<FilePart> parts =
         manifests.stream().flatMap(manifest -> manifest.parts().stream()).toList();
-    listTransferableGroups(parts).forEach(group -> GroupTransfer.transferGroup(group, this)); synchronized (deleteLock) {
+    listTransferableGroups(parts).forEach(group -> GroupTransfer.transferGroup(group, this));
+    synchronized (deleteLock) {
       Map<Long, DeletedRows> deletes = new HashMap<>();
       List<DeletedRows> read =
           partDeletes.readDeletes(partDeletes.collectKnown(parts, deletes), reader);
@@ -190,7 +195,8 @@ public final class CachedTable {
         : derivedColumns.computeIfAbsent(
             index,
             _ ->
-                new CachedColumn(definition,
+                new CachedColumn(
+                    definition,
                     index,
                     families.apply(
                         new Column(layout.getColumn(index).name(), layout.getType(index)))));
@@ -205,7 +211,9 @@ public final class CachedTable {
         .filter(column -> column.getId() == other.getId());
   }
 
-  @Nullable FileGroup findGroup(FilePart part) { return groupsByPart.get(part.id()); }
+  @Nullable FileGroup findGroup(FilePart part) {
+    return groupsByPart.get(part.id());
+  }
 
   TableDefinition getDefinition() {
     return definition;
@@ -343,8 +351,12 @@ public final class CachedTable {
   /** Returns the groups that other schemas of the table have for {@code parts} without a group. */
   private List<FileGroup> listTransferableGroups(List<FilePart> parts) {
     return tables.values().stream()
-        .filter(other -> other != this && other.definition.getRowOrderId() == definition.getRowOrderId())
-        .flatMap(other -> parts.stream().filter(part -> findGroup(part) == null).flatMap(part -> Stream.ofNullable(other.findGroup(part))))
+        .filter(other ->
+            other != this && other.definition.getRowOrderId() == definition.getRowOrderId())
+        .flatMap(other ->
+            parts.stream()
+                .filter(part -> findGroup(part) == null)
+                .flatMap(part -> Stream.ofNullable(other.findGroup(part))))
         .distinct()
         .toList();
   }

@@ -1,6 +1,5 @@
 package io.sluice.storage.cache;
 
-import io.sluice.storage.source.TableDefinition;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
@@ -8,9 +7,8 @@ import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.SegmentKey;
-import io.sluice.storage.source.TableLayout;
+import io.sluice.storage.source.TableDefinition;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -75,7 +73,11 @@ final class ColumnFamily {
   }
 
   /** Returns whether the column of {@code table} should have a dictionary even if it is unique. */
-  boolean isReferencedKey(TableDefinition table) { TableDefinition referencing = referencingTable; return referencing != null && table.getLayout().tenantColumnIndex() >= 0 && !referencing.isSameTable(table);
+  boolean isReferencedKey(TableDefinition table) {
+    TableDefinition referencing = referencingTable;
+    return referencing != null
+        && table.getLayout().tenantColumnIndex() >= 0
+        && !referencing.isSameTable(table);
   }
 
   boolean hasDictionaries() {

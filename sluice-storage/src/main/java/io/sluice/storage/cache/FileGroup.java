@@ -54,18 +54,19 @@ public final class FileGroup extends CacheItem {
   private final Map<SegmentKey, Segment> segments = new ConcurrentHashMap<>();
   private final AtomicReferenceArray<@Nullable BucketDirectory> directories =
       new AtomicReferenceArray<>(TenantBuckets.COUNT);
-  /** The results of {@link GroupView#uniteViews}, by a hash of their inputs. */
- final Map<Long, GroupView> unitedViews = new ConcurrentHashMap<>();
 
-private final MissHistory missHistory = new MissHistory();
+  /** The results of {@link GroupView#uniteViews}, by a hash of their inputs. */
+  final Map<Long, GroupView> unitedViews = new ConcurrentHashMap<>();
+
+  private final MissHistory missHistory = new MissHistory();
 
   /** Held while the files are opened. */
   private final Object openLock = new Object();
 
   /** Held while the group is copied to a table with another schema. */
- final Object transferLock = new Object();
+  final Object transferLock = new Object();
 
-/** Held while directories are read. */
+  /** Held while directories are read. */
   final Object directoryLock = new Object();
 
   /** The scans of listed tenants that have read a remainder. A rewrite continues the count. */
@@ -102,7 +103,8 @@ private final MissHistory missHistory = new MissHistory();
   FileGroup(CachedTable table, List<FilePart> parts, long manifestKey) {
     this.table = table;
     this.parts = parts;
-    this.id = VectorHasher.hashWords(table.getDefinition().getRowOrderId(), FilePart.hashIds(parts));
+    this.id =
+        VectorHasher.hashWords(table.getDefinition().getRowOrderId(), FilePart.hashIds(parts));
     this.manifestKey = manifestKey;
     this.firstRows = new int[parts.size() + 1];
     for (int index = 0; index < parts.size(); index++) {

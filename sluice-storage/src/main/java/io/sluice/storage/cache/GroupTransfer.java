@@ -8,8 +8,8 @@ import java.util.Map;
 
 /**
  * Gives a table the cached rows of a file group of another schema with the same {@linkplain
- * io.sluice.storage.source.TableDefinition#getRowOrderId row order}. Both groups share the arrays of the columns that the
- * schemas have in common, so adding or dropping a column reloads no other.
+ * io.sluice.storage.source.TableDefinition#getRowOrderId row order}. Both groups share the arrays
+ * of the columns that the schemas have in common, so adding or dropping a column reloads no other.
  */
 final class GroupTransfer {
   private final FileGroup source;
@@ -54,11 +54,14 @@ final class GroupTransfer {
   private void copyBucket(int bucket) {
     BucketDirectory directory = source.findDirectory(bucket);
     if (directory != null) {
-      GroupWriter.writeGroup(target, LoadCause.DEMAND, (writer, budget) -> {
-        target.addDirectory(bucket, directory, budget);
-        directory.entries().forEach(entry -> copySegment(entry, writer, budget));
-        return directory;
-      });
+      GroupWriter.writeGroup(
+          target,
+          LoadCause.DEMAND,
+          (writer, budget) -> {
+            target.addDirectory(bucket, directory, budget);
+            directory.entries().forEach(entry -> copySegment(entry, writer, budget));
+            return directory;
+          });
     }
   }
 

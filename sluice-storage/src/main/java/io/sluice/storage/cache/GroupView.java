@@ -1,28 +1,31 @@
 package io.sluice.storage.cache;
 
-import java.util.stream.Collectors;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Set;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.source.DeletedRows;
 import io.sluice.storage.source.FilePart;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.SourceData;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
-/** The rows of a file group that belong to one manifest, or to several of one snapshot. Immutable. */
+/**
+ * The rows of a file group that belong to one manifest, or to several of one snapshot. Immutable.
+ */
 public final class GroupView {
   private static final int MAX_UNITED_VIEW_COUNT = 8;
 
-private final FileGroup group;
-  private final Manifest manifest; private final Map<Long, DeletedRows> ownDeletes = new HashMap<>();
+  private final FileGroup group;
+  private final Manifest manifest;
+  private final Map<Long, DeletedRows> ownDeletes = new HashMap<>();
 
   /** The indexes of the group's parts that the manifest lacks, or takes from another group. */
   private final BitSet absentParts = new BitSet();
@@ -46,7 +49,7 @@ private final FileGroup group;
       LongPredicate partIds,
       Map<Long, DeletedRows> deletesById) {
     this.group = group;
-    this.manifest = manifest; 
+    this.manifest = manifest;
     long hash = 0;
     int presentRowCount = 0;
     for (int index = 0; index < group.getParts().size(); index++) {
@@ -58,7 +61,8 @@ private final FileGroup group;
         continue;
       }
       DeletedRows deletes = deletesById.get(part.id());
-      if (deletes != null && !deletes.rows().isEmpty()) { ownDeletes.put(part.id(), deletes);
+      if (deletes != null && !deletes.rows().isEmpty()) {
+        ownDeletes.put(part.id(), deletes);
         excludedRows.or(RoaringBitmap.addOffset(deletes.rows(), group.getFirstRow(index)));
         deletedRows.or(RoaringBitmap.addOffset(deletes.rows(), presentRowCount));
         hash = VectorHasher.hashWords(hash, deletes.part().versionId());
@@ -74,10 +78,19 @@ private final FileGroup group;
    */
   public static List<GroupView> uniteViews(List<GroupView> views) {
     int partialCount = 0;
-    for (GroupView view : views) { partialCount += view.hasAbsentParts() ? 1 : 0; }
-    if (partialCount < 2) { return views; }
-    return views.stream().collect(Collectors.groupingBy(GroupView::getGroup, LinkedHashMap::new, Collectors.toList()))
-        .values().stream().map(same -> same.size() == 1 ? same.getFirst() : findUnion(same)).toList();
+    for (GroupView view : views) {
+      partialCount += view.hasAbsentParts() ? 1 : 0;
+    }
+    if (partialCount < 2) {
+      return views;
+    }
+    return views.stream()
+        .collect(
+            Collectors.groupingBy(GroupView::getGroup, LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(same -> same.size() == 1 ? same.getFirst() : findUnion(same))
+        .toList();
   }
 
   public FileGroup getGroup() {
@@ -119,16 +132,22 @@ private final FileGroup group;
 
   private static GroupView findUnion(List<GroupView> views) {
     Map<Long, GroupView> unions = views.getFirst().group.unitedViews;
-    if (unions.size() > MAX_UNITED_VIEW_COUNT) { unions.clear(); }
-    return unions.computeIfAbsent(views.stream().mapToLong(GroupView::getMaskId).reduce(0, VectorHasher::hashWords), _ -> createUnion(views));
+    if (unions.size() > MAX_UNITED_VIEW_COUNT) {
+      unions.clear();
+    }
+    return unions.computeIfAbsent(
+        views.stream().mapToLong(GroupView::getMaskId).reduce(0, VectorHasher::hashWords),
+        _ -> createUnion(views));
   }
 
   private static GroupView createUnion(List<GroupView> views) {
     Set<Long> partIds = new HashSet<>();
     Map<Long, DeletedRows> deletes = new HashMap<>();
     for (GroupView view : views) {
-      view.listParts(false).forEach(part -> partIds.add(part.id())); deletes.putAll(view.ownDeletes);
+      view.listParts(false).forEach(part -> partIds.add(part.id()));
+      deletes.putAll(view.ownDeletes);
     }
-    return new GroupView(views.getFirst().group, views.getFirst().manifest, partIds::contains, deletes);
+    return new GroupView(
+        views.getFirst().group, views.getFirst().manifest, partIds::contains, deletes);
   }
 }

@@ -1,9 +1,9 @@
 package io.sluice.storage.cache;
 
-import io.sluice.storage.catalog.PartInventory;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.storage.cache.BackgroundQueue.LoadPriority;
+import io.sluice.storage.catalog.PartInventory;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.TenantBuckets;
 import java.time.Duration;
@@ -93,10 +93,15 @@ final class MergeScheduler {
             });
   }
 
-  /** Publishes the pinned {@code copy}, and evicts {@code source} once no query needs its schema. */
+  /**
+   * Publishes the pinned {@code copy}, and evicts {@code source} once no query needs its schema.
+   */
   void completeTransfer(FileGroup source, FileGroup copy) {
     scheduleEviction(copy.getTable().replaceGroups(copy));
-    resources.timer().scheduleAction(PartInventory.RETENTION_TIME.toNanos(), () -> retireGroups(List.of(source)));
+    resources
+        .timer()
+        .scheduleAction(
+            PartInventory.RETENTION_TIME.toNanos(), () -> retireGroups(List.of(source)));
   }
 
   /** Replaces a small {@code group} by one in which each tenant with a dictionary has a segment. */
@@ -238,9 +243,12 @@ final class MergeScheduler {
     return cache.getPreloader().submitLoads(priority, loads, LoadCause.DEMAND, _ -> true);
   }
 
-  private void retireGroups(List<FileGroup> groups) { groups.forEach(FileGroup::markRetired); scheduleEviction(groups); }
+  private void retireGroups(List<FileGroup> groups) {
+    groups.forEach(FileGroup::markRetired);
+    scheduleEviction(groups);
+  }
 
-private void scheduleEviction(List<FileGroup> groups) {
+  private void scheduleEviction(List<FileGroup> groups) {
     resources
         .timer()
         .scheduleAction(

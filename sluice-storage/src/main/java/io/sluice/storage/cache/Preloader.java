@@ -190,6 +190,7 @@ public final class Preloader {
             for (Segment segment : segments) {
               segment.isProtected |=
                   priority == LoadPriority.ARRIVAL
+                      || priority == LoadPriority.LARGE_ARRIVAL
                       || priority == LoadPriority.MERGE
                       || (cause == LoadCause.DEMAND && segments.size() == 1);
               segment.releasePin();
@@ -199,28 +200,30 @@ public final class Preloader {
         });
   }
 
-  /** A few new rows go ahead of a large file, whose load outlasts their snapshot's delay. */
   private CompletableFuture<Void> loadArrival(
       Target target, FileGroup group, List<CachedColumn> columns) {
-    BackgroundQueue.Action action =
-        () -> {
+    LoadPriority priority =
+        group.hasLargeParts() ? LoadPriority.LARGE_ARRIVAL : LoadPriority.ARRIVAL;
+    return steps.submitFirst(
+        priority,
+        List.of(group),
+        _ -> {
           BitSet buckets = ownership.listActiveBuckets(group.getTable(), group.isSmall());
           return submitLoads(
-              LoadPriority.ARRIVAL,
+              priority,
               loader.planMissingLoads(group, buckets, columns, LoadCause.ARRIVAL),
               LoadCause.ARRIVAL,
               _ -> isTarget(target));
-        };
-    return group.hasLargeParts()
-        ? steps.submitLast(LoadPriority.ARRIVAL, action)
-        : steps.submitFirst(LoadPriority.ARRIVAL, List.of(action), BackgroundQueue.Action::runStep);
+        });
   }
 
   private synchronized Target updateTarget(Manifest manifest, BitSet columns, boolean isLatest) {
     Target target = targets.computeIfAbsent(manifest.key(), _ -> new Target(manifest));
     if (target.manifest.table().getId() != manifest.table().getId()) {
       // The positions of columns differ between schemas.
-      if (!isLatest) { return target; }
+      if (!isLatest) {
+        return target;
+      }
       target.columns.clear();
     }
     target.manifest = isLatest ? manifest : target.manifest;

@@ -55,7 +55,11 @@ public final class Segment extends CacheItem {
   /** Creates a pinned segment of the pinned {@code group}, and reserves its memory. */
   Segment(FileGroup group, SegmentKey key, SourceRows sourceRows, LoadBudget budget) {
     this.group = group;
-    this.identity = new Identity(VectorHasher.hashWords(group.getTable().getDefinition().getId(), group.getId()), key, group.hashMembership(key));
+    this.identity =
+        new Identity(
+            VectorHasher.hashWords(group.getTable().getDefinition().getId(), group.getId()),
+            key,
+            group.hashMembership(key));
     this.sourceRows = sourceRows;
     this.frequencyHash = VectorHasher.hashWords(group.getManifestKey(), key.hashCode());
     long maskBytes = 2L * sourceRows.getRowCount() / Byte.SIZE;

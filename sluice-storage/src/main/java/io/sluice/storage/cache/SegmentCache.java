@@ -91,6 +91,11 @@ public final class SegmentCache {
     this.hotColumnListener = listener;
   }
 
+  /** Returns the most loads of arriving files that run at once. */
+  public int getArrivalThreadCount() {
+    return steps.getArrivalThreadCount();
+  }
+
   /** Loads arriving files on {@code executor}, so that they do not queue behind other reads. */
   public void setArrivalExecutor(Executor executor) {
     steps.setArrivalExecutor(executor);
@@ -136,7 +141,9 @@ public final class SegmentCache {
                 new CachedTable(
                     definition,
                     resources,
-                    column -> getFamily(definition.getLayout(), column), merges, tables));
+                    column -> getFamily(definition.getLayout(), column),
+                    merges,
+                    tables));
   }
 
   /**

@@ -57,7 +57,8 @@ public record SourceChunk(TableDefinition table, List<FilePart> parts, int first
   /** Returns a hash that identifies the chunk's rows and columns, in any shard. */
   public long computeId() {
     return VectorHasher.hashWords(
-        VectorHasher.hashWords(table.selectShard(null).getId(), FilePart.hashIds(parts)), ((long) firstRow << Integer.SIZE) | endRow);
+        VectorHasher.hashWords(table.selectShard(null).getId(), FilePart.hashIds(parts)),
+        ((long) firstRow << Integer.SIZE) | endRow);
   }
 
   public int getRowCount() {

@@ -1,12 +1,12 @@
 package io.sluice.storage.source;
 
-import io.sluice.columnar.VectorHasher;
-import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.NestedType;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
+import io.sluice.columnar.VectorHasher;
 import io.sluice.columnar.wire.WirePrimitives;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.storage.parquet.FieldProjection;
@@ -83,7 +83,10 @@ public record FileBinder(TableLayout layout, String location, List<FieldIdentity
     TableLayout.encodeColumn(output, column);
     if (identities.isEmpty()) {
       String foldedName = FileSchema.foldName(column.name());
-      layout.columns().stream().map(Column::name).filter(name -> FileSchema.foldName(name).equals(foldedName)).forEach(name -> WirePrimitives.writeText(output, name));
+      layout.columns().stream()
+          .map(Column::name)
+          .filter(name -> FileSchema.foldName(name).equals(foldedName))
+          .forEach(name -> WirePrimitives.writeText(output, name));
     } else {
       identities.get(index).encode(output);
     }
@@ -96,7 +99,12 @@ public record FileBinder(TableLayout layout, String location, List<FieldIdentity
     WirePrimitives.writeText(output, location);
     ShardFilter filter = layout.shardFilter();
     ShardFilter.encode(output, filter);
-    for (int index : new int[] {layout.tenantColumnIndex(), layout.timeColumnIndex(), filter == null ? -1 : filter.keyColumnIndex()}) {
+    for (int index :
+        new int[] {
+          layout.tenantColumnIndex(),
+          layout.timeColumnIndex(),
+          filter == null ? -1 : filter.keyColumnIndex()
+        }) {
       output.writeLong(index < 0 ? 0 : hashColumn(index));
     }
     return hashBytes(output);
@@ -114,9 +122,11 @@ public record FileBinder(TableLayout layout, String location, List<FieldIdentity
         WirePrimitives.readList(input, () -> FieldIdentity.decode(input)));
   }
 
-  private static long hashBytes(ByteBuf bytes) { return VectorHasher.computeFingerprint(bytes.array(), bytes.arrayOffset(), bytes.writerIndex()); }
+  private static long hashBytes(ByteBuf bytes) {
+    return VectorHasher.computeFingerprint(bytes.array(), bytes.arrayOffset(), bytes.writerIndex());
+  }
 
-private static ColumnBinding bindMember(
+  private static ColumnBinding bindMember(
       FileSchema schema, int memberIndex, Column column, @Nullable FieldIdentity identity) {
     ParquetField field = schema.root().members().get(memberIndex).field();
     NestedType target =

@@ -1,7 +1,5 @@
 package io.sluice.storage.source;
 
-import io.sluice.columnar.Value;
-import io.sluice.columnar.Column;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -9,6 +7,8 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchCodec;
+import io.sluice.columnar.Column;
+import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
@@ -44,7 +44,8 @@ public final class TableDefinition {
   private final @Nullable FileBinder binder;
 
   private final byte[] descriptor;
-  private final long id; private final long rowOrderId;
+  private final long id;
+  private final long rowOrderId;
 
   /** The results of {@link #selectShard}. */
   private final Map<Optional<ShardFilter>, TableDefinition> variants = new ConcurrentHashMap<>();
@@ -59,7 +60,8 @@ public final class TableDefinition {
       binder.encode(output);
     }
     this.descriptor = ByteBufUtil.getBytes(output);
-    this.id = VectorHasher.computeFingerprint(descriptor, 0, descriptor.length); this.rowOrderId = binder == null ? id : binder.hashRowOrder();
+    this.id = VectorHasher.computeFingerprint(descriptor, 0, descriptor.length);
+    this.rowOrderId = binder == null ? id : binder.hashRowOrder();
   }
 
   public static TableDefinition defineFileTable(FileBinder binder) {
@@ -89,18 +91,25 @@ public final class TableDefinition {
    * Returns a hash that is equal for definitions whose segments have the same rows in the same
    * order. Adding, dropping or changing a column preserves it, except the tenant and time columns.
    */
-  public long getRowOrderId() { return rowOrderId; }
+  public long getRowOrderId() {
+    return rowOrderId;
+  }
 
   /** Returns a hash that is equal for columns with the same values, given the same row order. */
   public long computeColumnId(Column column) {
     int baseIndex = layout.getColumnIndex(column.findBaseColumn());
     long baseId = binder == null ? baseIndex : binder.hashColumn(baseIndex);
-    return column.path() == null ? baseId : VectorHasher.hashWords(baseId, VectorHasher.hashValue(Value.fromText(column.type() + " " + column.name())));
+    return column.path() == null
+        ? baseId
+        : VectorHasher.hashWords(
+            baseId, VectorHasher.hashValue(Value.fromText(column.type() + " " + column.name())));
   }
 
   /** Returns whether {@code other} defines the same table, with any schema and in any shard. */
   public boolean isSameTable(TableDefinition other) {
-    return binder == null || other.binder == null ? layout.columns().equals(other.layout.columns()) : binder.location().equals(other.binder.location());
+    return binder == null || other.binder == null
+        ? layout.columns().equals(other.layout.columns())
+        : binder.location().equals(other.binder.location());
   }
 
   public TableLayout getLayout() {
@@ -208,6 +217,7 @@ public final class TableDefinition {
   }
 
   private long hashDescriptor(byte[] encoded) {
-    return VectorHasher.hashWords(rowOrderId, VectorHasher.computeFingerprint(encoded, 0, encoded.length));
+    return VectorHasher.hashWords(
+        rowOrderId, VectorHasher.computeFingerprint(encoded, 0, encoded.length));
   }
 }

@@ -104,16 +104,17 @@ public record TableLayout(
   }
 
   void encode(ByteBuf output) {
-    WirePrimitives.writeList(
-        output,
-        columns,
-        column -> encodeColumn(output, column));
+    WirePrimitives.writeList(output, columns, column -> encodeColumn(output, column));
     ShardFilter.encode(output.writeInt(tenantColumnIndex).writeInt(timeColumnIndex), shardFilter);
   }
 
-  static void encodeColumn(ByteBuf output, Column column) { WirePrimitives.writeText(output, column.name()); encodeType(output, column.type()); encodeNestedType(output, column.nestedType()); }
+  static void encodeColumn(ByteBuf output, Column column) {
+    WirePrimitives.writeText(output, column.name());
+    encodeType(output, column.type());
+    encodeNestedType(output, column.nestedType());
+  }
 
-static TableLayout decode(ByteBuf input) {
+  static TableLayout decode(ByteBuf input) {
     List<Column> columns =
         WirePrimitives.readList(
             input,

@@ -1,12 +1,12 @@
 package io.sluice.storage.iceberg;
 
-import io.sluice.storage.StorageConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import io.sluice.runtime.error.SqlState;
 import io.sluice.storage.CatalogFixture;
+import io.sluice.storage.StorageConfig;
 import io.sluice.storage.TestWorker;
 import io.sluice.storage.catalog.RefreshingCatalog;
 import io.sluice.storage.catalog.TableSnapshot;
@@ -141,8 +141,10 @@ class IcebergTableTest extends CatalogFixture {
   void keepsCachedColumnsAcrossSchemaChanges() throws Exception {
     createTable(3, PartitionSpec.unpartitioned());
     appendFile("a", ROWS, "", FIELD_IDS);
-    RefreshingCatalog catalog = new TestWorker(directory.toString(), 1 << 28).getStorage().openCatalog("tenant_id");
-    StorageConfig config = TestWorker.configureDisk(directory.toString(), directory.resolve("_cache"), 1 << 26);
+    RefreshingCatalog catalog =
+        new TestWorker(directory.toString(), 1 << 28).getStorage().openCatalog("tenant_id");
+    StorageConfig config =
+        TestWorker.configureDisk(directory.toString(), directory.resolve("_cache"), 1 << 26);
     worker = new TestWorker(config, 1 << 24);
     assertRows(catalog, ROWS);
     worker.runOperations();
@@ -161,7 +163,11 @@ class IcebergTableTest extends CatalogFixture {
     assertRows(catalog, "SELECT name, tenant_id FROM (" + ROWS + ")");
     assertThat(worker.getCache().getReadBytes()).isZero();
 
-    table.updateSchema().deleteColumn("name").addColumn("name", Types.StringType.get(), Literal.of("none")).commit();
+    table
+        .updateSchema()
+        .deleteColumn("name")
+        .addColumn("name", Types.StringType.get(), Literal.of("none"))
+        .commit();
     assertRows(catalog, "SELECT tenant_id, 'none' AS name FROM (" + ROWS + ")");
     worker.getStorage().close();
   }
