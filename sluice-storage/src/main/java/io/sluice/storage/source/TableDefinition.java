@@ -107,7 +107,7 @@ public final class TableDefinition {
 
   /** Returns whether {@code other} defines the same table, with any schema and in any shard. */
   public boolean isSameTable(TableDefinition other) {
-    return binder == null || other.binder == null
+    return (binder == null || other.binder == null)
         ? layout.columns().equals(other.layout.columns())
         : binder.location().equals(other.binder.location());
   }
