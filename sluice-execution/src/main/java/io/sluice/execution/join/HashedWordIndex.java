@@ -58,25 +58,39 @@ final class HashedWordIndex implements WordIndex {
   }
 
   @Override
-  public void findRows(long[] words, int count, int[] rows, long[] homeEntries) {
+  public void findRows(long[] words, int count, int[] rows, long[] probes) {
+    int probeCount = 0;
+    for (int index = 0; index < count; index++) {
+      rows[index] = NO_ROW;
+      probes[probeCount] = (long) getHomeSlot(words[index]) << Integer.SIZE | index;
+      probeCount += (int) (~words[index] >>> 63);
+    }
+    while (probeCount > 0) {
+      probeCount = probeSlots(words, probes, probeCount, rows);
+    }
+  }
+
+  /**
+   * Examines one slot for each probe, {@code slot << 32 | index}, and keeps the probes that need the
+   * next. No branch depends on an entry, because half of all absent words meet an occupied slot.
+   */
+  private int probeSlots(long[] words, long[] probes, int probeCount, int[] rows) {
     long[][] pages = entries.getPages();
-    for (int index = 0; index < count; index++) {
-      int slot = getHomeSlot(words[index]);
-      homeEntries[index] = pages[slot >>> PAGE_SHIFT][slot & PAGE_MASK] & ~(words[index] >> 63);
+    // A loop that only loads has more cache misses in flight.
+    for (int position = 0; position < probeCount; position++) {
+      int slot = (int) (probes[position] >>> Integer.SIZE);
+      rows[(int) probes[position]] = (int) (pages[slot >>> PAGE_SHIFT][slot & PAGE_MASK] & rowMask) - 1;
     }
-    for (int index = 0; index < count; index++) {
-      long entry = homeEntries[index];
-      long tag = words[index] << rowBits;
-      // One rarely taken branch covers both usual outcomes: an empty slot, and a match.
-      if (Math.min(entry & rowMask, (entry ^ tag) >>> rowBits) != 0) {
-        int slot = getHomeSlot(words[index]);
-        do {
-          slot = getNextSlot(slot);
-          entry = pages[slot >>> PAGE_SHIFT][slot & PAGE_MASK];
-        } while (entry != 0 && (entry & ~rowMask) != tag);
-      }
-      rows[index] = (int) (entry & rowMask) - 1;
+    int keptCount = 0;
+    for (int position = 0; position < probeCount; position++) {
+      int index = (int) probes[position];
+      int slot = (int) (probes[position] >>> Integer.SIZE);
+      long entry = pages[slot >>> PAGE_SHIFT][slot & PAGE_MASK];
+      long tagDifference = (entry ^ (words[index] << rowBits)) >>> rowBits;
+      probes[keptCount] = (long) getNextSlot(slot) << Integer.SIZE | index;
+      keptCount += (int) ((-(entry & rowMask) & -tagDifference) >>> 63);
     }
+    return keptCount;
   }
 
   private int insertRow(long[][] pages, long word, int row) {
