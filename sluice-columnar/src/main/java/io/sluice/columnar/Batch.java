@@ -1,5 +1,7 @@
 package io.sluice.columnar;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A run of rows as one vector per column. Every row is part of the batch: there is no selection. A
  * batch may have rows but no columns, and each vector has exactly its row count. Producers reuse
@@ -70,16 +72,28 @@ public final class Batch {
 
   /** Returns a copy that shares only dictionaries with this batch. */
   public Batch copyBatch() {
+    return copyBatch(new ColumnVector[columns.length]);
+  }
+
+  /**
+   * The same, but overwrites those of the {@code reusable} vectors that have the right encoding.
+   */
+  public Batch copyBatch(@Nullable ColumnVector[] reusable) {
     ColumnVector[] copies = new ColumnVector[columns.length];
     for (int index = 0; index < copies.length; index++) {
       if (columns[index] instanceof DictionaryVector source) {
-        DictionaryVector copy = new DictionaryVector();
+        DictionaryVector copy =
+            reusable[index] instanceof DictionaryVector codes ? codes : new DictionaryVector();
         System.arraycopy(
             source.getCodes(), 0, copy.resetRows(source.getDictionary(), rowCount), 0, rowCount);
         copy.setCodeBounds(source.getMinCode(), source.getMaxCode());
         copies[index] = copy;
       } else {
-        FlatVector copy = columns[index].getLayout().createVector();
+        FlatVector copy =
+            reusable[index] instanceof FlatVector flat
+                ? flat
+                : columns[index].getLayout().createVector();
+        copy.clear();
         copy.appendRange(columns[index], 0, rowCount);
         copies[index] = copy;
       }

@@ -2,8 +2,10 @@ package io.sluice.columnar;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The encoding of a batch in exchange frames and spill files. Their framing adds the checksum.
@@ -71,6 +73,12 @@ public final class BatchCodec {
 
   /** Reads a batch of flat vectors at the position of {@code source} and advances it. */
   public static Batch decodeBatch(ByteBuffer source, List<DataType> types) {
+    return decodeBatch(source, types, new ColumnVector[types.size()]);
+  }
+
+  /** The same, but overwrites those of the {@code reusable} vectors that are flat. */
+  public static Batch decodeBatch(
+      ByteBuffer source, List<DataType> types, @Nullable ColumnVector[] reusable) {
     ByteBuffer input = source.slice().order(ByteOrder.LITTLE_ENDIAN);
     int rowCount = input.getInt();
     ColumnVector[] columns = new ColumnVector[types.size()];
@@ -80,38 +88,38 @@ public final class BatchCodec {
       int nullsPosition = input.position();
       skipBytes(input, hasNulls ? Math.ceilDiv(rowCount, Byte.SIZE) : 0);
       FlatVector column =
-          readValues(input, types.get(index).getLayout(), rowCount, header & ~HAS_NULLS);
+          reusable[index] instanceof FlatVector flat ? flat : types.get(index).createVector();
+      columns[index] = column;
+      readValues(input, column, rowCount, header & ~HAS_NULLS);
       if (hasNulls) {
         boolean[] nulls = column.getWritableNulls();
         for (int row = 0; row < rowCount; row++) {
           nulls[row] = ((input.get(nullsPosition + (row >> 3)) >> (row & 7)) & 1) != 0;
         }
       }
-      columns[index] = column;
     }
     skipBytes(source, input.position());
     return new Batch(rowCount, columns);
   }
 
-  private static FlatVector readValues(ByteBuffer input, Layout layout, int rowCount, int width) {
-    return switch (layout) {
-      case INT64 -> readIntegers(input, rowCount, width);
-      case INT128 -> {
-        Int128Vector words = new Int128Vector();
+  private static void readValues(ByteBuffer input, FlatVector target, int rowCount, int width) {
+    target.clear();
+    switch (target) {
+      case Int64Vector longs -> readIntegers(input, longs.resetRows(rowCount), rowCount, width);
+      case Int128Vector words -> {
         words.resetRows(rowCount);
         readWords(input, words.getHighWords(), rowCount);
         readWords(input, words.getLowWords(), rowCount);
-        yield words;
       }
-      case BYTES -> {
-        int[] offsets = new int[rowCount + 1];
-        input.asIntBuffer().get(offsets, 1, rowCount);
+      case BytesVector strings -> {
+        IntBuffer endOffsets = input.asIntBuffer();
+        byte[] data = strings.reserveData(rowCount == 0 ? 0 : endOffsets.get(rowCount - 1));
+        strings.extendRows(rowCount);
+        endOffsets.get(strings.getOffsets(), 1, rowCount);
         skipBytes(input, Integer.BYTES * rowCount);
-        byte[] data = new byte[offsets[rowCount]];
-        input.get(data);
-        yield new BytesVector(data, offsets);
+        input.get(data, 0, strings.getDataLength());
       }
-    };
+    }
   }
 
   private static Packing choosePacking(FlatVector column, int rowCount) {
@@ -159,12 +167,10 @@ public final class BatchCodec {
     skipBytes(output, packing.width() * count);
   }
 
-  private static Int64Vector readIntegers(ByteBuffer input, int count, int width) {
-    Int64Vector longs = new Int64Vector();
-    long[] values = longs.resetRows(count);
+  private static void readIntegers(ByteBuffer input, long[] values, int count, int width) {
     if (width == Long.BYTES) {
       readWords(input, values, count);
-      return longs;
+      return;
     }
     long base = input.getLong();
     int start = input.position();
@@ -187,7 +193,6 @@ public final class BatchCodec {
       default -> Arrays.fill(values, 0, count, base);
     }
     skipBytes(input, width * count);
-    return longs;
   }
 
   private static void writeBits(boolean[] flags, int count, ByteBuffer output) {

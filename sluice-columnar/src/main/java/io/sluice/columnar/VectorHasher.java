@@ -81,9 +81,26 @@ public final class VectorHasher {
       }
       return;
     }
+    if (keyIndexes.length == 1
+        && batch.getColumn(keyIndexes[0]) instanceof DictionaryVector encoded
+        && encoded.getDictionary().getValues() instanceof BytesVector entries) {
+      prefetchStrings(entries, encoded.getCodes(), rowCount, hashes);
+    }
     Arrays.fill(hashes, 0, rowCount, 0);
     for (int keyIndex : keyIndexes) {
       combineColumn(batch.getColumn(keyIndex), rowCount, hashes);
+    }
+  }
+
+  /** Loads the last byte of each string, in loops without branches, whose cache misses overlap. */
+  private static void prefetchStrings(BytesVector entries, int[] codes, int count, long[] scratch) {
+    int[] offsets = entries.getOffsets();
+    byte[] data = entries.getData();
+    for (int row = 0; row < count; row++) {
+      scratch[row] = Math.max(0, offsets[codes[row] + 1] - 1);
+    }
+    for (int row = 0; row < count && data.length > 0; row++) {
+      scratch[row] = data[(int) scratch[row]];
     }
   }
 

@@ -33,6 +33,9 @@ final class ExchangeSourceOperator implements Operator {
 
   @Override
   public OperatorStatus advance() {
+    if (output != null) {
+      inbox.getRecycler().recycleBatch(output, inbox.getLimitBytes());
+    }
     Batch batch = nextBatch != null ? nextBatch : inbox.pollBatch(queueIndex, context.getWaker());
     nextBatch = null;
     output = null;

@@ -4,7 +4,6 @@ import io.sluice.columnar.Batch;
 import io.sluice.runtime.scheduler.Waker;
 import io.sluice.runtime.stream.Frame;
 import io.sluice.runtime.stream.FrameSender;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,8 +85,11 @@ record ExchangeTargets(
     if (inbox != null && (broadcast || targetIndex == ownIndex)) {
       if (!keepsCodes) {
         if (flush == Flush.PARTIAL) {
-          Arrays.setAll(
-              batches, index -> batches[index] instanceof Batch batch ? batch.copyBatch() : null);
+          for (int index = 0; index < batches.length; index++) {
+            if (batches[index] instanceof Batch batch) {
+              batches[index] = batch.copyBatch(inbox.getRecycler().acquireColumns());
+            }
+          }
         }
 
         inbox.addBatches(batches, flush == Flush.FINAL || flush == Flush.LAST);
@@ -101,7 +103,7 @@ record ExchangeTargets(
   /** Gives this node's consumers of a broadcast a copy of {@code batch}. */
   void sendCodedBatch(Batch batch) {
     if (inbox != null) {
-      inbox.addBatches(new Batch[] {batch.copyBatch()}, false);
+      inbox.addBatches(new Batch[] {batch.copyBatch(inbox.getRecycler().acquireColumns())}, false);
     }
   }
 }

@@ -2,6 +2,7 @@ package io.sluice.execution.exchange;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchCodec;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.runtime.stream.Frame;
 import java.nio.ByteBuffer;
@@ -67,10 +68,11 @@ final class FrameLayout {
     return sections;
   }
 
-  static Batch decodeSection(Frame frame, Section section, List<DataType> types) {
+  static Batch decodeSection(
+      Frame frame, Section section, List<DataType> types, @Nullable ColumnVector[] reusable) {
     Batch batch =
         BatchCodec.decodeBatch(
-            ByteBuffer.wrap(frame.data(), section.offset(), section.length()), types);
+            ByteBuffer.wrap(frame.data(), section.offset(), section.length()), types, reusable);
     batch.setUniqueKeys(frame.data()[section.offset() - 1] != 0);
     return batch;
   }

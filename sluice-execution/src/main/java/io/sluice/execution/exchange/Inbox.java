@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.DataType;
 import io.sluice.runtime.memory.MemoryAccount;
+import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.runtime.scheduler.Waker;
 import io.sluice.runtime.stream.Frame;
 import io.sluice.runtime.stream.FrameListener;
@@ -51,6 +52,7 @@ final class Inbox implements FrameListener {
   private final List<DataType> types;
   private final IntSupplier limitSupplier;
   private final PacketQueue[] queues;
+  private final BatchRecycler recycler;
 
   @GuardedBy("this")
   private final MemoryAccount localMemory;
@@ -83,12 +85,13 @@ final class Inbox implements FrameListener {
       int queueCount,
       int readerCount,
       int producerCount,
-      MemoryAccount localMemory,
+      QueryMemory memory,
       IntSupplier limitSupplier) {
     this.types = types;
     this.limitSupplier = limitSupplier;
     this.limitBytes = limitSupplier.getAsInt();
-    this.localMemory = localMemory;
+    this.localMemory = memory.createAccount();
+    this.recycler = new BatchRecycler(types.size(), memory.createAccount());
     this.activeProducerCount = producerCount;
     this.openQueueCount = queueCount;
     this.queues = new PacketQueue[queueCount];
@@ -109,6 +112,10 @@ final class Inbox implements FrameListener {
 
   List<DataType> getTypes() {
     return types;
+  }
+
+  BatchRecycler getRecycler() {
+    return recycler;
   }
 
   int getLimitBytes() {
@@ -202,7 +209,7 @@ final class Inbox implements FrameListener {
         if (frameEmptied) {
           source.receiver.releaseFrame(source.frame);
         }
-        yield FrameLayout.decodeSection(source.frame, section, types);
+        yield FrameLayout.decodeSection(source.frame, section, types, recycler.acquireColumns());
       }
     };
   }
@@ -263,6 +270,7 @@ final class Inbox implements FrameListener {
       localMemory.releaseAll();
       collectProducers(wakers);
     }
+    recycler.close();
     FrameReceiver openReceiver = receiver;
     if (openReceiver != null) {
       openReceiver.close();

@@ -58,28 +58,35 @@ final class ListSplitter {
     for (int offset = 0; offset < lists.getDataLength(); ) {
       int[] partitions = grouper.getPartitionBuffer(Batch.MAX_ROW_COUNT);
       int count = 0;
-      for (; count < Batch.MAX_ROW_COUNT && offset < lists.getDataLength(); count++) {
+      while (count < Batch.MAX_ROW_COUNT && offset < lists.getDataLength()) {
         while (offset == lists.getOffset(row + 1)) {
           row++;
         }
-        int length = DistinctLists.getValueLength(valueLayout, data, offset);
-        long hash =
-            length == Long.BYTES
-                ? VectorHasher.hashLong(LittleEndian.readLong(data, offset))
-                : VectorHasher.hashBytes(data, offset, length);
-        partitions[count] = PartitionBuffers.computePartition(hash, partitionCount);
-        valueRows[count] = row;
-        valueOffsets[count] = offset;
-        offset += length;
+        int endCount =
+            partitionValues(
+                valueLayout,
+                data,
+                offset,
+                lists.getOffset(row + 1),
+                count,
+                partitions,
+                partitionCount);
+        Arrays.fill(valueRows, count, endCount, row);
+        count = endCount;
+        offset = valueOffsets[count];
       }
-      valueOffsets[count] = offset;
       int[] order = grouper.groupRows(count);
       for (int partition = 0; partition < partitionCount; partition++) {
         int maxRowCount = Math.min(grouper.getCount(partition), batch.getRowCount());
         if (maxRowCount > 0) {
           PartitionBuilder builder = builders.prepareBuilder(partition, maxRowCount);
           int rowCount =
-              appendLists(data, order, partition, (BytesVector) builder.getFlatColumn(listIndex));
+              appendLists(
+                  valueLayout,
+                  data,
+                  order,
+                  partition,
+                  (BytesVector) builder.getFlatColumn(listIndex));
           for (int key = 0; key < layout.keyCount(); key++) {
             builder.getFlatColumn(key).appendRows(batch.getColumn(key), listRows, 0, rowCount);
           }
@@ -89,30 +96,83 @@ final class ListSplitter {
     }
   }
 
+  /**
+   * Writes the offsets and partitions of a list's values from {@code startIndex} on, as far as they
+   * fit. Returns the next index, whose offset it writes too.
+   */
+  private int partitionValues(
+      Layout layout,
+      byte[] data,
+      int startOffset,
+      int endOffset,
+      int startIndex,
+      int[] partitions,
+      int partitionCount) {
+    int[] offsets = valueOffsets;
+    int index = startIndex;
+    int offset = startOffset;
+    for (; index < Batch.MAX_ROW_COUNT && offset < endOffset; index++) {
+      int length =
+          layout == Layout.INT64 ? Long.BYTES : DistinctLists.getValueLength(layout, data, offset);
+      long hash =
+          length == Long.BYTES
+              ? VectorHasher.hashLong(LittleEndian.readLong(data, offset))
+              : VectorHasher.hashBytes(data, offset, length);
+      partitions[index] = PartitionBuffers.computePartition(hash, partitionCount);
+      offsets[index] = offset;
+      offset += length;
+    }
+    offsets[index] = offset;
+    return index;
+  }
+
   /** Appends a list for each input row with values in {@code partition}; returns their number. */
-  private int appendLists(byte[] source, int[] order, int partition, BytesVector target) {
+  private int appendLists(
+      Layout layout, byte[] source, int[] order, int partition, BytesVector target) {
     int index = grouper.getOffset(partition);
     int endIndex = index + grouper.getCount(partition);
 
     int listCount = 0;
     while (index < endIndex) {
       int row = valueRows[order[index]];
-      int listLength = 0;
-      for (; index < endIndex && valueRows[order[index]] == row; index++) {
-        int offset = valueOffsets[order[index]];
-        int length = valueOffsets[order[index] + 1] - offset;
-        byte[] data = target.reserveData((long) listLength + length);
-        if (length == Long.BYTES) {
-          LittleEndian.writeLong(
-              data, target.getDataLength() + listLength, LittleEndian.readLong(source, offset));
-        } else {
-          System.arraycopy(source, offset, data, target.getDataLength() + listLength, length);
-        }
-        listLength += length;
+      int startIndex = index;
+      index = valueRows[order[endIndex - 1]] == row ? endIndex : index;
+      while (index < endIndex && valueRows[order[index]] == row) {
+        index++;
       }
-      target.appendReserved(listLength);
+      if (layout == Layout.INT64) {
+        appendWords(source, order, startIndex, index, target);
+      } else {
+        appendValues(source, order, startIndex, index, target);
+      }
       listRows[listCount++] = row;
     }
     return listCount;
+  }
+
+  private void appendWords(
+      byte[] source, int[] order, int startIndex, int endIndex, BytesVector target) {
+    int listLength = Long.BYTES * (endIndex - startIndex);
+    byte[] data = target.reserveData(listLength);
+    int sourceOffset = valueOffsets[0];
+    int targetOffset = target.getDataLength() - Long.BYTES * startIndex;
+    for (int index = startIndex; index < endIndex; index++) {
+      long word = LittleEndian.readLong(source, sourceOffset + Long.BYTES * order[index]);
+      LittleEndian.writeLong(data, targetOffset + Long.BYTES * index, word);
+    }
+    target.appendReserved(listLength);
+  }
+
+  private void appendValues(
+      byte[] source, int[] order, int startIndex, int endIndex, BytesVector target) {
+    int listLength = 0;
+    for (int index = startIndex; index < endIndex; index++) {
+      int offset = valueOffsets[order[index]];
+      int length = valueOffsets[order[index] + 1] - offset;
+      byte[] data = target.reserveData((long) listLength + length);
+      System.arraycopy(source, offset, data, target.getDataLength() + listLength, length);
+      listLength += length;
+    }
+    target.appendReserved(listLength);
   }
 }

@@ -249,7 +249,7 @@ public final class QueryExchanges implements AutoCloseable {
         queueCount,
         readerCount,
         producerCount,
-        query.getMemory().createAccount(),
+        query.getMemory(),
         () -> Math.ceilDiv(2 * getBufferBytes(), inboxCount));
   }
 

@@ -71,15 +71,17 @@ final class HashedWordIndex implements WordIndex {
   }
 
   /**
-   * Examines one slot for each probe, {@code slot << 32 | index}, and keeps the probes that need the
-   * next. No branch depends on an entry, because half of all absent words meet an occupied slot.
+   * Examines one slot for each probe, {@code slot << 32 | index}, and keeps the probes that need
+   * the next. No branch depends on an entry, because half of all absent words meet an occupied
+   * slot.
    */
   private int probeSlots(long[] words, long[] probes, int probeCount, int[] rows) {
     long[][] pages = entries.getPages();
     // A loop that only loads has more cache misses in flight.
     for (int position = 0; position < probeCount; position++) {
       int slot = (int) (probes[position] >>> Integer.SIZE);
-      rows[(int) probes[position]] = (int) (pages[slot >>> PAGE_SHIFT][slot & PAGE_MASK] & rowMask) - 1;
+      rows[(int) probes[position]] =
+          (int) (pages[slot >>> PAGE_SHIFT][slot & PAGE_MASK] & rowMask) - 1;
     }
     int keptCount = 0;
     for (int position = 0; position < probeCount; position++) {
