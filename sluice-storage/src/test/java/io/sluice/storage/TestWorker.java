@@ -12,6 +12,7 @@ import io.sluice.columnar.Value;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.runtime.scheduler.TaskGroup;
 import io.sluice.storage.cache.ExtractServer;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.Split;
@@ -37,13 +38,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A node's storage whose clock and I/O queue the test drives. */
 public final class TestWorker implements Clock {
   private final Deque<Runnable> operations = new ArrayDeque<>();
   private final Deque<Runnable> timerActions = new ArrayDeque<>();
-  private final IoExecutor executor = (_, operation) -> operations.add(operation);
+  private final IoExecutor executor = new QueuingExecutor();
   private final MemoryPool pool;
   private final Storage storage;
   private long nanos;
@@ -251,5 +255,23 @@ public final class TestWorker implements Clock {
     assertThat(surplus.entrySet().stream().filter(entry -> entry.getValue() != 0).limit(6))
         .as("actual minus expected row counts, of %d and %d rows", actual.size(), expected.size())
         .isEmpty();
+  }
+
+  /** Queues operations, and runs the steps of a large load concurrently. */
+  private final class QueuingExecutor implements IoExecutor {
+    @Override
+    public void execute(@Nullable TaskGroup group, Runnable operation) {
+      operations.add(operation);
+    }
+
+    @Override
+    public int countAvailableThreads() {
+      return 3;
+    }
+
+    @Override
+    public void runSteps(int stepCount, IntConsumer step) {
+      IntStream.range(0, stepCount).parallel().forEach(step);
+    }
   }
 }

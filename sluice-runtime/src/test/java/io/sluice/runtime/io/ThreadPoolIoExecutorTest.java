@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import io.sluice.runtime.scheduler.SteppedScheduler;
 import io.sluice.runtime.scheduler.TaskGroup;
 import java.io.IOException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class ThreadPoolIoExecutorTest {
@@ -27,6 +29,33 @@ class ThreadPoolIoExecutorTest {
       assertThat(lightFinished.await(2, TimeUnit.MINUTES)).isTrue();
       assertThat(future.getResult()).isEqualTo("done");
       backgroundGate.release(4);
+    }
+  }
+
+  @Test
+  void failureOfAStepIsThrownAfterAllStepsHaveEnded() throws InterruptedException {
+    CountDownLatch finished = new CountDownLatch(1);
+    AtomicInteger stepCount = new AtomicInteger();
+    try (ThreadPoolIoExecutor executor = new ThreadPoolIoExecutor(3)) {
+      IoFuture<String> future =
+          executor.submit(
+              lightGroup,
+              () -> {
+                executor.runSteps(
+                    100,
+                    index -> {
+                      stepCount.incrementAndGet();
+                      if (index == 0) {
+                        throw new QueryException(SqlState.OUT_OF_MEMORY, "step refused");
+                      }
+                    });
+                return "done";
+              },
+              finished::countDown);
+
+      assertThat(finished.await(2, TimeUnit.MINUTES)).isTrue();
+      assertThatThrownBy(future::getResult).hasMessage("step refused");
+      assertThat(stepCount).hasValue(100);
     }
   }
 

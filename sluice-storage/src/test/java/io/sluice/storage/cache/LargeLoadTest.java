@@ -1,0 +1,39 @@
+package io.sluice.storage.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.storage.DuckDbFiles;
+import io.sluice.storage.TestWorker;
+import io.sluice.storage.catalog.TableSnapshot;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LargeLoadTest {
+  @TempDir Path directory;
+
+  @Test
+  void loadsUnsortedFileOnSeveralThreadsWithReusedArrays() throws Exception {
+    try (DuckDbFiles files = new DuckDbFiles(directory)) {
+      Path file =
+          files.writeFile(
+              "data/t/a.parquet",
+              """
+              SELECT floor(pow(30, hash(i) % 100 / 100))::INT AS tenant_id,
+                     TIMESTAMP '2026-01-01' + to_seconds((hash(i + 1) % 90000)::BIGINT) AS event_time,
+                     CASE WHEN i < 250000 OR i % 3 > 0 THEN i % 1000 END AS late_nulls,
+                     (hash(i) >> 1)::BIGINT AS unique_number,
+                     CASE WHEN i % 7 > 0 THEN repeat('p', i % 40) || (i % 11) END AS repeated_text,
+                     'text-' || i AS unique_text
+              FROM range(300000) t(i)\
+              """);
+      TestWorker worker = new TestWorker(directory.resolve("data").toString(), 1 << 28);
+      TableSnapshot table =
+          worker.getStorage().openCatalog("tenant_id").getSnapshot().findTable("t");
+
+      TestWorker.assertSameRows(
+          worker.readTable(table), files.readRows("'" + file + "'", table.getColumns()));
+      assertThat(worker.getCache().getReservedBytes()).isGreaterThan(300_000L * Long.BYTES);
+    }
+  }
+}
