@@ -109,7 +109,10 @@ class ChangingTableTest {
       }
     }
     worker.runOperations();
-    worker.getPool().createQueryMemory().createAccount().reserve(POOL_BYTES);
+    // A single reservation of several megabytes cannot take the whole pool.
+    for (int step = 0; step < 8; step++) {
+      worker.getPool().createQueryMemory().createAccount().reserve(POOL_BYTES / 8);
+    }
     assertThat(worker.getCache().getReservedBytes()).isZero();
     worker.getStorage().close();
   }
