@@ -173,7 +173,8 @@ public final class BytesVector extends FlatVector {
     }
   }
 
-  private byte[] ensureDataCapacity(long byteCount) {
+  /** Returns the data array with room for {@code byteCount} bytes in all. */
+  public byte[] ensureDataCapacity(long byteCount) {
     if (byteCount > data.length) {
       if (byteCount > MAX_DATA_BYTES) {
         throw new QueryException(

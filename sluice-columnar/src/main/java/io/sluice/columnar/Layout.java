@@ -9,6 +9,15 @@ public enum Layout {
   /** A byte string per value: {@link BytesVector}. */
   BYTES;
 
+  /** Returns the type with this layout that orders values by their bits. */
+  public DataType getRawType() {
+    return switch (this) {
+      case INT64 -> DataType.BIGINT;
+      case INT128 -> DataType.UUID;
+      case BYTES -> DataType.BYTEA;
+    };
+  }
+
   /** Creates an empty vector, which allocates nothing until it receives rows. */
   public FlatVector createVector() {
     return switch (this) {

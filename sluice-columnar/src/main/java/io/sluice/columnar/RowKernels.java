@@ -207,6 +207,35 @@ public final class RowKernels {
     return greatest;
   }
 
+  /** Returns -1 if {@code left < right}, and otherwise 0, without a branch. */
+  public static long getLessMask(long left, long right) {
+    long difference = left - right;
+    return (difference ^ ((left ^ right) & (difference ^ left))) >> 63;
+  }
+
+  /** Returns for how many keys {@link #sumMatchingValues} is faster than one scalar pass. */
+  public static int getMaxMaskedKeyCount() {
+    return IS_ENABLED ? LONGS.length() : 0;
+  }
+
+  /** Like {@link #sumValues}, over the rows whose entry in {@code keys} is {@code key}. */
+  public static long sumMatchingValues(
+      long[] values, long[] keys, long key, int rowCount, int shift) {
+    LongVector lanes = LongVector.zero(LONGS);
+    int row = 0;
+    for (int end = LONGS.loopBound(rowCount); row < end; row += LONGS.length()) {
+      lanes =
+          lanes.add(
+              LongVector.fromArray(LONGS, values, row).lanewise(VectorOperators.ASHR, shift),
+              LongVector.fromArray(LONGS, keys, row).eq(key));
+    }
+    long sum = lanes.reduceLanes(VectorOperators.ADD);
+    for (; row < rowCount; row++) {
+      sum += keys[row] == key ? values[row] >> shift : 0;
+    }
+    return sum;
+  }
+
   /** Returns the wrapping sum of {@code value >> shift} over a range. */
   public static long sumValues(long[] values, int startRow, int endRow, int shift) {
     long sum = 0;

@@ -53,6 +53,7 @@ final class AggregateOperator implements MergingAggregation {
   private @Nullable Batch output;
   private @Nullable OutputCopier outputCopier;
   private @Nullable EmptyGroupFilter emptyGroupFilter;
+  private boolean hasWholeGroups;
   private boolean spilling;
   private boolean hasUniqueKeys;
   private int distinctInputIndex;
@@ -69,8 +70,9 @@ final class AggregateOperator implements MergingAggregation {
 
   @Override
   public OperatorStatus advance() {
-    hasUniqueKeys |= input != null && input.hasUniqueKeys() && plan.readsStates;
-    if (input != null && hasUniqueKeys && plan.convertsUniqueStates && !plan.writesStates) {
+
+    if (input != null && hasWholeGroups && plan.convertsUniqueStates && !plan.writesStates) {
+
       output = getTable().convertToResults(input);
       input = null;
       return OperatorStatus.HAS_OUTPUT;
@@ -126,6 +128,14 @@ final class AggregateOperator implements MergingAggregation {
   @Override
   public void addInput(Batch batch) {
     input = batch;
+    hasUniqueKeys |= batch.hasUniqueKeys() && plan.readsStates;
+    hasWholeGroups = hasUniqueKeys;
+  }
+
+  /** Like {@link #addInput}, for rows that are each the only one of their group. */
+  void addUniqueRows(Batch batch) {
+    input = batch;
+    hasWholeGroups = true;
   }
 
   @Override
@@ -169,7 +179,7 @@ final class AggregateOperator implements MergingAggregation {
         Math.min(
             rowCount / ((long) MIN_ROWS_PER_STATE * plan.specs.length),
             arena.getMaxArrayBytes() / MAX_STATE_BYTES / plan.specs.length);
-    if (getTable().tryAddAllGroups(firstBatch, (int) maxGroupCount)) {
+    if (!hasWholeGroups && getTable().tryAddAllGroups(firstBatch, (int) maxGroupCount)) {
       emptyGroupFilter =
           new EmptyGroupFilter(
               plan.rowCountIndex,
@@ -184,6 +194,20 @@ final class AggregateOperator implements MergingAggregation {
     }
     output = emptyGroupFilter.filterResults(getOutput());
     return output == null ? OperatorStatus.IN_PROGRESS : status;
+  }
+
+  int getGroupCount() {
+    return table == null ? 0 : table.getGroupCount();
+  }
+
+  boolean hasSpilled() {
+    return spill != null;
+  }
+
+  /** Returns the keys of the next groups in memory, from {@code startGroup} on. */
+  Batch readKeys(int startGroup) {
+    int count = getTable().limitGroupCount(startGroup);
+    return new Batch(count, getTable().readKeys(startGroup, count, plan.keyIndexes.length));
   }
 
   private boolean shouldSpill() {

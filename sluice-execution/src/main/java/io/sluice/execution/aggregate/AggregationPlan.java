@@ -161,8 +161,11 @@ public final class AggregationPlan implements OperatorFactory {
 
   @Override
   public MergingAggregation createOperator(OperatorContext context) {
-    return isPartial
-        ? new PartialAggregateOperator(this, context)
+    if (isPartial) {
+      return new PartialAggregateOperator(this, context);
+    }
+    return keyIndexes.length > 0
+        ? new UniqueKeyBypass(this, context)
         : new AggregateOperator(this, context, 0);
   }
 

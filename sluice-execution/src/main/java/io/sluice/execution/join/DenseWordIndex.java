@@ -1,8 +1,5 @@
 package io.sluice.execution.join;
 
-import static io.sluice.execution.state.PagedLongs.PAGE_MASK;
-import static io.sluice.execution.state.PagedLongs.PAGE_SHIFT;
-
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
 
@@ -47,16 +44,16 @@ final class DenseWordIndex implements WordIndex {
 
   /** Adds the phase between the last {@link #addWords} and the first {@link #insertRows}. */
   void scheduleRanking(BuildSchedule schedule) {
-    schedule.addSerialPhase(blockCount, PagedLongs.PAGE_LENGTH, this::rankPage);
+    schedule.addSerialPhase(blockCount, PagedLongs.PAGE_LENGTH, this::rankBlocks);
   }
 
   /** Like {@link #findRows} without inserted rows: every word that occurs has row 0. */
   void findWords(long[] words, int count, int[] rows) {
-    long[][] pages = blocks.getPages();
+
     for (int index = 0; index < count; index++) {
       long word = words[index];
       int block = (int) ((word & ~(word >> 63)) >>> BLOCK_SHIFT);
-      int bitmap = (int) pages[block >>> PAGE_SHIFT][block & PAGE_MASK];
+      int bitmap = (int) blocks.getWord(block);
       rows[index] = (((bitmap >>> (int) word) & 1) - 1) | (int) (word >> 63);
     }
   }
@@ -75,12 +72,12 @@ final class DenseWordIndex implements WordIndex {
 
   /** Replaces each word with its rank, or with {@link KeyEncoder#NO_WORD} if it does not occur. */
   private void convertToRanks(long[] words, int count) {
-    long[][] pages = blocks.getPages();
+
     for (int index = 0; index < count; index++) {
       long word = words[index];
       long invalidMask = word >> 63;
       int blockIndex = (int) ((word & ~invalidMask) >>> BLOCK_SHIFT);
-      long block = pages[blockIndex >>> PAGE_SHIFT][blockIndex & PAGE_MASK];
+      long block = blocks.getWord(blockIndex);
       // The shift drops the bits of greater words, and leaves that of this word in the sign.
       int bits = (int) block << ~(int) word;
       words[index] =
@@ -88,12 +85,12 @@ final class DenseWordIndex implements WordIndex {
     }
   }
 
-  private void rankPage(int start, int end) {
-    long[] page = blocks.getPages()[start >>> PAGE_SHIFT];
+  private void rankBlocks(int start, int end) {
+
     long rank = distinctCount;
-    for (int offset = 0; offset < end - start; offset++) {
-      long bitmap = page[offset];
-      page[offset] = (rank << Integer.SIZE) | bitmap;
+    for (int block = start; block < end; block++) {
+      long bitmap = blocks.getWord(block);
+      blocks.setWord(block, (rank << Integer.SIZE) | bitmap);
       rank += Long.bitCount(bitmap);
     }
     distinctCount = (int) rank;

@@ -80,7 +80,7 @@ final class InlineWordIndex implements WordIndex {
     return columns[Arrays.binarySearch(columnIndexes, rightIndex)];
   }
 
-  /** A replaced row is reported as row 0, and makes the index useless. */
+  /** Any repeated word is reported as the replacement of row 0, and makes the index useless. */
   @Override
   public void insertRows(long[] words, int count, int startRow, int[] replacedRows) {
     Batch codes = new RightColumns(sources).gatherRange(startRow, startRow + count, replacedRows);
@@ -88,9 +88,7 @@ final class InlineWordIndex implements WordIndex {
     for (int index = 0; index < columns.length; index++) {
       columns[index].scatterCodes((DictionaryVector) codes.getColumn(index), rows, count);
     }
-    for (int index = 0; index < count; index++) {
-      replacedRows[index] = rows[index] > 0 && presentRows.testAndSetBit(rows[index]) ? 0 : NO_ROW;
-    }
+    Arrays.fill(replacedRows, 0, count, presentRows.setListedBits(rows, count) ? 0 : NO_ROW);
   }
 
   @Override

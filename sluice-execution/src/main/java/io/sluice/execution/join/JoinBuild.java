@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,9 @@ final class JoinBuild {
 
   /** Not under the lock, because the memory pool may wake this build from inside another one. */
   private final List<Waker> wakers = new CopyOnWriteArrayList<>();
+
+  /** Shared by the instances that are copying rows into the table. A spill waits for them. */
+  private final StampedLock copyLock = new StampedLock();
 
   @GuardedBy("this")
   private int openInstanceCount;
@@ -120,7 +124,25 @@ final class JoinBuild {
   }
 
   /** Appends {@code batch}, or returns false if the caller must try again. */
-  synchronized boolean tryAppendBatch(Batch batch, @Nullable AppendBuffers buffers) {
+  boolean tryAppendBatch(Batch batch, @Nullable AppendBuffers buffers) {
+    if (buffers == null) {
+      return tryStartAppend(batch, null);
+    }
+    boolean appended;
+    long stamp;
+    synchronized (this) {
+      appended = tryStartAppend(batch, buffers);
+      stamp = copyLock.readLock();
+    }
+    try {
+      buffers.finishCopies();
+    } finally {
+      copyLock.unlockRead(stamp);
+    }
+    return appended;
+  }
+
+  private synchronized boolean tryStartAppend(Batch batch, @Nullable AppendBuffers buffers) {
     checkNotFailed();
     try {
       if (partitioner != null) {
@@ -288,6 +310,7 @@ final class JoinBuild {
       if (table == null || !table.mustSpill()) {
         return OperatorStatus.NEEDS_INPUT;
       }
+      copyLock.unlockWrite(copyLock.writeLock());
       table.getRows().finishAppends();
     }
     RowPartitioner target = getPartitioner();

@@ -114,7 +114,14 @@ final class JoinTable {
       codedKey = key;
       codeIndex = new KeyIndex(join, this, new ReadableColumn[] {key.viewCodes()}, true, schedule);
       if (!join.runtimeFilters.isEmpty()) {
-        codeFilter = new KeyFilter(join.keys.getFirst(), key.viewCodes(), this, schedule);
+        schedule.addAction(() ->
+            codeFilter =
+                new KeyFilter(
+                    join.keys.getFirst(),
+                    key.viewCodes(),
+                    hasOneUniqueKey(codeIndex),
+                    this,
+                    schedule));
       }
     } else {
       scheduleValueIndex(schedule);
@@ -228,13 +235,25 @@ final class JoinTable {
     }
     schedule.addAction(() -> {
       valueIndex = new KeyIndex(join, this, keyColumns, false, schedule);
-      List<KeyFilter> filters = new ArrayList<>();
-      for (RuntimeFilter filter : join.runtimeFilters) {
-        filters.add(
-            new KeyFilter(
-                join.keys.get(filter.index()), keyColumns[filter.index()], this, schedule));
-      }
-      schedule.addAction(() -> valueFilters = filters);
+      schedule.addAction(() -> scheduleValueFilters(keyColumns, schedule));
     });
+  }
+
+  private void scheduleValueFilters(ReadableColumn[] keyColumns, BuildSchedule schedule) {
+    List<KeyFilter> filters = new ArrayList<>();
+    for (RuntimeFilter filter : join.runtimeFilters) {
+      filters.add(
+          new KeyFilter(
+              join.keys.get(filter.index()),
+              keyColumns[filter.index()],
+              hasOneUniqueKey(valueIndex),
+              this,
+              schedule));
+    }
+    schedule.addAction(() -> valueFilters = filters);
+  }
+
+  private boolean hasOneUniqueKey(@Nullable JoinIndex index) {
+    return join.keys.size() == 1 && !join.testsOnlyKeys() && index != null && index.isUnique();
   }
 }

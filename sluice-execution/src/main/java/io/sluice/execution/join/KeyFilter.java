@@ -22,6 +22,10 @@ final class KeyFilter {
   private static final int BITMAP_BITS_PER_ROW = 256;
   private static final long MAX_SMALL_BITMAP_BITS = 1 << 23;
   private static final long MAX_BITMAP_BITS = 1 << 28;
+
+  /** A denser bitmap would reject hardly more than the bounds do. */
+  private static final double MAX_BITMAP_DENSITY = 0.9;
+
   private static final int BLOOM_ROWS_PER_WORD = 4;
 
   /** Up to this size, a Bloom filter has one word for each row. */
@@ -41,8 +45,17 @@ final class KeyFilter {
 
   private final PagedBits words;
 
-  /** Creates the filter of {@code column}, which is complete once {@code schedule} has run. */
-  KeyFilter(JoinKey key, ReadableColumn column, JoinTable table, BuildSchedule schedule) {
+  /**
+   * Creates the filter of {@code column}, which is complete once {@code schedule} has run.
+   *
+   * @param isUnique whether the values are known to differ
+   */
+  KeyFilter(
+      JoinKey key,
+      ReadableColumn column,
+      boolean isUnique,
+      JoinTable table,
+      BuildSchedule schedule) {
     long rowCount = table.getRowCount();
     bounds = column.getBounds();
     acceptsNulls = key.nullsMatch() && column.mayHaveNulls();
@@ -52,7 +65,10 @@ final class KeyFilter {
             < Math.max(
                 Math.min(MAX_SMALL_BITMAP_BITS, SMALL_BITMAP_BITS_PER_ROW * rowCount),
                 Math.min(MAX_BITMAP_BITS, BITMAP_BITS_PER_ROW * rowCount));
-    if (isBitmap) {
+    if (isBitmap && isUnique && rowCount > MAX_BITMAP_DENSITY * (double) bounds.getSpan()) {
+      wordCount = 0;
+      return;
+    } else if (isBitmap) {
       wordCount = (int) ((bounds.getSpan() + 1) / Long.SIZE) + 1;
     } else if (rowCount <= MAX_BLOOM_ROW_COUNT) {
       wordCount =
@@ -65,13 +81,7 @@ final class KeyFilter {
     }
     words.scheduleAllocation(schedule, wordCount);
     schedule.addParallelPhase(
-        table.getRowCount(),
-        table.getStepRowCount(),
-        (start, end) ->
-            addValues(
-                new RightColumns(column)
-                    .gatherRange(start, end, new int[end - start])
-                    .getColumn(0)));
+        table.getRowCount(), table.getStepRowCount(), (start, end) -> addRows(column, start, end));
   }
 
   IntegerBounds getBounds() {
@@ -89,7 +99,12 @@ final class KeyFilter {
    */
   int selectRows(ColumnVector column, int rowCount, int[] rows) {
     // Until the last pass, a row's entry is negative if the row is rejected.
-    if (wordCount == 0) {
+    if (wordCount == 0 && isBitmap) {
+      computeBitIndexes(((Int64Vector) column).getValues(), rowCount, rows);
+      for (int row = 0; row < rowCount; row++) {
+        rows[row]--;
+      }
+    } else if (wordCount == 0) {
       Arrays.fill(rows, 0, rowCount, 0);
     } else if (isBitmap) {
       computeBitIndexes(((Int64Vector) column).getValues(), rowCount, rows);
@@ -106,9 +121,12 @@ final class KeyFilter {
         rows[row] = testHash(hashRow(values, indexes[row])) - 1;
       }
     }
-    for (int row = 0; column.mayHaveNulls() && row < rowCount; row++) {
-      if (column.isNull(row)) {
-        rows[row] = acceptsNulls ? 0 : -1;
+    if (column.mayHaveNulls()) {
+      boolean[] nulls = VectorRows.getValues(column).getNulls();
+      int[] indexes = VectorRows.getIndexes(column);
+      int nullEntry = acceptsNulls ? 0 : -1;
+      for (int row = 0; row < rowCount; row++) {
+        rows[row] = nulls[indexes[row]] ? nullEntry : rows[row];
       }
     }
     return RowKernels.listNonNegativeRows(rows, rowCount, rows);
@@ -130,16 +148,22 @@ final class KeyFilter {
     return (int) ((word >>> hash) & (word >>> (hash >>> 6)) & (word >>> (hash >>> 12))) & 1;
   }
 
-  private void addValues(ColumnVector column) {
+  private void addRows(ReadableColumn source, int start, int end) {
+    int[] bitIndexes = new int[end - start];
+    ColumnVector column = new RightColumns(source).gatherRange(start, end, bitIndexes).getColumn(0);
+    if (isBitmap) {
+      Int64Vector longs = (Int64Vector) column.flattenInto(new Int64Vector());
+      computeBitIndexes(longs.getValues(), bitIndexes.length, bitIndexes);
+      for (int row = 0; longs.mayHaveNulls() && row < bitIndexes.length; row++) {
+        bitIndexes[row] = longs.isNull(row) ? 0 : bitIndexes[row];
+      }
+      words.setListedBits(bitIndexes, bitIndexes.length);
+      return;
+    }
     FlatVector values = VectorRows.getValues(column);
     int[] indexes = VectorRows.getIndexes(column);
     for (int row = 0; row < column.getRowCount(); row++) {
-      if (values.isNull(indexes[row])) {
-        continue;
-      }
-      if (isBitmap) {
-        words.setBit((int) (((Int64Vector) values).getLong(indexes[row]) - bounds.min()) + 1);
-      } else {
+      if (!values.isNull(indexes[row])) {
         long hash = hashRow(values, indexes[row]);
         words.setBits(
             getBloomWord(hash), (1L << hash) | (1L << (hash >>> 6)) | (1L << (hash >>> 12)));

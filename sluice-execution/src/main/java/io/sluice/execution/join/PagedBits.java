@@ -1,34 +1,57 @@
 package io.sluice.execution.join;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 
 /** Words of bits that start at zero, and that several threads may set. */
 final class PagedBits {
   private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
-  private final PagedLongs words;
+  private final StateArena arena;
   private final boolean concurrent;
+  private long[][] pages = {};
+  private int pageShift = PagedLongs.PAGE_SHIFT;
+  private int pageMask = PagedLongs.PAGE_MASK;
 
   PagedBits(StateArena arena, boolean concurrent) {
-    this.words = new PagedLongs(arena, 0);
+    this.arena = arena;
     this.concurrent = concurrent;
   }
 
+  /** Prefers one large page, which halves the cost of a test. */
   void scheduleAllocation(BuildSchedule schedule, int wordCount) {
+    long[] onlyPage = arena.tryAcquireLongs(wordCount);
+    if (onlyPage != null) {
+      pages = new long[][] {onlyPage};
+      pageShift = Integer.SIZE - 1;
+      pageMask = Integer.MAX_VALUE;
+      schedule.addParallelPhase(
+          wordCount,
+          WordIndex.ALLOCATION_STEP_SIZE,
+          (start, end) -> Arrays.fill(onlyPage, start, end, 0));
+      return;
+    }
+    PagedLongs words = new PagedLongs(arena, 0);
     schedule.addSerialPhase(
-        wordCount, WordIndex.ALLOCATION_STEP_SIZE, (_, end) -> words.ensureLength(end));
-  }
-
-  /** Returns the words, organized as in {@link PagedLongs}. */
-  long[][] getPages() {
-    return words.getPages();
+        wordCount,
+        WordIndex.ALLOCATION_STEP_SIZE,
+        (_, end) -> {
+          words.ensureLength(end);
+          pages = words.getPages();
+        });
   }
 
   long getWord(int wordIndex) {
-    return words.getLong(wordIndex);
+    return pages[wordIndex >>> pageShift][wordIndex & pageMask];
+  }
+
+  /** Replaces a word that no other thread uses. */
+  void setWord(int wordIndex, long word) {
+    pages[wordIndex >>> pageShift][wordIndex & pageMask] = word;
   }
 
   boolean isSet(int bitIndex) {
@@ -37,7 +60,7 @@ final class PagedBits {
 
   /** Replaces with -1 each of {@code bitIndexes[0, count)} whose bit is not set. */
   void retainSetBits(int[] bitIndexes, int count) {
-    long[][] pages = words.getPages();
+
     if (pages.length == 1) {
       long[] page = pages[0];
       for (int index = 0; index < count; index++) {
@@ -48,34 +71,46 @@ final class PagedBits {
     }
     for (int index = 0; index < count; index++) {
       int bit = bitIndexes[index];
-      long word = pages[bit >>> (6 + PagedLongs.PAGE_SHIFT)][(bit >>> 6) & PagedLongs.PAGE_MASK];
+      long word = getWord(bit >>> 6);
       bitIndexes[index] = bit | (((int) (word >>> bit) & 1) - 1);
     }
   }
 
-  /** Sets a bit, and returns whether it was already set. */
-  boolean testAndSetBit(int bitIndex) {
-    long[] page = words.getPages()[bitIndex >>> (6 + PagedLongs.PAGE_SHIFT)];
-    int offset = (bitIndex >>> 6) & PagedLongs.PAGE_MASK;
-    long bit = 1L << bitIndex;
-    long previous = concurrent ? (long) WORDS.getAndBitwiseOr(page, offset, bit) : page[offset];
-    if (!concurrent) {
-      page[offset] = previous | bit;
+  /**
+   * Sets the bits {@code bitIndexes[0, count)}, except for bit 0, and returns whether any was set
+   * twice. Neighbors often share a word, and then share one atomic write.
+   */
+  @CanIgnoreReturnValue
+  boolean setListedBits(int[] bitIndexes, int count) {
+    long repeatedBits = 0;
+    for (int index = 0; index < count; ) {
+      int wordIndex = bitIndexes[index] >>> 6;
+      long bits = 0;
+      do {
+        long bit = (long) Integer.signum(bitIndexes[index]) << bitIndexes[index];
+        repeatedBits |= bits & bit;
+        bits |= bit;
+      } while (++index < count && bitIndexes[index] >>> 6 == wordIndex);
+      repeatedBits |= setBits(wordIndex, bits) & bits;
     }
-    return (previous & bit) != 0;
+    return repeatedBits != 0;
   }
 
   void setBit(int bitIndex) {
     setBits(bitIndex >>> 6, 1L << bitIndex);
   }
 
-  void setBits(int wordIndex, long bits) {
-    long[] page = words.getPages()[wordIndex >>> PagedLongs.PAGE_SHIFT];
-    int offset = wordIndex & PagedLongs.PAGE_MASK;
+  /** Returns the previous word. */
+  @CanIgnoreReturnValue
+  long setBits(int wordIndex, long bits) {
+    long[] page = pages[wordIndex >>> pageShift];
+    int offset = wordIndex & pageMask;
+    long previous = page[offset];
     if (!concurrent) {
-      page[offset] |= bits;
-    } else if ((page[offset] & bits) != bits) {
-      long _ = (long) WORDS.getAndBitwiseOr(page, offset, bits);
+      page[offset] = previous | bits;
+    } else if ((previous & bits) != bits) {
+      return (long) WORDS.getAndBitwiseOr(page, offset, bits);
     }
+    return previous;
   }
 }

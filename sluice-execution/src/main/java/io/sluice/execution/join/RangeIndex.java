@@ -3,6 +3,7 @@ package io.sluice.execution.join;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.order.ValueOrder;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.rows.Int64Column;
@@ -164,27 +165,30 @@ final class RangeIndex implements JoinIndex {
     return bound.type().isFloatingPoint() ? ValueOrder.getDoubleSortKey(value) : value;
   }
 
-  /** Returns the first position in {@code [start, end]} beyond the values below {@code value}. */
-  private static int searchEnvelope(
-      PagedLongs envelope, int start, int end, long value, boolean skipsEqual) {
-    int low = start;
-    int high = end;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      long element = envelope.getLong(middle);
-      if (element < value || (skipsEqual && element == value)) {
-        low = middle + 1;
-      } else {
-        high = middle;
+  /**
+   * Writes how many elements of {@code envelope} are below each value. All searches advance
+   * together and without branches.
+   */
+  private void countLesserElements(
+      PagedLongs envelope, long[] values, int valueCount, int[] counts) {
+    Arrays.fill(counts, 0, valueCount, 0);
+    for (int length = rowCount; length > 0; length /= 2) {
+      int step = (length + 1) / 2;
+      for (int row = 0; row < valueCount; row++) {
+        counts[row] +=
+            step
+                & (int)
+                    RowKernels.getLessMask(envelope.getLong(counts[row] + step - 1), values[row]);
       }
     }
-    return low;
   }
 
   private final class SectionFinder implements Finder {
     private final StateArena arena;
     private final Evaluator[] evaluators = new Evaluator[bounds.size()];
     private int[] ends = {};
+    private int[] positions = {};
+    private long[] searchedValues = {};
 
     SectionFinder(QueryContext query, StateArena arena) {
       this.arena = arena;
@@ -217,14 +221,22 @@ final class RangeIndex implements JoinIndex {
       RangeBound bound = bounds.get(index);
       Batch columns = bound.left().createInput(left::getColumn, left.getRowCount());
       Int64Vector values = (Int64Vector) evaluators[index].evaluateFlat(columns);
-      for (int row = 0; row < left.getRowCount(); row++) {
-        long value = getOrderedValue(bound, values.getLong(row));
+      int count = left.getRowCount();
+      positions = arena.ensureBuffer(positions, count);
+      searchedValues = arena.ensureBuffer(searchedValues, count);
+      int increment = bound.rightIsGreater() ? 0 : 1;
+      for (int row = 0; row < count; row++) {
+        searchedValues[row] = getOrderedValue(bound, values.getLong(row)) + increment;
+      }
+      countLesserElements(envelopes[index], searchedValues, count, positions);
+      for (int row = 0; row < count; row++) {
         if (values.isNull(row)) {
-          ends[row] = starts[row];
+          ends[row] = 0;
         } else if (bound.rightIsGreater()) {
-          starts[row] = searchEnvelope(envelopes[index], starts[row], ends[row], value, false);
-        } else {
-          ends[row] = searchEnvelope(envelopes[index], starts[row], ends[row], value, true);
+          starts[row] = Math.max(starts[row], positions[row]);
+        } else if (searchedValues[row] != Long.MIN_VALUE) {
+          // The increment has not overflowed.
+          ends[row] = Math.min(ends[row], positions[row]);
         }
       }
     }

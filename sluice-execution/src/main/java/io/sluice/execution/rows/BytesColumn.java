@@ -1,8 +1,10 @@
 package io.sluice.execution.rows;
 
+import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.VectorRows;
+import io.sluice.execution.state.ArrayCopier;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.PagedStrings;
 import io.sluice.execution.state.StateArena;
@@ -11,13 +13,17 @@ import io.sluice.execution.state.StateArena;
 public final class BytesColumn extends PlainColumn {
   private static final long EMPTY_STRING_ADDRESS = 0;
 
+  /** Several threads may gather from one column. */
+  private static final ThreadLocal<long[]> ADDRESS_BUFFER =
+      ThreadLocal.withInitial(() -> new long[Batch.MAX_ROW_COUNT]);
+
   private final PagedLongs addresses;
   private final PagedStrings strings;
   private int maxLength;
 
   BytesColumn(StateArena arena) {
     super(arena);
-    this.addresses = new PagedLongs(arena, EMPTY_STRING_ADDRESS);
+    this.addresses = PagedLongs.createUninitialized(arena);
     this.strings = new PagedStrings(arena);
   }
 
@@ -46,8 +52,20 @@ public final class BytesColumn extends PlainColumn {
   }
 
   @Override
-  void appendValues(ColumnVector source, int count) {
+  void appendValues(ColumnVector source, int count, ArrayCopier copier) {
     addresses.ensureLength(rowCount + count);
+    if (source instanceof BytesVector flat) {
+      int[] offsets = flat.getOffsets();
+      int longest = maxLength;
+      for (int row = 0; row < count; row++) {
+        longest = Math.max(longest, offsets[row + 1] - offsets[row]);
+      }
+      maxLength = longest;
+      for (int row = 0; row < count; ) {
+        row = strings.appendStrings(flat, row, count, addresses, rowCount, copier);
+      }
+      return;
+    }
     BytesVector values = (BytesVector) VectorRows.getValues(source);
     int[] indexes = VectorRows.getIndexes(source);
     for (int row = 0; row < count; row++) {
@@ -66,17 +84,9 @@ public final class BytesColumn extends PlainColumn {
 
   @Override
   void gatherValues(int[] rows, int count, ColumnVector target) {
-    BytesVector values = (BytesVector) target;
-    values.clear();
-    values.ensureCapacity(count);
-    // This pass also overlaps the cache misses on the addresses.
-    long byteCount = 0;
-    for (int index = 0; index < count; index++) {
-      byteCount += getLength(rows[index]);
-    }
-    values.reserveData(byteCount);
-    for (int index = 0; index < count; index++) {
-      strings.copyString(addresses.getLong(rows[index]), values);
-    }
+    long[] rowAddresses = ADDRESS_BUFFER.get();
+    rowAddresses = count <= rowAddresses.length ? rowAddresses : new long[count];
+    addresses.gatherElements(rows, count, rowAddresses);
+    strings.gatherStrings(rowAddresses, count, (BytesVector) target);
   }
 }

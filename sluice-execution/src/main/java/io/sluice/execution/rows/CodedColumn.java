@@ -5,6 +5,7 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.execution.state.ArrayCopier;
 import io.sluice.execution.state.PagedInts;
 import io.sluice.execution.state.StateArena;
 
@@ -94,7 +95,7 @@ public final class CodedColumn implements StoredColumn {
   }
 
   @Override
-  public void appendVector(ColumnVector source, int count) {
+  public void appendVector(ColumnVector source, int count, ArrayCopier copier) {
     int[] sourceCodes = ((DictionaryVector) source).getCodes();
     codes.ensureLength(rowCount + count);
     codes.writeRange(rowCount, count, sourceCodes);

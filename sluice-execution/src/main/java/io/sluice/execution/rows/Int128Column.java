@@ -3,6 +3,7 @@ package io.sluice.execution.rows;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int128Vector;
+import io.sluice.execution.state.ArrayCopier;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
 
@@ -13,8 +14,8 @@ public final class Int128Column extends PlainColumn {
 
   Int128Column(StateArena arena) {
     super(arena);
-    this.highWords = new PagedLongs(arena, 0);
-    this.lowWords = new PagedLongs(arena, 0);
+    this.highWords = PagedLongs.createUninitialized(arena);
+    this.lowWords = PagedLongs.createUninitialized(arena);
   }
 
   public PagedLongs getHighWords() {
@@ -31,7 +32,7 @@ public final class Int128Column extends PlainColumn {
   }
 
   @Override
-  void appendValues(ColumnVector source, int count) {
+  void appendValues(ColumnVector source, int count, ArrayCopier copier) {
     highWords.ensureLength(rowCount + count);
     lowWords.ensureLength(rowCount + count);
     if (source instanceof DictionaryVector encoded) {
@@ -43,8 +44,8 @@ public final class Int128Column extends PlainColumn {
       }
     } else {
       Int128Vector words = (Int128Vector) source;
-      highWords.writeRange(rowCount, count, words.getHighWords());
-      lowWords.writeRange(rowCount, count, words.getLowWords());
+      highWords.writeRange(rowCount, count, words.getHighWords(), copier);
+      lowWords.writeRange(rowCount, count, words.getLowWords(), copier);
     }
   }
 

@@ -1,9 +1,10 @@
 package io.sluice.execution.rows;
 
 import io.sluice.columnar.ColumnVector;
-import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.RowKernels;
+import io.sluice.columnar.VectorRows;
+import io.sluice.execution.state.ArrayCopier;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
 
@@ -15,7 +16,7 @@ public final class Int64Column extends PlainColumn {
 
   Int64Column(StateArena arena) {
     super(arena);
-    this.values = new PagedLongs(arena, 0);
+    this.values = PagedLongs.createUninitialized(arena);
   }
 
   public PagedLongs getValues() {
@@ -33,31 +34,29 @@ public final class Int64Column extends PlainColumn {
   }
 
   @Override
-  void appendValues(ColumnVector source, int count) {
+  void appendValues(ColumnVector source, int count, ArrayCopier copier) {
     values.ensureLength(rowCount + count);
-    if (source instanceof DictionaryVector encoded) {
-      long[] entries = ((Int64Vector) encoded.getDictionary().getValues()).getValues();
-      int[] codes = encoded.getCodes();
-      for (int row = 0; row < count; row++) {
-        values.setLong(rowCount + row, entries[codes[row]]);
-      }
-    } else {
-      values.writeRange(rowCount, count, ((Int64Vector) source).getValues());
+    if (source instanceof Int64Vector longs && !longs.mayHaveNulls()) {
+      values.writeRange(rowCount, count, longs.getValues(), copier);
+      minValue = Math.min(minValue, ~RowKernels.findGreatest(longs.getValues(), 0, count, -1));
+      maxValue = Math.max(maxValue, RowKernels.findGreatest(longs.getValues(), 0, count, 0));
+      return;
     }
-    if (source.mayHaveNulls()) {
-      for (int row = 0; row < count; row++) {
-        if (!source.isNull(row)) {
-          extendBounds(rowCount + row, 1);
-        }
-      }
-    } else {
-      int firstPageCount =
-          Math.min(count, PagedLongs.PAGE_LENGTH - (rowCount & PagedLongs.PAGE_MASK));
-      extendBounds(rowCount, firstPageCount);
-      if (firstPageCount < count) {
-        extendBounds(rowCount + firstPageCount, count - firstPageCount);
+    Int64Vector entries = (Int64Vector) VectorRows.getValues(source);
+    long[] words = entries.getValues();
+    int[] indexes = VectorRows.getIndexes(source);
+    long min = minValue;
+    long max = maxValue;
+    for (int row = 0; row < count; row++) {
+      if (!entries.isNull(indexes[row])) {
+        long value = words[indexes[row]];
+        values.setLong(rowCount + row, value);
+        min = Math.min(min, value);
+        max = Math.max(max, value);
       }
     }
+    minValue = min;
+    maxValue = max;
   }
 
   @Override
@@ -72,13 +71,5 @@ public final class Int64Column extends PlainColumn {
     if (minValue <= maxValue) {
       longs.setBounds(minValue, maxValue);
     }
-  }
-
-  /** Includes in the bounds {@code count} rows of one page. */
-  private void extendBounds(int startRow, int count) {
-    long[] page = values.getPages()[startRow >>> PagedLongs.PAGE_SHIFT];
-    int start = startRow & PagedLongs.PAGE_MASK;
-    minValue = Math.min(minValue, ~RowKernels.findGreatest(page, start, start + count, -1));
-    maxValue = Math.max(maxValue, RowKernels.findGreatest(page, start, start + count, 0));
   }
 }

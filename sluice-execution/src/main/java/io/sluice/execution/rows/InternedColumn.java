@@ -8,6 +8,7 @@ import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.RowSelector;
 import io.sluice.columnar.VectorRows;
+import io.sluice.execution.state.ArrayCopier;
 import io.sluice.execution.state.PagedInts;
 import io.sluice.execution.state.StateArena;
 import java.util.stream.IntStream;
@@ -48,19 +49,20 @@ final class InternedColumn implements StoredColumn {
   }
 
   @Override
-  public void appendVector(ColumnVector source, int count) {
-    appendVector(source, count, null);
+  public void appendVector(ColumnVector source, int count, ArrayCopier copier) {
+    appendVector(source, count, null, copier);
   }
 
   /** {@code foundCodes} is the result of a lookup of {@code source}, if the caller has done one. */
-  void appendVector(ColumnVector source, int count, int @Nullable [] foundCodes) {
+  void appendVector(
+      ColumnVector source, int count, int @Nullable [] foundCodes, ArrayCopier copier) {
     codes.ensureLength(rowCount + count);
     StringCodes known = stringCodes;
     if (known == null) {
       for (int row = 0; row < count; row++) {
         codes.setInt(rowCount + row, entries.rowCount + row);
       }
-      entries.appendVector(source, count);
+      entries.appendVector(source, count, copier);
       for (int row = entries.rowCount - count; row < entries.rowCount && fitsDictionary(); row++) {
         entryBytes += entries.getLength(row);
       }

@@ -3,6 +3,7 @@ package io.sluice.execution.rows;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Layout;
+import io.sluice.execution.state.ArrayCopier;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +39,8 @@ public abstract sealed class PlainColumn implements StoredColumn
   }
 
   @Override
-  public final void appendVector(ColumnVector source, int count) {
-    appendValues(source, count);
+  public final void appendVector(ColumnVector source, int count, ArrayCopier copier) {
+    appendValues(source, count, source.mayHaveNulls() ? ArrayCopier.IMMEDIATE : copier);
     int wordCount = Math.ceilDiv(rowCount + count, Long.SIZE);
     if (source.mayHaveNulls()) {
       for (int row = 0; row < count; row++) {
@@ -69,7 +70,7 @@ public abstract sealed class PlainColumn implements StoredColumn
   }
 
   /** Stores the values of {@code count} rows from row {@link #rowCount} on. */
-  abstract void appendValues(ColumnVector source, int count);
+  abstract void appendValues(ColumnVector source, int count, ArrayCopier copier);
 
   abstract void clearValue(int row);
 

@@ -1,9 +1,12 @@
 package io.sluice.execution.sort;
 
+import static io.sluice.columnar.RowKernels.getLessMask;
+
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.execution.operator.Operator;
 import io.sluice.execution.operator.OperatorStatus;
@@ -26,6 +29,9 @@ public final class BatchMerger implements Operator {
   /** The prefix of each input's next row; {@link Long#MAX_VALUE} after its end. */
   private final long[] headPrefixes;
 
+  /** The suffix of each input's next row; after its end, one that no such prefix has. */
+  private final long[] headSuffixes;
+
   /** Entry 0 is the input with the least row; entry {@code n} lost the match at tree node n. */
   private final int[] losers;
 
@@ -45,8 +51,8 @@ public final class BatchMerger implements Operator {
     final Batch batch;
     final @Nullable FlatVector[] decodedColumns;
     long[] prefixes = NO_PREFIXES;
+    long[] suffixes = NO_PREFIXES;
     int row;
-    boolean finished;
 
     Input(int columnCount) {
       batch = new Batch(columnCount);
@@ -58,6 +64,7 @@ public final class BatchMerger implements Operator {
     this.order = order;
     this.inputs = new Input[inputCount];
     this.headPrefixes = new long[inputCount];
+    this.headSuffixes = new long[inputCount];
     this.losers = new int[inputCount];
     Arrays.setAll(inputs, _ -> new Input(order.getTypes().size()));
   }
@@ -100,19 +107,19 @@ public final class BatchMerger implements Operator {
         Math.clamp((long) Batch.TARGET_BYTE_COUNT * rowCount / usedBytes, 1, maxOutputRowCount);
     if (input.prefixes.length < rowCount) {
       input.prefixes = new long[rowCount];
+      input.suffixes = new long[rowCount];
     }
     order.computePrefixes(input.batch, input.prefixes);
+    order.computeSuffixes(input.batch, input.prefixes, input.suffixes);
     input.row = 0;
-    resumeInput(input.prefixes[0]);
+    resumeInput(input.prefixes[0], input.suffixes[0]);
   }
 
   @Override
   public void finishInput() {
-    Input input = new Input(0);
-    input.finished = true;
-    inputs[requestedInput] = input;
+    inputs[requestedInput] = new Input(0);
     finishedCount++;
-    resumeInput(Long.MAX_VALUE);
+    resumeInput(Long.MAX_VALUE, 1L + requestedInput);
   }
 
   @Override
@@ -124,7 +131,7 @@ public final class BatchMerger implements Operator {
   public long getRetainedBytes() {
     long byteCount = 2L * Integer.BYTES * mergedRows.length;
     for (Input input : inputs) {
-      byteCount += (long) Long.BYTES * input.prefixes.length;
+      byteCount += 2L * Long.BYTES * input.prefixes.length;
       for (FlatVector column : input.decodedColumns) {
         byteCount += column == null ? 0 : column.getRetainedBytes();
       }
@@ -144,9 +151,10 @@ public final class BatchMerger implements Operator {
     return batch.getColumn(index).flattenInto(buffer);
   }
 
-  private void resumeInput(long prefix) {
+  private void resumeInput(long prefix, long suffix) {
     int input = requestedInput;
     headPrefixes[input] = prefix;
+    headSuffixes[input] = suffix;
     requestedInput = NO_INPUT;
     if (startedCount == inputs.length) {
       replayMatches(input);
@@ -164,7 +172,7 @@ public final class BatchMerger implements Operator {
     }
     int left = playMatches(2 * node);
     int right = playMatches(2 * node + 1);
-    boolean leftWins = isBefore(left, right);
+    boolean leftWins = getPrecedenceMask(left, right) != 0;
     losers[node] = leftWins ? right : left;
     return leftWins ? left : right;
   }
@@ -174,26 +182,27 @@ public final class BatchMerger implements Operator {
     int winner = input;
     for (int node = (input + losers.length) >> 1; node > 0; node >>= 1) {
       int opponent = losers[node];
-      if (isBefore(opponent, winner)) {
-        losers[node] = winner;
-        winner = opponent;
-      }
+      int swapped = (opponent ^ winner) & getPrecedenceMask(opponent, winner);
+      losers[node] = opponent ^ swapped;
+      winner ^= swapped;
     }
     losers[0] = winner;
   }
 
-  private boolean isBefore(int leftInput, int rightInput) {
+  /** Returns -1 if the left input's next row comes first, and otherwise 0. */
+  private int getPrecedenceMask(int leftInput, int rightInput) {
     long leftPrefix = headPrefixes[leftInput];
     long rightPrefix = headPrefixes[rightInput];
-    if (leftPrefix != rightPrefix) {
-      return leftPrefix < rightPrefix;
+    long leftSuffix = headSuffixes[leftInput];
+    long rightSuffix = headSuffixes[rightInput];
+    if (((leftPrefix ^ rightPrefix) | (leftSuffix ^ rightSuffix)) != 0) {
+      return (int)
+          (getLessMask(leftPrefix, rightPrefix)
+              | (getLessMask(leftSuffix, rightSuffix) & ~getLessMask(rightPrefix, leftPrefix)));
     }
     Input left = inputs[leftInput];
     Input right = inputs[rightInput];
-    if (left.finished || right.finished) {
-      return !left.finished;
-    }
-    return order.compareRows(left.batch, left.row, right.batch, right.row) < 0;
+    return order.compareRows(left.batch, left.row, right.batch, right.row) >> 31;
   }
 
   /** Selects rows until the output is full or an input's batch ends, and returns their count. */
@@ -213,6 +222,7 @@ public final class BatchMerger implements Operator {
         break;
       }
       headPrefixes[winner] = input.prefixes[input.row];
+      headSuffixes[winner] = input.suffixes[input.row];
       replayMatches(winner);
     }
     return count;
@@ -248,6 +258,8 @@ public final class BatchMerger implements Operator {
       if (source instanceof BytesVector strings && !strings.isNull(row)) {
         ((BytesVector) target)
             .appendBytes(strings.getData(), strings.getOffset(row), strings.getLength(row));
+      } else if (source instanceof Int128Vector words && !words.isNull(row)) {
+        ((Int128Vector) target).appendWords(words.getHighWords()[row], words.getLowWords()[row]);
       } else {
         target.appendRow(source, row);
       }

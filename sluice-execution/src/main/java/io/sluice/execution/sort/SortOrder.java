@@ -8,6 +8,7 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Intervals;
+import io.sluice.columnar.Layout;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.VectorRows;
 import io.sluice.columnar.order.ValueOrder;
@@ -92,7 +93,7 @@ public final class SortOrder {
     for (SortKey key : keys) {
       if (!key.column().type().hasBitwiseEquality()) {
         int index = key.column().index();
-        DataType rawType = SortWord.getRawType(key.column().type());
+        DataType rawType = key.column().type().getLayout().getRawType();
         int order =
             compareAs(rawType, left.getColumn(index), leftRow, right.getColumn(index), rightRow);
         if (order != 0) {
@@ -121,12 +122,28 @@ public final class SortOrder {
    * with a greater one; equal prefixes imply nothing.
    */
   public void computePrefixes(Batch batch, long[] prefixes) {
+    computeKeyPrefixes(0, batch, prefixes);
+  }
+
+  /** Writes words that order rows with equal {@code prefixes} in the same way. */
+  void computeSuffixes(Batch batch, long[] prefixes, long[] suffixes) {
+    boolean isPrefixExact = keys.length > 0 && keys[0].column().type().getLayout() == Layout.INT64;
+    computeKeyPrefixes(isPrefixExact ? 1 : keys.length, batch, suffixes);
+    for (int row = 0, rowCount = batch.getRowCount(); row < rowCount; row++) {
+      // NULL shares its prefix with the least or the greatest value.
+      if (prefixes[row] == Long.MIN_VALUE || prefixes[row] == Long.MAX_VALUE) {
+        suffixes[row] = 0;
+      }
+    }
+  }
+
+  private void computeKeyPrefixes(int keyIndex, Batch batch, long[] prefixes) {
     int rowCount = batch.getRowCount();
-    if (keys.length == 0) {
+    if (keyIndex == keys.length) {
       Arrays.fill(prefixes, 0, rowCount, 0);
       return;
     }
-    SortKey key = keys[0];
+    SortKey key = keys[keyIndex];
     DataType type = key.column().type();
     ColumnVector column = batch.getColumn(key.column().index());
     long inversionMask = key.descending() ? -1 : 0;

@@ -59,19 +59,10 @@ record SortWord(Kind kind, int columnIndex, DataType type, long inversionMask) {
     for (SortKey key : keys) {
       DataType type = key.column().type();
       if (!type.hasBitwiseEquality()) {
-        addValueWords(key.column().index(), getRawType(type), 0, words);
+        addValueWords(key.column().index(), type.getLayout().getRawType(), 0, words);
       }
     }
     return words;
-  }
-
-  /** Returns the type that orders the values of {@code type} by their bits. */
-  static DataType getRawType(DataType type) {
-    return switch (type.getLayout()) {
-      case INT64 -> DataType.BIGINT;
-      case INT128 -> DataType.UUID;
-      case BYTES -> DataType.BYTEA;
-    };
   }
 
   /** Returns the ascending word of the first bytes of {@code data[offset, offset + length)}. */

@@ -16,6 +16,7 @@ public final class PagedLongs {
 
   private final StateArena arena;
   private final long initialValue;
+  private boolean initializesPages = true;
   private long[][] pages = {EMPTY};
   private int capacity;
 
@@ -23,6 +24,13 @@ public final class PagedLongs {
   public PagedLongs(StateArena arena, long initialValue) {
     this.arena = arena;
     this.initialValue = initialValue;
+  }
+
+  /** Creates an empty array whose future elements are arbitrary until they are written. */
+  public static PagedLongs createUninitialized(StateArena arena) {
+    PagedLongs array = new PagedLongs(arena, 0);
+    array.initializesPages = false;
+    return array;
   }
 
   /** Returns the pages, which are valid until the array grows. */
@@ -61,11 +69,17 @@ public final class PagedLongs {
 
   /** Copies {@code source[0, count)} to the elements from {@code startIndex}. */
   public void writeRange(int startIndex, int count, long[] source) {
+    writeRange(startIndex, count, source, ArrayCopier.IMMEDIATE);
+  }
+
+  public void writeRange(int startIndex, int count, long[] source, ArrayCopier copier) {
+    // Growth would replace a small first page before a deferred copy reaches it.
+    ArrayCopier safeCopier = capacity < PAGE_LENGTH ? ArrayCopier.IMMEDIATE : copier;
     for (int copiedCount = 0; copiedCount < count; ) {
       int index = startIndex + copiedCount;
       int offset = index & PAGE_MASK;
       int length = Math.min(count - copiedCount, PAGE_LENGTH - offset);
-      System.arraycopy(source, copiedCount, pages[index >>> PAGE_SHIFT], offset, length);
+      safeCopier.copyElements(source, copiedCount, pages[index >>> PAGE_SHIFT], offset, length);
       copiedCount += length;
     }
   }
@@ -111,7 +125,9 @@ public final class PagedLongs {
         pages = Arrays.copyOf(pages, 2 * pageIndex);
       }
       pages[pageIndex] = arena.acquireLongPage();
-      Arrays.fill(pages[pageIndex], initialValue);
+      if (initializesPages) {
+        Arrays.fill(pages[pageIndex], initialValue);
+      }
       capacity += PAGE_LENGTH;
     }
   }
@@ -126,7 +142,9 @@ public final class PagedLongs {
       page = new long[2 * length];
     }
     System.arraycopy(pages[0], 0, page, 0, capacity);
-    Arrays.fill(page, capacity, page.length, initialValue);
+    if (initializesPages) {
+      Arrays.fill(page, capacity, page.length, initialValue);
+    }
     pages[0] = page;
     capacity = page.length;
   }

@@ -36,10 +36,77 @@ public final class PagedStrings {
     if (currentOffset + length >= pages[currentPage].length) {
       startPage(length);
     }
-    long address = (long) currentPage << 32 | (long) currentOffset << 16 | length;
+    long address = packAddress(currentOffset, length);
     System.arraycopy(data, offset, pages[currentPage], currentOffset, length);
     currentOffset += length;
     return address;
+  }
+
+  /**
+   * Copies rows of {@code source} from {@code startRow} on, as many before {@code endRow} as share
+   * a page. Stores the address of each row at that row plus {@code addressOffset}, and returns the
+   * next row.
+   */
+  public int appendStrings(
+      BytesVector source,
+      int startRow,
+      int endRow,
+      PagedLongs addresses,
+      int addressOffset,
+      ArrayCopier copier) {
+    int[] offsets = source.getOffsets();
+    addresses.setLong(
+        addressOffset + startRow,
+        appendString(source.getData(), offsets[startRow], source.getLength(startRow)));
+    int start = offsets[startRow + 1];
+    int limit = start + Math.min(MIN_DEDICATED_LENGTH, pages[currentPage].length - currentOffset);
+    int row = startRow + 1;
+    for (; row < endRow && offsets[row + 1] < limit; row++) {
+      addresses.setLong(
+          addressOffset + row,
+          packAddress(currentOffset + offsets[row] - start, offsets[row + 1] - offsets[row]));
+    }
+    copier.copyElements(
+        source.getData(), start, pages[currentPage], currentOffset, offsets[row] - start);
+    currentOffset += offsets[row] - start;
+    return row;
+  }
+
+  /** Replaces the content of {@code target} with the strings at {@code addresses[0, count)}. */
+  public void gatherStrings(long[] addresses, int count, BytesVector target) {
+    target.clear();
+    target.extendRows(count);
+    int[] offsets = target.getOffsets();
+    long byteCount = 0;
+    for (int index = 0; index < count; index++) {
+      byteCount += getLength(addresses[index]);
+      offsets[index + 1] = (int) byteCount;
+    }
+    byte[] data = target.ensureDataCapacity(byteCount);
+    // This short loop has many cache misses in flight, where each copy would wait for its own.
+    for (int index = 0; index < count; index++) {
+      int length = offsets[index + 1] - offsets[index];
+      if (length > 0) {
+        byte[] page = getPage(addresses[index]);
+        int offset = getOffset(addresses[index]);
+        data[offsets[index]] = (byte) (page[offset] ^ page[offset + length - 1]);
+      }
+    }
+    for (int start = 0, end; start < count; start = end) {
+      long origin = (addresses[start] >>> 16) - offsets[start];
+      end = start + 1;
+      while (end < count
+          && addresses[end] >>> 16 == origin + offsets[end]
+          && addresses[end] >>> 32 == addresses[start] >>> 32) {
+        end++;
+      }
+      System.arraycopy(
+          getPage(addresses[start]),
+          getOffset(addresses[start]),
+          data,
+          offsets[start],
+          offsets[end] - offsets[start]);
+    }
   }
 
   public boolean matchesString(long address, byte[] data, int start, int end) {
@@ -71,6 +138,10 @@ public final class PagedStrings {
   private static int getLength(long address, byte[] page) {
     int length = (int) address & WHOLE_PAGE;
     return length == WHOLE_PAGE ? page.length : length;
+  }
+
+  private long packAddress(int offset, int length) {
+    return (long) currentPage << 32 | (long) offset << 16 | length;
   }
 
   private void startPage(int length) {

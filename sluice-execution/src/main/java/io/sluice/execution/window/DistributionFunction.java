@@ -22,6 +22,11 @@ final class DistributionFunction implements WindowFunction {
   /** The argument of {@code ntile} in the partition's first row, or 0 if that is NULL. */
   private long bucketCount;
 
+  private long bucket;
+
+  /** The index in the partition of the first row after {@link #bucket}. */
+  private long bucketEnd;
+
   DistributionFunction(WindowCall call, WindowBuffer buffer, QueryContext query) {
     partitionEnd = FrameEdge.createEnd(BoundKind.UNBOUNDED_FOLLOWING, buffer, query);
     peerEnd =
@@ -35,7 +40,7 @@ final class DistributionFunction implements WindowFunction {
   @Override
   public boolean appendResults(WindowBlock block, WindowResults target) {
     Int64Vector values = (Int64Vector) target.getValues();
-    for (int offset = target.getEndOffset(); target.needsResult(block); offset++) {
+    for (int offset = target.getEndOffset(); offset < block.getRowCount(); offset++) {
       long end = partitionEnd.findEdge(block, offset);
       if (end == FrameEdge.SUSPENDED) {
         return false;
@@ -85,9 +90,13 @@ final class DistributionFunction implements WindowFunction {
       results.appendNull();
       return;
     }
-    long size = rowCount / bucketCount;
-    long largeCount = rowCount % bucketCount;
-    results.appendLong(
-        1 + (index < largeCount * (size + 1) ? index / (size + 1) : (index - largeCount) / size));
+    if (index == 0) {
+      bucket = 0;
+      bucketEnd = 0;
+    }
+    if (index == bucketEnd) {
+      bucketEnd += rowCount / bucketCount + (bucket++ < rowCount % bucketCount ? 1 : 0);
+    }
+    results.appendLong(bucket);
   }
 }

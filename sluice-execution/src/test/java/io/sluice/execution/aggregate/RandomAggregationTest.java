@@ -135,6 +135,8 @@ final class RandomAggregationTest {
             createCall("count", INTEGER, true, false),
             createCall("sum", INTEGER, true, false),
             createCall("max", DOUBLE, false, false),
+            createCall("count", TEXT, true, false),
+            createCall("count", UUID_KEY, true, true),
             createCall("avg", WIDE_KEY, true, true));
     AggregationRunner runner =
         new AggregationRunner(TYPES, keyIndexes, calls).limitMemory(memoryBytes);
@@ -143,6 +145,26 @@ final class RandomAggregationTest {
         runner.runInTwoSteps(RandomEncoder.encodeRows(TYPES, rows, random), 2),
         ReferenceAggregates.aggregateRows(rows, keyIndexes, calls));
     assertThat(runner.getSpilledBytes() > 0).isEqualTo(memoryBytes < 1 << 30);
+  }
+
+  /** Most keys occur once if there are many, and the small pools interrupt their bypass. */
+  @ParameterizedTest
+  @CsvSource({"70000, 1024", "500000, 1024", "500000, 12", "500000, 7"})
+  void bypassesTheTableWithUniqueKeys(int keyCount, long memoryMegabytes) {
+    Random random = new Random(memoryMegabytes);
+    List<List<Value>> rows = createRows(70_000, keyCount, random);
+    List<Batch> batches = RandomEncoder.encodeRows(TYPES, rows, random);
+    List<Integer> keyIndexes = List.of(TEXT_KEY, WIDE_KEY);
+    for (boolean distinct : new boolean[] {false, true}) {
+      List<AggregateCall> calls =
+          List.of(
+              createCall("sum", DECIMAL, false, true), createCall("count", TEXT, distinct, false));
+      AggregationRunner runner =
+          new AggregationRunner(TYPES, keyIndexes, calls).limitMemory(memoryMegabytes << 20);
+      List<List<Value>> expected = ReferenceAggregates.aggregateRows(rows, keyIndexes, calls);
+      assertSameRows(runner.runSingle(batches), expected);
+      assertSameRows(runner.runInTwoSteps(batches, 3), expected);
+    }
   }
 
   /**

@@ -176,7 +176,7 @@ final class SortOperatorTest {
               key.nullsFirst() ? Comparator.nullsFirst(order) : Comparator.nullsLast(order));
     }
     for (SortKey key : keys) {
-      DataType rawType = SortWord.getRawType(key.column().type());
+      DataType rawType = key.column().type().getLayout().getRawType();
       comparator =
           comparator.thenComparing(
               row -> row.get(key.column().index()),

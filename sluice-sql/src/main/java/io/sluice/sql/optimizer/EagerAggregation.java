@@ -37,6 +37,7 @@ final class EagerAggregation {
   /** Fewer combinations of keys are grouped by their dictionary codes, at little cost. */
   private static final double MIN_COMBINATION_COUNT = 1 << 15;
 
+  /** The threshold for the fewest string keys. Each further one halves it. */
   private static final double MIN_FACTS_PER_DIMENSION_ROW = 1.5;
 
   /** A join that keeps a smaller share of the facts is better done first. */
@@ -119,7 +120,8 @@ final class EagerAggregation {
         || !operands.stream()
             .map(this::resolveColumns)
             .allMatch(value -> Plans.readsOnly(value, factColumns) && isSafeToPush(value))
-        || factCount < MIN_FACTS_PER_DIMENSION_ROW * estimator.estimateRowCount(dimension)
+        || Math.scalb(factCount, listStringKeys(dimension).size() - MIN_STRING_KEY_COUNT)
+            < MIN_FACTS_PER_DIMENSION_ROW * estimator.estimateRowCount(dimension)
         || estimateJoinedRowCount(relations, conditions) < MIN_MATCHED_SHARE * factCount) {
       return null;
     }
@@ -142,15 +144,18 @@ final class EagerAggregation {
   }
 
   private boolean hasCostlyKeys(LogicalPlan relation) {
-    Set<ColumnReference> columns = Plans.getOutputSet(relation);
-    List<Expression> keys =
-        aggregate.keys().stream()
-            .map(this::resolveColumns)
-            .filter(key -> key.type().getLayout() == Layout.BYTES)
-            .filter(key -> Plans.readsAny(key, columns) && Plans.readsOnly(key, columns))
-            .toList();
+    List<Expression> keys = listStringKeys(relation);
     return keys.size() >= MIN_STRING_KEY_COUNT
         && estimator.multiplyDistinctCounts(keys) >= MIN_COMBINATION_COUNT;
+  }
+
+  private List<Expression> listStringKeys(LogicalPlan relation) {
+    Set<ColumnReference> columns = Plans.getOutputSet(relation);
+    return aggregate.keys().stream()
+        .map(this::resolveColumns)
+        .filter(key -> key.type().getLayout() == Layout.BYTES)
+        .filter(key -> Plans.readsAny(key, columns) && Plans.readsOnly(key, columns))
+        .toList();
   }
 
   /**

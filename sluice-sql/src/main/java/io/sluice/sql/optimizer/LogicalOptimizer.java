@@ -36,6 +36,7 @@ public final class LogicalOptimizer {
           new PathPushdown(plan, query.constantReader(), derivedColumnAdmission, allocator)
               .pushPaths(plan);
       plan = GroupingSetReduction.reduceGroupingSets(plan, allocator);
+      plan = PercentileSharing.sharePercentiles(plan, allocator);
       plan = RankPinning.pinRanks(plan, query.constantReader());
     }
     return optimizeDecorrelated(

@@ -79,7 +79,7 @@ final class AggregatePlanner {
             .map(AggregateCall::arguments)
             .collect(Collectors.toCollection(LinkedHashSet::new));
     boolean decomposable = calls.stream().allMatch(AggregateCatalog::isDecomposable);
-    if (calls.stream().allMatch(this::hasCheapPartialState)) {
+    if (calls.stream().allMatch(AggregateCatalog::hasPartialState)) {
       return addTwoSteps(input, AggregateStep.PARTIAL);
     }
     input = removeDuplicates(input.retainColumns(used));
@@ -203,14 +203,6 @@ final class AggregatePlanner {
 
   private static Layout getArgumentLayout(AggregateCall call) {
     return call.arguments().getFirst().type().getLayout();
-  }
-
-  /** With many groups, lists would hash each wide value twice and save little. */
-  private boolean hasCheapPartialState(AggregateCall call) {
-    return AggregateCatalog.hasPartialState(call)
-        && (!AggregateCatalog.removesDuplicates(call)
-            || getArgumentLayout(call) == Layout.INT64
-            || hasFewGroups());
   }
 
   private Fragment addStateStep(Fragment input, AggregateStep step, List<AggregateCall> resolved) {

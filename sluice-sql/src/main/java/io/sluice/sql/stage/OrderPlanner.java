@@ -1,6 +1,7 @@
 package io.sluice.sql.stage;
 
 import io.sluice.columnar.DataType;
+import io.sluice.function.aggregate.AggregateCatalog;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
@@ -24,15 +25,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Plans sorts, limits and windows. Every sort gets all its columns as keys, the optimizer's
- * tie-breakers first, so its result does not depend on partitioning or arrival.
+ * tie-breakers first, so its result does not depend on partitioning or arrival. Only a window that
+ * treats all peers alike sorts by just its own keys.
  */
 final class OrderPlanner {
   private static final Set<String> RANK_FUNCTIONS = Set.of("row_number", "rank");
+  private static final Set<String> PEER_FUNCTIONS =
+      Set.of("rank", "dense_rank", "percent_rank", "cume_dist");
   private static final WindowCall ROW_NUMBER =
       new WindowCall("row_number", List.of(), null, WindowCall.Frame.DEFAULT, DataType.BIGINT);
   private static final Set<Comparison> UPPER_BOUNDS =
       Set.of(Comparison.LESS, Comparison.LESS_OR_EQUAL, Comparison.EQUAL);
 
+  private static final double MIN_SPREAD_ROW_COUNT = 100_000;
   private static final double MAX_GATHERED_GROUP_COUNT = 8192;
 
   private final StagePlanner planner;
@@ -73,7 +78,8 @@ final class OrderPlanner {
     if (!sorted.isParallel()) {
       return sorted;
     }
-    return limit != null && limit.limit() != null
+    // The rows before an OFFSET may be many, and a merge does not sort them again.
+    return limit != null && limit.limit() != null && limit.offset() == null
         ? addSort(stages.gatherRows(sorted), keys, limit)
         : stages.mergeRows(sorted, keys);
   }
@@ -89,7 +95,9 @@ final class OrderPlanner {
       return planner.planInput(selection, required);
     }
     List<Expression> read = new ArrayList<>(window.partitionKeys());
-    List<SortKey> rowOrder = Plans.concatenateLists(window.orderKeys(), window.tieBreakers());
+    boolean ordersPeers = calls.stream().anyMatch(call -> dependsOnPeerOrder(call.value()));
+    List<SortKey> rowOrder =
+        Plans.concatenateLists(window.orderKeys(), ordersPeers ? window.tieBreakers() : List.of());
     read.addAll(getColumns(rowOrder));
     calls.forEach(call -> read.addAll(call.value().listOperands()));
     Set<ColumnReference> columns = StagePlanner.addRequired(required, read);
@@ -109,11 +117,12 @@ final class OrderPlanner {
     List<SortKey> order =
         Plans.concatenateLists(
             partitionKeys.stream().map(SortKey::createAscending).toList(), rowOrder);
-    List<SortKey> keys = completeOrder(order, input);
+    List<SortKey> keys =
+        ordersPeers ? completeOrder(order, input) : Plans.appendAscending(order, List.of());
     Fragment sorted =
         partitionKeys.isEmpty() && !keys.isEmpty()
             ? stages.mergeRows(addSort(gatherFewGroups(input, window.input()), keys, null), keys)
-            : sortPartitions(stages.colocateRows(input, partitionKeys), keys, partitionKeys);
+            : sortPartitions(colocatePartitions(input, partitionKeys, window), keys, partitionKeys);
     PlanNode node =
         new PlanNode.Window(
             sorted.node(),
@@ -149,6 +158,31 @@ final class OrderPlanner {
       }
     }
     return null;
+  }
+
+  private static boolean dependsOnPeerOrder(WindowCall call) {
+    return AggregateCatalog.isAggregate(call.name())
+        ? AggregateCatalog.isOrderSensitive(call.name())
+            || call.frame().unit() == WindowCall.FrameUnit.ROWS
+        : !PEER_FUNCTIONS.contains(call.name());
+  }
+
+  /** Many rows that a window without partitions has brought together spread out again. */
+  private Fragment colocatePartitions(Fragment input, List<ColumnReference> keys, Window window) {
+    return !input.isParallel()
+            && !keys.isEmpty()
+            && readsMergedWindow(input.node())
+            && planner.getEstimator().estimateRowCount(window.input()) >= MIN_SPREAD_ROW_COUNT
+        ? stages.partitionRows(input, keys)
+        : stages.colocateRows(input, keys);
+  }
+
+  private static boolean readsMergedWindow(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Project project -> readsMergedWindow(project.input());
+      case PlanNode.Window window -> window.input() instanceof PlanNode.ExchangeSource;
+      default -> false;
+    };
   }
 
   /** One sort of few groups costs less than a sort in each partition and a merge. */

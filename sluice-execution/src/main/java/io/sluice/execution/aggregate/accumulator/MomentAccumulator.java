@@ -83,15 +83,20 @@ public final class MomentAccumulator extends FloatAccumulator {
     int rowCount = groups.getRowCount();
     products = arena.ensureBuffer(products, rowCount);
     errors = arena.ensureBuffer(errors, rowCount);
+    long errorBits = 0;
     for (int row = 0; row < rowCount; row++) {
       double leftValue = longBitsToDouble(left[row]);
       double rightValue = longBitsToDouble(right[row]);
       double product = leftValue * rightValue;
       products[row] = doubleToRawLongBits(product);
       errors[row] = doubleToRawLongBits(Math.fma(leftValue, rightValue, -product));
+      errorBits |= errors[row];
     }
     sums[sumIndex].addValues(products, groups);
-    sums[sumIndex + 1].addValues(errors, groups);
+    // The products of integers and of short fractions are exact.
+    if (errorBits != 0) {
+      sums[sumIndex + 1].addValues(errors, groups);
+    }
   }
 
   private void appendComoment(int group, int left, int right, long divisor, Int64Vector target) {

@@ -13,13 +13,14 @@ import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The set of a FINAL step, whose rows are lists from a {@link ValueLog}.
  *
  * <p>Lists are only stored, chained by group. After the input, each group is deduplicated in a
  * table that fits in the cache, so no value causes a cache miss. A group that grows too large for
- * that goes to a {@link HashedDistinctSet}, and so do all values of more than 64 bits.
+ * that goes to a {@link HashedDistinctSet}.
  */
 public final class ListDistinctSet implements DistinctSet {
   private static final int MAX_GROUP_VALUE_COUNT = 1 << 17;
@@ -44,6 +45,9 @@ public final class ListDistinctSet implements DistinctSet {
 
   /** For each group, {@code last list << 32 | value count}. */
   private final GroupWords heads;
+
+  /** Null for values of 64 bits. Otherwise the stored values are addresses in here. */
+  private final @Nullable WideValues wideValues;
 
   private final Int64Vector pairValues = new Int64Vector();
   private final FlatVector fallbackValues;
@@ -83,6 +87,7 @@ public final class ListDistinctSet implements DistinctSet {
   public ListDistinctSet(Layout layout, HashedDistinctSet fallback, Sink sink, StateArena arena) {
     this.fallbackValues = layout == Layout.INT64 ? pairValues : layout.createVector();
     this.pairColumns = new ColumnVector[] {fallbackValues};
+    this.wideValues = layout == Layout.INT64 ? null : new WideValues(layout, arena);
     this.fallback = fallback;
     this.sink = sink;
     this.arena = arena;
@@ -109,13 +114,15 @@ public final class ListDistinctSet implements DistinctSet {
   @Override
   public boolean finishInput() {
     if (!transferPending) {
-      if (!readStoredPairs(Batch.MAX_ROW_COUNT, true)) {
+      if (!readStoredPairs(
+          Math.clamp(Batch.TARGET_BYTE_COUNT / getMaxValueBytes(), 1, Batch.MAX_ROW_COUNT), true)) {
         return true;
       }
       if (!isOversized(pairGroups.getRunGroup(0))) {
         removeDuplicates();
         return false;
       }
+      decodePairValues();
     }
     transferPending = !fallback.addRows(pairColumns, pairGroups);
     return false;
@@ -132,7 +139,8 @@ public final class ListDistinctSet implements DistinctSet {
     if (!readStoredPairs(maxCount, false)) {
       return fallback.readNextPairs(groupIds, values, maxCount);
     }
-    values[0] = pairValues;
+    decodePairValues();
+    values[0] = fallbackValues;
     System.arraycopy(pairGroups.getGroupIds(), 0, groupIds, 0, pairValues.getRowCount());
     return pairValues.getRowCount();
   }
@@ -144,7 +152,9 @@ public final class ListDistinctSet implements DistinctSet {
 
   @Override
   public long getMaxValueBytes() {
-    return Long.BYTES;
+    return Math.max(
+        Math.max(Long.BYTES, fallback.getMaxValueBytes()),
+        wideValues == null ? 0 : wideValues.getMaxValueBytes());
   }
 
   /** Stores lists until those of oversized groups fill a batch of pairs. */
@@ -161,9 +171,7 @@ public final class ListDistinctSet implements DistinctSet {
     for (; inputRow < rowCount; inputRow++) {
       int start = input.getOffset(inputRow);
       int length = input.getLength(inputRow);
-      if (length == 0
-          || (fallbackValues == pairValues
-              && tryStoreList(ids[inputRow], data, start, length / Long.BYTES))) {
+      if (length == 0 || tryStoreList(ids[inputRow], data, start, start + length)) {
         continue;
       }
       while (inputOffset < length && fallbackValues.getRowCount() < Batch.MAX_ROW_COUNT) {
@@ -177,7 +185,11 @@ public final class ListDistinctSet implements DistinctSet {
     }
   }
 
-  private boolean tryStoreList(int group, byte[] data, int offset, int count) {
+  private boolean tryStoreList(int group, byte[] data, int offset, int end) {
+    int count =
+        wideValues == null
+            ? (end - offset) / Long.BYTES
+            : wideValues.countValues(data, offset, end);
     long head = heads.getLong(group);
     if ((int) head > maxGroupValueCount - count) {
       heads.setLong(group, head | OVERSIZED);
@@ -187,11 +199,21 @@ public final class ListDistinctSet implements DistinctSet {
     listsLength += 1 + count;
     lists.ensureLength(listsLength);
     lists.setLong(list, head >>> 32 << 32 | count);
-    for (int index = 0; index < count; index++) {
-      lists.setLong(list + 1 + index, LittleEndian.readLong(data, offset + Long.BYTES * index));
+    if (wideValues != null) {
+      wideValues.storeValues(data, offset, end, lists, list + 1);
+    } else {
+      for (int index = 0; index < count; index++) {
+        lists.setLong(list + 1 + index, LittleEndian.readLong(data, offset + Long.BYTES * index));
+      }
     }
     heads.setLong(group, (long) list << 32 | ((int) head + count));
     return true;
+  }
+
+  private void decodePairValues() {
+    if (wideValues != null) {
+      wideValues.readValues(pairValues.getValues(), pairValues.getRowCount(), fallbackValues);
+    }
   }
 
   private boolean isOversized(int group) {
@@ -252,6 +274,7 @@ public final class ListDistinctSet implements DistinctSet {
     }
     if (count > 0) {
       pairValues.resetRows(count);
+      decodePairValues();
       sink.addValues(pairColumns, uniqueGroups);
     }
   }
@@ -266,8 +289,15 @@ public final class ListDistinctSet implements DistinctSet {
       startTable(group, slotCount);
     }
     long[] slots = table;
-    int[] starts = prefetchSlots(values, start, end, slotCount);
     int newCount = count;
+    if (wideValues != null) {
+      for (int index = start; index < end; index++) {
+        values[newCount] = values[index];
+        newCount += wideValues.addValue(values[index], slots, slotCount) ? 1 : 0;
+      }
+      return newCount;
+    }
+    int[] starts = prefetchSlots(values, start, end, slotCount);
     for (int index = start; index < end; index++) {
       long value = values[index];
       values[newCount] = value;

@@ -29,6 +29,9 @@ public final class GroupTotals {
   private long[] stripes = {};
   private long[] rowCounts = {};
 
+  /** With very few groups, which each take a masked vector pass: the group of each row plus one. */
+  private long[] wideIds = {};
+
   GroupTotals(GroupAssignment groups) {
     this.groups = groups;
   }
@@ -49,6 +52,18 @@ public final class GroupTotals {
     }
     int rowCount = groups.getRowCount();
     int[] ids = groups.getGroupIds();
+    if (partCount <= RowKernels.getMaxMaskedKeyCount()) {
+      wideIds = wideIds.length < rowCount ? new long[ids.length] : wideIds;
+      long[] keys = wideIds;
+      for (int row = 0; row < rowCount; row++) {
+        keys[row] = ids[row] + 1L;
+      }
+      for (int part = 0; part < partCount; part++) {
+        rowCounts[part] =
+            RowKernels.sumMatchingValues(keys, keys, part + 1L, rowCount, 0) / (part + 1);
+      }
+      return;
+    }
     stripedIds = stripedIds.length < rowCount ? new int[ids.length] : stripedIds;
     int[] indexes = stripedIds;
     int[] rows = VectorRows.getIdentity();
@@ -99,6 +114,13 @@ public final class GroupTotals {
       for (int run = 0; run < partCount; run++) {
         sums[run] =
             RowKernels.sumValues(values, groups.getRunStart(run), groups.getRunEnd(run), shift);
+      }
+      return sums;
+    }
+    if (partCount <= RowKernels.getMaxMaskedKeyCount()) {
+      for (int part = 0; part < partCount; part++) {
+        sums[part] =
+            RowKernels.sumMatchingValues(values, wideIds, part + 1L, groups.getRowCount(), shift);
       }
       return sums;
     }

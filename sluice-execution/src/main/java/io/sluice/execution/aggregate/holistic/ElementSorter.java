@@ -1,5 +1,6 @@
 package io.sluice.execution.aggregate.holistic;
 
+import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.execution.state.StateArena;
 import java.util.Arrays;
@@ -170,8 +171,7 @@ final class ElementSorter {
         long value = values[index];
         values[index] = values[next];
         values[next] = value;
-        long difference = value - threshold;
-        next += (int) ((difference ^ ((value ^ threshold) & (difference ^ value))) >>> 63);
+        next -= (int) RowKernels.getLessMask(value, threshold);
       }
     } else {
       int threshold = collectingDuplicates ? 1 : 0;
