@@ -42,6 +42,13 @@ public final class DictionaryVector extends ColumnVector {
     setCodeBounds(source.minCode, source.maxCode);
   }
 
+  /** Replaces the content with the codes of {@code source}, as codes of {@code newDictionary}. */
+  public void copyCodes(DictionaryVector source, Dictionary newDictionary) {
+    System.arraycopy(
+        source.codes, 0, resetRows(newDictionary, source.rowCount), 0, source.rowCount);
+    setCodeBounds(source.minCode, source.maxCode);
+  }
+
   /** Appends the listed rows of {@code source}, which has the same dictionary. */
   public void appendRows(DictionaryVector source, int[] rows, int offset, int count) {
     if (rowCount + count > codes.length) {

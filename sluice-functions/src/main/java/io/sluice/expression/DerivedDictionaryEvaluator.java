@@ -43,9 +43,7 @@ final class DerivedDictionaryEvaluator extends PerCodeEvaluator {
     if (column == null || derived == null) {
       return rowEvaluator.evaluate(batch);
     }
-    int rowCount = batch.getRowCount();
-    System.arraycopy(column.getCodes(), 0, result.resetRows(derived, rowCount), 0, rowCount);
-    result.setCodeBounds(column.getMinCode(), column.getMaxCode());
+    result.copyCodes(column, derived);
     return result;
   }
 

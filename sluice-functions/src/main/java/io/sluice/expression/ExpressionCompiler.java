@@ -83,6 +83,16 @@ public final class ExpressionCompiler {
     if (scope == Scope.CODES || inner.getSource() instanceof ColumnReference) {
       return inner;
     }
+    if (isTextWithDefault(call)) {
+      CompiledExpression perCode = cacheByCode(call, inner);
+      CompiledExpression defaultValue = compileNode(call.getArgument(1), Scope.SCALAR);
+      return new CompiledExpression(
+          call,
+          columns,
+          false,
+          inner.isSpeculable(),
+          (self, context) -> new DefaultValueEvaluator(self, context, perCode, defaultValue));
+    }
     return cacheByCode(
         call,
         DayTextEvaluator.splitCall(call) instanceof DayTextEvaluator.Parts parts
@@ -195,6 +205,14 @@ public final class ExpressionCompiler {
         && (!(expression instanceof Call call)
             || (CHEAP_OPERATORS.contains(call.name())
                 && call.arguments().stream().allMatch(ExpressionCompiler::isArithmetic)));
+  }
+
+  private static boolean isTextWithDefault(Call call) {
+    return call.name().equals(FunctionNames.COALESCE)
+        && Expressions.getTypes(call.arguments()).equals(List.of(DataType.TEXT, DataType.TEXT))
+        && call.getArgument(0) instanceof ColumnReference
+        && (call.getArgument(1) instanceof Expression.Constant
+            || call.getArgument(1) instanceof Expression.Parameter);
   }
 
   private static boolean areSpeculable(List<CompiledExpression> expressions) {

@@ -263,8 +263,7 @@ public final class CodeCache {
     if (newEntries == null) {
       return false;
     }
-    replaceSlots(
-        new CodeRange[] {new CodeRange(dictionary, 0, codeCount - 1)}, newEntries, codeCount);
+    replaceSlots(new CodeRange[] {CodeRange.coverDictionary(dictionary)}, newEntries, codeCount);
     clearedChunks = new BitSet();
     return clearChunks(clearedChunks, required);
   }

@@ -22,6 +22,10 @@ final class CodeKeyColumn implements KeyColumn {
     this.codes = new PagedInts(arena, 0);
   }
 
+  int getCodeCount() {
+    return dictionary.getEntryCount();
+  }
+
   @Override
   public boolean acceptsDictionary(@Nullable Dictionary other) {
     return other == dictionary;

@@ -32,12 +32,16 @@ record CodeRange(
     this(dictionary, min, max, 1, 0, false);
   }
 
+  static CodeRange coverDictionary(Dictionary dictionary) {
+    return new CodeRange(dictionary, 0, dictionary.getEntryCount() - 1);
+  }
+
   /** Returns a range that contains the rows of {@code vector}, or null if there is none. */
   static @Nullable CodeRange computeRange(ColumnVector vector, int rowCount) {
     if (vector instanceof DictionaryVector encoded) {
       Dictionary dictionary = encoded.getDictionary();
       return dictionary.getEntryCount() <= SMALL_SIZE
-          ? new CodeRange(dictionary, 0, dictionary.getEntryCount() - 1)
+          ? coverDictionary(dictionary)
           : new CodeRange(dictionary, encoded.getMinCode(), encoded.getMaxCode());
     }
     if (!(vector instanceof Int64Vector longs)) {

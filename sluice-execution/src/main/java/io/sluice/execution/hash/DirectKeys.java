@@ -51,8 +51,7 @@ final class DirectKeys {
   void computeIds(ColumnVector[] keys, int rowCount, int[] ids) {
     System.arraycopy(((DictionaryVector) keys[0]).getCodes(), 0, ids, 0, rowCount);
     for (int column = 1; column < dictionaries.length; column++) {
-      new CodeRange(dictionaries[column], 0, dictionaries[column].getEntryCount() - 1)
-          .combineOffsets(keys[column], rowCount, ids);
+      CodeRange.coverDictionary(dictionaries[column]).combineOffsets(keys[column], rowCount, ids);
     }
   }
 

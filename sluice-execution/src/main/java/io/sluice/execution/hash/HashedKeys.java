@@ -2,6 +2,7 @@ package io.sluice.execution.hash;
 
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.VectorRows;
 import io.sluice.execution.state.StateArena;
 import java.util.Arrays;
@@ -11,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  * Stores keys by column and finds them through a {@link HashIndex}.
  *
  * <p>A batch first takes the id of an equal hash to be its key's id, and then verifies that one
- * column at a time. Only a row whose 32-bit hash collides is probed again.
+ * column at a time. Only a row whose 32-bit hash collides is probed again. Codes with at most 2^32
+ * combinations get a hash without collisions, and need no verification.
  */
 final class HashedKeys {
   private final StateArena arena;
   private final HashIndex index;
   private final KeyColumn[] columns;
+  private final boolean hasExactHashes;
   private long[] fullHashes = {};
   private int[] hashes = {};
   private int[] newRows = {};
@@ -25,6 +28,14 @@ final class HashedKeys {
     this.arena = arena;
     this.index = new HashIndex(arena);
     this.columns = columns;
+    this.hasExactHashes =
+        Arrays.stream(columns)
+                .mapToDouble(column ->
+                    column instanceof CodeKeyColumn codes
+                        ? codes.getCodeCount()
+                        : Double.POSITIVE_INFINITY)
+                .reduce(1, (left, right) -> left * right)
+            <= 0x1p32;
   }
 
   /**
@@ -51,7 +62,9 @@ final class HashedKeys {
     int firstId = getKeyCount();
     int newCount = index.findOrAddEntries(hashes, rowCount, ids, newRows);
     storeRows(newRows, newCount, firstId);
-    for (int column = 0; newCount < rowCount && column < columns.length; column++) {
+    for (int column = 0;
+        !hasExactHashes && newCount < rowCount && column < columns.length;
+        column++) {
       resolveCollisions(columns[column], ids, rowCount);
     }
   }
@@ -78,8 +91,12 @@ final class HashedKeys {
   }
 
   private void loadRows(ColumnVector[] keys, int rowCount) {
-    fullHashes = arena.ensureBuffer(fullHashes, rowCount);
     hashes = arena.ensureBuffer(hashes, rowCount);
+    if (hasExactHashes) {
+      loadCodes(keys, rowCount);
+      return;
+    }
+    fullHashes = arena.ensureBuffer(fullHashes, rowCount);
     Arrays.fill(fullHashes, 0, rowCount, 0);
     for (int column = 0; column < columns.length; column++) {
       columns[column].loadRows(keys[column], rowCount);
@@ -87,6 +104,22 @@ final class HashedKeys {
     }
     for (int row = 0; row < rowCount; row++) {
       hashes[row] = (int) (fullHashes[row] >>> 32);
+    }
+  }
+
+  private void loadCodes(ColumnVector[] keys, int rowCount) {
+    int[] words = hashes;
+    Arrays.fill(words, 0, rowCount, 0);
+    for (int column = 0; column < columns.length; column++) {
+      columns[column].loadRows(keys[column], rowCount);
+      CodeRange.coverDictionary(((DictionaryVector) keys[column]).getDictionary())
+          .combineOffsets(keys[column], rowCount, words);
+    }
+    for (int row = 0; row < rowCount; row++) {
+      // Each step is invertible.
+      int mixed = words[row] * 0x9E3779B1;
+      mixed = (mixed ^ (mixed >>> 15)) * 0x85EBCA6B;
+      words[row] = mixed ^ (mixed >>> 16);
     }
   }
 

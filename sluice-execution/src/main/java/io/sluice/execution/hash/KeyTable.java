@@ -3,6 +3,7 @@ package io.sluice.execution.hash;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.RowKernels;
 import io.sluice.execution.state.GroupWords;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class KeyTable {
   /** The most ids for which every structure can compute its indexes in an int. */
   public static final int MAX_KEY_COUNT = 1 << 27;
+
+  /** With one new key in this many rows, most rows would miss the cache. */
+  private static final int MAX_ROWS_PER_DENSE_KEY = 32;
 
   private final Layout[] layouts;
   private final StateArena arena;
@@ -49,6 +53,7 @@ public final class KeyTable {
   private boolean dependencyTried;
 
   private int keyCount;
+  private int lastAddedCount;
   private boolean deferring;
   private boolean batchCovered;
 
@@ -107,12 +112,21 @@ public final class KeyTable {
     if (!prepareHashedKeys() || !prepareCache(keys, rowCount)) {
       return false;
     }
+    int previousCount = keyCount;
     if (batchCovered) {
+      if (deferring
+          && layouts.length == 1
+          && keys[0] instanceof DictionaryVector encoded
+          && lastAddedCount > rowCount / MAX_ROWS_PER_DENSE_KEY
+          && encoded.getMaxCode() - encoded.getMinCode() < rowCount) {
+        deferDenseCodes(encoded, rowCount);
+      }
       insertCoveredKeys(cache.computeSlots(keys, rowCount), rowCount, ids);
     } else {
       getHashedKeys().insertKeys(keys, rowCount, ids);
       keyCount = getHashedKeys().getKeyCount();
     }
+    lastAddedCount = keyCount - previousCount;
     return true;
   }
 
@@ -281,12 +295,44 @@ public final class KeyTable {
       ids[rows[index]] = entry - 1;
       newSlots[entry - 1 - firstId] = slot;
     }
-    deferredSlots.ensureLength(count);
-    long origin = cache.getSlotOrigin();
-    for (int id = firstId; id < count; id++) {
-      deferredSlots.setLong(id, newSlots[id - firstId] + origin);
+    appendListedSlots(count - firstId);
+  }
+
+  /**
+   * Adds the new keys of a batch whose codes have a narrow range, as sessions do, in one pass over
+   * that range.
+   */
+  private void deferDenseCodes(DictionaryVector column, int rowCount) {
+    int minCode = column.getMinCode();
+    int codeCount = column.getMaxCode() - minCode + 1;
+    listedSlots = arena.ensureBuffer(listedSlots, codeCount);
+    int[] flags = listedSlots;
+    int[] codes = column.getCodes();
+    int[] entries = cache.getEntries();
+    int firstSlot = minCode - cache.getSlotBias();
+
+    Arrays.fill(flags, 0, codeCount, 0);
+    for (int row = 0; row < rowCount; row++) {
+      flags[codes[row] - minCode] = -1;
     }
-    keyCount = count;
+    for (int offset = 0; offset < codeCount; offset++) {
+      flags[offset] &= entries[firstSlot + offset] - 1;
+    }
+    int newCount = RowKernels.listNegativeRows(flags, codeCount, listedSlots);
+    for (int index = 0; index < newCount; index++) {
+      listedSlots[index] += firstSlot;
+      entries[listedSlots[index]] = keyCount + index + 1;
+    }
+    appendListedSlots(newCount);
+  }
+
+  private void appendListedSlots(int count) {
+    deferredSlots.ensureLength(keyCount + count);
+    long origin = cache.getSlotOrigin();
+    for (int index = 0; index < count; index++) {
+      deferredSlots.setLong(keyCount + index, listedSlots[index] + origin);
+    }
+    keyCount += count;
   }
 
   private void hashSlots(int[] entries, int count) {

@@ -23,8 +23,12 @@ public final class LikePattern {
   /** A segment, its searcher and their array, which a single percent sign can start. */
   private static final int SEGMENT_BYTES = 96;
 
-  /** The bytes of a segment, and a searcher if it has no underscore. */
-  private record Segment(byte[] bytes, @Nullable ByteSearcher searcher) {
+  /**
+   * The bytes of a segment, a searcher if it has no underscore, and else one for any bytes before
+   * the first.
+   */
+  private record Segment(
+      byte[] bytes, @Nullable ByteSearcher searcher, @Nullable ByteSearcher prefixSearcher) {
     /** Returns the end of the match that begins at {@code start}, or -1. */
     int matchAt(byte[] data, int start, int end) {
       if (searcher != null) {
@@ -49,6 +53,10 @@ public final class LikePattern {
         return index < 0 ? -1 : index + bytes.length;
       }
       for (int index = start; index < end; index = Utf8.skipCharacters(data, index, end, 1)) {
+        index = prefixSearcher == null ? index : prefixSearcher.findFirst(data, index, end);
+        if (index < 0) {
+          break;
+        }
         int matchEnd = matchAt(data, index, end);
         if (matchEnd >= 0) {
           return matchEnd;
@@ -140,8 +148,17 @@ public final class LikePattern {
   private static Segment takeSegment(TextBuffer buffer) {
     byte[] bytes = Arrays.copyOf(buffer.getBytes(), buffer.getLength());
     buffer.clear();
-    boolean literal =
-        IntStream.range(0, bytes.length).noneMatch(index -> bytes[index] == ANY_CHARACTER);
-    return new Segment(bytes, literal ? new ByteSearcher(bytes) : null);
+    int prefixLength =
+        (int)
+            IntStream.range(0, bytes.length)
+                .takeWhile(index -> bytes[index] != ANY_CHARACTER)
+                .count();
+    if (prefixLength == bytes.length) {
+      return new Segment(bytes, new ByteSearcher(bytes), null);
+    }
+    return new Segment(
+        bytes,
+        null,
+        prefixLength == 0 ? null : new ByteSearcher(Arrays.copyOf(bytes, prefixLength)));
   }
 }

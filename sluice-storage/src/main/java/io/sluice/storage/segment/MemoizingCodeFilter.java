@@ -67,7 +67,7 @@ final class MemoizingCodeFilter implements RowFilter {
   }
 
   private byte testCode(int code) {
-    if (!test.test(code)) {
+    if (rangeFilter != null || !test.test(code)) {
       return REJECTED;
     }
     minAcceptedCode = Math.min(minAcceptedCode, code);
