@@ -25,6 +25,8 @@ and the text of arrays. The binder derived the scale only within one expression.
 | A grouping key | The least scale of the group. PostgreSQL takes the first row's, which depends on arrival order. |
 | The result | A kind of type that exists only there: stored as text, described as `numeric` |
 
+The usual cost is in `sum(CASE WHEN c THEN amount ELSE 0 END)` as a result column: 1.7 to 1.8 ms for 172,000 rows, against 1.2 to 1.4 ms with `ELSE 0.00`, which needs no scale.
+
 Columns are added eagerly. Adding them on demand would give two references to one `WITH` query different
 columns, and so different tie-breakers.
 
@@ -35,3 +37,8 @@ The first version gave the keys of a `ROLLUP` scale columns of their own, which 
 expansion could not see. They now share the input's.
 
 The same result-only kinds give `regclass`, `regtype`, `regnamespace` and `current_time` their type OIDs and binary forms.
+
+## What remains
+
+A cast of text or a double to `numeric` rounds to 16 fractional digits, so `'0.30000000000000004'::text::numeric > 0.3` is false. An error would fail every
+sum over JSON that a browser wrote. With 18 digits, a product of two such values above 170 would leave 128-bit arithmetic.

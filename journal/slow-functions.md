@@ -29,6 +29,13 @@ in `a?(?:ab)?(b?)`, PostgreSQL makes the first two items together as long as pos
 | `width_bucket(amount, 0, 10000, 20)` | 166 | 68 | | Doubles decide unless the value is within their error of a boundary |
 | `extract(epoch FROM a - b)` | 55 | 12 | 15 | No 128-bit arithmetic for intervals with days |
 
+Two more changes, as the time of a `GROUP BY` over 172,000 rows on shared cores, best of 150:
+
+| Key | Before, ms | After | Change |
+|---|---|---|---|
+| `lower(country) \|\| '/' \|\| device` | 11.6 | 1.6 | Up to 2,048 combinations of codes are built once, and the rows get codes |
+| `to_char(date_trunc('hour', t), ...)` | 35.7 | 10.2 | A row that repeats the last value copies its text. Codes for hours were not built: 90 days have more hours than most tenants have rows. |
+
 In a filter, `document @> '{"plan": "pro"}'` (734 ns) now compares the derived column of each key. That pins the literal in the plan cache, which costs a planning for each new value.
 
 The first line of the list took 70 ns for `id * 3 + category`. We suspected the overflow checks, but it was the first statement of a new JVM.

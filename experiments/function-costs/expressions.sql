@@ -107,3 +107,4 @@ date_trunc('week', event_time)
 date_trunc('month', event_time)
 make_date(2026, category % 12 + 1, 1)
 numbers[2]
+label || '/' || (document::json ->> 'plan')

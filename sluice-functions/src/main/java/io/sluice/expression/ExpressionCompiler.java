@@ -28,6 +28,8 @@ public final class ExpressionCompiler {
   /** Where in the tree a subexpression is. */
   private enum Scope {
     ROWS,
+    /** Below a node that may be evaluated for each combination of codes. */
+    COMBINATIONS,
     /** Below a node that is evaluated for each dictionary code. */
     CODES,
     /** Below a node that is evaluated once. */
@@ -71,8 +73,21 @@ public final class ExpressionCompiler {
       return new CompiledExpression(
           expression, columns, scalar, true, scalar ? ScalarEvaluator::new : ColumnEvaluator::new);
     }
-    if (scope == Scope.SCALAR || columns.length > 1 || Expressions.isVolatile(call)) {
+    if (scope == Scope.SCALAR || Expressions.isVolatile(call)) {
       return compileCall(call, columns, scope);
+    }
+    if (columns.length > 1) {
+      boolean combinesCodes = scope == Scope.ROWS && call.type().equals(DataType.TEXT);
+      CompiledExpression inner =
+          compileCall(call, columns, combinesCodes ? Scope.COMBINATIONS : scope);
+      return combinesCodes
+          ? new CompiledExpression(
+              call,
+              columns,
+              false,
+              inner.isSpeculable(),
+              (_, context) -> new CombinedCodeEvaluator(inner, context))
+          : inner;
     }
     if (columns.length == 0) {
       CompiledExpression inner = compileCall(call, columns, Scope.SCALAR);

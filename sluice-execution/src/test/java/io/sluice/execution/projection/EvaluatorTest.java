@@ -139,6 +139,8 @@ class EvaluatorTest {
             resolveCall("<>", text, createConstant(DataType.TEXT, "a longer value")),
             resolveCall("length", text),
             convertType(time, DataType.DATE),
+            resolveCall("to_char", time, createConstant(DataType.TEXT, "YYYY-MM-DD")),
+            resolveCall("to_char", time, createConstant(DataType.TEXT, "HH24:MI")),
             convertType(convertType(time, DataType.TIMESTAMPTZ), DataType.DATE),
             resolveCall("date_trunc", createConstant(DataType.TEXT, "hour"), time),
             resolveCall("date_trunc", createConstant(DataType.TEXT, "week"), time),
@@ -150,6 +152,38 @@ class EvaluatorTest {
       for (int iteration = 0; iteration < 40; iteration++) {
         checkRows(expression, types, drawRows(types), row -> evaluateRow(compiled, types, row));
       }
+    }
+  }
+
+  /** No row has two zeros, for whose sum {@code chr} fails. */
+  @Test
+  void combinesCodesUnlessAnAbsentCombinationFails() {
+    Expression sum =
+        resolveCall(
+            "+", new ColumnReference(0, DataType.BIGINT), new ColumnReference(1, DataType.BIGINT));
+    for (boolean fails : List.of(true, false)) {
+      Expression code =
+          fails
+              ? sum
+              : resolveCall(
+                  "least",
+                  resolveCall("greatest", sum, Expressions.createBigint(1)),
+                  Expressions.createBigint(99));
+      Evaluator evaluator =
+          createEvaluator(
+              ExpressionCompiler.compile(resolveCall("chr", convertType(code, DataType.INTEGER))));
+      Batch batch =
+          new Batch(
+              2,
+              new ColumnVector[] {
+                encodeColumn(DataType.INTEGER, List.of(Value.fromLong(0), Value.fromLong(66))),
+                encodeColumn(DataType.INTEGER, List.of(Value.fromLong(65), Value.fromLong(0)))
+              });
+      for (int iteration = 0; iteration < 50; iteration++) {
+        FlatVector letters = evaluator.evaluateFlat(batch);
+        assertThat(letters.getValue(0).toText() + letters.getValue(1).toText()).isEqualTo("AB");
+      }
+      assertThat(evaluator.evaluate(batch) instanceof DictionaryVector).isEqualTo(!fails);
     }
   }
 

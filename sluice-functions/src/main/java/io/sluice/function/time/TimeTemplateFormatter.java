@@ -43,6 +43,13 @@ public final class TimeTemplateFormatter implements RowFunction {
   private long time;
   private long offset;
 
+  /**
+   * Whether the row's buffer holds the text of {@link #previousValue}, which time buckets repeat.
+   */
+  private boolean hasPreviousText;
+
+  private long previousValue;
+
   public static void registerFunctions(Registry registry) {
     for (String type : List.of("timestamptz", "timestamp", "interval")) {
       registry.addKernel(
@@ -62,6 +69,12 @@ public final class TimeTemplateFormatter implements RowFunction {
       row.returnNull();
       return;
     }
+
+    if (hasPreviousText && row.getLong(0) == previousValue) {
+      row.returnBuffer();
+      return;
+    }
+    hasPreviousText = false;
     readFields(row);
     TextBuffer buffer = row.startBuffer();
     List<Item> items = TimeTemplate.getTemplate(row).items();
@@ -76,6 +89,8 @@ public final class TimeTemplateFormatter implements RowFunction {
         appendName(row, item, keyword, buffer);
       }
     }
+    hasPreviousText = !interval && row.areScalarsFrom(1);
+    previousValue = hasPreviousText ? row.getLong(0) : 0;
     row.returnBuffer();
   }
 
