@@ -10,6 +10,7 @@ import io.sluice.columnar.VectorHasher;
 import io.sluice.plan.ScanPredicate;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.memory.CacheMemory;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.storage.TestWorker;
 import io.sluice.storage.catalog.MemoryCatalog;
@@ -109,10 +110,11 @@ class ChangingTableTest {
       }
     }
     worker.runOperations();
-    // A single reservation of several megabytes cannot take the whole pool.
-    for (int step = 0; step < 8; step++) {
-      worker.getPool().createQueryMemory().createAccount().reserve(POOL_BYTES / 8);
+    CacheMemory otherCache = worker.getPool().registerCache((_, _) -> 0);
+    for (boolean hasEvicted = true; hasEvicted; ) {
+      hasEvicted = otherCache.evictCaches(POOL_BYTES);
     }
+    assertThat(worker.getPool().getUsedBytes()).isZero();
     assertThat(worker.getCache().getReservedBytes()).isZero();
     worker.getStorage().close();
   }
