@@ -195,6 +195,7 @@ final class AttemptSupervisor {
         query.tenant(),
         workers,
         placement.partitionCount(),
+        placement.maxReaderCount(),
         placement.scans(),
         costModel.computeInitialCpuNanos(placement),
         query.isAnalyzed() || !placement.isInteractive(),

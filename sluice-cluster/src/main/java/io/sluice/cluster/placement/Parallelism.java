@@ -78,9 +78,22 @@ record Parallelism(
   }
 
   int choosePartitionCount(int startIndex, int workerCount) {
-    if (forcedPartitionCount > 0) {
-      return forcedPartitionCount;
-    }
+    return forcedPartitionCount > 0
+        ? forcedPartitionCount
+        : workerCount * chooseThreadCount(startIndex, workerCount);
+  }
+
+  /**
+   * Returns how many partitions of a worker may share the morsels of a scan. Forced partitions give
+   * a tenant no further readers, each of which would repeat most of its groups.
+   */
+  int chooseMaxReaderCount(int startIndex, int scanWorkerCount) {
+    return forcedPartitionCount > 0 && hasTenant() && isInteractive()
+        ? chooseThreadCount(startIndex, scanWorkerCount)
+        : MAX_PARTITION_COUNT;
+  }
+
+  private int chooseThreadCount(int startIndex, int workerCount) {
     long fullCount = countFullPartitions();
     long localCount =
         fullCount <= SINGLE_INSTANCE_PARTITIONS ? 1 : Math.ceilDiv(fullCount, workerCount);
@@ -97,9 +110,8 @@ record Parallelism(
         localCount = Math.min(localCount, freeCount);
       }
     }
-    return workerCount
-        * Math.clamp(
-            localCount, 1, Math.min(getThreadsPerWorker(), MAX_PARTITION_COUNT / workerCount));
+    return Math.clamp(
+        localCount, 1, Math.min(getThreadsPerWorker(), MAX_PARTITION_COUNT / workerCount));
   }
 
   /**

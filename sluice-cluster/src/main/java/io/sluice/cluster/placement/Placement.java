@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
  * @param shares the first one's worker runs the stages that have one partition
  * @param scans by scan id; empty for a single instance
  * @param partitionCount the partitions of each parallel stage
+ * @param maxReaderCount the partitions of a worker that may read one scan
  * @param isInteractive whether the attempt counts in its workers' load
  */
 public record Placement(
@@ -22,6 +23,7 @@ public record Placement(
     List<Share> shares,
     List<ScanPlacement> scans,
     int partitionCount,
+    int maxReaderCount,
     boolean isInteractive) {
 
   private static final long BASE_BYTES = 256 << 10;

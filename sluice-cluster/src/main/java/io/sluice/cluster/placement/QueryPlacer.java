@@ -83,7 +83,12 @@ public final class QueryPlacer {
             startIndex,
             topology.workerCount());
     return new Placement(
-        form, assignment.shares(), assignment.scans(), partitionCount, isInteractive);
+        form,
+        assignment.shares(),
+        assignment.scans(),
+        partitionCount,
+        parallelism.chooseMaxReaderCount(startIndex, topology.scanWorkerCount()),
+        isInteractive);
   }
 
   public TenantTraffic getTraffic() {
@@ -165,7 +170,12 @@ public final class QueryPlacer {
             firstIndex,
             workerCount);
     return new Placement(
-        form, assignment.shares(), assignment.scans(), partitionCount, parallelism.isInteractive());
+        form,
+        assignment.shares(),
+        assignment.scans(),
+        partitionCount,
+        parallelism.chooseMaxReaderCount(firstIndex, ownerCount),
+        parallelism.isInteractive());
   }
 
   private static PlanForm selectForm(Parallelism parallelism, Topology topology) {
@@ -183,6 +193,7 @@ public final class QueryPlacer {
         query.statement().getSingleStageForm(),
         List.of(new Placement.Share(worker, query.splits(), query.estimatedRowCount())),
         List.of(),
+        1,
         1,
         true);
   }

@@ -23,6 +23,7 @@ public record AttemptDefinition(
     String tenant,
     List<NodeAddress> workers,
     int partitionCount,
+    int maxReaderCount,
     List<ScanPlacement> scans,
     long initialCpuNanos,
     boolean isProfiled,

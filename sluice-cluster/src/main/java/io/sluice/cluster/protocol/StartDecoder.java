@@ -53,6 +53,7 @@ public final class StartDecoder {
         WirePrimitives.readList(
             input, () -> readEntry(input, NodeAddress.class, NodeAddress::decode)),
         input.readInt(),
+        input.readInt(),
         WirePrimitives.readList(
             input,
             () ->

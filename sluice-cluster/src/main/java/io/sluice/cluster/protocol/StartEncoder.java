@@ -79,7 +79,7 @@ public final class StartEncoder {
         worker.encode(output);
       }
     }
-    output.writeInt(attempt.partitionCount());
+    output.writeInt(attempt.partitionCount()).writeInt(attempt.maxReaderCount());
     WirePrimitives.writeList(
         output,
         attempt.scans(),

@@ -274,7 +274,12 @@ final class WorkerAttempt implements InstanceListener {
       return List.of(createDriver(plan, query, InstanceId.createSingle(0)));
     }
     PartitionPlacement placement =
-        new PartitionPlacement(attempt.workers(), attempt.partitionCount(), 0, attempt.scans());
+        new PartitionPlacement(
+            attempt.workers(),
+            attempt.partitionCount(),
+            attempt.maxReaderCount(),
+            0,
+            attempt.scans());
     exchanges =
         worker
             .getServices()

@@ -16,12 +16,14 @@ import java.util.function.IntUnaryOperator;
  *
  * @param workers distinct nodes, in the same order on all of them
  * @param partitionCount the partitions of a parallel stage; at least the number of workers
+ * @param maxReaderCount the partitions of a worker that may read one scan
  * @param singleWorkerIndex the worker that runs the stages with one partition
  * @param scans by scan id
  */
 public record PartitionPlacement(
     List<NodeAddress> workers,
     int partitionCount,
+    int maxReaderCount,
     int singleWorkerIndex,
     List<ScanPlacement> scans) {
   public PartitionPlacement {
@@ -39,10 +41,10 @@ public record PartitionPlacement(
   /**
    * Locates a parallel stage.
    *
-   * @param maxReaderCount returns, for a scan id, how many instances its local splits can occupy
+   * @param usefulReaderCount returns, for a scan id, how many instances its local splits can occupy
    */
   StageLocation locateParallelStage(
-      int[] drivingScanIds, int workerIndex, IntUnaryOperator maxReaderCount) {
+      int[] drivingScanIds, int workerIndex, IntUnaryOperator usefulReaderCount) {
     int localCount = Math.ceilDiv(partitionCount - workerIndex, workers.size());
     if (drivingScanIds.length == 0) {
       return new StageLocation(workers, partitionCount, workerIndex, localCount);
@@ -51,7 +53,7 @@ public record PartitionPlacement(
     int readerCount = 1;
     for (int scanId : drivingScanIds) {
       indexes.or(scans.get(scanId).workerIndexes());
-      readerCount = Math.max(readerCount, maxReaderCount.applyAsInt(scanId));
+      readerCount = Math.clamp(usefulReaderCount.applyAsInt(scanId), readerCount, maxReaderCount);
     }
     if (indexes.isEmpty()) {
       indexes.set(singleWorkerIndex);

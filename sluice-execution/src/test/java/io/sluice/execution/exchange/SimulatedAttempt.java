@@ -60,6 +60,7 @@ final class SimulatedAttempt {
         new PartitionPlacement(
             workers.stream().map(SimulatedWorker::getAddress).toList(),
             partitionCount,
+            partitionCount,
             random.nextInt(workers.size()),
             List.of());
     pendingWorkerCount = workers.size();

@@ -210,6 +210,19 @@ class QueryPlacerTest {
   }
 
   @Test
+  void givesForcedPartitionsOnlyTheReadersOfFreeThreads() {
+    List<Member> workers = TestMembers.createWorkers(4, 8);
+    ClusterView view = TestMembers.createView(workers);
+    PrunedQuery query = createTenantQuery(1, 6_000_000);
+    assertThat(placeQuery(query, 64, view).maxReaderCount()).isEqualTo(8);
+
+    workers.forEach(worker -> worker.addInteractiveLoad(8, 1));
+    Placement placement = placeQuery(query, 64, view);
+    assertThat(placement.maxReaderCount()).isEqualTo(1);
+    assertThat(placement.partitionCount()).isEqualTo(64);
+  }
+
+  @Test
   void packsForcedPartitionsOfFewRowsOnFewWorkers() {
     ClusterView view = TestMembers.createView(TestMembers.createWorkers(200, 1));
     Placement placement = placeQuery(createTenantQuery(1, 100_000), 64, view);

@@ -66,6 +66,7 @@ class StartCodecTest {
             "tenant",
             workers,
             4,
+            2,
             List.of(new ScanPlacement(BitSet.valueOf(new long[] {5}), true)),
             1_000,
             false,
