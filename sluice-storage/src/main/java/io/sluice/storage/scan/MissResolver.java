@@ -18,6 +18,7 @@ import io.sluice.storage.segment.FileRowSource;
 import io.sluice.storage.segment.RowGroupStream;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.source.RowGroupIndex;
+import io.sluice.storage.source.Shard;
 import io.sluice.storage.store.MemoryBudget;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,6 +43,11 @@ import org.jspecify.annotations.Nullable;
 final class MissResolver {
   /** A query waits for a load that decodes at most this many rows, even if it could stream. */
   private static final int MAX_EAGER_ROW_COUNT = 64 * 1024;
+
+  /**
+   * A stream of one of so many key ranges mostly decodes other rows, so a load costs little more.
+   */
+  private static final int MIN_EAGER_RANGE_COUNT = 4;
 
   /** Each load of unsorted files decodes them all, so more loads are not worth running. */
   private static final int MAX_UNCLUSTERED_LOAD_COUNT = 8;
@@ -135,20 +141,25 @@ final class MissResolver {
     RowGroupIndex index = group.isSmall() ? null : group.openData().getIndex();
     long rowCount =
         index == null ? 0 : index.countRows(FileRowSource.findRowGroups(index, miss.listKeys()));
+
+    int rangeCount =
+        group.getLayout().findShard() instanceof Shard.KeyRange range ? range.count() : 1;
     MissHistory history = group.getMissHistory();
     int[] missCounts = columns.stream().mapToInt(history::countMiss).toArray();
     CachePolicy.Miss facts =
         new CachePolicy.Miss(
             index != null && index.isClustered(),
             group.isSmall(),
-            rowCount <= MAX_EAGER_ROW_COUNT || loader.usesPeers(group, LoadCause.DEMAND),
+            rowCount <= MAX_EAGER_ROW_COUNT
+                || rangeCount >= MIN_EAGER_RANGE_COUNT
+                || loader.usesPeers(group, LoadCause.DEMAND),
             scan.isContended(),
             history.recordMiss(miss.listKeys(), columns),
             Arrays.stream(missCounts).min().orElse(0));
     if (Arrays.stream(missCounts).anyMatch(count -> CachePolicy.startsPass(facts, count))) {
       cache.addHotColumns(view, columns);
     }
-    Supplier<@Nullable Plan> planner = () -> planTenantLoads(miss, facts, rowCount);
+    Supplier<@Nullable Plan> planner = () -> planTenantLoads(miss, facts, rowCount / rangeCount);
     return switch (CachePolicy.chooseAction(facts)) {
       case LOAD -> planner.get();
       case STREAM -> null;
