@@ -265,10 +265,14 @@ public final class CachedTable {
         groups.add(group);
       }
     });
-    if (groups.stream().anyMatch(FileGroup::hasLargeParts)) {
+    groups.forEach(this::recordLoss);
+    return groups;
+  }
+
+  private void recordLoss(FileGroup group) {
+    if (group.hasLargeParts()) {
       churnEndNanos = resources.clock().getNanos() + CHURN_NANOS;
     }
-    return groups;
   }
 
   /**
@@ -316,6 +320,7 @@ public final class CachedTable {
         group.getParts().stream()
             .filter(part -> groupsByPart.get(part.id()) == group && !isObsolete(part))
             .toList();
+    recordLoss(group);
     group.markRetired();
     removeOutdatedCovers();
     return parts.stream()

@@ -10,6 +10,7 @@ import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.SourceChunk;
 import io.sluice.storage.segment.SourceRows;
 import io.sluice.storage.source.FilePart;
+import io.sluice.storage.source.RowGroupIndex;
 import io.sluice.storage.source.SourceData;
 import io.sluice.storage.source.TableLayout;
 import io.sluice.storage.source.TenantBuckets;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -45,6 +47,11 @@ public final class FileGroup extends CacheItem {
 
   /** Every worker opens all files, once for each of its shards, so it cannot keep their footers. */
   private static final Duration OPEN_TIME = Duration.ofSeconds(15);
+
+  private static final long VANISHED_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** A younger group that comes from no merge has probably not been loaded yet. */
+  private static final long MAX_COLD_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final CachedTable table;
   private final List<FilePart> parts;
@@ -81,10 +88,17 @@ public final class FileGroup extends CacheItem {
   /** Whether the group has been loaded on its arrival, or comes from a merge. */
   volatile boolean isPreloaded;
 
+  /** Whether the group has got its segments from other groups. */
+  volatile boolean isMerged;
+
   /** Whether decoding a chunk has taken too much memory. */
   volatile boolean hasOversizedChunk;
 
-  private final AtomicBoolean hasVanishedFile = new AtomicBoolean();
+  private final long creationNanos;
+
+  /** The time until which a file counts as vanished. A directory may only have been unmounted. */
+  private final AtomicLong vanishedEndNanos;
+
   private volatile @Nullable SourceData data;
   private volatile boolean isRetired;
 
@@ -103,6 +117,8 @@ public final class FileGroup extends CacheItem {
   FileGroup(CachedTable table, List<FilePart> parts, long manifestKey) {
     this.table = table;
     this.parts = parts;
+    this.creationNanos = table.getResources().clock().getNanos();
+    this.vanishedEndNanos = new AtomicLong(creationNanos);
     this.id =
         VectorHasher.hashWords(table.getDefinition().getRowOrderId(), FilePart.hashIds(parts));
     this.manifestKey = manifestKey;
@@ -194,6 +210,12 @@ public final class FileGroup extends CacheItem {
     return entries;
   }
 
+  /** Returns the index of the files if they are open, or else null. */
+  public @Nullable RowGroupIndex findIndex() {
+    SourceData opened = data;
+    return opened == null ? null : opened.getIndex();
+  }
+
   /** Returns the opened files. Blocks while it reads their footers, unless a recent call has. */
   public SourceData openData() {
     synchronized (openLock) {
@@ -248,13 +270,18 @@ public final class FileGroup extends CacheItem {
     return getRowCount() / parts.size() > SourceChunk.MAX_ROW_COUNT;
   }
 
-  /** Returns whether a load has failed because one of the files was deleted or replaced. */
-  boolean hasVanishedFile() {
-    return hasVanishedFile.get();
+  /** Returns whether a load has recently failed because a file was deleted or replaced. */
+  public boolean hasVanishedFile() {
+    return getResources().clock().getNanos() - vanishedEndNanos.get() < 0;
   }
 
+  /** Divides the group if that loses little, so that its other files can still be loaded. */
   void recordVanishedFile() {
-    if (!hasVanishedFile.getAndSet(true) && isSmall() && parts.size() > 1) {
+    long nanos = getResources().clock().getNanos();
+    boolean isFirst = nanos - vanishedEndNanos.getAndSet(nanos + VANISHED_NANOS) >= 0;
+    if (isFirst
+        && parts.size() > 1
+        && (isSmall() || (!isMerged && nanos - creationNanos < MAX_COLD_AGE_NANOS))) {
       table.getMerges().divideGroup(this);
     }
   }

@@ -78,6 +78,7 @@ final class GroupMerge {
     }
     this.merged = new FileGroup(table, parts, largestInput.getManifestKey());
     merged.isPreloaded = true;
+    merged.isMerged = true;
     merged.remainderScanCount.set(groups.size() == 1 ? largestInput.remainderScanCount.get() : 0);
     this.orderColumns = table.listOrderColumns();
     this.columns =

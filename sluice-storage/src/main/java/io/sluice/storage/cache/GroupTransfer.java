@@ -44,6 +44,7 @@ final class GroupTransfer {
         copyBucket(bucket);
       }
       target.recordLoad(source.listLoadedBuckets(), List.copyOf(columns.values()));
+      target.isMerged = true;
       target.isDivided = source.isDivided;
       target.getTable().getMerges().completeTransfer(source, target);
     } finally {

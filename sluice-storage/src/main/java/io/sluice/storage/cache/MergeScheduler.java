@@ -70,8 +70,8 @@ final class MergeScheduler {
   }
 
   /**
-   * Replaces a small {@code group} that can no longer be loaded by several, and loads those whose
-   * files still exist. Each retry of a query then depends on fewer files that may vanish in turn.
+   * Replaces a {@code group} that can no longer be loaded by several, and loads those whose files
+   * still exist. Each retry of a query then depends on fewer files that may vanish in turn.
    */
   void divideGroup(FileGroup group) {
     var _ =
@@ -82,14 +82,16 @@ final class MergeScheduler {
               CachedTable table = group.getTable();
               List<FileGroup> groups = table.divideGroup(group, MAX_DIVIDED_GROUP_COUNT);
               scheduleEviction(List.of(group));
-              BitSet buckets = ownership.listActiveBuckets(table, true);
+              BitSet buckets = ownership.listActiveBuckets(table, group.isSmall());
               List<CachedColumn> columns = table.listColumns(table.listUsedColumns());
+              LoadPriority priority =
+                  group.isSmall() ? LoadPriority.ARRIVAL : LoadPriority.REQUESTED;
               return steps.submitFirst(
-                  LoadPriority.ARRIVAL,
+                  priority,
                   groups,
                   each ->
-                      loadMissing(LoadPriority.ARRIVAL, each, buckets, columns)
-                          .thenRun(() -> each.isPreloaded = true));
+                      loadMissing(priority, each, buckets, columns)
+                          .thenRun(() -> each.isDivided = false));
             });
   }
 

@@ -10,6 +10,7 @@ import io.sluice.storage.catalog.Split;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.RowGroupIndex;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -34,6 +35,8 @@ final class CachedRunFinder {
 
   /** Receives the parts of the scan that need I/O. */
   interface MissListener {
+    boolean mayMatchFiles(RowGroupIndex index);
+
     void handleMiss(GroupMiss miss, RunPinner pinner);
 
     /** Requests a call of {@link #addCover} with the result of the blocking {@code opener}. */
@@ -87,7 +90,7 @@ final class CachedRunFinder {
         Visit visit = visits.remove();
         if (visit.pinner().tryPinRun(visit.view(), visit.request(), runs::add)) {
           hitCount++;
-        } else {
+        } else if (mayMatchGroup(visit.view())) {
           recordMiss(visit.view()).requests().add(visit.request());
         }
       } while (runs.size() < MAX_RUNS_PER_CALL
@@ -111,6 +114,12 @@ final class CachedRunFinder {
     counters.addRequests(hitCount, missCount);
     hitCount = 0;
     missCount = 0;
+  }
+
+  /** Coordinators prune only manifests, whose files may be in several groups. */
+  private boolean mayMatchGroup(GroupView view) {
+    RowGroupIndex index = view.getGroup().findIndex();
+    return index == null || missListener.mayMatchFiles(index);
   }
 
   private GroupMiss recordMiss(GroupView view) {
@@ -171,7 +180,9 @@ final class CachedRunFinder {
     for (GroupView view : views) {
       BucketDirectory directory = view.getGroup().findDirectory(bucket);
       if (directory == null) {
-        recordMiss(view).buckets().set(bucket);
+        if (mayMatchGroup(view)) {
+          recordMiss(view).buckets().set(bucket);
+        }
         continue;
       }
       for (BucketDirectory.Entry entry : directory.entries()) {

@@ -55,9 +55,13 @@ final class MissResolver {
   /** A stream takes this many remote row groups at once, so that it can read ahead in them. */
   private static final int REMOTE_ROW_GROUPS_PER_BATCH = 16;
 
-  /** Failures that concern only some values. A stream reads no row group that it does not need. */
+  /**
+   * Failures that concern only some files or values. A stream reads no row group that it does not
+   * need.
+   */
   private static final Set<SqlState> BAD_DATA_STATES =
       Set.of(
+          SqlState.UNDEFINED_FILE,
           SqlState.DATA_CORRUPTED,
           SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
           SqlState.FEATURE_NOT_SUPPORTED);
@@ -139,6 +143,11 @@ final class MissResolver {
     }
     ColdTenantScan scan = context.tenantScan().get();
     RowGroupIndex index = group.isSmall() ? null : group.openData().getIndex();
+    if (index != null && !context.conditions().mayMatchFiles(index)) {
+      return new Plan(List.of(), LoadCause.DEMAND);
+    } else if (index != null && group.hasVanishedFile() && !view.hasAbsentParts()) {
+      return null;
+    }
     long rowCount =
         index == null ? 0 : index.countRows(FileRowSource.findRowGroups(index, miss.listKeys()));
 

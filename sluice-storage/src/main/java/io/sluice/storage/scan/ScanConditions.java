@@ -79,6 +79,15 @@ public final class ScanConditions {
     return columns;
   }
 
+  /** Returns false only if the statistics of all row groups together rule out every row. */
+  boolean mayMatchFiles(RowGroupIndex index) {
+    return constraints.stream()
+        .allMatch(constraint ->
+            constraint.mayMatchRun(
+                index.getSummary(index.getLayout().getColumnIndex(constraint.getColumn())).bounds(),
+                0));
+  }
+
   /** Clears the row groups whose statistics rule out every row. */
   void pruneRowGroups(RowGroupIndex index, BitSet rowGroups) {
     for (ColumnConstraint constraint : constraints) {

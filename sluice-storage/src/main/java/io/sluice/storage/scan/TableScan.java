@@ -11,6 +11,7 @@ import io.sluice.storage.cache.Cover;
 import io.sluice.storage.cache.SegmentCache;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.segment.EncodedColumn;
+import io.sluice.storage.source.RowGroupIndex;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -434,6 +435,11 @@ public final class TableScan {
   }
 
   private final class MissHandler implements CachedRunFinder.MissListener {
+    @Override
+    public boolean mayMatchFiles(RowGroupIndex index) {
+      return conditions.mayMatchFiles(index);
+    }
+
     @Override
     public void handleMiss(GroupMiss miss, RunPinner pinner) {
       MissResolver.Context context =
