@@ -42,3 +42,5 @@ The same result-only kinds give `regclass`, `regtype`, `regnamespace` and `curre
 
 A cast of text or a double to `numeric` rounds to 16 fractional digits, so `'0.30000000000000004'::text::numeric > 0.3` is false. An error would fail every
 sum over JSON that a browser wrote. With 18 digits, a product of two such values above 170 would leave 128-bit arithmetic.
+
+The elements of an array parameter all print the largest scale among them, and `extract` of a field that is not a literal prints no trailing zeros.

@@ -6,6 +6,7 @@ import io.sluice.columnar.Value;
 import io.sluice.columnar.decimal.DecimalTypes;
 import io.sluice.function.number.NumberTemplateParser;
 import io.sluice.function.number.ScaleFunctions;
+import io.sluice.function.number.SizeFormatting;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.Call;
 import io.sluice.plan.Expression.ColumnReference;
@@ -105,6 +106,10 @@ final class DecimalScales {
     }
     if (name.equals(ScaleFunctions.SCALE)) {
       return restrictScale(operands.getFirst());
+    }
+    if (name.equals("pg_size_pretty")
+        && findCompanion(operands.getFirst()) instanceof Expression scale) {
+      return types.resolveCall(SizeFormatting.WITH_SCALE, operands.getFirst(), scale);
     }
     boolean buildsJson = ArgumentAdapter.JSON_FUNCTIONS.contains(name);
     boolean buildsText =

@@ -108,7 +108,13 @@ final class JoinBinder {
       equalities.add(context.getTypes().resolveCall(FunctionNames.EQUAL, pair));
       mergedValues.add(
           switch (kind) {
-            case INNER, LEFT -> unified.getFirst();
+            // PostgreSQL prefers the side that needs no conversion, which shows in the digits.
+            case INNER ->
+                leftField.column().type().isInteger()
+                        && DecimalScales.hasDecimals(rightField.column())
+                    ? unified.getLast()
+                    : unified.getFirst();
+            case LEFT -> unified.getFirst();
             case RIGHT -> unified.getLast();
             case FULL -> new Call(FunctionNames.COALESCE, unified, unified.getFirst().type());
           });
