@@ -1,6 +1,7 @@
 package io.sluice.cluster.placement;
 
 import io.sluice.cluster.membership.Member;
+import io.sluice.cluster.membership.WorkerRing;
 import io.sluice.storage.catalog.Split;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,11 +19,13 @@ final class OwnerAssigner {
   private final List<Member> workers;
 
   /**
-   * Chooses an owner for each unit that the query reads of the tables with a shard key.
+   * Chooses an owner for each unit that the query reads of the tables with a shard key. A unit
+   * leaves its warm first owner only for a worker without another unit of the query: two shards
+   * have two dictionaries, so their keys would be hashed.
    *
-   * @param ownerChooser returns the worker for a placement key and the query's rows of it
+   * @param ownerChooser returns the preferred worker for a placement key and the query's rows of it
    */
-  OwnerAssigner(PrunedQuery query, BiFunction<Long, Long, Member> ownerChooser) {
+  OwnerAssigner(PrunedQuery query, WorkerRing ring, BiFunction<Long, Long, Member> ownerChooser) {
     this.query = query;
     Map<Long, Long> rowCounts = new LinkedHashMap<>();
     query.keyedScanIds().stream()
@@ -30,7 +33,18 @@ final class OwnerAssigner {
         .flatMap(List::stream)
         .forEach(
             split -> rowCounts.merge(split.placementKey(), split.estimatedRowCount(), Long::sum));
-    rowCounts.forEach((key, rowCount) -> ownersByKey.put(key, ownerChooser.apply(key, rowCount)));
+    rowCounts
+        .keySet()
+        .forEach(key -> ownersByKey.put(key, ring.getWorker(ring.findOwners(key).firstIndex())));
+    if (query.tenant() != null) {
+      rowCounts.forEach((key, rowCount) -> {
+        Member preferred = ownerChooser.apply(key, rowCount);
+        if (!ownersByKey.containsValue(preferred)
+            || Objects.requireNonNull(ownersByKey.get(key)).isColderThan(preferred)) {
+          ownersByKey.put(key, preferred);
+        }
+      });
+    }
     this.workers = ownersByKey.values().stream().distinct().toList();
   }
 

@@ -51,12 +51,10 @@ public final class QueryPlacer {
       OwnerAssigner owners =
           new OwnerAssigner(
               query,
+              ring,
               (key, rowCount) ->
                   ring.getWorker(
-                      query.tenant() == null
-                          ? ring.findOwners(key).firstIndex()
-                          : ranges.chooseStartIndex(
-                              key, rowCount, view, ring, 1, randomBits ^ key)));
+                      ranges.chooseStartIndex(key, rowCount, view, ring, 1, randomBits ^ key)));
       if (owners.getWorkers().size() <= parallelism.getMaxWorkerCount()) {
         return placeOnOwners(owners, parallelism, randomBits);
       }
