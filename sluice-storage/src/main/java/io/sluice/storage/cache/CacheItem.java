@@ -7,9 +7,12 @@ import java.util.concurrent.atomic.AtomicLong;
  * Something that holds cache memory. An item is evicted only while nobody has it pinned, and cannot
  * be pinned afterwards, so memory that a scan references is always accounted for.
  */
-abstract sealed class CacheItem permits Segment, FileGroup, SharedDictionary, CachedChunk {
+abstract sealed class CacheItem permits Segment, FileGroup, SharedDictionary, CachedChunk, Lease {
   private static final int EVICTED = -1;
   private static final int SHRINKING = -2;
+
+  /** Apart from its bytes, a miss costs as much as reading this many. */
+  private static final double FIXED_MISS_BYTES = 64 * 1024;
 
   /** The creator holds the first pin. */
   private final AtomicInteger pinCount = new AtomicInteger(1);
@@ -20,6 +23,11 @@ abstract sealed class CacheItem permits Segment, FileGroup, SharedDictionary, Ca
   // Hints for eviction. A stale read only changes which item is evicted.
   boolean isProtected;
   long lastUseNanos;
+
+  /** Returns the cost of a miss of {@code byteCount} bytes, for each of them. */
+  static double estimateMissCost(long byteCount) {
+    return 1 + FIXED_MISS_BYTES / byteCount;
+  }
 
   /** Prevents eviction until {@link #releasePin}. Returns false if the item has been evicted. */
   public final boolean tryPin() {

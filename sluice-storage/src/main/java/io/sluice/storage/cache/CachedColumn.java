@@ -27,7 +27,7 @@ public final class CachedColumn {
 
   private volatile long bytesPerRow;
 
-  /** A hint for eviction. A race only loses a sample. */
+  /** The share of the table's recent scans that read the column. A race only loses a sample. */
   private float scanShare = 1;
 
   CachedColumn(TableDefinition table, int index, ColumnFamily family) {
@@ -81,9 +81,12 @@ public final class CachedColumn {
     return index == layout.tenantColumnIndex();
   }
 
-  /** Returns the share of the table's recent scans that read the column. */
-  double getScanShare() {
-    return scanShare;
+  /**
+   * Returns the factor by which the value of {@code byteCount} bytes of the column differs from
+   * their segment's frequency.
+   */
+  double estimateWeight(long byteCount) {
+    return scanShare * CacheItem.estimateMissCost(byteCount);
   }
 
   void sampleScan(boolean readsColumn) {

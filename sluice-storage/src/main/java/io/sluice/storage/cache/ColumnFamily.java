@@ -58,6 +58,10 @@ final class ColumnFamily {
             resources.queue().getCapacityBytes() / DICTIONARY_CAPACITY_DIVISOR);
   }
 
+  CacheResources getResources() {
+    return resources;
+  }
+
   DataType getType() {
     return type;
   }
@@ -146,6 +150,9 @@ final class ColumnFamily {
         dictionaries.compute(key, (_, known) -> known != null && known.tryPin() ? known : restored);
     if (pinned != restored) {
       releaseDictionary(restored);
+    } else if (restored.getDomain().getDictionary().getEntryCount() > 0
+        && resources.queue().isFull()) {
+      Lease.offerDictionary(restored, resources.queue());
     }
     return pinned;
   }

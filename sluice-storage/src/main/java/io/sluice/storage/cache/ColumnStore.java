@@ -4,11 +4,9 @@ import io.sluice.columnar.Value;
 import io.sluice.storage.segment.ColumnTarget;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
+import io.sluice.storage.segment.Interval;
 import io.sluice.storage.segment.SegmentBuilder;
-import io.sluice.storage.segment.SegmentCodec;
 import io.sluice.storage.segment.SegmentKey;
-import io.sluice.storage.store.ScopedBudget;
-import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class ColumnStore implements ColumnTarget {
   /** A smaller segment joins its tenant's dictionary even if its own values do not repeat. */
   private static final int MIN_INDEPENDENT_ROW_COUNT = 1 << 16;
-
-  private static final int NO_GENERATION = -1;
 
   private final CachedColumn column;
   private final ColumnFamily family;
@@ -63,16 +59,10 @@ final class ColumnStore implements ColumnTarget {
   /** Writes the column if the segment has it, and {@code diskTier} does not. */
   void storeColumn(int segmentIndex, DiskTier diskTier) {
     Segment segment = segments.get(segmentIndex);
-    if (segment.getRowCount() == 0
-        || !segment.hasColumn(column)
-        || findConstant(column, segment.getKey()) != null) {
-      return;
-    }
-    RecordKey key = createRecordKey(segment);
-    if (!diskTier.hasRecord(key)) {
-      try (ScopedBudget scratch = new ScopedBudget(budget)) {
-        writeColumn(key, segment, diskTier, scratch);
-      }
+    if (segment.getRowCount() > 0
+        && segment.hasColumn(column)
+        && findConstant(column, segment.getKey()) == null) {
+      new ColumnRecord(diskTier, segment, column).writeColumn(budget);
     }
   }
 
@@ -102,58 +92,17 @@ final class ColumnStore implements ColumnTarget {
     if (diskTier == null) {
       return false;
     }
-    RecordKey key = createRecordKey(segment);
-    EncodedColumn stored = diskTier.readRecord(key, budget, input -> decodeColumn(segment, input));
-    if (stored == null || (isKey && DictionaryDomain.mayBeKey(stored))) {
-      diskTier.removeRecord(key);
-      return false;
+    EncodedColumn stored =
+        new ColumnRecord(diskTier, segment, column)
+            .readColumn(new Interval(0, segment.getRowCount()), segment::attachDictionary, budget);
+    if (stored != null) {
+      publishColumn(segment, stored);
     }
-    publishColumn(segment, stored);
-    return true;
+    return stored != null;
   }
 
   private void publishColumn(Segment segment, EncodedColumn encoded) {
     budget.reserveForItem(encoded.getRetainedBytes(), segment);
     segment.addColumn(column, encoded, isUndecided && DictionaryDomain.mayBeKey(encoded));
-  }
-
-  /** Writes the dictionary entries that the column uses, and then the column. */
-  private void writeColumn(
-      RecordKey key, Segment segment, DiskTier diskTier, ScopedBudget scratch) {
-    EncodedColumn encoded = segment.getColumn(column);
-    scratch.reserve(encoded.getRetainedBytes());
-    ByteBuffer content = SegmentCodec.allocateBuffer(encoded.getRetainedBytes());
-    DictionaryDomain domain = encoded.getDomain();
-    int dictionaryId = RecordIndex.NO_DICTIONARY;
-    if (domain == null) {
-      content.putInt(NO_GENERATION);
-    } else {
-      SharedDictionary dictionary = segment.getDictionary(domain);
-      content
-          .putInt(dictionary.getKey().generation())
-          .putLong(dictionary.getChain().saveEntries(domain, diskTier, scratch));
-      dictionaryId = dictionary.getChain().computeDictionaryId();
-    }
-    SegmentCodec.encodeColumn(encoded, content);
-    diskTier.writeRecord(key, dictionaryId, content.flip());
-  }
-
-  private @Nullable EncodedColumn decodeColumn(Segment segment, ByteBuffer input) {
-    int generation = input.getInt();
-    DictionaryDomain domain = null;
-    if (generation != NO_GENERATION) {
-      SharedDictionary dictionary =
-          segment.attachDictionary(
-              family.pinDictionary(new SharedDictionary.Key(segment.getKey(), generation), budget));
-      if (!dictionary.getChain().hasCheckpoint(input.getLong())) {
-        return null;
-      }
-      domain = dictionary.getDomain();
-    }
-    return SegmentCodec.decodeColumn(input, family.getType(), segment.getRowCount(), domain);
-  }
-
-  private RecordKey createRecordKey(Segment segment) {
-    return RecordKey.forSegment(segment.getGroup(), segment.getKey(), column);
   }
 }

@@ -57,7 +57,10 @@ final class DictionaryChain {
     List<FlatVector> vectors = new ArrayList<>();
     while (diskTier != null
         && diskTier.readRecord(
-                createRecordKey(boundaries.getLast()), scratch, this::decodeIncrement)
+                createRecordKey(boundaries.getLast()),
+                RecordSelector.ALL,
+                scratch,
+                this::decodeIncrement)
             instanceof Increment next) {
       scratch.reserve(2 * next.entries().getRetainedBytes());
       vectors.add(next.entries());
@@ -107,14 +110,15 @@ final class DictionaryChain {
       int keptCount, FlatVector entries, DiskTier diskTier, MemoryBudget scratch) {
     Boundary start = boundaries.get(keptCount);
     int addedCount = entries.getRowCount() - start.entryCount();
-    scratch.reserve(2 * entries.getUsedBytes() * addedCount / entries.getRowCount());
+    scratch.reserve(entries.getUsedBytes() * addedCount / entries.getRowCount());
     FlatVector added = family.getType().createVector();
     added.appendRange(entries, start.entryCount(), addedCount);
 
     // The checkpoint at the start is hashed in the place of the new one.
     int checkpointCount = checkpoints.length - start.checkpointIndex();
     ByteBuffer content =
-        SegmentCodec.allocateBuffer((long) Long.BYTES * checkpointCount + added.getRetainedBytes());
+        SegmentCodec.allocateBuffer(
+            (long) Long.BYTES * checkpointCount + added.getRetainedBytes(), scratch);
     content.putLong(checkpoints[start.checkpointIndex()]).putInt(checkpointCount);
     Arrays.stream(checkpoints).skip(start.checkpointIndex() + 1L).forEach(content::putLong);
     SegmentCodec.encodeVector(added, content);

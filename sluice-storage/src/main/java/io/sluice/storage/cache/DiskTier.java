@@ -3,7 +3,7 @@ package io.sluice.storage.cache;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.storage.segment.SegmentCodec;
 import io.sluice.storage.store.MemoryBudget;
-import io.sluice.storage.store.ScopedBudget;
+import io.sluice.storage.store.ScratchBudget;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -54,24 +54,11 @@ public final class DiskTier implements AutoCloseable {
   /** Unused dictionaries are sought whenever deleted groups have freed this fraction of the log. */
   private static final int SWEEP_DIVISOR = 16;
 
-  private static final int SMALL_BUFFER_COUNT = 16;
-
-  /**
-   * The large buffers are in the heap, outside the pool, and each has at most this fraction of it.
-   */
-  private static final int LARGE_BUFFER_DIVISOR = 256;
-
-  private static final int LARGE_BUFFER_COUNT = 2;
-  private static final int MAX_LARGE_BUFFER_BYTES = 64 << 20;
-
   private final Path directory;
   private final long capacityBytes;
   private final long fileBytes;
   private final RecordIndex index;
   private final NavigableMap<Long, LogFile> files = new ConcurrentSkipListMap<>();
-  private final BufferPool smallBuffers =
-      new BufferPool(LogFile.MAX_TRANSFER_BYTES, SMALL_BUFFER_COUNT, ByteBuffer::allocateDirect);
-  private final BufferPool largeBuffers;
   private final AtomicLong usedBytes = new AtomicLong();
   private final LongAdder readBytes = new LongAdder();
 
@@ -91,11 +78,6 @@ public final class DiskTier implements AutoCloseable {
     this.fileBytes =
         Math.clamp(
             TARGET_FILE_BYTES, capacityBytes / MAX_FILE_COUNT, capacityBytes / MIN_FILE_COUNT);
-    this.largeBuffers =
-        new BufferPool(
-            Math.clamp(poolBytes / LARGE_BUFFER_DIVISOR, 0, MAX_LARGE_BUFFER_BYTES),
-            LARGE_BUFFER_COUNT,
-            ByteBuffer::allocate);
     this.index =
         new RecordIndex(Math.clamp(poolBytes / POOL_BYTES_PER_RECORD, 1, MAX_RECORD_COUNT));
     try (Stream<Path> paths = Files.list(Files.createDirectories(directory))) {
@@ -139,33 +121,32 @@ public final class DiskTier implements AutoCloseable {
     return findFile(index.findExtent(key.computeHash())) != null;
   }
 
-  /** Returns the result of {@code decoder} for a record's content, or null if it is not stored. */
+  /**
+   * Returns the result of {@code decoder} for the selected content of a record, or null if it is
+   * not stored.
+   */
   <T> @Nullable T readRecord(
-      RecordKey key, MemoryBudget budget, Function<ByteBuffer, @Nullable T> decoder) {
+      RecordKey key,
+      RecordSelector selector,
+      MemoryBudget budget,
+      Function<ByteBuffer, @Nullable T> decoder) {
     RecordIndex.Extent extent = index.findExtent(key.computeHash());
     LogFile file = findFile(extent);
     if (extent == null || file == null) {
       return null;
     }
-    BufferPool buffers =
-        extent.length() <= LogFile.MAX_TRANSFER_BYTES ? smallBuffers : largeBuffers;
-    ByteBuffer pooled = buffers.tryAcquireBuffer(extent.length());
-    try (ScopedBudget scratch = new ScopedBudget(budget)) {
-      scratch.reserve((pooled == null ? 2L : 1L) * extent.length());
-      ByteBuffer content =
-          file.readRecord(
-              key, extent, pooled != null ? pooled : ByteBuffer.allocate(extent.length()));
-      readBytes.add(extent.length());
+    try (ScratchBudget scratch = new ScratchBudget(budget)) {
+      // Covers the decoded form, until the caller has reserved it.
+      scratch.reserve(extent.length());
+      RecordReader reader = new RecordReader(file, extent, scratch.allocateBytes(extent.length()));
+      ByteBuffer content = reader.readContent(key, selector);
+      readBytes.add(reader.getReadBytes());
       return content == null ? null : decoder.apply(content);
     } catch (IOException failure) {
       // The file may just have been deleted. Deleting a damaged one here would wait for a writer.
       LOGGER.debug("discarding a cache record: " + failure);
       forgetRecord(key.groupId(), key.computeHash(), extent);
       return null;
-    } finally {
-      if (pooled != null) {
-        buffers.releaseBuffer(pooled);
-      }
     }
   }
 
@@ -176,7 +157,8 @@ public final class DiskTier implements AutoCloseable {
    */
   void writeRecord(RecordKey key, int dictionaryId, ByteBuffer content) {
     int dictionaryTag = key.groupId() == RecordKey.NO_GROUP ? -dictionaryId : dictionaryId;
-    appendRecord(key, dictionaryTag, LogFile.createHeader(key, dictionaryTag, content), content);
+    appendRecord(
+        key, dictionaryTag, RecordFormat.createHeader(key, dictionaryTag, content), content);
   }
 
   /** Forgets a record that is of no use. */

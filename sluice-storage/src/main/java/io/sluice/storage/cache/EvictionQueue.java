@@ -89,25 +89,30 @@ final class EvictionQueue {
   }
 
   /**
-   * Makes the pinned {@code segment} a candidate, and decides on earlier ones whose scans have
-   * ended.
+   * Makes the pinned {@code item} a candidate, and decides on earlier ones whose scans have ended.
    */
-  void addCandidate(Segment segment) {
+  void addCandidate(CacheItem item) {
+    item.lastUseNanos = clock.getNanos();
     boolean hasRoom = hasFreeBytes(0);
     long evictedBytes;
     synchronized (this) {
-      removeItem(segment);
+      removeItem(item);
       if (!hasRoom && candidateCount++ % SAMPLE_SIZE == 0) {
         var _ = sampleVictim();
       }
       evictedBytes =
           admitItems(candidates, TURNS_PER_CANDIDATE, Long.MAX_VALUE, hasRoom ? 0 : admissionValue);
-      candidates.add(segment);
+      candidates.add(item);
     }
     release(evictedBytes);
     if (getUsedShare(0) > ADMISSION_MEMORY_LIMIT) {
       evictBytes(1, true);
     }
+  }
+
+  /** Returns whether a candidate of {@code value} would now be admitted. */
+  synchronized boolean admitsValue(double value) {
+    return value >= admissionValue || !isFull();
   }
 
   FrequencySketch getSketch() {

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FileGroup extends CacheItem {
   private static final int OVERHEAD_BYTES = 2048;
+  private static final int SMALL_GROUP_WEIGHT = 1024;
   private static final int BYTES_PER_PART = 96;
   private static final int POOL_BYTES_PER_SMALL_ROW = 2048;
 
@@ -355,6 +356,16 @@ public final class FileGroup extends CacheItem {
     return hash;
   }
 
+  void recordUse(SegmentKey key, long nanos) {
+    getResources().queue().getSketch().recordUse(hashUse(key), nanos);
+  }
+
+  /** A small group is not on disk, so a miss in it costs far more than its few rows take. */
+  double estimateFrequency(SegmentKey key) {
+    double frequency = getResources().queue().getSketch().estimateFrequency(hashUse(key));
+    return isRetired ? -1 : isSmall() ? SMALL_GROUP_WEIGHT * (frequency + 1) : frequency;
+  }
+
   boolean hasColumn(SegmentKey key, CachedColumn column) {
     Segment segment = segments.get(key);
     return segment != null && segment.hasColumn(column);
@@ -401,5 +412,10 @@ public final class FileGroup extends CacheItem {
       releasePin();
       getResources().queue().release(bytes);
     }
+  }
+
+  /** Shared by a tenant's segments of one manifest, so that a merge keeps their frequency. */
+  private long hashUse(SegmentKey key) {
+    return VectorHasher.hashWords(manifestKey, key.hashCode());
   }
 }

@@ -9,6 +9,8 @@ import io.sluice.storage.segment.SegmentCodec;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.segment.SourceRows;
 import io.sluice.storage.source.TenantBuckets;
+import io.sluice.storage.store.MemoryBudget;
+import io.sluice.storage.store.ScratchBudget;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -150,8 +152,7 @@ final class GroupWriter implements AutoCloseable {
         storeRecord(
             diskTier,
             RecordKey.forDirectory(group, bucket),
-            directory.estimateRetainedBytes(),
-            () -> ByteBuffer.wrap(directory.encode()));
+            _ -> ByteBuffer.wrap(directory.encode()));
       }
     }
     List<ColumnStore> stores =
@@ -160,12 +161,11 @@ final class GroupWriter implements AutoCloseable {
             .toList();
     for (int index = 0; index < segments.size(); index++) {
       Segment segment = segments.get(index);
-      SourceRows rows = segment.getSourceRows();
+
       storeRecord(
           diskTier,
           RecordKey.forSegment(group, segment.getKey(), null),
-          rows.getRetainedBytes(),
-          () -> SegmentCodec.encodeRows(rows));
+          scratch -> SegmentCodec.encodeRows(segment.getSourceRows(), scratch));
       for (ColumnStore store : stores) {
         store.storeColumn(index, diskTier);
       }
@@ -211,16 +211,18 @@ final class GroupWriter implements AutoCloseable {
   }
 
   private void storeRecord(
-      DiskTier target, RecordKey key, long byteCount, Supplier<ByteBuffer> encoder) {
+      DiskTier target, RecordKey key, Function<MemoryBudget, ByteBuffer> encoder) {
     if (!target.hasRecord(key)) {
-      budget.reserve(byteCount);
-      target.writeRecord(key, RecordIndex.NO_DICTIONARY, encoder.get());
-      budget.release(byteCount);
+      try (ScratchBudget scratch = new ScratchBudget(budget)) {
+        target.writeRecord(key, RecordIndex.NO_DICTIONARY, encoder.apply(scratch));
+      }
     }
   }
 
   private <T> @Nullable T readRecord(
       Supplier<RecordKey> key, Function<ByteBuffer, @Nullable T> decoder) {
-    return diskTier == null ? null : diskTier.readRecord(key.get(), budget, decoder);
+    return diskTier == null
+        ? null
+        : diskTier.readRecord(key.get(), RecordSelector.ALL, budget, decoder);
   }
 }

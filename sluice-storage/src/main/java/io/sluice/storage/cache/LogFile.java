@@ -3,7 +3,6 @@ package io.sluice.storage.cache;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,21 +13,15 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
-import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /**
- * One file of the disk tier's log. A record is a CRC-32C of the rest, its length, its group, its
- * dictionary tag, the length of its name, the name and the content. Nothing is synced, because a
- * torn or damaged record only causes its data to be read from Parquet again. One thread at a time
- * appends; any may read.
+ * One file of the disk tier's log. See {@link RecordFormat}. Nothing is synced, because a torn or
+ * damaged record only causes its data to be read from Parquet again. One thread at a time appends;
+ * any may read.
  */
 final class LogFile {
-  private static final int LENGTH_OFFSET = Integer.BYTES;
-  private static final int HEADER_BYTES = 4 * Integer.BYTES + Long.BYTES;
-
   /** The JDK keeps a direct buffer of the largest transfer size for each thread. */
-  static final int MAX_TRANSFER_BYTES = 256 * 1024;
+  private static final int MAX_TRANSFER_BYTES = 256 * 1024;
 
   private static final int TYPICAL_NAME_BYTES = 64;
 
@@ -95,50 +88,29 @@ final class LogFile {
 
   /** Visits the records up to the first whose header is torn, without verifying them. */
   void visitRecords(RecordVisitor visitor) throws IOException {
-    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES + TYPICAL_NAME_BYTES);
-    for (long offset = 0, end = getSize(); end - offset >= HEADER_BYTES; ) {
+    ByteBuffer header = ByteBuffer.allocate(RecordFormat.FIXED_BYTES + TYPICAL_NAME_BYTES);
+    for (long offset = 0, end = getSize(); end - offset >= RecordFormat.FIXED_BYTES; ) {
       readFully(offset, header.clear().limit((int) Math.min(header.capacity(), end - offset)));
-      int length = header.position(LENGTH_OFFSET).getInt();
+      int length = header.position(RecordFormat.LENGTH_OFFSET).getInt();
       long groupId = header.getLong();
       int dictionaryTag = header.getInt();
       int nameLength = header.getInt();
-      if (length > end - offset || nameLength < 0 || (long) HEADER_BYTES + nameLength > length) {
+      if (length > end - offset
+          || nameLength < 0
+          || (long) RecordFormat.FIXED_BYTES + nameLength > length) {
         return;
       }
       byte[] name = new byte[nameLength];
       if (nameLength <= header.remaining()) {
         header.get(name);
       } else {
-        readFully(offset + HEADER_BYTES, ByteBuffer.wrap(name));
+        readFully(offset + RecordFormat.FIXED_BYTES, ByteBuffer.wrap(name));
       }
       visitor.visitRecord(
           new RecordKey(groupId, name),
           new RecordIndex.Extent(startPosition + offset, length, dictionaryTag));
       offset += length;
     }
-  }
-
-  /** Returns the verified content of a record, or null if it has another key. */
-  @Nullable ByteBuffer readRecord(RecordKey key, RecordIndex.Extent extent, ByteBuffer buffer)
-      throws IOException {
-    readFully(extent.position() - startPosition, buffer.clear().limit(extent.length()));
-    if (buffer.getInt() != computeChecksum(buffer)) {
-      throw new IOException("record at position=" + extent.position() + " has a wrong checksum");
-    }
-    ByteBuffer expected =
-        encodeHeader(key, extent.dictionaryTag(), extent.length()).position(LENGTH_OFFSET);
-    int contentOffset = expected.limit();
-    return contentOffset <= buffer.limit()
-            && expected.equals(buffer.slice(LENGTH_OFFSET, expected.remaining()))
-        ? buffer.position(contentOffset).slice().order(ByteOrder.LITTLE_ENDIAN)
-        : null;
-  }
-
-  /** Returns what precedes {@code content} in its record, with the checksum of both. */
-  static ByteBuffer createHeader(RecordKey key, int dictionaryTag, ByteBuffer content) {
-    ByteBuffer header =
-        encodeHeader(key, dictionaryTag, HEADER_BYTES + key.name().length + content.remaining());
-    return header.putInt(0, computeChecksum(header.duplicate().position(LENGTH_OFFSET), content));
   }
 
   RecordIndex.Extent appendRecord(
@@ -185,7 +157,8 @@ final class LogFile {
     }
   }
 
-  private void readFully(long offset, ByteBuffer buffer) throws IOException {
+  /** Fills {@code buffer}, whose index 0 corresponds to {@code offset}, and flips it. */
+  void readFully(long offset, ByteBuffer buffer) throws IOException {
     while (buffer.hasRemaining()) {
       int byteCount = channel.read(sliceTransfer(buffer), offset + buffer.position());
       if (byteCount < 0) {
@@ -197,26 +170,7 @@ final class LogFile {
     buffer.flip();
   }
 
-  private static ByteBuffer encodeHeader(RecordKey key, int dictionaryTag, int length) {
-    return ByteBuffer.allocate(HEADER_BYTES + key.name().length)
-        .putInt(0)
-        .putInt(length)
-        .putLong(key.groupId())
-        .putInt(dictionaryTag)
-        .putInt(key.name().length)
-        .put(key.name())
-        .flip();
-  }
-
   private static ByteBuffer sliceTransfer(ByteBuffer buffer) {
     return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
-  }
-
-  private static int computeChecksum(ByteBuffer... buffers) {
-    CRC32C checksum = new CRC32C();
-    for (ByteBuffer buffer : buffers) {
-      checksum.update(buffer.duplicate());
-    }
-    return (int) checksum.getValue();
   }
 }

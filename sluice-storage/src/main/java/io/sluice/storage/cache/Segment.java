@@ -18,10 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** The cached rows of one segment key. Columns are added as scans need them. Thread-safe. */
 public final class Segment extends CacheItem {
   private static final int OVERHEAD_BYTES = 384;
-  private static final int SMALL_GROUP_WEIGHT = 1024;
-
-  /** Apart from its bytes, a miss of a column costs as much as reading this many. */
-  private static final double FIXED_MISS_BYTES = 64 * 1024;
 
   /** Equal exactly as long as the schema, the rows and their order are, on any worker. */
   public record Identity(long groupId, SegmentKey key, long membershipHash) {}
@@ -32,9 +28,6 @@ public final class Segment extends CacheItem {
   private final FileGroup group;
   private final Identity identity;
   private final SourceRows sourceRows;
-
-  /** Shared by a tenant's segments of one manifest, so that a merge keeps their frequency. */
-  private final long frequencyHash;
 
   /** By column index. The array is replaced, by the one load that has claimed the key. */
   private volatile @Nullable EncodedColumn[] columns = {};
@@ -61,7 +54,7 @@ public final class Segment extends CacheItem {
             key,
             group.hashMembership(key));
     this.sourceRows = sourceRows;
-    this.frequencyHash = VectorHasher.hashWords(group.getManifestKey(), key.hashCode());
+
     long maskBytes = 2L * sourceRows.getRowCount() / Byte.SIZE;
     budget.reserveForItem(OVERHEAD_BYTES + sourceRows.getRetainedBytes() + maskBytes, this);
     group.addPin();
@@ -104,7 +97,7 @@ public final class Segment extends CacheItem {
     lastUseNanos = nanos;
     if (isSelective) {
       isProtected = true;
-      group.getResources().queue().getSketch().recordUse(frequencyHash, nanos);
+      group.recordUse(getKey(), nanos);
     }
   }
 
@@ -166,13 +159,17 @@ public final class Segment extends CacheItem {
 
   @Override
   double estimateValue() {
-    double frequency = estimateFrequency();
+    double frequency = group.estimateFrequency(getKey());
     double minValue = Double.MAX_VALUE;
     @Nullable EncodedColumn[] loaded = columns;
     for (int index = 0; index < loaded.length; index++) {
       EncodedColumn encoded = loaded[index];
       if (encoded != null && index != group.getLayout().tenantColumnIndex()) {
-        minValue = Math.min(minValue, frequency * estimateWeight(index, encoded));
+        minValue =
+            Math.min(
+                minValue,
+                frequency
+                    * group.getTable().getColumn(index).estimateWeight(encoded.getRetainedBytes()));
       }
     }
     return minValue == Double.MAX_VALUE ? frequency : minValue;
@@ -181,7 +178,7 @@ public final class Segment extends CacheItem {
   /** All scans read the tenant column, so it stays as long as any other. */
   @Override
   long dropParts(double maxValue) {
-    double frequency = estimateFrequency();
+    double frequency = group.estimateFrequency(getKey());
     @Nullable EncodedColumn[] remaining = columns.clone();
     long droppedBytes = 0;
     boolean hasRemaining = false;
@@ -190,7 +187,8 @@ public final class Segment extends CacheItem {
       if (encoded == null || index == group.getLayout().tenantColumnIndex()) {
         continue;
       }
-      if (frequency * estimateWeight(index, encoded) > maxValue) {
+      if (frequency * group.getTable().getColumn(index).estimateWeight(encoded.getRetainedBytes())
+          > maxValue) {
         hasRemaining = true;
       } else {
         droppedBytes += encoded.getRetainedBytes();
@@ -219,8 +217,7 @@ public final class Segment extends CacheItem {
     for (SharedDictionary dictionary : dictionaries) {
       if (filter.test(dictionary)) {
         dictionary.addAttachedRows(-getRowCount());
-        dictionary.releasePin();
-        evictedBytes += Math.max(0, dictionary.tryEvict());
+        evictedBytes += dictionary.releaseAndEvict();
       }
     }
     dictionaries.removeIf(filter);
@@ -230,19 +227,5 @@ public final class Segment extends CacheItem {
   private boolean usesDomain(DictionaryDomain domain) {
     return Arrays.stream(columns)
         .anyMatch(column -> column != null && column.getDomain() == domain);
-  }
-
-  /** Returns the factor by which a column's value differs from the segment's frequency. */
-  private double estimateWeight(int columnIndex, EncodedColumn encoded) {
-    return group.getTable().getColumn(columnIndex).getScanShare()
-        * (1 + FIXED_MISS_BYTES / encoded.getRetainedBytes());
-  }
-
-  /** A small group is not on disk, so a miss in it costs far more than its few rows take. */
-  private double estimateFrequency() {
-    double frequency = group.getResources().queue().getSketch().estimateFrequency(frequencyHash);
-    return group.isRetired()
-        ? -1
-        : group.isSmall() ? SMALL_GROUP_WEIGHT * (frequency + 1) : frequency;
   }
 }

@@ -2,6 +2,7 @@ package io.sluice.storage.cache;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.SegmentKey;
@@ -10,11 +11,17 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A dictionary domain in the cache. Each segment that uses it holds a pin, and it is evicted with
- * the last of them. Thread-safe.
+ * A dictionary domain in the cache. Each segment or {@link Lease} that uses it holds a pin, and it
+ * is evicted with the last of them. Thread-safe.
  */
 final class SharedDictionary extends CacheItem {
   private static final int OVERHEAD_BYTES = 640;
+
+  /**
+   * A scan reads about this many stored columns for each time that it would restore their
+   * dictionary.
+   */
+  private static final double COLUMNS_PER_RESTORE = 2;
 
   /** A tenant's dictionary is replaced by that of the next generation when it is full. */
   record Key(SegmentKey segmentKey, int generation) {}
@@ -118,9 +125,32 @@ final class SharedDictionary extends CacheItem {
     return false;
   }
 
+  /** Records that a column from the disk tier needs the dictionary. */
+  void recordMiss() {
+    CacheResources resources = family.getResources();
+    resources.queue().getSketch().recordUse(hashUse(), resources.clock().getNanos());
+  }
+
+  /** Releases a pin, and returns the bytes to release if it was the last. */
+  long releaseAndEvict() {
+    releasePin();
+    return Math.max(0, tryEvict());
+  }
+
+  @Override
+  double estimateValue() {
+    return family.getResources().queue().getSketch().estimateFrequency(hashUse())
+        / COLUMNS_PER_RESTORE
+        * estimateMissCost(getReservedBytes());
+  }
+
   @Override
   long detachItem() {
     family.removeDictionary(this);
     return 0;
+  }
+
+  private long hashUse() {
+    return VectorHasher.hashWords(family.getId(), key.hashCode());
   }
 }

@@ -40,7 +40,8 @@ final class StoredGroups {
     try (LoadBudget budget = new LoadBudget(queue, false, 1)) {
       for (long groupId : diskTier.listGroupIds()) {
         long[] partIds =
-            diskTier.readRecord(RecordKey.forParts(groupId), budget, StoredGroups::decodeIds);
+            diskTier.readRecord(
+                RecordKey.forParts(groupId), RecordSelector.ALL, budget, StoredGroups::decodeIds);
         putGroup(groupId, Objects.requireNonNullElse(partIds, new long[] {groupId}));
       }
     }

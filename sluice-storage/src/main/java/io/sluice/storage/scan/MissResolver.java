@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -100,7 +101,8 @@ final class MissResolver {
 
   /** Delivers the rows of {@code miss}, or schedules the tasks that do. */
   void resolveMiss(GroupMiss miss, ColdTask.Output output) {
-    Plan plan = readGroup(() -> miss.listsTenants() ? planTenants(miss) : planBuckets(miss));
+    Plan plan =
+        readGroup(() -> miss.listsTenants() ? planTenants(miss, output) : planBuckets(miss));
     if (plan == null) {
       output.addTasks(planStreams(miss));
     } else if (plan.loads().size() == 1) {
@@ -134,11 +136,21 @@ final class MissResolver {
         : null;
   }
 
-  private @Nullable Plan planTenants(GroupMiss miss) {
+  /** Delivers the requests that need no load, and removes them from {@code miss}. */
+  private @Nullable Plan planTenants(GroupMiss miss, ColdTask.Output output) {
     if (loader.isOnDisk(group, miss.listKeys(), miss.buckets(), columns)) {
       cache.reportDiskHit(view, columns);
+      TransientRunReader reader =
+          new TransientRunReader(loader, context.pinner(), context.conditions());
+      for (Iterator<SegmentRequest> remaining = miss.requests().iterator(); remaining.hasNext(); ) {
+        if (reader.tryReadRun(view, remaining.next(), output::addRun)) {
+          remaining.remove();
+        }
+      }
       return new Plan(
-          List.of(SegmentLoad.forKeys(group, List.copyOf(locateKeys(miss)), columns, 0)),
+          miss.requests().isEmpty()
+              ? List.of()
+              : List.of(SegmentLoad.forKeys(group, List.copyOf(locateKeys(miss)), columns, 0)),
           LoadCause.DEMAND);
     }
     ColdTenantScan scan = context.tenantScan().get();

@@ -7,12 +7,15 @@ import io.sluice.storage.cache.CachedTable;
 import io.sluice.storage.cache.FileGroup;
 import io.sluice.storage.cache.GroupView;
 import io.sluice.storage.cache.Segment;
+import io.sluice.storage.cache.TransientColumns;
 import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.segment.EncodedColumn;
+import io.sluice.storage.segment.Interval;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.TableLayout;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,13 +52,42 @@ record RunPinner(CachedTable table, List<CachedColumn> columns, boolean isSelect
     if (segment.getRowCount() == 0) {
       segment.releasePin();
     } else {
-      output.accept(createRun(view, segment, request.tenant()));
+      output.accept(
+          new RowRun(
+              createRows(view, segment, request.tenant(), Map.of()),
+              segment.getRowCount(),
+              segment::releasePin));
     }
     return true;
   }
 
-  /** Returns the pinned {@code segment} as a run that takes over the pin. */
-  private RowRun createRun(GroupView view, Segment segment, @Nullable Value tenant) {
+  /** Returns {@code rows} of the pinned {@code segment} as a run that takes over {@code stored}. */
+  RowRun pinTransientRun(
+      GroupView view,
+      Segment segment,
+      @Nullable Value tenant,
+      TransientColumns stored,
+      Interval rows) {
+    segment.recordUse(nanos, isSelective);
+    segment.addPin();
+    RowRun run =
+        new RowRun(
+            createRows(view, segment, tenant, stored.columns()),
+            segment.getRowCount(),
+            () -> {
+              stored.releaseAction().run();
+              segment.releasePin();
+            });
+    run.startRow = rows.start();
+    run.endRow = rows.end();
+    return run;
+  }
+
+  private RowRun.Rows createRows(
+      GroupView view,
+      Segment segment,
+      @Nullable Value tenant,
+      Map<CachedColumn, EncodedColumn> transientColumns) {
     TableLayout layout = view.getGroup().getLayout();
     ColumnConstraint constraint =
         tenant != null && segment.getKey() instanceof SegmentKey.Remainder
@@ -67,13 +99,11 @@ record RunPinner(CachedTable table, List<CachedColumn> columns, boolean isSelect
     EncodedColumn[] encoded = new EncodedColumn[columns.size()];
     int timePosition = -1;
     for (int position = 0; position < encoded.length; position++) {
-      encoded[position] = segment.getColumn(columns.get(position));
+      EncodedColumn stored = transientColumns.get(columns.get(position));
+      encoded[position] = stored != null ? stored : segment.getColumn(columns.get(position));
       timePosition = columns.get(position).isTimeColumn() ? position : timePosition;
     }
-    return new RowRun(
-        new RowRun.Rows(
-            encoded, segment.findMask(view), constraint, segment.getIdentity(), timePosition),
-        segment.getRowCount(),
-        segment::releasePin);
+    return new RowRun.Rows(
+        encoded, segment.findMask(view), constraint, segment.getIdentity(), timePosition);
   }
 }

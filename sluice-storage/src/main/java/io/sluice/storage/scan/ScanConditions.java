@@ -2,6 +2,7 @@ package io.sluice.storage.scan;
 
 import io.sluice.columnar.Column;
 import io.sluice.storage.segment.EncodedColumn;
+import io.sluice.storage.segment.Interval;
 import io.sluice.storage.segment.RowFilter;
 import io.sluice.storage.source.ColumnBounds;
 import io.sluice.storage.source.ColumnConstraint;
@@ -63,16 +64,28 @@ public final class ScanConditions {
 
   /** Enforces the ranges on the sorted columns of {@code run} by binary search. */
   void narrowRun(RowRun run) {
+    Interval rows = new Interval(run.startRow, run.endRow);
     for (int position = 0; position < ranges.length; position++) {
-      Int64Range range = ranges[position];
-      EncodedColumn column = run.getColumns()[position];
-      if (range != null && column.isSorted()) {
-        if (range.low() > Long.MIN_VALUE) {
-          run.startRow = column.findFirstRowAbove(range.low() - 1, run.startRow, run.endRow);
-        }
-        run.endRow = column.findFirstRowAbove(range.high(), run.startRow, run.endRow);
-      }
+      rows = narrowRows(position, run.getColumns()[position], rows);
     }
+    run.startRow = rows.start();
+    run.endRow = rows.end();
+  }
+
+  /**
+   * Returns those of {@code rows} in the range of the scan column at {@code position}, if it is
+   * sorted.
+   */
+  Interval narrowRows(int position, EncodedColumn column, Interval rows) {
+    Int64Range range = ranges[position];
+    if (range == null || !column.isSorted()) {
+      return rows;
+    }
+    int start =
+        range.low() > Long.MIN_VALUE
+            ? column.findFirstRowAbove(range.low() - 1, rows.start(), rows.end())
+            : rows.start();
+    return new Interval(start, column.findFirstRowAbove(range.high(), start, rows.end()));
   }
 
   List<Column> getColumns() {

@@ -3,7 +3,10 @@ package io.sluice.storage.segment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
-/** Non-negative ints stored in 0, 1, 2 or 4 bytes each, with the bounds of each block. */
+/**
+ * Non-negative ints stored in 0, 1, 2 or 4 bytes each, with the bounds of each block. One that is
+ * decoded for a single scan has only some of the rows.
+ */
 final class CodeArray {
   private static final byte[] NO_BYTES = {};
   private static final short[] NO_SHORTS = {};
@@ -11,6 +14,10 @@ final class CodeArray {
 
   private final int width;
   private final int maxCode;
+
+  /** The row of the first element of the arrays. */
+  private final int baseRow;
+
   private final byte[] bytes;
   private final short[] shorts;
   private final int[] ints;
@@ -20,38 +27,42 @@ final class CodeArray {
 
   /** Copies the first {@code count} of {@code codes}, none of which exceeds {@code maxCode}. */
   CodeArray(int[] codes, int count, int maxCode) {
-    this(count, maxCode);
+    this(count, new Interval(0, count), maxCode);
     System.arraycopy(codes, 0, ints, 0, ints.length);
     for (int start = 0; width > 0 && start < count; start += EncodedColumn.BLOCK_ROW_COUNT) {
       storeBlock(codes, start, Math.min(count, start + EncodedColumn.BLOCK_ROW_COUNT));
     }
   }
 
-  private CodeArray(int count, int maxCode) {
+  private CodeArray(int rowCount, Interval rows, int maxCode) {
+    int count = rows.getLength();
+    this.baseRow = rows.start();
     this.width = getWidth(maxCode);
     this.maxCode = maxCode;
     this.bytes = width == Byte.BYTES ? new byte[count] : NO_BYTES;
     this.shorts = width == Short.BYTES ? new short[count] : NO_SHORTS;
     this.ints = width == Integer.BYTES ? new int[count] : NO_INTS;
-    this.blockBounds = new int[2 * Math.ceilDiv(count, EncodedColumn.BLOCK_ROW_COUNT)];
+    this.blockBounds = new int[countBounds(rowCount)];
   }
 
   static CodeArray createZeros(int count) {
-    return new CodeArray(count, 0);
+    return new CodeArray(count, new Interval(0, count), 0);
   }
 
-  /** Reads what {@link #encode} has written. This only copies the arrays. */
-  static CodeArray decode(ByteBuffer input, int rowCount) {
-    CodeArray codes = new CodeArray(rowCount, input.getInt());
-    input.get(codes.bytes).asShortBuffer().get(codes.shorts);
-    input
-        .position(input.position() + Short.BYTES * codes.shorts.length)
-        .asIntBuffer()
-        .get(codes.ints)
-        .get(codes.blockBounds);
-    input.position(
-        input.position() + Integer.BYTES * (codes.ints.length + codes.blockBounds.length));
+  /** Reads {@code rows} of what {@link #encode} has written. This only copies the arrays. */
+  static CodeArray decode(ByteBuffer input, int rowCount, Interval rows) {
+    CodeArray codes = new CodeArray(rowCount, rows, input.getInt());
+    input.asIntBuffer().get(codes.blockBounds);
+    int start = input.position() + Integer.BYTES * codes.blockBounds.length;
+    input.position(start + codes.width * rows.start()).get(codes.bytes);
+    input.asShortBuffer().get(codes.shorts);
+    input.asIntBuffer().get(codes.ints);
+    input.position(start + codes.width * rowCount);
     return codes;
+  }
+
+  static int countBounds(int rowCount) {
+    return 2 * Math.ceilDiv(rowCount, EncodedColumn.BLOCK_ROW_COUNT);
   }
 
   /**
@@ -63,14 +74,16 @@ final class CodeArray {
     }
   }
 
+  /** Writes the codes last. */
   void encode(ByteBuffer output) {
-    output.putInt(maxCode).put(bytes).asShortBuffer().put(shorts);
-    output
-        .position(output.position() + Short.BYTES * shorts.length)
-        .asIntBuffer()
-        .put(ints)
-        .put(blockBounds);
+    output.putInt(maxCode).asIntBuffer().put(blockBounds).put(ints);
     output.position(output.position() + Integer.BYTES * (ints.length + blockBounds.length));
+    output.put(bytes).asShortBuffer().put(shorts);
+    output.position(output.position() + Short.BYTES * shorts.length);
+  }
+
+  int getWidth() {
+    return width;
   }
 
   private static int getWidth(int maxCode) {
@@ -87,9 +100,9 @@ final class CodeArray {
   int getCode(int row) {
     return switch (width) {
       case 0 -> 0;
-      case Byte.BYTES -> bytes[row] & 0xFF;
-      case Short.BYTES -> shorts[row] & 0xFFFF;
-      default -> ints[row];
+      case Byte.BYTES -> bytes[row - baseRow] & 0xFF;
+      case Short.BYTES -> shorts[row - baseRow] & 0xFFFF;
+      default -> ints[row - baseRow];
     };
   }
 
@@ -119,11 +132,11 @@ final class CodeArray {
     } else if (!selection.isRange()) {
       gatherCodes(selection.getRows(), count, offset, target);
     } else if (width == Byte.BYTES) {
-      VectorKernels.widenBytes(bytes, selection.getFirstRow(), count, offset, target);
+      VectorKernels.widenBytes(bytes, selection.getFirstRow() - baseRow, count, offset, target);
     } else if (width == Short.BYTES) {
-      VectorKernels.widenShorts(shorts, selection.getFirstRow(), count, offset, target);
+      VectorKernels.widenShorts(shorts, selection.getFirstRow() - baseRow, count, offset, target);
     } else {
-      VectorKernels.copyInts(ints, selection.getFirstRow(), count, offset, target);
+      VectorKernels.copyInts(ints, selection.getFirstRow() - baseRow, count, offset, target);
     }
   }
 
@@ -131,9 +144,11 @@ final class CodeArray {
   void decodeIntegers(int firstRow, int count, long base, long step, long[] target) {
     switch (width) {
       case 0 -> Arrays.fill(target, 0, count, base);
-      case Byte.BYTES -> VectorKernels.decodeIntegers(bytes, firstRow, count, base, step, target);
-      case Short.BYTES -> VectorKernels.decodeIntegers(shorts, firstRow, count, base, step, target);
-      default -> VectorKernels.decodeIntegers(ints, firstRow, count, base, step, target);
+      case Byte.BYTES ->
+          VectorKernels.decodeIntegers(bytes, firstRow - baseRow, count, base, step, target);
+      case Short.BYTES ->
+          VectorKernels.decodeIntegers(shorts, firstRow - baseRow, count, base, step, target);
+      default -> VectorKernels.decodeIntegers(ints, firstRow - baseRow, count, base, step, target);
     }
   }
 
@@ -141,9 +156,9 @@ final class CodeArray {
   long sumCodes(int startRow, int endRow) {
     return switch (width) {
       case 0 -> 0;
-      case Byte.BYTES -> VectorKernels.sumCodes(bytes, startRow, endRow);
-      case Short.BYTES -> VectorKernels.sumCodes(shorts, startRow, endRow);
-      default -> VectorKernels.sumCodes(ints, startRow, endRow);
+      case Byte.BYTES -> VectorKernels.sumCodes(bytes, startRow - baseRow, endRow - baseRow);
+      case Short.BYTES -> VectorKernels.sumCodes(shorts, startRow - baseRow, endRow - baseRow);
+      default -> VectorKernels.sumCodes(ints, startRow - baseRow, endRow - baseRow);
     };
   }
 
@@ -196,20 +211,21 @@ final class CodeArray {
   }
 
   private void gatherCodes(int[] rows, int count, int offset, int[] target) {
+    int firstRow = baseRow;
     if (width == Byte.BYTES) {
       byte[] source = bytes;
       for (int index = 0; index < count; index++) {
-        target[index] = (source[rows[index]] & 0xFF) + offset;
+        target[index] = (source[rows[index] - firstRow] & 0xFF) + offset;
       }
     } else if (width == Short.BYTES) {
       short[] source = shorts;
       for (int index = 0; index < count; index++) {
-        target[index] = (source[rows[index]] & 0xFFFF) + offset;
+        target[index] = (source[rows[index] - firstRow] & 0xFFFF) + offset;
       }
     } else {
       int[] source = ints;
       for (int index = 0; index < count; index++) {
-        target[index] = source[rows[index]] + offset;
+        target[index] = source[rows[index] - firstRow] + offset;
       }
     }
   }

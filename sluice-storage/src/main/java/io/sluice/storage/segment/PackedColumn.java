@@ -42,20 +42,28 @@ final class PackedColumn extends EncodedColumn {
     this.isSorted = isSorted;
   }
 
-  static PackedColumn decode(ByteBuffer input, DataType type, int rowCount) {
-    CodeArray codes = CodeArray.decode(input, rowCount);
+  static PackedColumn decode(ByteBuffer input, DataType type, int rowCount, Interval rows) {
+    long base = input.getLong();
+    long step = input.getLong();
+    int maxValueCode = input.getInt();
+    boolean isSorted = input.get() != 0;
     return new PackedColumn(
-        codes,
-        input.getLong(),
-        input.getLong(),
-        input.getInt(),
+        CodeArray.decode(input, rowCount, rows),
+        base,
+        step,
+        maxValueCode,
         type.isFloatingPoint(),
-        input.get() != 0);
+        isSorted);
+  }
+
+  int getCodeWidth() {
+    return codes.getWidth();
   }
 
   void encode(ByteBuffer output) {
-    codes.encode(output);
+
     output.putLong(base).putLong(step).putInt(maxValueCode).put((byte) (isSorted ? 1 : 0));
+    codes.encode(output);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Value;
+import io.sluice.storage.store.UnlimitedBudget;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -13,7 +14,7 @@ class SegmentCodecTest {
   /** A worker would misread the disk tier of an earlier build, since its checksums still match. */
   @Test
   void changesFormatVersionWithTheEncodingOfVectors() {
-    ByteBuffer output = SegmentCodec.allocateBuffer(1 << 20);
+    ByteBuffer output = SegmentCodec.allocateBuffer(1 << 20, new UnlimitedBudget());
     for (DataType type : List.of(DataType.BIGINT, DataType.TEXT)) {
       FlatVector values = type.createVector();
       for (int row = 0; row < 1000; row++) {
@@ -25,6 +26,6 @@ class SegmentCodecTest {
     }
 
     assertThat(List.of(SegmentCodec.FORMAT_VERSION, output.flip().hashCode()))
-        .containsExactly(4, -801067611);
+        .containsExactly(5, -801067611);
   }
 }
