@@ -11,6 +11,7 @@ import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Value;
 import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
+import io.sluice.runtime.memory.CacheMemory;
 import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.scheduler.TaskGroup;
 import io.sluice.storage.cache.ExtractServer;
@@ -83,6 +84,15 @@ public final class TestWorker implements Clock {
 
   public MemoryPool getPool() {
     return pool;
+  }
+
+  /** Evicts at least {@code bytes} from the pool's caches, or all that can be evicted. */
+  public void evictBytes(long bytes) {
+    CacheMemory otherCache = pool.registerCache((_, _) -> 0);
+    long targetBytes = pool.getUsedBytes() - bytes;
+    for (boolean hasEvicted = true; hasEvicted && pool.getUsedBytes() > targetBytes; ) {
+      hasEvicted = otherCache.evictCaches(pool.getUsedBytes() - targetBytes);
+    }
   }
 
   public void advanceTime(Duration duration) {

@@ -10,7 +10,6 @@ import io.sluice.columnar.VectorHasher;
 import io.sluice.plan.ScanPredicate;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import io.sluice.runtime.memory.CacheMemory;
 import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.storage.TestWorker;
 import io.sluice.storage.catalog.MemoryCatalog;
@@ -110,10 +109,7 @@ class ChangingTableTest {
       }
     }
     worker.runOperations();
-    CacheMemory otherCache = worker.getPool().registerCache((_, _) -> 0);
-    for (boolean hasEvicted = true; hasEvicted; ) {
-      hasEvicted = otherCache.evictCaches(POOL_BYTES);
-    }
+    worker.evictBytes(POOL_BYTES);
     assertThat(worker.getPool().getUsedBytes()).isZero();
     assertThat(worker.getCache().getReservedBytes()).isZero();
     worker.getStorage().close();
