@@ -2,7 +2,8 @@ package io.sluice.columnar;
 
 /**
  * The non-NULL rows of an {@link Int64Vector} in their producer's encoding. A consumer that needs
- * only a few rows, the runs or a sum never decodes them.
+ * only a few rows, the runs or a sum never decodes them. Immutable once a kernel or a scan has
+ * returned it.
  */
 public interface DeferredRows {
   /** Writes all rows to the start of {@code target}. */

@@ -6,8 +6,12 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.RowKernels;
+import io.sluice.columnar.VectorRows;
 import io.sluice.plan.Expression.Call;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +32,9 @@ final class BranchingEvaluator extends Evaluator {
 
   private int[] remainingRows = {};
   private int[] chosenRows = {};
+
+  /** By row, -1 until a condition has chosen it. */
+  private int[] remainingFlags = {};
 
   BranchingEvaluator(
       CompiledExpression expression,
@@ -55,9 +62,9 @@ final class BranchingEvaluator extends Evaluator {
             : ensureLength(positions, rowCount);
     remainingRows = ensureLength(remainingRows, rowCount);
     chosenRows = ensureLength(chosenRows, rowCount);
-    for (int row = 0; row < rowCount; row++) {
-      remainingRows[row] = row;
-    }
+    remainingFlags = ensureLength(remainingFlags, rowCount);
+    Arrays.fill(remainingFlags, 0, rowCount, -1);
+    System.arraycopy(VectorRows.getIdentity(), 0, remainingRows, 0, rowCount);
     staging.clear();
     int remainingCount = rowCount;
     for (int index = 0; index < branches.length && remainingCount > 0; index++) {
@@ -65,7 +72,7 @@ final class BranchingEvaluator extends Evaluator {
         System.arraycopy(remainingRows, 0, chosenRows, 0, remainingCount);
         int chosenCount = conditions[index].retainRows(batch, chosenRows, remainingCount);
         stageBranch(index, batch, chosenRows, chosenCount);
-        remainingCount = removeChosenRows(remainingCount, chosenCount);
+        remainingCount = removeChosenRows(rowCount, remainingCount, chosenCount);
       } else {
         stageBranch(index, batch, remainingRows, remainingCount);
         remainingCount = index + 1 < branches.length ? retainNullRows(remainingCount) : 0;
@@ -85,7 +92,11 @@ final class BranchingEvaluator extends Evaluator {
       for (Evaluator branch : branches) {
         values.appendRow(branch.evaluateOperand(batch), 0);
       }
-      literals = new Dictionary(values, false);
+      literals =
+          new Dictionary(
+              values,
+              IntStream.range(0, branches.length).mapToObj(values::getValue).distinct().count()
+                  == branches.length);
     }
     return literals;
   }
@@ -109,19 +120,15 @@ final class BranchingEvaluator extends Evaluator {
     }
   }
 
-  private int removeChosenRows(int remainingCount, int chosenCount) {
+  private int removeChosenRows(int rowCount, int remainingCount, int chosenCount) {
     if (chosenCount == remainingCount) {
       return 0;
     }
-    chosenRows[chosenCount] = -1;
-    int keptCount = 0;
-    for (int index = 0; index < remainingCount; index++) {
-      int row = remainingRows[index];
-      int nextChosenRow = chosenRows[index - keptCount];
-      remainingRows[keptCount] = row;
-      keptCount += ((row ^ nextChosenRow) | -(row ^ nextChosenRow)) >>> 31;
+    int[] flags = remainingFlags;
+    for (int index = 0; index < chosenCount; index++) {
+      flags[chosenRows[index]] = 0;
     }
-    return keptCount;
+    return RowKernels.listNegativeRows(flags, rowCount, remainingRows);
   }
 
   private int retainNullRows(int remainingCount) {

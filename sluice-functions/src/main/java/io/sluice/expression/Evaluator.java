@@ -4,6 +4,7 @@ import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.RowSelector;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -49,10 +50,7 @@ public abstract class Evaluator {
         selectedCount += (int) values[row] & (nulls[row] ? 0 : 1);
       }
     } else {
-      for (int row = 0; row < rowCount; row++) {
-        rows[selectedCount] = row;
-        selectedCount += (int) values[row];
-      }
+      selectedCount = RowKernels.listPositiveRows(values, rowCount, rows);
     }
     return selectedCount;
   }

@@ -5,7 +5,7 @@ import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.RowKernels;
-import io.sluice.columnar.SortedRuns;
+import io.sluice.columnar.RowRuns;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +50,7 @@ record CodeRange(
     long min = longs.getLowerBound();
     long max = longs.getUpperBound();
     long step = longs.getStep() <= MAX_STEP ? longs.getStep() : 1;
-    if (!(longs.findDeferredRows() instanceof SortedRuns)
+    if (!(longs.findDeferredRows() instanceof RowRuns)
         && (step > 1 || Long.compareUnsigned(max - min, SMALL_SIZE) >= 0)) {
       min = Long.MAX_VALUE;
       max = Long.MIN_VALUE;
@@ -123,7 +123,7 @@ record CodeRange(
     }
     Int64Vector longs = (Int64Vector) vector;
     long firstValue = phase + min * step;
-    if (longs.findDeferredRows() instanceof SortedRuns runs) {
+    if (longs.findDeferredRows() instanceof RowRuns runs) {
       for (int start = 0; start < rowCount; start = runs.getRunEnd(start)) {
         int offset = (int) ((runs.readRow(start) - firstValue) / step);
         for (int row = start, end = runs.getRunEnd(start); row < end; row++) {

@@ -38,7 +38,8 @@ public final class ExpressionOperators {
 
   public static OperatorFactory compileExpand(PlanNode.Expand expand) {
     List<Projection> projections = expand.projections().stream().map(Projection::new).toList();
-    return context -> new ProjectOperator(context, projections);
+    List<OptionalKeyEncoder.Key> keys = OptionalKeyEncoder.listKeys(expand.projections());
+    return context -> new ProjectOperator(context, projections, keys);
   }
 
   public static OperatorFactory compileValues(PlanNode.ValuesList values) {

@@ -21,6 +21,7 @@ final class ProjectOperator implements Operator {
   private final BufferReservation reservation;
   private final List<Projection> projections;
   private final List<UnaryOperator<Batch>> projectors = new ArrayList<>();
+  private final List<OptionalKeyEncoder> keyEncoders = new ArrayList<>();
   private final BatchSlicer slicer = new BatchSlicer();
   private @Nullable Batch input;
   private @Nullable Batch output;
@@ -28,9 +29,17 @@ final class ProjectOperator implements Operator {
   private boolean finished;
 
   ProjectOperator(OperatorContext context, List<Projection> projections) {
+    this(context, projections, List.of());
+  }
+
+  ProjectOperator(
+      OperatorContext context,
+      List<Projection> projections,
+      List<OptionalKeyEncoder.Key> optionalKeys) {
     this.reservation = new BufferReservation(context);
     this.evaluation = EvaluationContext.createSliced(context.getQuery(), reservation::reserveBytes);
     this.projections = projections;
+    optionalKeys.forEach(key -> keyEncoders.add(new OptionalKeyEncoder(key, reservation)));
   }
 
   @Override
@@ -57,6 +66,9 @@ final class ProjectOperator implements Operator {
       return OperatorStatus.IN_PROGRESS;
     }
     evaluation.finishBatch(0);
+    for (OptionalKeyEncoder encoder : keyEncoders) {
+      encoder.encodeKey(slice, output);
+    }
     slicer.skipRows(slice.getRowCount());
     nextIndex += slicer.hasRows() ? 0 : 1;
     return OperatorStatus.HAS_OUTPUT;

@@ -7,6 +7,7 @@ import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.DeferredRows;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
@@ -16,6 +17,7 @@ import io.sluice.columnar.Values;
 import io.sluice.columnar.decimal.Decimals;
 import io.sluice.columnar.text.FormatSettings;
 import io.sluice.columnar.text.TextParser;
+import io.sluice.columnar.time.Dates;
 import io.sluice.expression.CompiledExpression;
 import io.sluice.expression.ConstantEvaluator;
 import io.sluice.expression.EvaluationContext;
@@ -34,6 +36,7 @@ import io.sluice.runtime.error.SqlState;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,6 +47,8 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The kernels choose their loops by encoding, bounds and scalar arguments. Each test evaluates
@@ -84,6 +89,98 @@ class EvaluatorTest {
               computeExactly(
                   operator, types, row.get(0), scalar ? constant : row.get(1), call.type()));
     }
+  }
+
+  /** The times surround the end of summer time, and their runs have from 1 to 1,000 rows. */
+  @Test
+  void givesTheSameResultsForSortedTimesThatAreNotDecoded() {
+    Expression time = new ColumnReference(0, DataType.TIMESTAMPTZ);
+    List<Expression> calls = new ArrayList<>();
+    for (Expression source :
+        List.of(
+            time, resolveCall("timezone", createConstant(DataType.TEXT, "Europe/Lisbon"), time))) {
+      calls.add(convertType(source, DataType.DATE));
+      for (String name : List.of("date_trunc", "extract", "date_part")) {
+        for (String unit : List.of("hour", "day", "month")) {
+          calls.add(resolveCall(name, createConstant(DataType.TEXT, unit), source));
+        }
+      }
+    }
+    long transition =
+        Instant.parse("2026-10-25T01:00:00Z").getEpochSecond() * Dates.MICROS_PER_SECOND;
+    for (int iteration = 0; iteration < 60; iteration++) {
+      long step = 1L << random.nextInt(20, 33);
+      TimeSeries times = new TimeSeries(transition + step * random.nextInt(-2_000, 1_000), step);
+      for (Expression call : calls) {
+        Int64Vector decoded = times.createVector();
+        long[] _ = decoded.getValues();
+        assertThat(listResults(call, times.createVector()))
+            .as("%s of %s", call, times)
+            .isEqualTo(listResults(call, decoded));
+      }
+    }
+  }
+
+  private record TimeSeries(long start, long step) implements DeferredRows {
+    private static final int ROW_COUNT = 1_000;
+
+    Int64Vector createVector() {
+      Int64Vector vector = new Int64Vector();
+      vector.deferRows(ROW_COUNT, this);
+      vector.setBounds(start, readRow(ROW_COUNT));
+      return vector;
+    }
+
+    @Override
+    public void writeRows(long[] target) {
+      Arrays.setAll(target, this::readRow);
+    }
+
+    @Override
+    public long readRow(int row) {
+      return start + step * row;
+    }
+
+    @Override
+    public long sumRows(int startRow, int endRow) {
+      return IntStream.range(startRow, endRow).mapToLong(this::readRow).sum();
+    }
+
+    @Override
+    public boolean isSorted() {
+      return true;
+    }
+  }
+
+  private static List<Value> listResults(Expression call, ColumnVector column) {
+    ColumnVector results =
+        createEvaluator(ExpressionCompiler.compile(call))
+            .evaluate(new Batch(column.getRowCount(), new ColumnVector[] {column}));
+    return IntStream.range(0, column.getRowCount()).mapToObj(results::getValue).toList();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"none, true", "b, false"})
+  void keepsADictionaryDistinctUnlessItHasTheDefaultValue(String defaultValue, boolean isDistinct) {
+    FlatVector entries = DataType.TEXT.createVector();
+    List.of(Value.fromText("a"), Values.NULL, Value.fromText("b")).forEach(entries::appendValue);
+    DictionaryVector column = new DictionaryVector();
+    Arrays.setAll(column.resetRows(new Dictionary(entries, true), 3), row -> row % 3);
+    Expression call =
+        Expressions.createCall(
+            FunctionNames.COALESCE,
+            DataType.TEXT,
+            new ColumnReference(0, DataType.TEXT),
+            createConstant(DataType.TEXT, defaultValue));
+
+    ColumnVector results =
+        createEvaluator(ExpressionCompiler.compile(call))
+            .evaluate(new Batch(3, new ColumnVector[] {column}));
+
+    assertThat(((DictionaryVector) results).getDictionary().isDistinct()).isEqualTo(isDistinct);
+    assertThat(listResults(call, column))
+        .map(Value::toText)
+        .containsExactly("a", defaultValue, "b");
   }
 
   @Test

@@ -1,7 +1,7 @@
 package io.sluice.function.number;
 
 import io.sluice.columnar.Int64Vector;
-import io.sluice.columnar.SortedRuns;
+import io.sluice.columnar.RowRuns;
 import io.sluice.columnar.decimal.MutableInt128;
 import io.sluice.function.kernel.Bounds;
 import java.util.Arrays;
@@ -56,7 +56,7 @@ public final class ConstantDivisor {
     int count = result.getRowCount();
     Bounds shifted = new Bounds(dividends.getLowerBound(), dividends.getUpperBound()).add(-origin);
     if (shifted.isInside(SAFE_DIVIDENDS)) {
-      if (SortedRuns.tryMapRows(
+      if (RowRuns.tryMapRows(
           dividends, dividend -> divideFloored(dividend - origin) * factor + addend, result)) {
         return;
       }

@@ -1,10 +1,12 @@
 package io.sluice.function.time;
 
+import io.sluice.columnar.DeferredRows;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.time.Dates;
 import io.sluice.columnar.time.ZoneConverter;
+import io.sluice.function.kernel.Bounds;
 import io.sluice.function.kernel.Conversions;
 import io.sluice.function.kernel.Implementation;
 import io.sluice.function.kernel.Invocation;
@@ -77,6 +79,20 @@ public final class TemporalCasts {
    */
   static FlatVector convertZone(Invocation call, int index, ZoneConverter zone) {
     boolean toLocal = call.getType(index).kind() == TypeKind.TIMESTAMPTZ;
+    if (toLocal
+        && !call.isScalar(index)
+        && call.getVector(index) instanceof Int64Vector instants
+        && instants.findDeferredRows() instanceof DeferredRows rows
+        && hasOneOffset(instants, zone)) {
+      long offset = zone.getOffset(instants.getLowerBound());
+      Bounds bounds = Bounds.findBounds(instants).add(offset);
+      Int64Vector result = call.startInt64Result();
+      if (bounds.isInside(Bounds.TIMESTAMPS) && !result.mayHaveNulls()) {
+        result.deferRows(call.getRowCount(), new ShiftedRows(rows, call.getRowCount(), offset));
+        bounds.declareOn(result);
+        return result;
+      }
+    }
     if (zone.isFixedOffset()) {
       long offset = zone.getOffset(0);
       return offset == 0 && !call.isScalar(index)
@@ -90,6 +106,16 @@ public final class TemporalCasts {
       convertToInstants(call.getLongs(index), zone, result);
     }
     return result;
+  }
+
+  /**
+   * Returns whether the bounds of {@code column} are timestamps with no transition of {@code zone},
+   * if any, between them.
+   */
+  static boolean hasOneOffset(Int64Vector column, @Nullable ZoneConverter zone) {
+    return Bounds.TIMESTAMPS.contains(column.getLowerBound())
+        && Bounds.TIMESTAMPS.contains(column.getUpperBound())
+        && (zone == null || zone.hasOneOffset(column.getLowerBound(), column.getUpperBound()));
   }
 
   private static FlatVector convertToTimestamps(Invocation call) {
@@ -114,10 +140,7 @@ public final class TemporalCasts {
     Int64Vector column = (Int64Vector) call.getColumn(0);
     ZoneConverter zone =
         call.getType(0).kind() == TypeKind.TIMESTAMPTZ ? call.getZoneConverter() : null;
-    if (zone == null
-        || zone.isFixedOffset()
-        || (TimeTruncation.hasTimestampBounds(column)
-            && zone.hasOneOffset(column.getLowerBound(), column.getUpperBound()))) {
+    if (zone == null || zone.isFixedOffset() || hasOneOffset(column, zone)) {
       DAY.divideRows(
           column, zone == null ? 0 : -zone.getOffset(column.getLowerBound()), 1, 0, result);
       return result;

@@ -6,6 +6,7 @@ import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Intervals;
 import io.sluice.columnar.Layout;
+import io.sluice.columnar.RowRuns;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.decimal.DecimalTypes;
@@ -68,6 +69,9 @@ public final class TimeExtraction implements Kernel {
     TimeField field = getField(call.getRow());
     checkField(field, call);
     Int64Vector result = call.startInt64Result();
+    if (tryExtractRuns(call, field, result)) {
+      return result;
+    }
     if (call.getColumn(1) instanceof Int128Vector intervals) {
       extractIntervalRows(intervals, field, result);
     } else {
@@ -148,6 +152,32 @@ public final class TimeExtraction implements Kernel {
                 : extractField(field, kind, source[row], offset);
       }
     }
+  }
+
+  /** Computes a field once for each hour or day of sorted timestamps. */
+  private static boolean tryExtractRuns(Invocation call, TimeField field, Int64Vector result) {
+    TypeKind kind = call.getType(1).kind();
+    if ((kind != TypeKind.TIMESTAMP && kind != TypeKind.TIMESTAMPTZ)
+        || (field != TimeField.HOUR && !isDateField(field))
+        || call.getResultType().scale() > 0) {
+      return false;
+    }
+    Int64Vector column = (Int64Vector) call.getColumn(1);
+    ZoneConverter zone = kind == TypeKind.TIMESTAMPTZ ? call.getZoneConverter() : null;
+    if (!TemporalCasts.hasOneOffset(column, zone)) {
+      return false;
+    }
+    long offset = zone == null ? 0 : zone.getOffset(column.getLowerBound());
+    long width = field == TimeField.HOUR ? Dates.MICROS_PER_HOUR : Dates.MICROS_PER_DAY;
+    boolean isDouble = call.getResultType().isFloatingPoint();
+    return RowRuns.tryMapBuckets(
+        column,
+        timestamp -> Math.floorDiv(timestamp + offset, width),
+        bucket -> {
+          long value = extractField(field, TypeKind.TIMESTAMP, bucket * width, 0);
+          return isDouble ? Double.doubleToRawLongBits((double) value) : value;
+        },
+        result);
   }
 
   private static void extractIntervalRows(

@@ -4,12 +4,11 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Intervals;
-import io.sluice.columnar.SortedRuns;
+import io.sluice.columnar.RowRuns;
 import io.sluice.columnar.TypeKind;
 import io.sluice.columnar.time.Dates;
 import io.sluice.columnar.time.TimeField;
 import io.sluice.columnar.time.ZoneConverter;
-import io.sluice.function.kernel.Bounds;
 import io.sluice.function.kernel.Invocation;
 import io.sluice.function.kernel.Kernel;
 import io.sluice.function.kernel.Registry;
@@ -108,9 +107,8 @@ public final class TimeTruncation {
 
   private static boolean tryTruncateRuns(
       Int64Vector column, TimeField unit, @Nullable ZoneConverter zone, Int64Vector result) {
-    return hasTimestampBounds(column)
-        && (zone == null || zone.hasOneOffset(column.getLowerBound(), column.getUpperBound()))
-        && SortedRuns.tryMapRows(column, timestamp -> truncate(unit, timestamp, zone), result);
+    return TemporalCasts.hasOneOffset(column, zone)
+        && RowRuns.tryMapRows(column, timestamp -> truncate(unit, timestamp, zone), result);
   }
 
   private static void truncateRows(
@@ -131,16 +129,11 @@ public final class TimeTruncation {
       target[row] = previousResult;
     }
 
-    if (zone == null && hasTimestampBounds(column)) {
+    if (zone == null && TemporalCasts.hasOneOffset(column, null)) {
       result.setBounds(
           truncate(unit, column.getLowerBound(), null),
           truncate(unit, column.getUpperBound(), null));
     }
-  }
-
-  static boolean hasTimestampBounds(Int64Vector column) {
-    return Bounds.TIMESTAMPS.contains(column.getLowerBound())
-        && Bounds.TIMESTAMPS.contains(column.getUpperBound());
   }
 
   private static boolean isWithinDay(TimeField unit) {

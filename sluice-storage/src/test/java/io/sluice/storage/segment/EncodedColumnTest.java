@@ -9,7 +9,7 @@ import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
-import io.sluice.columnar.SortedRuns;
+import io.sluice.columnar.RowRuns;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
 import io.sluice.plan.ScanPredicate;
@@ -48,7 +48,7 @@ class EncodedColumnTest {
     LongUnaryOperator getBucket = value -> Math.floorDiv(value, range / 3 + 1);
     Int64Vector buckets = new Int64Vector(new long[expected.length]);
 
-    assertThat(SortedRuns.tryMapRows(rows, getBucket, buckets)).isTrue();
+    assertThat(RowRuns.tryMapRows(rows, getBucket, buckets)).isTrue();
     assertThat(rows.findDeferredRows().sumRows(3, 1_990))
         .isEqualTo(Arrays.stream(expected, 3, 1_990).sum());
     assertThat(buckets.findDeferredRows().sumRows(3, 1_990))

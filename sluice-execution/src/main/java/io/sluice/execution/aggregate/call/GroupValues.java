@@ -15,6 +15,7 @@ import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.PagedInts;
 import io.sluice.execution.state.PagedObjects;
 import io.sluice.execution.state.StateArena;
+import io.sluice.function.kernel.Vectors;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +95,7 @@ final class GroupValues {
   void clearGroups(int count) {
     for (int group = 0; group < Math.min(count, groupCount); group++) {
       codes.setInt(group, NULL_TAG);
-      if (strings.getElement(group) instanceof byte[] string) {
+      if (layout == Layout.BYTES && strings.getElement(group) instanceof byte[] string) {
         arena.reserveBytes(-(long) ARRAY_HEADER_BYTES - string.length);
         strings.setElement(group, null);
       }
@@ -132,15 +133,32 @@ final class GroupValues {
       target.appendRange(encoded, 0, count);
       return;
     }
-    for (int group = startGroup; group < startGroup + count; group++) {
-      boolean isStored = codes.getInt(group) == STORED_TAG;
-      if (isStored && target instanceof Int64Vector longs) {
-        longs.appendLong(lowWords.getLong(group));
-      } else if (isStored && target instanceof Int128Vector wide) {
-        wide.appendWords(highWords.getLong(group), lowWords.getLong(group));
-      } else {
-        target.appendValue(getValue(group));
+    if (layout == Layout.BYTES || dictionary != null) {
+      for (int group = startGroup; group < startGroup + count; group++) {
+        appendValue(group, target);
       }
+      return;
+    }
+    int firstRow = target.extendRows(count);
+    lowWords.ensureLength(groupCount);
+    lowWords.copyRange(startGroup, count, Vectors.getLowWords(target), firstRow);
+    if (target instanceof Int128Vector wide) {
+      highWords.ensureLength(groupCount);
+      highWords.copyRange(startGroup, count, wide.getHighWords(), firstRow);
+    }
+    for (int index = 0; index < count; index++) {
+      if (codes.getInt(startGroup + index) == NULL_TAG) {
+        target.setNull(firstRow + index);
+      }
+    }
+  }
+
+  private void appendValue(int group, FlatVector target) {
+    int code = codes.getInt(group);
+    if (code >= 0) {
+      target.appendRow(getEntries(), code);
+    } else {
+      target.appendValue(getValue(group));
     }
   }
 

@@ -93,12 +93,18 @@ final class SelectionAccumulator extends Accumulator {
     tiedRows = arena.ensureBuffer(tiedRows, rowCount);
     int[] lowerFlags = lowerRows;
     int[] tiedFlags = tiedRows;
+    // This short loop has more cache misses in flight than the next one could.
+    for (int row = 0; row < rowCount; row++) {
+      lowerFlags[row] = (int) prefixes.getLong(ids[row]);
+    }
     for (int row = 0; row < rowCount; row++) {
       long prefix = prefixes.getLong(ids[row]);
-      int order = Long.compare(candidates[row], prefix);
-      prefixes.setLong(ids[row], prefix ^ ((prefix ^ candidates[row]) & (order >> 1)));
-      lowerFlags[row] = order;
-      tiedFlags[row] = (order & 1) - 1;
+      long candidate = candidates[row];
+      long difference = candidate - prefix;
+      long lowerMask = (difference ^ ((candidate ^ prefix) & (candidate ^ difference))) >> 63;
+      prefixes.setLong(ids[row], prefix + (difference & lowerMask));
+      lowerFlags[row] = (int) lowerMask;
+      tiedFlags[row] = (int) ~((difference | -difference) >> 63);
     }
     storeRows(inputs, listLeastRows(lowerRows, ids, rowCount), ids);
     int tiedCount = listLeastRows(tiedRows, ids, rowCount);

@@ -9,8 +9,8 @@ import io.sluice.execution.state.StateArena;
  * A set of pairs of group id and value id.
  *
  * <p>Each value has one word: a bitmap of the lowest group ids, and the first other group in which
- * it occurred. That suffices where groups are few or a value belongs to one group. Only the
- * remaining pairs are hashed.
+ * it occurred. That suffices where groups are few or a value belongs to one group. Each group has a
+ * bitmap of the lowest value ids, for where values are few. Only the remaining pairs are hashed.
  */
 final class PairSet {
   private static final int BITMAP_GROUP_COUNT = 36;
@@ -18,7 +18,10 @@ final class PairSet {
 
   private final StateArena arena;
   private final GroupWords words;
+  private final GroupWords groupBitmaps;
   private final LongSet hashedPairs;
+  private int groupLimit;
+  private int cursorGroup;
   private int valueCount;
   private long[] pairs = {};
   private int[] pairRows = {};
@@ -30,6 +33,7 @@ final class PairSet {
   PairSet(StateArena arena) {
     this.arena = arena;
     this.words = new GroupWords(arena, 0);
+    this.groupBitmaps = new GroupWords(arena, 0);
     this.hashedPairs = new LongSet(arena);
   }
 
@@ -47,7 +51,9 @@ final class PairSet {
     newFlags = arena.ensureBuffer(newFlags, rowCount);
     pairRows = arena.ensureBuffer(pairRows, rowCount);
     updateWords(groupIds, valueIds, rowCount, newRows);
-    int pairCount = RowKernels.listNegativeRows(newRows, rowCount, pairRows);
+    int pairCount =
+        updateGroupBitmaps(
+            groupIds, valueIds, RowKernels.listNegativeRows(newRows, rowCount, pairRows));
     if (pairCount > 0) {
       pairs = arena.ensureBuffer(pairs, pairCount);
       for (int index = 0; index < pairCount; index++) {
@@ -79,6 +85,16 @@ final class PairSet {
       valueIds[count++] = cursorValue;
       words.setLong(cursorValue, inBitmap ? word & (word - 1) : 0);
     }
+    while (count < maxCount && cursorGroup < groupLimit) {
+      long bitmap = groupBitmaps.getLong(cursorGroup);
+      if (bitmap == 0) {
+        cursorGroup++;
+        continue;
+      }
+      groupIds[count] = cursorGroup;
+      valueIds[count++] = Long.numberOfTrailingZeros(bitmap);
+      groupBitmaps.setLong(cursorGroup, bitmap & (bitmap - 1));
+    }
     if (count == 0) {
       pairs = arena.ensureBuffer(pairs, maxCount);
       count = hashedPairs.readNextValues(pairs, maxCount);
@@ -88,6 +104,29 @@ final class PairSet {
       }
     }
     return count;
+  }
+
+  /**
+   * Adds those of the first {@code count} of {@link #pairRows} that have low value ids, and returns
+   * how many remain.
+   */
+  private int updateGroupBitmaps(int[] groupIds, int[] valueIds, int count) {
+    int remainingCount = 0;
+    for (int index = 0; index < count; index++) {
+      int row = pairRows[index];
+      if (valueIds[row] >= Long.SIZE) {
+        pairRows[remainingCount++] = row;
+        continue;
+      }
+      if (groupIds[row] >= groupLimit) {
+        groupLimit = groupIds[row] + 1;
+        groupBitmaps.ensureLength(groupLimit);
+      }
+      long bitmap = groupBitmaps.getLong(groupIds[row]);
+      groupBitmaps.setLong(groupIds[row], bitmap | (1L << valueIds[row]));
+      newFlags[row] = (int) ((bitmap >>> valueIds[row]) & 1) - 1;
+    }
+    return remainingCount;
   }
 
   /**

@@ -2,10 +2,11 @@ package io.sluice.execution.aggregate.grouping;
 
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
+import io.sluice.columnar.RowRuns;
 import io.sluice.columnar.RowSelector;
-import io.sluice.columnar.SortedRuns;
 import io.sluice.execution.hash.KeyTable;
 import io.sluice.execution.state.StateArena;
 import java.util.Arrays;
@@ -132,12 +133,19 @@ public final class KeyGrouper {
       if (longs.getLowerBound() == longs.getUpperBound()) {
         return rowCount;
       }
-      if (longs.findDeferredRows() instanceof SortedRuns runs) {
+      if (longs.findDeferredRows() instanceof RowRuns runs) {
         return runs.getRunEnd(start);
       }
-      long[] values = longs.getValues();
-      mismatch = Arrays.mismatch(values, start, rowCount - 1, values, start + 1, rowCount);
+      return findRunEnd(longs.getValues(), start, rowCount);
+    } else if (column instanceof Int128Vector wide && !wide.mayHaveNulls()) {
+      return findRunEnd(
+          wide.getHighWords(), start, findRunEnd(wide.getLowWords(), start, rowCount));
     }
+    return mismatch < 0 ? rowCount : start + mismatch + 1;
+  }
+
+  private static int findRunEnd(long[] words, int start, int rowCount) {
+    int mismatch = Arrays.mismatch(words, start, rowCount - 1, words, start + 1, rowCount);
     return mismatch < 0 ? rowCount : start + mismatch + 1;
   }
 }

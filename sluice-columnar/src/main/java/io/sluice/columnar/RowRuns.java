@@ -4,16 +4,17 @@ import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Ascending rows as runs of equal values, such as the time buckets of a sorted column. */
-public final class SortedRuns implements DeferredRows {
+/** Rows as runs of equal values, such as the time buckets of a sorted column. */
+public final class RowRuns implements DeferredRows {
   /** Searching for the ends of shorter runs costs more than computing every row. */
   private static final int MIN_MEAN_RUN_LENGTH = 128;
 
   private final int[] runEnds;
   private final long[] runValues;
   private int runCount;
+  private boolean isSorted = true;
 
-  private SortedRuns(int maxRunCount) {
+  private RowRuns(int maxRunCount) {
     this.runEnds = new int[maxRunCount];
     this.runValues = new long[maxRunCount];
   }
@@ -31,9 +32,9 @@ public final class SortedRuns implements DeferredRows {
     }
     int rowCount = result.getRowCount();
     long lowerBound = function.applyAsLong(source.getLowerBound());
-    SortedRuns runs;
+    RowRuns runs;
     if (lowerBound == function.applyAsLong(source.getUpperBound())) {
-      runs = new SortedRuns(1);
+      runs = new RowRuns(1);
       runs.appendRun(lowerBound, rowCount);
     } else {
       runs =
@@ -46,6 +47,29 @@ public final class SortedRuns implements DeferredRows {
       result.setBounds(runs.runValues[0], runs.runValues[runs.runCount - 1]);
     }
     return runs != null;
+  }
+
+  /** Like {@link #tryMapRows}, but then maps each of the buckets with any {@code function}. */
+  public static boolean tryMapBuckets(
+      Int64Vector source,
+      LongUnaryOperator getBucket,
+      LongUnaryOperator function,
+      Int64Vector result) {
+    if (!tryMapRows(source, getBucket, result)
+        || !(result.findDeferredRows() instanceof RowRuns runs)) {
+      return false;
+    }
+    long lowerBound = Long.MAX_VALUE;
+    long upperBound = Long.MIN_VALUE;
+    for (int run = 0; run < runs.runCount; run++) {
+      long value = function.applyAsLong(runs.runValues[run]);
+      runs.runValues[run] = value;
+      runs.isSorted &= value >= upperBound;
+      lowerBound = Math.min(lowerBound, value);
+      upperBound = Math.max(upperBound, value);
+    }
+    result.setBounds(lowerBound, upperBound);
+    return true;
   }
 
   @Override
@@ -71,17 +95,17 @@ public final class SortedRuns implements DeferredRows {
 
   @Override
   public boolean isSorted() {
-    return true;
+    return isSorted;
   }
 
-  /** Returns the first row after {@code row} that has another value, or the row count. */
+  /** Returns the first row after the run of {@code row}. */
   public int getRunEnd(int row) {
     return runEnds[findRun(row)];
   }
 
-  private static @Nullable SortedRuns searchRuns(
+  private static @Nullable RowRuns searchRuns(
       DeferredRows rows, int rowCount, LongUnaryOperator function) {
-    SortedRuns runs = new SortedRuns(rowCount / MIN_MEAN_RUN_LENGTH + 2);
+    RowRuns runs = new RowRuns(rowCount / MIN_MEAN_RUN_LENGTH + 2);
     long lastValue = function.applyAsLong(rows.readRow(rowCount - 1));
     for (int start = 0; start < rowCount; ) {
       if (runs.runCount > start / MIN_MEAN_RUN_LENGTH + 1) {
