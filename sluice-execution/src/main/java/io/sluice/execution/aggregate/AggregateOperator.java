@@ -1,5 +1,7 @@
 package io.sluice.execution.aggregate;
 
+import io.sluice.columnar.ColumnVector;
+import java.util.Arrays;
 import io.sluice.columnar.Batch;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
@@ -132,10 +134,10 @@ final class AggregateOperator implements MergingAggregation {
     hasWholeGroups = hasUniqueKeys;
   }
 
-  /** Like {@link #addInput}, for rows that are each the only one of their group. */
+  /** Like {@link #addInput}, for rows that are each the only one of their group. If they enter the table, they must be the only input, and stay valid until the end. */
   void addUniqueRows(Batch batch) {
     input = batch;
-    hasWholeGroups = true;
+    hasWholeGroups = true; if (!plan.convertsUniqueStates || plan.writesStates) { ColumnVector[] keys = new ColumnVector[plan.keyIndexes.length]; Arrays.setAll(keys, key -> batch.getColumn(plan.keyIndexes[key])); getTable().grouper.adoptUniqueKeys(keys, batch.getRowCount()); }
   }
 
   @Override

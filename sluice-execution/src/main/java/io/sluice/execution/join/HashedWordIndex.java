@@ -15,23 +15,23 @@ import java.lang.invoke.VarHandle;
  */
 final class HashedWordIndex implements WordIndex {
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
-  private static final VarHandle ENTRIES = MethodHandles.arrayElementVarHandle(long[].class);
+  
 
   /** A table for up to this many rows is cheap enough to make sparser, which avoids collisions. */
   private static final int SPARSE_ROW_COUNT = 1 << 13;
 
-  private final PagedLongs entries;
+  private final PagedBits entries;
   private final int slotCount;
   private final int rowBits;
   private final long rowMask;
-  private final boolean concurrent;
+  
 
   HashedWordIndex(int rowCount, boolean concurrent, StateArena arena) {
-    this.entries = new PagedLongs(arena, 0);
+    this.entries = new PagedBits(arena, concurrent);
     this.slotCount = Math.max(2 * rowCount, 8 * Math.min(rowCount, SPARSE_ROW_COUNT)) + 1;
     this.rowBits = getRowBits(rowCount);
     this.rowMask = (1L << rowBits) - 1;
-    this.concurrent = concurrent;
+    
   }
 
   /** Returns the number of words that a table of {@code rowCount} rows tells apart. */
@@ -40,20 +40,19 @@ final class HashedWordIndex implements WordIndex {
   }
 
   void scheduleAllocation(BuildSchedule schedule) {
-    schedule.addSerialPhase(slotCount, ALLOCATION_STEP_SIZE, (_, end) -> entries.ensureLength(end));
+    entries.scheduleAllocation(schedule, slotCount);
   }
 
   @Override
   public void insertRows(long[] words, int count, int startRow, int[] replacedRows) {
-    long[][] pages = entries.getPages();
-    // These loads are independent, so their cache misses overlap. The next loop overwrites them.
+    for (int index = 0; index < count; index++) { replacedRows[index] = getHomeSlot(words[index]); }
+// These loads are independent, so their cache misses overlap. The next loop overwrites them.
     for (int index = 0; index < count; index++) {
-      int slot = getHomeSlot(words[index]);
-      replacedRows[index] = (int) pages[slot >>> PAGE_SHIFT][slot & PAGE_MASK];
+      replacedRows[index] = (int) entries.getWord(replacedRows[index]);
     }
     for (int index = 0; index < count; index++) {
       long word = words[index];
-      replacedRows[index] = word < 0 ? NO_ROW : insertRow(pages, word, startRow + index);
+      replacedRows[index] = word < 0 ? NO_ROW : insertRow(word, startRow + index);
     }
   }
 
@@ -76,18 +75,17 @@ final class HashedWordIndex implements WordIndex {
    * slot.
    */
   private int probeSlots(long[] words, long[] probes, int probeCount, int[] rows) {
-    long[][] pages = entries.getPages();
     // A loop that only loads has more cache misses in flight.
     for (int position = 0; position < probeCount; position++) {
       int slot = (int) (probes[position] >>> Integer.SIZE);
       rows[(int) probes[position]] =
-          (int) (pages[slot >>> PAGE_SHIFT][slot & PAGE_MASK] & rowMask) - 1;
+          (int) (entries.getWord(slot) & rowMask) - 1;
     }
     int keptCount = 0;
     for (int position = 0; position < probeCount; position++) {
       int index = (int) probes[position];
       int slot = (int) (probes[position] >>> Integer.SIZE);
-      long entry = pages[slot >>> PAGE_SHIFT][slot & PAGE_MASK];
+      long entry = entries.getWord(slot);
       long tagDifference = (entry ^ (words[index] << rowBits)) >>> rowBits;
       probes[keptCount] = (long) getNextSlot(slot) << Integer.SIZE | index;
       keptCount += (int) ((-(entry & rowMask) & -tagDifference) >>> 63);
@@ -95,18 +93,14 @@ final class HashedWordIndex implements WordIndex {
     return keptCount;
   }
 
-  private int insertRow(long[][] pages, long word, int row) {
+  private int insertRow(long word, int row) {
     long tag = word << rowBits;
     int slot = getHomeSlot(word);
     while (true) {
-      long[] page = pages[slot >>> PAGE_SHIFT];
-      long entry = page[slot & PAGE_MASK];
+      long entry = entries.getWord(slot);
       if (entry != 0 && (entry & ~rowMask) != tag) {
         slot = getNextSlot(slot);
-      } else if (!concurrent) {
-        page[slot & PAGE_MASK] = tag | (row + 1);
-        return (int) (entry & rowMask) - 1;
-      } else if (ENTRIES.compareAndSet(page, slot & PAGE_MASK, entry, tag | (row + 1))) {
+      } else if (entries.tryReplaceWord(slot, entry, tag | (row + 1))) {
         return (int) (entry & rowMask) - 1;
       }
     }

@@ -39,16 +39,7 @@ public final class DistinctLists {
   }
 
   /** Returns a bound on the encoded length of the values of {@code column}. */
-  static int getMaxValueLength(ColumnVector column) {
-    if (column.getLayout() != Layout.BYTES) {
-      return column.getLayout() == Layout.INT64 ? Long.BYTES : 2 * Long.BYTES;
-    }
-    int length =
-        column instanceof DictionaryVector codes ? codes.getDictionary().getMaxStringBytes() : 0;
-    for (int row = 0; column instanceof BytesVector strings && row < column.getRowCount(); row++) {
-      length = Math.max(length, strings.getLength(row));
-    }
-    return Integer.BYTES + length;
+  static int getMaxValueLength(ColumnVector column) { return VectorRows.getMaxValueBytes(column) + (column.getLayout() == Layout.BYTES ? Integer.BYTES : 0);
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.sluice.execution.aggregate.grouping;
 
+import org.jspecify.annotations.Nullable;
+import io.sluice.columnar.VectorRows;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int128Vector;
@@ -35,6 +37,8 @@ public final class KeyGrouper {
   private int[] ids = {};
   private int assignedGroupCount;
 
+/** If not null, the keys of all groups, and the table is empty. */ private ColumnVector @Nullable [] uniqueKeys;
+
   public KeyGrouper(Layout[] layouts, StateArena arena) {
     this.arena = arena;
     this.table = new KeyTable(layouts, arena);
@@ -44,7 +48,7 @@ public final class KeyGrouper {
   }
 
   public int getGroupCount() {
-    return runKeys.length == 0 ? 1 : table.getKeyCount();
+    if (uniqueKeys != null) { return assignedGroupCount; } return runKeys.length == 0 ? 1 : table.getKeyCount();
   }
 
   /** Returns the groups of the last batch that {@link #assignGroups} completed. */
@@ -59,9 +63,12 @@ public final class KeyGrouper {
     return isAdded;
   }
 
-  /** Returns false after bounded work if the caller must repeat the call with the same rows. */
+  /** Makes each row of {@code keys} a group. They are distinct, stay valid and are the only input. */
+public void adoptUniqueKeys(ColumnVector[] keys, int rowCount) { uniqueKeys = keys.clone(); assignedGroupCount = rowCount; groups.setGroupIds(VectorRows.getIdentity(), rowCount); }
+
+/** Returns false after bounded work if the caller must repeat the call with the same rows. */
   public boolean assignGroups(ColumnVector[] keys, int rowCount) {
-    if (keys.length == 0) {
+    if (uniqueKeys != null) { return true; } if (keys.length == 0) {
       groups.setSingleGroup(0, rowCount);
       return true;
     }
@@ -92,13 +99,13 @@ public final class KeyGrouper {
 
   /** Sets the first elements of {@code target} to the keys of the listed groups. */
   public void readKeys(int[] groupIds, int count, ColumnVector[] target) {
-    if (runKeys.length > 0) {
+    if (uniqueKeys != null) { for (int column = 0; column < uniqueKeys.length; column++) { target[column] = selectors[column].selectRows(uniqueKeys[column], groupIds, 0, count); } } else if (runKeys.length > 0) {
       table.readKeys(groupIds, count, target);
     }
   }
 
   public long getMaxKeyBytes() {
-    return table.getMaxKeyBytes();
+    return uniqueKeys == null ? table.getMaxKeyBytes() : Arrays.stream(uniqueKeys).mapToLong(VectorRows::getMaxValueBytes).sum();
   }
 
   /** Lists the first row of each run and returns their number, or 0 if the runs are short. */
