@@ -27,12 +27,21 @@ public final class VectorRows {
   }
 
   /** Returns a bound on the size of one value of {@code vector}. */
-public static int getMaxValueBytes(ColumnVector vector) {
-if (vector.getLayout() != Layout.BYTES) { return vector.getLayout() == Layout.INT64 ? Long.BYTES : 2 * Long.BYTES; }
-if (vector instanceof DictionaryVector encoded) { return encoded.getDictionary().getMaxStringBytes(); }
-int length = 0; for (int row = 0; row < vector.getRowCount(); row++) { length = Math.max(length, ((BytesVector) vector).getLength(row)); } return length; }
+  public static int getMaxValueBytes(ColumnVector vector) {
+    if (vector.getLayout() != Layout.BYTES) {
+      return vector.getLayout() == Layout.INT64 ? Long.BYTES : 2 * Long.BYTES;
+    }
+    if (vector instanceof DictionaryVector encoded) {
+      return encoded.getDictionary().getMaxStringBytes();
+    }
+    int length = 0;
+    for (int row = 0; row < vector.getRowCount(); row++) {
+      length = Math.max(length, ((BytesVector) vector).getLength(row));
+    }
+    return length;
+  }
 
-/** Returns the shared array 0, 1, 2, ..., which nobody may modify. */
+  /** Returns the shared array 0, 1, 2, ..., which nobody may modify. */
   public static int[] getIdentity() {
     return IDENTITY;
   }

@@ -1,12 +1,12 @@
 package io.sluice.execution.aggregate;
 
-import io.sluice.columnar.ColumnVector;
-import java.util.Arrays;
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.ColumnVector;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
 import io.sluice.execution.state.StateArena;
 import io.sluice.runtime.memory.MemoryAccount;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -134,10 +134,18 @@ final class AggregateOperator implements MergingAggregation {
     hasWholeGroups = hasUniqueKeys;
   }
 
-  /** Like {@link #addInput}, for rows that are each the only one of their group. If they enter the table, they must be the only input, and stay valid until the end. */
+  /**
+   * Like {@link #addInput}, for rows that are each the only one of their group. If they enter the
+   * table, they must be the only input, and stay valid until the end.
+   */
   void addUniqueRows(Batch batch) {
     input = batch;
-    hasWholeGroups = true; if (!plan.convertsUniqueStates || plan.writesStates) { ColumnVector[] keys = new ColumnVector[plan.keyIndexes.length]; Arrays.setAll(keys, key -> batch.getColumn(plan.keyIndexes[key])); getTable().grouper.adoptUniqueKeys(keys, batch.getRowCount()); }
+    hasWholeGroups = true;
+    if (!plan.convertsUniqueStates || plan.writesStates) {
+      ColumnVector[] keys = new ColumnVector[plan.keyIndexes.length];
+      Arrays.setAll(keys, key -> batch.getColumn(plan.keyIndexes[key]));
+      getTable().grouper.adoptUniqueKeys(keys, batch.getRowCount());
+    }
   }
 
   @Override

@@ -196,7 +196,8 @@ public final class AggregationPlan implements OperatorFactory {
 
   private static boolean hasCheapResult(AggregateCall call) {
     return switch (AggregateFunction.getFunction(call.name()).getFamily()) {
-      case COUNT, SUM, EXTREMUM, SELECTION, BOOLEAN, BITWISE -> !AggregateCatalog.removesDuplicates(call);
+      case COUNT, SUM, EXTREMUM, SELECTION, BOOLEAN, BITWISE ->
+          !AggregateCatalog.removesDuplicates(call);
       default -> false;
     };
   }

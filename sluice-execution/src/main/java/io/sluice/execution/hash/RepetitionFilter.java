@@ -1,18 +1,18 @@
 package io.sluice.execution.hash;
 
-import java.util.Arrays;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.execution.state.GroupWords;
 import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
+import java.util.Arrays;
 
 /**
  * Proves for most keys of a sequence that they occur only once.
  *
  * <p>The hashes are logged in buckets, and each bucket is checked by itself, in two bytes for each
- * key, which fit in the cache. A word holds two Bloom filters: its low half has the hashes that were
- * seen, and its high half those that were seen again.
+ * key, which fit in the cache. A word holds two Bloom filters: its low half has the hashes that
+ * were seen, and its high half those that were seen again.
  */
 public final class RepetitionFilter {
   private static final int BUCKET_BITS = 4;
@@ -54,7 +54,9 @@ public final class RepetitionFilter {
     this.newSampleRows = arena.ensureBuffer(new int[0], Batch.MAX_ROW_COUNT);
   }
 
-  public int getKeyCount() { return keyCount; }
+  public int getKeyCount() {
+    return keyCount;
+  }
 
   /** Appends the keys of {@code batch} to the sequence, before {@link #markRepetitions}. */
   public void appendKeys(Batch batch, int[] keyIndexes) {
@@ -71,7 +73,9 @@ public final class RepetitionFilter {
       int position = bucketSizes[index]++;
       buckets[index].ensureLength(position + 1);
       buckets[index].setLong(position, (hash & ~INDEX_MASK) | (keyCount + row));
-      if ((hash & SAMPLE_MASK) == 0) { buffer[sampledCount++] = hash; }
+      if ((hash & SAMPLE_MASK) == 0) {
+        buffer[sampledCount++] = hash;
+      }
     }
     sample.addValues(buffer, sampledCount, newSampleRows);
     keyCount += rowCount;
@@ -86,20 +90,26 @@ public final class RepetitionFilter {
 
   /** Does a bounded part of the check, and returns whether it is complete. */
   public boolean markRepetitions() {
-    if (bucket == BUCKET_COUNT) { return true; }
+    if (bucket == BUCKET_COUNT) {
+      return true;
+    }
     int size = bucketSizes[bucket];
     int wordCount = size / KEYS_PER_WORD + 1;
     if (clearedCount < wordCount) {
       int end = Math.min(clearedCount + CLEARED_WORDS_PER_STEP, wordCount);
       words.ensureLength(end);
-      for (; clearedCount < end; clearedCount++) { words.setLong(clearedCount, 0); }
+      for (; clearedCount < end; clearedCount++) {
+        words.setLong(clearedCount, 0);
+      }
     } else if (addedCount < size) {
       addedCount += addEntries(loadEntries(addedCount), wordCount);
     } else if (testedCount < size) {
       testedCount += testEntries(loadEntries(testedCount), wordCount);
     } else {
       bucket++;
-      clearedCount = 0; addedCount = 0; testedCount = 0;
+      clearedCount = 0;
+      addedCount = 0;
+      testedCount = 0;
     }
     return false;
   }
@@ -139,7 +149,11 @@ public final class RepetitionFilter {
     return count;
   }
 
-  private static int getWordIndex(long entry, int wordCount) { return (int) (((entry >>> Integer.SIZE) * wordCount) >>> Integer.SIZE); }
+  private static int getWordIndex(long entry, int wordCount) {
+    return (int) (((entry >>> Integer.SIZE) * wordCount) >>> Integer.SIZE);
+  }
 
-  private static long getBits(long entry) { return (1L << ((entry >>> INDEX_BITS) & 31)) | (1L << ((entry >>> (INDEX_BITS + 5)) & 31)); }
+  private static long getBits(long entry) {
+    return (1L << ((entry >>> INDEX_BITS) & 31)) | (1L << ((entry >>> (INDEX_BITS + 5)) & 31));
+  }
 }

@@ -1,12 +1,6 @@
 package io.sluice.execution.join;
 
-import static io.sluice.execution.state.PagedLongs.PAGE_MASK;
-import static io.sluice.execution.state.PagedLongs.PAGE_SHIFT;
-
-import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.StateArena;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 
 /**
  * A hash table with linear probing. An entry is one long, with the row number plus one in its low
@@ -15,7 +9,6 @@ import java.lang.invoke.VarHandle;
  */
 final class HashedWordIndex implements WordIndex {
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
-  
 
   /** A table for up to this many rows is cheap enough to make sparser, which avoids collisions. */
   private static final int SPARSE_ROW_COUNT = 1 << 13;
@@ -24,14 +17,12 @@ final class HashedWordIndex implements WordIndex {
   private final int slotCount;
   private final int rowBits;
   private final long rowMask;
-  
 
   HashedWordIndex(int rowCount, boolean concurrent, StateArena arena) {
     this.entries = new PagedBits(arena, concurrent);
     this.slotCount = Math.max(2 * rowCount, 8 * Math.min(rowCount, SPARSE_ROW_COUNT)) + 1;
     this.rowBits = getRowBits(rowCount);
     this.rowMask = (1L << rowBits) - 1;
-    
   }
 
   /** Returns the number of words that a table of {@code rowCount} rows tells apart. */
@@ -45,8 +36,10 @@ final class HashedWordIndex implements WordIndex {
 
   @Override
   public void insertRows(long[] words, int count, int startRow, int[] replacedRows) {
-    for (int index = 0; index < count; index++) { replacedRows[index] = getHomeSlot(words[index]); }
-// These loads are independent, so their cache misses overlap. The next loop overwrites them.
+    for (int index = 0; index < count; index++) {
+      replacedRows[index] = getHomeSlot(words[index]);
+    }
+    // These loads are independent, so their cache misses overlap. The next loop overwrites them.
     for (int index = 0; index < count; index++) {
       replacedRows[index] = (int) entries.getWord(replacedRows[index]);
     }
@@ -78,8 +71,7 @@ final class HashedWordIndex implements WordIndex {
     // A loop that only loads has more cache misses in flight.
     for (int position = 0; position < probeCount; position++) {
       int slot = (int) (probes[position] >>> Integer.SIZE);
-      rows[(int) probes[position]] =
-          (int) (entries.getWord(slot) & rowMask) - 1;
+      rows[(int) probes[position]] = (int) (entries.getWord(slot) & rowMask) - 1;
     }
     int keptCount = 0;
     for (int position = 0; position < probeCount; position++) {

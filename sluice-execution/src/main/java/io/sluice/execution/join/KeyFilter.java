@@ -26,7 +26,8 @@ final class KeyFilter {
   /** A denser bitmap would reject hardly more than the bounds do. */
   private static final double MAX_BITMAP_DENSITY = 0.9;
 
-  private static final int HASHED_WORDS_PER_ROW = 16; private static final int BLOOM_ROWS_PER_WORD = 4;
+  private static final int HASHED_WORDS_PER_ROW = 16;
+  private static final int BLOOM_ROWS_PER_WORD = 4;
 
   /** Up to this size, a Bloom filter has one word for each row. */
   private static final int SPARSE_BLOOM_WORD_COUNT = 1 << 13;
@@ -40,7 +41,8 @@ final class KeyFilter {
   private final boolean acceptsNulls;
   private final boolean isBitmap;
 
-/** Whether few sparse integers each set the one bit of their hash, which is faster to test. */ private final boolean hashesBits;
+  /** Whether few sparse integers each set the one bit of their hash, which is faster to test. */
+  private final boolean hashesBits;
 
   /** 0 if there are only bounds. */
   private final int wordCount;
@@ -67,12 +69,20 @@ final class KeyFilter {
             < Math.max(
                 Math.min(MAX_SMALL_BITMAP_BITS, SMALL_BITMAP_BITS_PER_ROW * rowCount),
                 Math.min(MAX_BITMAP_BITS, BITMAP_BITS_PER_ROW * rowCount));
-    hashesBits = !isBitmap && rowCount <= SPARSE_BLOOM_WORD_COUNT && !bounds.equals(IntegerBounds.ALL); if (isBitmap && isUnique && rowCount > MAX_BITMAP_DENSITY * (double) bounds.getSpan()) {
+    hashesBits =
+        !isBitmap && rowCount <= SPARSE_BLOOM_WORD_COUNT && !bounds.equals(IntegerBounds.ALL);
+    if (isBitmap && isUnique && rowCount > MAX_BITMAP_DENSITY * (double) bounds.getSpan()) {
       wordCount = 0;
       return;
     } else if (isBitmap) {
       wordCount = (int) ((bounds.getSpan() + 1) / Long.SIZE) + 1;
-    } else if (hashesBits) { wordCount = (int) Math.min(Long.highestOneBit(HASHED_WORDS_PER_ROW * (rowCount + 1)), SPARSE_BLOOM_WORD_COUNT); } else if (rowCount <= MAX_BLOOM_ROW_COUNT) {
+    } else if (hashesBits) {
+      wordCount =
+          (int)
+              Math.min(
+                  Long.highestOneBit(HASHED_WORDS_PER_ROW * (rowCount + 1)),
+                  SPARSE_BLOOM_WORD_COUNT);
+    } else if (rowCount <= MAX_BLOOM_ROW_COUNT) {
       wordCount =
           (int)
               Math.max(
@@ -108,7 +118,8 @@ final class KeyFilter {
       }
     } else if (wordCount == 0) {
       Arrays.fill(rows, 0, rowCount, 0);
-    } else if (isBitmap || hashesBits) { computeBitIndexes(((Int64Vector) column).getValues(), rowCount, rows);
+    } else if (isBitmap || hashesBits) {
+      computeBitIndexes(((Int64Vector) column).getValues(), rowCount, rows);
       words.retainSetBits(rows, rowCount);
     } else if (column instanceof Int64Vector longs) {
       long[] values = longs.getValues();
@@ -135,8 +146,14 @@ final class KeyFilter {
 
   /** Bit 0 stands for all values out of bounds, and is never set. */
   private void computeBitIndexes(long[] values, int count, int[] bitIndexes) {
-    if (hashesBits) { int shift = Long.numberOfLeadingZeros((long) Long.SIZE * wordCount - 1);
-for (int row = 0; row < count; row++) { bitIndexes[row] = Math.max(1, (int) (values[row] * GOLDEN_RATIO >>> shift)); } return; } long min = bounds.min();
+    if (hashesBits) {
+      int shift = Long.numberOfLeadingZeros((long) Long.SIZE * wordCount - 1);
+      for (int row = 0; row < count; row++) {
+        bitIndexes[row] = Math.max(1, (int) ((values[row] * GOLDEN_RATIO) >>> shift));
+      }
+      return;
+    }
+    long min = bounds.min();
     long span = bounds.getSpan();
     for (int row = 0; row < count; row++) {
       long offset = values[row] - min;
@@ -153,7 +170,8 @@ for (int row = 0; row < count; row++) { bitIndexes[row] = Math.max(1, (int) (val
   private void addRows(ReadableColumn source, int start, int end) {
     int[] bitIndexes = new int[end - start];
     ColumnVector column = new RightColumns(source).gatherRange(start, end, bitIndexes).getColumn(0);
-    if (isBitmap || hashesBits) { Int64Vector longs = (Int64Vector) column.flattenInto(new Int64Vector());
+    if (isBitmap || hashesBits) {
+      Int64Vector longs = (Int64Vector) column.flattenInto(new Int64Vector());
       computeBitIndexes(longs.getValues(), bitIndexes.length, bitIndexes);
       for (int row = 0; longs.mayHaveNulls() && row < bitIndexes.length; row++) {
         bitIndexes[row] = longs.isNull(row) ? 0 : bitIndexes[row];

@@ -42,21 +42,33 @@ final class PagedBits {
         (_, end) -> {
           words.ensureLength(end);
           pages = words.getPages();
-        }); schedule.addParallelPhase(wordCount, PagedLongs.PAGE_LENGTH, (start, _) -> Arrays.fill(pages[start >>> pageShift], 0));
+        });
+    schedule.addParallelPhase(
+        wordCount,
+        PagedLongs.PAGE_LENGTH,
+        (start, _) -> Arrays.fill(pages[start >>> pageShift], 0));
   }
 
   long getWord(int wordIndex) {
     // The compiler moves this test out of a loop.
-return pages.length == 1 ? pages[0][wordIndex] : pages[wordIndex >>> pageShift][wordIndex & pageMask];
+    return pages.length == 1
+        ? pages[0][wordIndex]
+        : pages[wordIndex >>> pageShift][wordIndex & pageMask];
   }
 
-  
+  /**
+   * Replaces a word that was just read as {@code expected}, unless another thread has changed it.
+   */
+  boolean tryReplaceWord(int wordIndex, long expected, long word) {
+    if (!concurrent) {
+      setWord(wordIndex, word);
+      return true;
+    }
+    return WORDS.compareAndSet(
+        pages[wordIndex >>> pageShift], wordIndex & pageMask, expected, word);
+  }
 
-/** Replaces a word that was just read as {@code expected}, unless another thread has changed it. */
-boolean tryReplaceWord(int wordIndex, long expected, long word) { if (!concurrent) { setWord(wordIndex, word); return true; }
-return WORDS.compareAndSet(pages[wordIndex >>> pageShift], wordIndex & pageMask, expected, word); }
-
-/** Replaces a word that no other thread uses. */
+  /** Replaces a word that no other thread uses. */
   void setWord(int wordIndex, long word) {
     pages[wordIndex >>> pageShift][wordIndex & pageMask] = word;
   }

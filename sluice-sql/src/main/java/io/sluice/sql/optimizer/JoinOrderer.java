@@ -21,6 +21,9 @@ final class JoinOrderer {
   /** A semi join that keeps at most this share of a relation runs before the relation's joins. */
   private static final double SELECTIVE_SHARE = 0.5;
 
+  /** Tolerates the error in the estimate of a join on a foreign key. */
+  private static final double MAX_PRESERVED_GROWTH = 1.25;
+
   private final CardinalityEstimator estimator;
 
   JoinOrderer(CardinalityEstimator estimator) {
@@ -46,6 +49,13 @@ final class JoinOrderer {
     return rewritten;
   }
 
+  /**
+   * Moves left joins above the inner joins that read only their preserved input and add no rows.
+   */
+  LogicalPlan postponeLeftJoins(LogicalPlan plan) {
+    return liftLeftJoins(PlanRewriter.mapInputs(plan, this::postponeLeftJoins));
+  }
+
   LogicalPlan orderJoins(LogicalPlan plan) {
     if (!(plan instanceof Join join)) {
       return PlanRewriter.mapInputs(plan, this::orderJoins);
@@ -58,6 +68,23 @@ final class JoinOrderer {
     Plans.flattenJoins(join, JoinGraph.MAX_RELATION_COUNT, relations, conditions);
     relations.replaceAll(this::orderJoins);
     return new JoinEnumerator(new JoinGraph(relations, conditions, estimator)).createCheapestPlan();
+  }
+
+  private LogicalPlan liftLeftJoins(LogicalPlan plan) {
+    if (!(plan instanceof Join inner
+            && inner.type() == JoinType.INNER
+            && inner.left() instanceof Join outer
+            && outer.type() == JoinType.LEFT)
+        || Plans.readsAny(inner.condition(), Plans.getOutputSet(outer.right()))
+        || isVolatile(inner.condition())
+        || isVolatile(outer.condition())) {
+      return plan;
+    }
+    Join lowered = new Join(JoinType.INNER, outer.left(), inner.right(), inner.condition());
+    return estimator.estimateRowCount(lowered)
+            > MAX_PRESERVED_GROWTH * estimator.estimateRowCount(outer.left())
+        ? plan
+        : new Join(JoinType.LEFT, liftLeftJoins(lowered), outer.right(), outer.condition());
   }
 
   private Join chooseBuildInput(Join join) {

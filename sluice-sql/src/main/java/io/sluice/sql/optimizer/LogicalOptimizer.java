@@ -58,7 +58,8 @@ public final class LogicalOptimizer {
   private LogicalPlan optimizeJoins(LogicalPlan plan) {
     JoinOrderer orderer = new JoinOrderer(estimator);
     LogicalPlan optimized =
-        orderer.placeSemiJoins(ConditionalAggregation.convertToFilters(plan, allocator));
+        orderer.placeSemiJoins(
+            orderer.postponeLeftJoins(ConditionalAggregation.convertToFilters(plan, allocator)));
     optimized = EagerAggregation.aggregateEagerly(optimized, allocator, estimator);
     optimized = new SemiJoinReduction(estimator, allocator).reduceAggregates(optimized);
     return orderer.orderJoins(orderer.placeSemiJoins(optimized));

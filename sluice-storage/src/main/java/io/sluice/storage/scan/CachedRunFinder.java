@@ -49,15 +49,36 @@ final class CachedRunFinder {
   private record Visit(RunPinner pinner, GroupView view, SegmentRequest request) {}
 
   /** Segments of one key, which one thread pins without the lock that guards the finder. */
-static final class PinTask { private final List<Visit> visits; private final List<RowRun> runs = new ArrayList<>(); private int hitCount;
+  static final class PinTask {
+    private final List<Visit> visits;
+    private final List<RowRun> runs = new ArrayList<>();
+    private int hitCount;
 
-private PinTask(List<Visit> visits) { this.visits = visits; }
+    private PinTask(List<Visit> visits) {
+      this.visits = visits;
+    }
 
-void pinRuns(ScanConditions conditions) { hitCount = visits.size();
-visits.removeIf(visit -> visit.pinner().tryPinRun(visit.view(), visit.request(), run -> { conditions.narrowRun(run); if (run.getRowCount() > 0) { runs.add(run); } else { run.release(); } }));
-hitCount -= visits.size(); } }
+    void pinRuns(ScanConditions conditions) {
+      hitCount = visits.size();
+      visits.removeIf(visit ->
+          visit
+              .pinner()
+              .tryPinRun(
+                  visit.view(),
+                  visit.request(),
+                  run -> {
+                    conditions.narrowRun(run);
+                    if (run.getRowCount() > 0) {
+                      runs.add(run);
+                    } else {
+                      run.release();
+                    }
+                  }));
+      hitCount -= visits.size();
+    }
+  }
 
-/** By table id. */
+  /** By table id. */
   private final Map<Long, RunPinner> pinners;
 
   private final boolean isDescending;
@@ -97,7 +118,8 @@ hitCount -= visits.size(); } }
       for (Visit visit : takeVisits()) {
         if (visit.pinner().tryPinRun(visit.view(), visit.request(), runs::add)) {
           hitCount++;
-        } else { recordMissingSegment(visit);
+        } else {
+          recordMissingSegment(visit);
         }
       }
     }
@@ -109,12 +131,19 @@ hitCount -= visits.size(); } }
   }
 
   /** Takes the next segments, or returns null for a scan of few scopes, or in its last one. */
-@Nullable PinTask startPinTask() { return remainingScopes.size() > 1 && (!visits.isEmpty() || queueVisits()) ? new PinTask(takeVisits()) : null; }
+  @Nullable PinTask startPinTask() {
+    return remainingScopes.size() > 1 && (!visits.isEmpty() || queueVisits())
+        ? new PinTask(takeVisits())
+        : null;
+  }
 
-void finishPinTask(PinTask task, Deque<RowRun> runs) { runs.addAll(task.runs); hitCount += task.hitCount;
-task.visits.forEach(this::recordMissingSegment); }
+  void finishPinTask(PinTask task, Deque<RowRun> runs) {
+    runs.addAll(task.runs);
+    hitCount += task.hitCount;
+    task.visits.forEach(this::recordMissingSegment);
+  }
 
-void addCover(Cover cover) {
+  void addCover(Cover cover) {
     coversByManifest.put(cover.manifest().id(), cover);
     pendingCoverCount--;
   }
@@ -126,20 +155,30 @@ void addCover(Cover cover) {
     missCount = 0;
   }
 
-
   /** Coordinators prune only manifests, whose files may be in several groups. */
   private boolean mayMatchGroup(GroupView view) {
     RowGroupIndex index = view.getGroup().findIndex();
     return index == null || missListener.mayMatchFiles(index);
   }
 
-  
-  private List<Visit> takeVisits() { SegmentKey key = visits.element().request().key(); List<Visit> taken = new ArrayList<>();
-do { taken.add(visits.remove()); } while (taken.size() < MAX_RUNS_PER_CALL && !visits.isEmpty() && visits.element().request().key().equals(key)); return taken; }
+  private List<Visit> takeVisits() {
+    SegmentKey key = visits.element().request().key();
+    List<Visit> taken = new ArrayList<>();
+    do {
+      taken.add(visits.remove());
+    } while (taken.size() < MAX_RUNS_PER_CALL
+        && !visits.isEmpty()
+        && visits.element().request().key().equals(key));
+    return taken;
+  }
 
-private void recordMissingSegment(Visit visit) { if (mayMatchGroup(visit.view())) { recordMiss(visit.view()).requests().add(visit.request()); } }
+  private void recordMissingSegment(Visit visit) {
+    if (mayMatchGroup(visit.view())) {
+      recordMiss(visit.view()).requests().add(visit.request());
+    }
+  }
 
-private GroupMiss recordMiss(GroupView view) {
+  private GroupMiss recordMiss(GroupView view) {
 
     missCount++;
     return misses.computeIfAbsent(view, GroupMiss::new);

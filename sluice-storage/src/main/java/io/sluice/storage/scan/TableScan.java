@@ -173,12 +173,21 @@ public final class TableScan {
 
   /** Moves {@code cursor} to its next morsel. The columns of the previous one become invalid. */
   public Status advanceCursor(MorselCursor cursor) {
-    Status status; boolean hasQueuedTasks;
-for (CachedRunFinder.PinTask task = null; ; task.pinRuns(conditions)) {
-synchronized (this) {
-if (task != null) { finder.finishPinTask(task, cursor.nextRuns); }
-task = cursors.size() > 1 && needsRuns(cursor) ? finder.startPinTask() : null;
-if (task == null) { status = assignMorsel(cursor); hasQueuedTasks = !queuedTasks.isEmpty(); break; } } }
+    Status status;
+    boolean hasQueuedTasks;
+    for (CachedRunFinder.PinTask task = null; ; task.pinRuns(conditions)) {
+      synchronized (this) {
+        if (task != null) {
+          finder.finishPinTask(task, cursor.nextRuns);
+        }
+        task = cursors.size() > 1 && needsRuns(cursor) ? finder.startPinTask() : null;
+        if (task == null) {
+          status = assignMorsel(cursor);
+          hasQueuedTasks = !queuedTasks.isEmpty();
+          break;
+        }
+      }
+    }
     if (hasQueuedTasks) {
       startTasks();
     }
@@ -296,9 +305,15 @@ if (task == null) { status = assignMorsel(cursor); hasQueuedTasks = !queuedTasks
     }
   }
 
-  @GuardedBy("this") private boolean needsRuns(MorselCursor cursor) { return !isClosed && (cursor.run == null || cursor.run.getRowCount() == 0) && cursor.nextRuns.isEmpty() && readyRuns.isEmpty(); }
+  @GuardedBy("this")
+  private boolean needsRuns(MorselCursor cursor) {
+    return !isClosed
+        && (cursor.run == null || cursor.run.getRowCount() == 0)
+        && cursor.nextRuns.isEmpty()
+        && readyRuns.isEmpty();
+  }
 
-@GuardedBy("this")
+  @GuardedBy("this")
   private Status assignMorsel(MorselCursor cursor) {
     if (failure != null) {
       throw failure;

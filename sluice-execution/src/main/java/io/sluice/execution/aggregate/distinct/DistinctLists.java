@@ -3,7 +3,6 @@ package io.sluice.execution.aggregate.distinct;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
-import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
@@ -39,7 +38,9 @@ public final class DistinctLists {
   }
 
   /** Returns a bound on the encoded length of the values of {@code column}. */
-  static int getMaxValueLength(ColumnVector column) { return VectorRows.getMaxValueBytes(column) + (column.getLayout() == Layout.BYTES ? Integer.BYTES : 0);
+  static int getMaxValueLength(ColumnVector column) {
+    return VectorRows.getMaxValueBytes(column)
+        + (column.getLayout() == Layout.BYTES ? Integer.BYTES : 0);
   }
 
   /**

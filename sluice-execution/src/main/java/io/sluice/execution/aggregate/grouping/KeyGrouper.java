@@ -1,7 +1,5 @@
 package io.sluice.execution.aggregate.grouping;
 
-import org.jspecify.annotations.Nullable;
-import io.sluice.columnar.VectorRows;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int128Vector;
@@ -9,9 +7,11 @@ import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.RowRuns;
 import io.sluice.columnar.RowSelector;
+import io.sluice.columnar.VectorRows;
 import io.sluice.execution.hash.KeyTable;
 import io.sluice.execution.state.StateArena;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns rows to groups by their keys. If a batch consists of long runs of equal keys, as sorted
@@ -37,7 +37,8 @@ public final class KeyGrouper {
   private int[] ids = {};
   private int assignedGroupCount;
 
-/** If not null, the keys of all groups, and the table is empty. */ private ColumnVector @Nullable [] uniqueKeys;
+  /** If not null, the keys of all groups, and the table is empty. */
+  private ColumnVector @Nullable [] uniqueKeys;
 
   public KeyGrouper(Layout[] layouts, StateArena arena) {
     this.arena = arena;
@@ -48,7 +49,10 @@ public final class KeyGrouper {
   }
 
   public int getGroupCount() {
-    if (uniqueKeys != null) { return assignedGroupCount; } return runKeys.length == 0 ? 1 : table.getKeyCount();
+    if (uniqueKeys != null) {
+      return assignedGroupCount;
+    }
+    return runKeys.length == 0 ? 1 : table.getKeyCount();
   }
 
   /** Returns the groups of the last batch that {@link #assignGroups} completed. */
@@ -63,12 +67,21 @@ public final class KeyGrouper {
     return isAdded;
   }
 
-  /** Makes each row of {@code keys} a group. They are distinct, stay valid and are the only input. */
-public void adoptUniqueKeys(ColumnVector[] keys, int rowCount) { uniqueKeys = keys.clone(); assignedGroupCount = rowCount; groups.setGroupIds(VectorRows.getIdentity(), rowCount); }
+  /**
+   * Makes each row of {@code keys} a group. They are distinct, stay valid and are the only input.
+   */
+  public void adoptUniqueKeys(ColumnVector[] keys, int rowCount) {
+    uniqueKeys = keys.clone();
+    assignedGroupCount = rowCount;
+    groups.setGroupIds(VectorRows.getIdentity(), rowCount);
+  }
 
-/** Returns false after bounded work if the caller must repeat the call with the same rows. */
+  /** Returns false after bounded work if the caller must repeat the call with the same rows. */
   public boolean assignGroups(ColumnVector[] keys, int rowCount) {
-    if (uniqueKeys != null) { return true; } if (keys.length == 0) {
+    if (uniqueKeys != null) {
+      return true;
+    }
+    if (keys.length == 0) {
       groups.setSingleGroup(0, rowCount);
       return true;
     }
@@ -99,13 +112,19 @@ public void adoptUniqueKeys(ColumnVector[] keys, int rowCount) { uniqueKeys = ke
 
   /** Sets the first elements of {@code target} to the keys of the listed groups. */
   public void readKeys(int[] groupIds, int count, ColumnVector[] target) {
-    if (uniqueKeys != null) { for (int column = 0; column < uniqueKeys.length; column++) { target[column] = selectors[column].selectRows(uniqueKeys[column], groupIds, 0, count); } } else if (runKeys.length > 0) {
+    if (uniqueKeys != null) {
+      for (int column = 0; column < uniqueKeys.length; column++) {
+        target[column] = selectors[column].selectRows(uniqueKeys[column], groupIds, 0, count);
+      }
+    } else if (runKeys.length > 0) {
       table.readKeys(groupIds, count, target);
     }
   }
 
   public long getMaxKeyBytes() {
-    return uniqueKeys == null ? table.getMaxKeyBytes() : Arrays.stream(uniqueKeys).mapToLong(VectorRows::getMaxValueBytes).sum();
+    return uniqueKeys == null
+        ? table.getMaxKeyBytes()
+        : Arrays.stream(uniqueKeys).mapToLong(VectorRows::getMaxValueBytes).sum();
   }
 
   /** Lists the first row of each run and returns their number, or 0 if the runs are short. */
