@@ -145,10 +145,7 @@ class MemoryCapTest {
     MemoryAccount competitor = pool.createQueryMemory().createAccount();
     RecordedQuery query = cluster.startQuery("SELECT max(repeat(label, 99)) > '' FROM events", 1);
     cluster.runUntil(() -> pool.getQueryBytes() > 0);
-    long competitorBytes = POOL_BYTES - pool.getUsedBytes() - (128 << 10);
-    // Only a small reservation can take the last part of the pool.
-    competitor.reserve(competitorBytes - (1 << 20));
-    competitor.reserve(1 << 20);
+    competitor.reserve(POOL_BYTES - pool.getUsedBytes() - (128 << 10));
     cluster.getSimulation().runFor(Duration.ofSeconds(5));
     assertThat(query.getHandle().takeSnapshot().state()).isEqualTo("queued");
 

@@ -33,7 +33,9 @@ public final class MemoryPool {
   /** The share that small queries together may hold, however much the large ones have. */
   private static final double SMALL_QUERIES_SHARE = 0.04;
 
-  /** The share up to which queries may reserve {@link #LARGE_VALUE_BYTES} or more at once. */
+  /**
+   * The share up to which admitted queries may reserve {@link #LARGE_VALUE_BYTES} or more at once.
+   */
   private static final double LARGE_VALUE_LIMIT = 0.95;
 
   private static final long LARGE_VALUE_BYTES = 2 << 20;
@@ -254,7 +256,9 @@ public final class MemoryPool {
   private long computeLimit(QueryMemory query, long bytes, ReservationKind kind) {
     return switch (kind) {
       case REQUIRED ->
-          bytes < LARGE_VALUE_BYTES ? capacityBytes : computeQueryShare(LARGE_VALUE_LIMIT);
+          bytes < LARGE_VALUE_BYTES || !query.hasMinimum()
+              ? capacityBytes
+              : computeQueryShare(LARGE_VALUE_LIMIT);
       case DEFERRABLE -> computeDeferrableLimit(query, bytes);
       case SPILLABLE -> {
         long targetBytes = query.getGrantedBytes() + bytes;

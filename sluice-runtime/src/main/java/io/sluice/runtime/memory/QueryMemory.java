@@ -27,6 +27,7 @@ public final class QueryMemory {
           .thenComparingLong(account -> -account.getGrantedBytes());
 
   private final MemoryPool pool;
+  private final boolean hasMinimum;
   private final long limitBytes;
   private final @Nullable MemoryQuota quota;
 
@@ -48,6 +49,7 @@ public final class QueryMemory {
     this.quota = quota;
     this.pool = pool;
     this.minimumBytes = minimumBytes;
+    this.hasMinimum = minimumBytes > 0;
     this.grantedBytes = minimumBytes;
     this.limitBytes = limitBytes;
   }
@@ -100,6 +102,11 @@ public final class QueryMemory {
             .filter(account -> !account.isLastResort())
             .mapToLong(MemoryAccount::getGrantedBytes)
             .sum();
+  }
+
+  /** Returns false for a node's services, which are not admitted. */
+  boolean hasMinimum() {
+    return hasMinimum;
   }
 
   long getGrantedBytes() {

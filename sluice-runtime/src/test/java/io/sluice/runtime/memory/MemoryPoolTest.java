@@ -30,7 +30,7 @@ class MemoryPoolTest {
 
   @Test
   void largeValuesLeaveRoomToAdmitSmallQueries() {
-    MemoryAccount values = pool.createQueryMemory().createAccount();
+    MemoryAccount values = pool.tryAdmitQuery(MEBIBYTE, Long.MAX_VALUE).createAccount();
     values.reserve(93 * MEBIBYTE);
 
     assertThatThrownBy(() -> values.reserve(4 * MEBIBYTE)).isInstanceOf(QueryException.class);
@@ -145,10 +145,7 @@ class MemoryPoolTest {
     assertThat(pool.getPagePool().acquireLongs()).isSameAs(page);
     pool.getPagePool().releasePage(page);
     assertThat(pool.getUsedBytes()).isEqualTo(PagePool.PAGE_BYTES);
-    MemoryAccount account = pool.createQueryMemory().createAccount();
-    while (account.getReservedBytes() < pool.getCapacityBytes()) {
-      account.reserve(MEBIBYTE);
-    }
+    pool.createQueryMemory().createAccount().reserve(pool.getCapacityBytes());
     assertThat(pool.getUsedBytes()).isEqualTo(pool.getCapacityBytes());
   }
 
