@@ -33,14 +33,6 @@ final class AggregateOperator implements MergingAggregation {
   /** Partitions that are still too large at this level consist of single huge groups. */
   private static final int MAX_SPILL_LEVEL = 8;
 
-  /**
-   * Clearing and emitting one call's state of an empty group costs as much as looking up this many
-   * rows.
-   */
-  private static final int MIN_ROWS_PER_STATE = 2;
-
-  private static final int MAX_STATE_BYTES = 2 * Long.BYTES;
-
   private final AggregationPlan plan;
   private final OperatorContext context;
   private final int level;
@@ -183,13 +175,9 @@ final class AggregateOperator implements MergingAggregation {
   }
 
   private void tryUseCodesAsGroups(Batch firstBatch) {
-    // A short batch suggests that an operator below has dropped rows.
-    long rowCount = context.getExpectedRowCount() * firstBatch.getRowCount() / Batch.MAX_ROW_COUNT;
-    long maxGroupCount =
-        Math.min(
-            rowCount / ((long) MIN_ROWS_PER_STATE * plan.specs.length),
-            arena.getMaxArrayBytes() / MAX_STATE_BYTES / plan.specs.length);
-    if (!hasWholeGroups && getTable().tryAddAllGroups(firstBatch, (int) maxGroupCount)) {
+    if (!hasWholeGroups
+        && getTable()
+            .tryAddAllGroups(firstBatch, context.getExpectedRowCount(), Integer.MAX_VALUE)) {
       emptyGroupFilter =
           new EmptyGroupFilter(
               plan.rowCountIndex,

@@ -108,11 +108,7 @@ public final class AggregationPlan implements OperatorFactory {
             .equals(List.of("count"));
     this.readsStates = readsStates;
     this.writesStates = writesStates;
-    int countCall = calls.indexOf(AggregateCall.createPlain("count", DataType.BIGINT));
-    this.rowCountIndex =
-        countCall >= 0 && convertsUniqueStates && !readsStates && !writesStates
-            ? keyTypes.size() + countCall
-            : -1;
+
     this.resultTypes = calls.stream().map(AggregateCall::type).toList();
     this.specs = new AggregateSpec[calls.size()];
     this.distinctCalls = new boolean[calls.size()];
@@ -139,6 +135,12 @@ public final class AggregationPlan implements OperatorFactory {
     }
     spilledStateIndexes[specs.length] = stateTypes.size();
     this.partialColumnCount = partialStateIndex;
+    int countCall = calls.indexOf(AggregateCall.createPlain("count", DataType.BIGINT));
+    if (countCall < 0 || !convertsUniqueStates || readsStates || writesStates != isPartial) {
+      this.rowCountIndex = -1;
+    } else {
+      this.rowCountIndex = isPartial ? partialStateIndexes[countCall] : keyTypes.size() + countCall;
+    }
     this.stateRowTypes = List.copyOf(stateTypes);
     this.distinctInputs =
         distinctCallIndexes.entrySet().stream()

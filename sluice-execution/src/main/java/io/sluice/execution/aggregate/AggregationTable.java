@@ -22,6 +22,14 @@ import org.jspecify.annotations.Nullable;
  * repeats the call with the same batch. A batch that is read stays valid until the next call.
  */
 abstract sealed class AggregationTable permits CompleteTable, PartialTable {
+  /**
+   * Clearing and emitting one call's state of an empty group costs as much as looking up this many
+   * rows.
+   */
+  private static final int MIN_ROWS_PER_STATE = 2;
+
+  private static final int MAX_STATE_BYTES = 2 * Long.BYTES;
+
   final AggregationPlan plan;
   final StateArena arena;
   final KeyGrouper grouper;
@@ -59,8 +67,14 @@ abstract sealed class AggregationTable permits CompleteTable, PartialTable {
   /**
    * Before the first batch, tries to create a group for each possible key; see {@link KeyGrouper}.
    */
-  final boolean tryAddAllGroups(Batch batch, int maxGroupCount) {
-    return grouper.tryAddAllGroups(loadKeys(batch, plan.keyIndexes), maxGroupCount);
+  final boolean tryAddAllGroups(Batch batch, long expectedRowCount, int maxGroupCount) {
+    // A short batch suggests that an operator below has dropped rows.
+    long rowCount = expectedRowCount * batch.getRowCount() / Batch.MAX_ROW_COUNT;
+    long stateCount =
+        Math.min(rowCount / MIN_ROWS_PER_STATE, arena.getMaxArrayBytes() / MAX_STATE_BYTES);
+    return grouper.tryAddAllGroups(
+        loadKeys(batch, plan.keyIndexes),
+        (int) Math.min(maxGroupCount, stateCount / plan.specs.length));
   }
 
   /** Groups the rows of {@code batch} by the columns that {@code keyIndexes} starts with. */

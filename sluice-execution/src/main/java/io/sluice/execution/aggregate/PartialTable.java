@@ -33,6 +33,7 @@ final class PartialTable extends AggregationTable {
   private final BytesVector[] lists;
 
   private boolean isComplete;
+  private boolean hasEmptyGroups;
 
   /**
    * As the argument of {@link #addTable}: the groups that are merged, and the states of the next.
@@ -61,6 +62,16 @@ final class PartialTable extends AggregationTable {
     memory.releaseAll();
   }
 
+  /** Before the first batch, lets codes be the group ids if that pays. */
+  void tryUseCodesAsGroups(Batch batch, long expectedRowCount, int maxGroupCount) {
+    hasEmptyGroups =
+        plan.rowCountIndex >= 0 && tryAddAllGroups(batch, expectedRowCount, maxGroupCount);
+  }
+
+  boolean hasEmptyGroups() {
+    return hasEmptyGroups;
+  }
+
   boolean isCheapToMerge() {
     return getGroupCount() <= MAX_MERGED_GROUP_COUNT && !hasLoggedValues() && !arena.isExhausted();
   }
@@ -70,6 +81,7 @@ final class PartialTable extends AggregationTable {
    * was left. The bitmaps that cannot be merged remain in {@code other}.
    */
   boolean addTable(PartialTable other) {
+    hasEmptyGroups |= other.hasEmptyGroups;
     int startGroup = other.mergedGroupCount;
     if (startGroup == other.getGroupCount()) {
       return true;

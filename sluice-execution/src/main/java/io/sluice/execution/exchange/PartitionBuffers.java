@@ -4,6 +4,7 @@ import io.sluice.columnar.Batch;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.columnar.VectorRows;
 import io.sluice.execution.spill.RowGrouper;
 import io.sluice.plan.Distribution;
 import io.sluice.runtime.memory.MemoryAccount;
@@ -66,6 +67,7 @@ final class PartitionBuffers {
     hasUniqueKeys = batch.hasUniqueKeys();
     Batch rows = batch;
     if (!hasUniqueKeys
+        && builders.length > 1
         && definition.distinctValues() instanceof Distribution.DistinctValues layout) {
       for (int listIndex : layout.lists().keySet()) {
         SCRATCH
@@ -75,7 +77,7 @@ final class PartitionBuffers {
       }
       rows = ListSplitter.removeLists(batch, layout);
     }
-    if (builders.length == 1 || definition.keyIndexes().length == 0) {
+    if (definition.keyIndexes().length == 0) {
       prepareBuilder(nextPartition, rows.getRowCount()).appendBatch(rows);
       nextPartition = (nextPartition + 1) % builders.length;
     } else {
@@ -128,6 +130,10 @@ final class PartitionBuffers {
 
   private void scatterRows(Batch batch) {
     int rowCount = batch.getRowCount();
+    if (builders.length == 1) {
+      prepareBuilder(0, rowCount).appendRows(batch, VectorRows.getIdentity(), 0, rowCount);
+      return;
+    }
     long[] hashes = SCRATCH.get().hashes();
     RowGrouper grouper = SCRATCH.get().grouper();
     grouper.setPartitionCount(builders.length);

@@ -68,6 +68,10 @@ final class AggregationRunner {
     for (int partition = 0; partition < partitionCount; partition++) {
       states.addAll(runStep(AggregateStep.PARTIAL, selectShare(input, partition, partitionCount)));
     }
+    return runFinal(states);
+  }
+
+  List<List<Value>> runFinal(List<Batch> states) {
     return listRows(runStep(AggregateStep.FINAL, states));
   }
 

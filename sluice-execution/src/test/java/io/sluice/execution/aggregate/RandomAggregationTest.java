@@ -88,8 +88,7 @@ final class RandomAggregationTest {
     List<List<Value>> expected = ReferenceAggregates.aggregateRows(rows, keyIndexes, mergeable);
     assertSameRows(runner.runInTwoSteps(batches, 3), expected);
     List<Batch> states = runner.runPartialStage(batches, random.nextInt(1, 6));
-    assertSameRows(
-        AggregationRunner.listRows(runner.runStep(AggregateStep.FINAL, states)), expected);
+    assertSameRows(runner.runFinal(states), expected);
   }
 
   @ParameterizedTest
@@ -274,10 +273,12 @@ final class RandomAggregationTest {
             AggregateCall.createPlain("count", DataType.BIGINT));
     for (List<AggregateCall> calls : List.of(distinctCalls, plainCalls)) {
       for (List<Integer> keyIndexes : List.of(List.of(SMALL_KEY), List.of(SMALL_KEY, WIDE_KEY))) {
-        assertSameRows(
-            new AggregationRunner(types, keyIndexes, calls).runSingle(batches),
+        AggregationRunner runner = new AggregationRunner(types, keyIndexes, calls);
+        List<List<Value>> expected =
             ReferenceAggregates.aggregateRows(
-                AggregationRunner.listRows(batches), keyIndexes, calls));
+                AggregationRunner.listRows(batches), keyIndexes, calls);
+        assertSameRows(runner.runSingle(batches), expected);
+        assertSameRows(runner.runFinal(runner.runPartialStage(batches, 3)), expected);
       }
     }
   }
@@ -344,7 +345,7 @@ final class RandomAggregationTest {
 
     assertThat(states).allMatch(batch -> batch.hasUniqueKeys() == expectsCounts);
     assertSameRows(
-        AggregationRunner.listRows(runner.runStep(AggregateStep.FINAL, states)),
+        runner.runFinal(states),
         ReferenceAggregates.aggregateRows(AggregationRunner.listRows(batches), keyIndexes, calls));
   }
 
