@@ -60,3 +60,8 @@ About 125 statements were compared with PostgreSQL 18, on one and three partitio
 
 `SELECT city FROM cities WHERE ... UNION ALL SELECT 'default' LIMIT 1` returned the default in 121 of 5,000 runs with three partitions, and so passed its test nearly always.
 The union's order counted as guaranteed only if every branch had one. A branch without sort keys now does not count. The cost is a sort by branch, also of a large export below a header row.
+
+## A limit without an order in a WITH query
+
+Its references must keep the same rows, so equal limits are evaluated once. That comparison ran after derived columns and decorrelation, and either can change one
+reference: 3 of 9 probing statements scanned the table twice. We saw no wrong row in 160 runs on small tables. Such limits are now shared before any rewrite.

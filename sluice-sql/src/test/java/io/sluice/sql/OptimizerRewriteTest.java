@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Pins the effect of each rewrite as an outline of the plan, in which {@code t[2]} is a scan with
@@ -110,6 +111,16 @@ class OptimizerRewriteTest {
         .flatMap(PlanNode.Aggregate::calls)
         .map(each -> each.filter() != null)
         .containsExactly(expectsFilter);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT x.a::json ->> 'key' FROM few x JOIN few y USING (k)",
+        "SELECT (SELECT max(y.k) FROM few y WHERE y.k < x.k) FROM few x"
+      })
+  void evaluatesAnUnorderedLimitOnceForAllReferences(String sql) {
+    assertThat(planQuery("WITH few AS (SELECT * FROM dims LIMIT 5) " + sql).listScans()).hasSize(1);
   }
 
   @Test

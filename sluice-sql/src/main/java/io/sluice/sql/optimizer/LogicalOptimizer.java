@@ -30,6 +30,16 @@ public final class LogicalOptimizer {
     LogicalPlan plan =
         TieBreaking.chooseTieBreakers(RowOrdering.makeOrdersExplicit(query), query.outputs());
     plan = ExactCountSubstitution.substituteCounts(plan, estimator);
+    // Any later rewrite could make two references to a WITH query differ, and so keep other rows.
+    plan =
+        SubplanSharing.shareSubplans(
+            plan,
+            node ->
+                node instanceof LogicalPlan.Limit
+                    && Plans.hasUnorderedLimit(node)
+                    && !Plans.isCorrelated(node),
+            allocator,
+            this::decorrelatePlan);
     if (appliesRewrites) {
       plan = JoinKeyAliasing.aliasKeys(plan, catalog, derivedColumnAdmission);
       plan =
@@ -39,6 +49,10 @@ public final class LogicalOptimizer {
       plan = PercentileSharing.sharePercentiles(plan, allocator);
       plan = RankPinning.pinRanks(plan, query.constantReader());
     }
+    return decorrelatePlan(plan);
+  }
+
+  private LogicalPlan decorrelatePlan(LogicalPlan plan) {
     return optimizeDecorrelated(
         new Decorrelator(allocator, new Reevaluation(allocator, this::optimizeDecorrelated))
             .decorrelatePlan(plan));
