@@ -78,7 +78,7 @@ public final class CompiledExpression {
     return evaluators;
   }
 
-  Expression getSource() {
+  public Expression getSource() {
     return source;
   }
 

@@ -30,7 +30,8 @@ public final class JoinFactory implements OperatorFactory {
   final int[] outputIndexes;
   final @Nullable JoinExpression condition;
   final List<RangeBound> rangeBounds;
-  final List<JoinAlternative> alternatives;
+  final List<RangeBound> periodBounds;
+final List<JoinAlternative> alternatives;
   final List<RuntimeFilter> runtimeFilters;
 
   /** The positions among the right columns of those in the output, in ascending order. */
@@ -64,7 +65,8 @@ public final class JoinFactory implements OperatorFactory {
         node.condition() == null || !keys.isEmpty()
             ? List.of()
             : RangeBound.findBounds(node.condition(), leftTypes.size());
-    alternatives = JoinAlternative.findAlternatives(node);
+    periodBounds = node.condition() == null || keys.isEmpty() ? List.of() : PeriodMatcher.findPeriodBounds(node.condition(), leftTypes.size());
+alternatives = JoinAlternative.findAlternatives(node);
     runtimeFilters = node.runtimeFilters();
     rightOutputIndexes =
         Arrays.stream(outputIndexes)

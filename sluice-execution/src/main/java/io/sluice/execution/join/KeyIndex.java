@@ -142,7 +142,10 @@ final class KeyIndex implements JoinIndex {
     return keyCollisions;
   }
 
-  /** Returns whether the rows that {@link #findRows} writes have the requested keys. */
+  /** Returns the row after {@code row} in its chain, or {@link WordIndex#NO_ROW}. */
+int getNextRow(int row) { return nextRows.getInt(row); }
+
+/** Returns whether the rows that {@link #findRows} writes have the requested keys. */
   boolean isExact() {
     return encoder.isExact();
   }
