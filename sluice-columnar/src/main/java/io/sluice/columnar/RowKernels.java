@@ -141,6 +141,12 @@ public final class RowKernels {
     return row;
   }
 
+  /** Returns the first row after {@code start} that has another word, or {@code rowCount}. */
+  public static int findRunEnd(long[] words, int start, int rowCount) {
+    int mismatch = Arrays.mismatch(words, start, rowCount - 1, words, start + 1, rowCount);
+    return mismatch < 0 ? rowCount : start + mismatch + 1;
+  }
+
   /** Returns the number of rows that have {@code value}. */
   public static int countEqualRows(int[] values, int rowCount, int value) {
     int count = 0;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * session determines its user. Only that column is looked up, by its codes. The others are stored
  * by id and verified for every row.
  */
-final class DependentKeys {
+final class DependentKeys implements ProvisionalKeys {
   /** A smaller dictionary is rather a category than an identifier. */
   private static final int MIN_ENTRY_COUNT = 256;
 
@@ -103,17 +103,18 @@ final class DependentKeys {
                 (double) MAX_CACHED_COMBINATIONS_PER_CODE * entryCount);
   }
 
-  int getKeyCount() {
+  @Override
+  public int getKeyCount() {
     return determinants.getKeyCount();
   }
 
-  /** Returns whether a row has contradicted the assumption. The stored keys remain valid. */
-  boolean isViolated() {
+  @Override
+  public boolean isViolated() {
     return violated;
   }
 
-  /** As {@link KeyTable#insertKeys}, but also returns false if the rows violate the assumption. */
-  boolean insertKeys(ColumnVector[] keys, int rowCount, int[] ids) {
+  @Override
+  public boolean insertKeys(ColumnVector[] keys, int rowCount, int[] ids) {
     for (Dependent dependent : dependents) {
       if (!dependent.column.acceptsDictionary(
           KeyColumn.findDistinctDictionary(keys[dependent.keyIndex]))) {
@@ -142,7 +143,8 @@ final class DependentKeys {
     return !violated;
   }
 
-  void readKeys(int[] ids, int count, ColumnVector[] target) {
+  @Override
+  public void readKeys(int[] ids, int count, ColumnVector[] target) {
     determinants.readKeys(ids, count, determinantColumn);
     target[determinantIndex] = determinantColumn[0];
     for (Dependent dependent : dependents) {
@@ -150,7 +152,8 @@ final class DependentKeys {
     }
   }
 
-  long getMaxKeyBytes() {
+  @Override
+  public long getMaxKeyBytes() {
     long byteCount = determinants.getMaxKeyBytes();
     for (Dependent dependent : dependents) {
       byteCount += dependent.column.getMaxKeyBytes();

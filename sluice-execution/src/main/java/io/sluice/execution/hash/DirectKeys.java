@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
  * Keys whose id is their position in the product of the columns' dictionaries. No row is looked up,
  * and in exchange every combination has an id, whether or not it occurs.
  */
-final class DirectKeys {
+final class DirectKeys implements ProvisionalKeys {
   private final Dictionary[] dictionaries;
   private final DictionaryVector[] outputs;
   private final int keyCount;
+  private boolean violated;
 
   private DirectKeys(Dictionary[] dictionaries, int keyCount) {
     this.dictionaries = dictionaries;
@@ -40,22 +41,38 @@ final class DirectKeys {
     return new DirectKeys(dictionaries, (int) keyCount);
   }
 
-  int getKeyCount() {
+  @Override
+  public int getKeyCount() {
     return keyCount;
   }
 
-  boolean matchesDictionaries(@Nullable Dictionary[] others) {
-    return Arrays.equals(dictionaries, others);
+  @Override
+  public boolean isViolated() {
+    return violated;
   }
 
-  void computeIds(ColumnVector[] keys, int rowCount, int[] ids) {
+  @Override
+  public long getMaxKeyBytes() {
+    return (long) Integer.BYTES * dictionaries.length;
+  }
+
+  @Override
+  public boolean insertKeys(ColumnVector[] keys, int rowCount, int[] ids) {
+    for (int column = 0; column < dictionaries.length; column++) {
+      violated |= KeyColumn.findDistinctDictionary(keys[column]) != dictionaries[column];
+    }
+    if (violated) {
+      return false;
+    }
     System.arraycopy(((DictionaryVector) keys[0]).getCodes(), 0, ids, 0, rowCount);
     for (int column = 1; column < dictionaries.length; column++) {
       CodeRange.coverDictionary(dictionaries[column]).combineOffsets(keys[column], rowCount, ids);
     }
+    return true;
   }
 
-  void readKeys(int[] ids, int count, ColumnVector[] target) {
+  @Override
+  public void readKeys(int[] ids, int count, ColumnVector[] target) {
     int[] quotients = outputs[0].resetRows(dictionaries[0], count);
     System.arraycopy(ids, 0, quotients, 0, count);
     for (int column = dictionaries.length - 1; column > 0; column--) {

@@ -43,14 +43,10 @@ public final class KeyTable {
   /** For each column, the dictionary that all batches have had, or null. */
   private final @Nullable Dictionary[] dictionaries;
 
-  /** Holds all keys for as long as one of their columns determines the others. */
-  private @Nullable DependentKeys dependentKeys;
-
-  /** Holds all keys, if the caller has permitted that, for as long as the dictionaries last. */
-  private @Nullable DirectKeys directKeys;
+  /** Holds all keys for as long as its assumption does. */
+  private @Nullable ProvisionalKeys provisionalKeys;
 
   private boolean hasInput;
-  private boolean dependencyTried;
 
   private int keyCount;
   private int lastAddedCount;
@@ -82,9 +78,9 @@ public final class KeyTable {
    * of {@code keys}, if there are at most {@code maxKeyCount}. Rows then need no lookup.
    */
   public boolean tryAddAllKeys(ColumnVector[] keys, int maxKeyCount) {
-    directKeys = DirectKeys.tryCreate(keys, layouts.length, maxKeyCount);
-    keyCount = directKeys == null ? 0 : directKeys.getKeyCount();
-    return directKeys != null;
+    provisionalKeys = DirectKeys.tryCreate(keys, layouts.length, maxKeyCount);
+    keyCount = provisionalKeys == null ? 0 : provisionalKeys.getKeyCount();
+    return provisionalKeys != null;
   }
 
   /**
@@ -92,22 +88,12 @@ public final class KeyTable {
    * a bounded amount of preparatory work; the caller then repeats the call with the same rows.
    */
   public boolean insertKeys(ColumnVector[] keys, int rowCount, int[] ids) {
+    if (!hasInput && provisionalKeys == null) {
+      provisionalKeys = chooseProvisionalKeys(keys, rowCount);
+    }
     trackDictionaries(keys);
-    if (directKeys != null) {
-      if (directKeys.matchesDictionaries(dictionaries)) {
-        directKeys.computeIds(keys, rowCount, ids);
-        return true;
-      }
-      directKeys = hashDeferredKeys() ? null : directKeys;
-      return false;
-    }
-    if (dependentKeys != null) {
-      return insertDependentKeys(dependentKeys, keys, rowCount, ids);
-    }
-    if (keyCount == 0 && !dependencyTried && DependentKeys.isPromising(keys, layouts.length)) {
-      dependencyTried = true;
-      dependentKeys = new DependentKeys(layouts, keys, arena);
-      return false;
+    if (provisionalKeys != null) {
+      return insertProvisionalKeys(provisionalKeys, keys, rowCount, ids);
     }
     if (!prepareHashedKeys() || !prepareCache(keys, rowCount)) {
       return false;
@@ -135,16 +121,13 @@ public final class KeyTable {
    * valid until the next call of any method.
    */
   public void readKeys(int[] ids, int count, ColumnVector[] target) {
-    if (directKeys != null) {
-      directKeys.readKeys(ids, count, target);
-      return;
-    }
+
     if (retiredKeys != null) {
       retiredKeys.readKeys(ids, count, target);
       return;
     }
-    if (dependentKeys != null) {
-      dependentKeys.readKeys(ids, count, target);
+    if (provisionalKeys != null) {
+      provisionalKeys.readKeys(ids, count, target);
       return;
     }
     if (!deferring) {
@@ -161,21 +144,31 @@ public final class KeyTable {
 
   /** Returns a bound on the bytes that {@link #readKeys} copies for one key. */
   public long getMaxKeyBytes() {
-    if (dependentKeys != null) {
-      return dependentKeys.getMaxKeyBytes();
+    if (provisionalKeys != null) {
+      return provisionalKeys.getMaxKeyBytes();
     }
     return hashedKeys == null ? (long) Long.BYTES * layouts.length : hashedKeys.getMaxKeyBytes();
   }
 
-  private boolean insertDependentKeys(
-      DependentKeys table, ColumnVector[] keys, int rowCount, int[] ids) {
+  private @Nullable ProvisionalKeys chooseProvisionalKeys(ColumnVector[] keys, int rowCount) {
+    if (layouts.length == 2
+        && RunKeys.tryCreate(keys, rowCount, arena) instanceof RunKeys runKeys) {
+      return runKeys;
+    }
+    return DependentKeys.isPromising(keys, layouts.length)
+        ? new DependentKeys(layouts, keys, arena)
+        : null;
+  }
+
+  private boolean insertProvisionalKeys(
+      ProvisionalKeys table, ColumnVector[] keys, int rowCount, int[] ids) {
     if (table.isViolated()) {
-      dependentKeys = hashDeferredKeys() ? null : table;
+      provisionalKeys = hashDeferredKeys() ? null : table;
       return false;
     }
     boolean inserted = table.insertKeys(keys, rowCount, ids);
     if (keyCount == 0 && table.isViolated()) {
-      dependentKeys = null;
+      provisionalKeys = null;
     } else {
       keyCount = table.getKeyCount();
     }

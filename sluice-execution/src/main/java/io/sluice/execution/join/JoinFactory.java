@@ -31,7 +31,7 @@ public final class JoinFactory implements OperatorFactory {
   final @Nullable JoinExpression condition;
   final List<RangeBound> rangeBounds;
   final List<RangeBound> periodBounds;
-final List<JoinAlternative> alternatives;
+  final List<JoinAlternative> alternatives;
   final List<RuntimeFilter> runtimeFilters;
 
   /** The positions among the right columns of those in the output, in ascending order. */
@@ -65,8 +65,11 @@ final List<JoinAlternative> alternatives;
         node.condition() == null || !keys.isEmpty()
             ? List.of()
             : RangeBound.findBounds(node.condition(), leftTypes.size());
-    periodBounds = node.condition() == null || keys.isEmpty() ? List.of() : PeriodMatcher.findPeriodBounds(node.condition(), leftTypes.size());
-alternatives = JoinAlternative.findAlternatives(node);
+    periodBounds =
+        node.condition() == null || keys.isEmpty()
+            ? List.of()
+            : PeriodMatcher.findPeriodBounds(node.condition(), leftTypes.size());
+    alternatives = JoinAlternative.findAlternatives(node);
     runtimeFilters = node.runtimeFilters();
     rightOutputIndexes =
         Arrays.stream(outputIndexes)

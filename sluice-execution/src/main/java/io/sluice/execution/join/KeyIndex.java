@@ -143,9 +143,11 @@ final class KeyIndex implements JoinIndex {
   }
 
   /** Returns the row after {@code row} in its chain, or {@link WordIndex#NO_ROW}. */
-int getNextRow(int row) { return nextRows.getInt(row); }
+  int getNextRow(int row) {
+    return nextRows.getInt(row);
+  }
 
-/** Returns whether the rows that {@link #findRows} writes have the requested keys. */
+  /** Returns whether the rows that {@link #findRows} writes have the requested keys. */
   boolean isExact() {
     return encoder.isExact();
   }

@@ -1,19 +1,22 @@
 package io.sluice.execution.join;
 
-import io.sluice.columnar.RowKernels;
-import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Batch;
-import io.sluice.plan.Expressions;
-import java.util.List;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.VectorRows;
+import io.sluice.function.kernel.Bounds;
 import io.sluice.plan.Expression;
-import java.util.BitSet;
+import io.sluice.plan.Expressions;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
- * Resolves the chains of a small table of periods, such as prices with their validity, once for many
- * left rows. The condition only compares one left column with right columns, so between two adjacent
- * values of those it is constant for each right row. A batch of sorted times usually lies in such a gap.
+ * Resolves the chains of a small table of periods, such as prices with their validity, once for
+ * many left rows. The condition only compares one left column with right columns, so between two
+ * adjacent values of those it is constant for each right row. A batch of sorted times usually lies
+ * in such a gap.
  */
 final class PeriodMatcher {
   private static final int MAX_TABLE_ROW_COUNT = 512;
@@ -24,7 +27,10 @@ final class PeriodMatcher {
   private final int tableRowCount;
   private final RightColumns limitColumns;
 
-  /** Within the gap: by the first row of a chain plus one, the chain's only match or {@link WordIndex#NO_ROW}. */
+  /**
+   * Within the gap: by the first row of a chain plus one, the chain's only match or {@link
+   * WordIndex#NO_ROW}.
+   */
   private final int[] matchesByChain;
 
   /** The exclusive ends of the gap, which is at first empty. */
@@ -39,43 +45,72 @@ final class PeriodMatcher {
     this.filter = filter;
     this.tableRowCount = table.getRowCount();
     this.limitColumns =
-        new RightColumns(table.getColumns(join.periodBounds.stream().mapToInt(bound -> bound.right().columnIndexes()[0] - join.leftTypes.size()).toArray()));
+        new RightColumns(
+            table.getColumns(
+                join.periodBounds.stream()
+                    .mapToInt(bound -> bound.right().columnIndexes()[0] - join.leftTypes.size())
+                    .toArray()));
     this.matchesByChain = new int[tableRowCount + 1];
   }
 
-  /** Returns the conjuncts of {@code condition} if all compare one left column with right columns; else none. */
+  /**
+   * Returns the conjuncts of {@code condition} if all compare one left column with right columns;
+   * else none.
+   */
   static List<RangeBound> findPeriodBounds(Expression condition, int leftColumnCount) {
     List<RangeBound> bounds = RangeBound.findBounds(condition, leftColumnCount);
     return bounds.size() == Expressions.splitConjuncts(condition).size()
-            && bounds.stream().allMatch(bound -> !bound.type().isFloatingPoint() && isColumn(bound.left()) && isColumn(bound.right())
-                && Arrays.equals(bound.left().columnIndexes(), bounds.getFirst().left().columnIndexes()))
+            && bounds.stream()
+                .allMatch(bound ->
+                    !bound.type().isFloatingPoint()
+                        && isColumn(bound.left())
+                        && isColumn(bound.right())
+                        && Arrays.equals(
+                            bound.left().columnIndexes(), bounds.getFirst().left().columnIndexes()))
         ? bounds
         : List.of();
   }
 
-  static @Nullable PeriodMatcher tryCreate(JoinFactory join, JoinTable table, JoinIndex index, PairFilter filter) {
-    return !join.periodBounds.isEmpty() && join.outputsPairs() && !join.type.tracksRightMatches()
+  static @Nullable PeriodMatcher tryCreate(
+      JoinFactory join, JoinTable table, JoinIndex index, PairFilter filter) {
+    return !join.periodBounds.isEmpty()
+            && join.outputsPairs()
+            && !join.type.tracksRightMatches()
             && table.getRowCount() <= MAX_TABLE_ROW_COUNT
-            && index instanceof KeyIndex keys && !keys.isUnique() && !keys.hasKeyCollisions()
+            && index instanceof KeyIndex keys
+            && !keys.isUnique()
+            && !keys.hasKeyCollisions()
         ? new PeriodMatcher(join, table, keys, filter)
         : null;
   }
 
-  /** Replaces each of {@code firstRows} with the only match in its chain, or returns false and changes none. */
+  /**
+   * Replaces each of {@code firstRows} with the only match in its chain, or returns false and
+   * changes none.
+   */
   boolean tryFindMatches(Batch left, int[] firstRows) {
-    if (!(left.getColumn(join.periodBounds.getFirst().left().columnIndexes()[0]) instanceof Int64Vector times)
+    if (!(left.getColumn(join.periodBounds.getFirst().left().columnIndexes()[0])
+            instanceof Int64Vector times)
         || times.mayHaveNulls()
         || left.getRowCount() < tableRowCount) {
       return false;
     }
-    if (times.getLowerBound() <= gapStart || times.getUpperBound() >= gapEnd) {
-      if (!findGap(times.getLowerBound(), times.getUpperBound())) {
+    Bounds bounds = Bounds.findBounds(times);
+    if (bounds.lower() <= gapStart || bounds.upper() >= gapEnd) {
+      if (!findGap(bounds.lower(), bounds.upper())) {
         return false;
       }
       hasSingleMatches = matchChains(left);
     }
     if (hasSingleMatches) {
-      RowKernels.lookUpInts(matchesByChain, matchesByChain.length, firstRows, WordIndex.NO_ROW, 0, left.getRowCount(), firstRows);
+      RowKernels.lookUpInts(
+          matchesByChain,
+          matchesByChain.length,
+          firstRows,
+          WordIndex.NO_ROW,
+          0,
+          left.getRowCount(),
+          firstRows);
     }
     return hasSingleMatches;
   }

@@ -44,7 +44,7 @@ final class Prober implements Operator {
   private final JoinIndex.Finder finder;
   private final PairFilter filter;
   private final @Nullable PeriodMatcher periods;
-private final PairCursor cursors;
+  private final PairCursor cursors;
   private final PairColumns output;
   private final PagedBits matchedRightRows;
   private final BooleanSupplier leftFinisher;
@@ -83,7 +83,7 @@ private final PairCursor cursors;
     this.finder = index.createFinder(query, arena);
     this.filter = new PairFilter(join, table, index, query, arena);
     this.periods = history == null ? PeriodMatcher.tryCreate(join, table, index, filter) : null;
-this.cursors = index.createCursor(finder, arena);
+    this.cursors = index.createCursor(finder, arena);
     this.output = new PairColumns(join.outputIndexes, join.leftTypes.size(), index);
     this.matchedRightRows = table.getMatchedRows();
     this.leftFinisher = leftFinisher;
@@ -150,7 +150,11 @@ this.cursors = index.createCursor(finder, arena);
     int rowCount = left.getRowCount();
     matches = arena.ensureBuffer(matches, rowCount);
     finder.findFirstRows(left, matches);
-if (periods != null && rowCount <= tableRowLimit && periods.tryFindMatches(left, matches)) { state = State.AWAITING_INPUT; ensurePairBuffers(rowCount); return emitSingleMatches(rowCount); }
+    if (periods != null && rowCount <= tableRowLimit && periods.tryFindMatches(left, matches)) {
+      state = State.AWAITING_INPUT;
+      ensurePairBuffers(rowCount);
+      return emitSingleMatches(rowCount);
+    }
     if (!firstRowDecides || (rowCount > tableRowLimit && !join.testsOnlyKeys())) {
       startExpansion(rowCount);
       return 0;

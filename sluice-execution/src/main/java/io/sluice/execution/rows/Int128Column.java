@@ -12,6 +12,9 @@ public final class Int128Column extends PlainColumn {
   private final PagedLongs highWords;
   private final PagedLongs lowWords;
 
+  /** Whether each high word only extends the sign, so that a gather can spare its cache miss. */
+  private boolean fitsInLowWords = true;
+
   Int128Column(StateArena arena) {
     super(arena);
     this.highWords = PagedLongs.createUninitialized(arena);
@@ -38,12 +41,14 @@ public final class Int128Column extends PlainColumn {
     if (source instanceof DictionaryVector encoded) {
       Int128Vector entries = (Int128Vector) encoded.getDictionary().getValues();
       int[] codes = encoded.getCodes();
+      fitsInLowWords = false;
       for (int row = 0; row < count; row++) {
         highWords.setLong(rowCount + row, entries.getHighWords()[codes[row]]);
         lowWords.setLong(rowCount + row, entries.getLowWords()[codes[row]]);
       }
     } else {
       Int128Vector words = (Int128Vector) source;
+      fitsInLowWords = fitsInLowWords && words.fitsInLowWords();
       highWords.writeRange(rowCount, count, words.getHighWords(), copier);
       lowWords.writeRange(rowCount, count, words.getLowWords(), copier);
     }
@@ -59,7 +64,12 @@ public final class Int128Column extends PlainColumn {
   void gatherValues(int[] rows, int count, ColumnVector target) {
     Int128Vector words = (Int128Vector) target;
     words.resetRows(count);
-    highWords.gatherElements(rows, count, words.getHighWords());
+
     lowWords.gatherElements(rows, count, words.getLowWords());
+    if (fitsInLowWords) {
+      words.extendSigns(0);
+    } else {
+      highWords.gatherElements(rows, count, words.getHighWords());
+    }
   }
 }

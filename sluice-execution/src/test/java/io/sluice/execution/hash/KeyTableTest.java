@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
+import io.sluice.columnar.Value;
 import io.sluice.execution.state.StateArena;
 import io.sluice.runtime.memory.MemoryPool;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -58,6 +62,41 @@ final class KeyTableTest {
 
     assertThat(insertKeys(keys)).isEqualTo(ids);
     assertThat(table.getKeyCount()).isEqualTo(2 * Arrays.stream(keys).distinct().count());
+  }
+
+  /** Each batch has two days, and with 9 days the first ones return. */
+  @ParameterizedTest
+  @ValueSource(ints = {9, 20})
+  void identifiesPairsOfACodeAndASortedDay(int dayCount) {
+    KeyTable pairs = new KeyTable(new Layout[] {Layout.INT64, Layout.INT64}, arena);
+    Dictionary dictionary =
+        new Dictionary(new Int64Vector(LongStream.range(0, 3_000).toArray()), true);
+    Random random = new Random(5);
+    Set<List<Value>> expected = new HashSet<>();
+    int[] ids = new int[BATCH_ROW_COUNT];
+    for (long start = 500; start < 10L * BATCH_ROW_COUNT; start += BATCH_ROW_COUNT) {
+      DictionaryVector users = new DictionaryVector();
+      Arrays.setAll(users.resetRows(dictionary, BATCH_ROW_COUNT), _ -> random.nextInt(3_000));
+      ColumnVector[] keys = {
+        new Int64Vector(
+            LongStream.range(start, start + BATCH_ROW_COUNT)
+                .map(row -> row / BATCH_ROW_COUNT % dayCount)
+                .toArray()),
+        users
+      };
+      boolean inserted = false;
+      while (!inserted) {
+        inserted = pairs.insertKeys(keys, BATCH_ROW_COUNT, ids);
+      }
+      ColumnVector[] stored = new ColumnVector[2];
+      pairs.readKeys(ids, BATCH_ROW_COUNT, stored);
+      for (int row = 0; row < BATCH_ROW_COUNT; row++) {
+        List<Value> key = List.of(keys[0].getValue(row), keys[1].getValue(row));
+        assertThat(List.of(stored[0].getValue(row), stored[1].getValue(row))).isEqualTo(key);
+        expected.add(key);
+      }
+    }
+    assertThat(pairs.getKeyCount()).isEqualTo(expected.size());
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.sluice.function.kernel.Invocation;
 import io.sluice.function.kernel.Row;
 import io.sluice.function.number.ConstantDivisor;
 import io.sluice.function.number.IntegerArithmetic;
+import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 
 /** Conversions among dates, times, timestamps and intervals. */
@@ -122,7 +123,8 @@ public final class TemporalCasts {
     if (call.getType(0).kind() != TypeKind.DATE) {
       return convertZone(call, 0, call.getZoneConverter());
     }
-    if (call.getResultType().kind() == TypeKind.TIMESTAMP) {
+    if (call.getResultType().kind() == TypeKind.TIMESTAMP
+        || call.getZone().equals(ZoneOffset.UTC)) {
       return IntegerArithmetic.scaleRows(call, Dates.MICROS_PER_DAY);
     }
     Int64Vector result = call.startInt64Result();

@@ -5,6 +5,7 @@ import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
+import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.RowRuns;
 import io.sluice.columnar.RowSelector;
 import io.sluice.columnar.VectorRows;
@@ -162,16 +163,11 @@ public final class KeyGrouper {
       if (longs.findDeferredRows() instanceof RowRuns runs) {
         return runs.getRunEnd(start);
       }
-      return findRunEnd(longs.getValues(), start, rowCount);
+      return RowKernels.findRunEnd(longs.getValues(), start, rowCount);
     } else if (column instanceof Int128Vector wide && !wide.mayHaveNulls()) {
-      return findRunEnd(
-          wide.getHighWords(), start, findRunEnd(wide.getLowWords(), start, rowCount));
+      return RowKernels.findRunEnd(
+          wide.getHighWords(), start, RowKernels.findRunEnd(wide.getLowWords(), start, rowCount));
     }
-    return mismatch < 0 ? rowCount : start + mismatch + 1;
-  }
-
-  private static int findRunEnd(long[] words, int start, int rowCount) {
-    int mismatch = Arrays.mismatch(words, start, rowCount - 1, words, start + 1, rowCount);
     return mismatch < 0 ? rowCount : start + mismatch + 1;
   }
 }
