@@ -49,6 +49,7 @@ final class AggregateOperator implements MergingAggregation {
   private @Nullable EmptyGroupFilter emptyGroupFilter;
   private boolean hasWholeGroups;
   private boolean spilling;
+  private boolean isSpillRequested;
   private boolean hasUniqueKeys;
   private int distinctInputIndex;
   private int emittedGroupCount;
@@ -198,6 +199,11 @@ final class AggregateOperator implements MergingAggregation {
     return table == null ? 0 : table.getGroupCount();
   }
 
+  /** Spills the table after the current batch, as if the pool had requested that. */
+  void requestSpill() {
+    isSpillRequested = true;
+  }
+
   boolean hasSpilled() {
     return spill != null;
   }
@@ -220,7 +226,7 @@ final class AggregateOperator implements MergingAggregation {
     } else {
       memory.markUnspillable();
     }
-    return divisible && (arena.isExhausted() || table.isFull());
+    return divisible && (isSpillRequested || arena.isExhausted() || table.isFull());
   }
 
   /** Returns whether the table's DISTINCT calls are incomplete, and so are spilled as pairs. */
@@ -234,6 +240,7 @@ final class AggregateOperator implements MergingAggregation {
     }
     spill.startTable(emittedGroupCount, holdsPairs());
     spilling = true;
+    isSpillRequested = false;
     phase = nextPhase;
   }
 

@@ -70,6 +70,9 @@ public final class AggregationPlan implements OperatorFactory {
   /** Whether each call needs all rows of a group at once, to compute its result. */
   final boolean[] holisticCalls;
 
+  /** Whether the state of some call grows with each row. */
+  final boolean collectsRows;
+
   /** Whether a batch of states with unique keys can become results in one step, without a table. */
   final boolean convertsUniqueStates;
 
@@ -106,6 +109,7 @@ public final class AggregationPlan implements OperatorFactory {
             .distinct()
             .toList()
             .equals(List.of("count"));
+    this.collectsRows = !calls.stream().allMatch(AggregateCatalog::isDecomposable);
     this.readsStates = readsStates;
     this.writesStates = writesStates;
 
@@ -169,6 +173,24 @@ public final class AggregationPlan implements OperatorFactory {
     return keyIndexes.length > 0
         ? new UniqueKeyBypass(this, context)
         : new AggregateOperator(this, context, 0);
+  }
+
+  /** Returns the input column that is the result of {@code callIndex} for one row, or -1. */
+  int findResultColumn(int callIndex) {
+    AggregateCall call = calls.get(callIndex);
+    AggregateFunction function = AggregateFunction.getFunction(call.name());
+    if (distinctCalls[callIndex]
+        || (function.getFamily() != AggregateFunction.Family.EXTREMUM
+            && function != AggregateFunction.FIRST_ELEMENT)
+        || !call.type().hasBitwiseEquality()) {
+      return -1;
+    }
+    if (readsStates) {
+      return partialStateIndexes[callIndex] + specs[callIndex].stateTypes.size() - 1;
+    }
+    return call.filter() == null && call.arguments().getFirst() instanceof ColumnReference column
+        ? column.index()
+        : -1;
   }
 
   /** Returns the plan that turns this one's spilled states into its output. */

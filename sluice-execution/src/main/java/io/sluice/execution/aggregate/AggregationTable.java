@@ -109,14 +109,16 @@ abstract sealed class AggregationTable permits CompleteTable, PartialTable {
 
   /** Adds rows or states, as the plan's input has them, to the calls without DISTINCT. */
   final void addToPlainCalls(Batch batch) {
-    if (plan.readsStates) {
-      mergePlainCalls(batch, plan.partialStateIndexes);
-      return;
-    }
     for (int call = 0; call < aggregators.length; call++) {
-      if (!plan.distinctCalls[call]) {
-        aggregators[call].addRows(batch, grouper.getGroups());
-      }
+      addToPlainCall(call, batch);
+    }
+  }
+
+  final void addToPlainCall(int call, Batch batch) {
+    if (plan.readsStates) {
+      mergePlainCall(call, batch, plan.partialStateIndexes);
+    } else if (!plan.distinctCalls[call]) {
+      aggregators[call].addRows(batch, grouper.getGroups());
     }
   }
 
@@ -150,11 +152,15 @@ abstract sealed class AggregationTable permits CompleteTable, PartialTable {
   /** Merges the states of the calls without DISTINCT, which start at {@code stateIndexes}. */
   final void mergePlainCalls(Batch batch, int[] stateIndexes) {
     for (int call = 0; call < aggregators.length; call++) {
-      if (!plan.distinctCalls[call]) {
-        aggregators[call].mergeStates(
-            sliceColumns(batch, stateIndexes[call], plan.specs[call].stateTypes.size()),
-            grouper.getGroups());
-      }
+      mergePlainCall(call, batch, stateIndexes);
+    }
+  }
+
+  private void mergePlainCall(int call, Batch batch, int[] stateIndexes) {
+    if (!plan.distinctCalls[call]) {
+      aggregators[call].mergeStates(
+          sliceColumns(batch, stateIndexes[call], plan.specs[call].stateTypes.size()),
+          grouper.getGroups());
     }
   }
 

@@ -128,20 +128,32 @@ final class CompleteTable extends AggregationTable {
   /** Returns the results of {@code states}, each of which is a whole group. The table has none. */
   Batch convertToResults(Batch states) {
     ColumnVector[] columns = assignOwnGroups(states, keyCount + aggregators.length);
-    addToPlainCalls(states);
-    return writeResults(0, states.getRowCount(), columns);
+    for (int call = 0; call < aggregators.length; call++) {
+      int resultColumn = plan.findResultColumn(call);
+      if (resultColumn < 0) {
+        addToPlainCall(call, states);
+      }
+      columns[keyCount + call] =
+          resultColumn < 0
+              ? readCallResults(call, 0, states.getRowCount())
+              : states.getColumn(resultColumn);
+    }
+    return createOutput(states.getRowCount(), columns);
   }
 
   private Batch writeResults(int startGroup, int count, ColumnVector[] columns) {
+    for (int call = 0; call < aggregators.length; call++) {
+      columns[keyCount + call] = readCallResults(call, startGroup, count);
+    }
+    return createOutput(count, columns);
+  }
+
+  private ColumnVector readCallResults(int call, int startGroup, int count) {
     if (resultColumns == null) {
       resultColumns = createVectors(plan.resultTypes);
     }
-    for (int call = 0; call < aggregators.length; call++) {
-      resultColumns[call].clear();
-      columns[keyCount + call] =
-          aggregators[call].getAccumulator().readResults(startGroup, count, resultColumns[call]);
-    }
-    return createOutput(count, columns);
+    resultColumns[call].clear();
+    return aggregators[call].getAccumulator().readResults(startGroup, count, resultColumns[call]);
   }
 
   /**

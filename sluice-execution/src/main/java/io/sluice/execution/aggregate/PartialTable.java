@@ -28,9 +28,14 @@ final class PartialTable extends AggregationTable {
   private static final int MAX_MERGED_GROUP_COUNT = 1 << 15;
 
   private final MemoryAccount memory;
+
+  /** The lists of percentiles leave while they are in the cache. */
+  private static final int MAX_COLLECTED_ROW_COUNT = 1 << 17;
+
   private final CodeBitmaps[] bitmaps;
   private final ValueLog[] logs;
   private final BytesVector[] lists;
+  private long addedRowCount;
 
   private boolean isComplete;
   private boolean hasEmptyGroups;
@@ -73,7 +78,10 @@ final class PartialTable extends AggregationTable {
   }
 
   boolean isCheapToMerge() {
-    return getGroupCount() <= MAX_MERGED_GROUP_COUNT && !hasLoggedValues() && !arena.isExhausted();
+    return !plan.collectsRows
+        && getGroupCount() <= MAX_MERGED_GROUP_COUNT
+        && !hasLoggedValues()
+        && !arena.isExhausted();
   }
 
   /**
@@ -112,6 +120,11 @@ final class PartialTable extends AggregationTable {
   }
 
   boolean isFull() {
+    if (plan.collectsRows
+        && addedRowCount
+            >= Math.min(MAX_COLLECTED_ROW_COUNT, arena.getMaxArrayBytes() / Long.BYTES)) {
+      return true;
+    }
     for (ValueLog log : logs) {
       if (log.isFull()) {
         return true;
@@ -125,6 +138,7 @@ final class PartialTable extends AggregationTable {
       return false;
     }
     addRows(batch, true);
+    addedRowCount += batch.getRowCount();
     return true;
   }
 

@@ -90,6 +90,9 @@ final class UniqueKeyBypass implements MergingAggregation {
     OperatorStatus status = merging.advance();
     if (status == OperatorStatus.NEEDS_INPUT && deferred != null && deferred.mustMerge()) {
       deferred.mergeBatch();
+      if (deferred == null) {
+        merging.requestSpill();
+      }
       return true;
     }
     return status == OperatorStatus.IN_PROGRESS;

@@ -42,6 +42,9 @@ final class BytesKeyColumn implements KeyColumn {
   private long[] storedTails = {};
   private int maxKeyBytes;
 
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetching loads.
+  private int prefetchedBits;
+
   BytesKeyColumn(StateArena arena) {
     this.arena = arena;
     this.words = new PagedLongs(arena, 0);
@@ -121,6 +124,12 @@ final class BytesKeyColumn implements KeyColumn {
       if (((page[index & PAGE_MASK] ^ rowHeads[endRow]) | ((tail | tail >> 63) ^ rowTails[endRow]))
           != 0) {
         break;
+      }
+    }
+    // This loop has many cache misses in flight, where each comparison would wait for its own.
+    for (int row = 0; inputHasLongStrings && startRow == 0 && row < endRow; row++) {
+      if (candidateTails[row] < 0) {
+        prefetchedBits ^= strings.touchString(~candidateTails[row]);
       }
     }
     for (int row = startRow; inputHasLongStrings && row < endRow; row++) {

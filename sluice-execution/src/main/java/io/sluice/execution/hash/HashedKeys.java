@@ -20,6 +20,10 @@ final class HashedKeys {
   private final HashIndex index;
   private final KeyColumn[] columns;
   private final boolean hasExactHashes;
+
+  /** Whether the only column has had only unsigned 32-bit values, whose hashes are exact too. */
+  private boolean hasNarrowKeys;
+
   private long[] fullHashes = {};
   private int[] hashes = {};
   private int[] newRows = {};
@@ -28,6 +32,7 @@ final class HashedKeys {
     this.arena = arena;
     this.index = new HashIndex(arena);
     this.columns = columns;
+    this.hasNarrowKeys = hasOneWord();
     this.hasExactHashes =
         Arrays.stream(columns)
                 .mapToDouble(column ->
@@ -63,7 +68,7 @@ final class HashedKeys {
     int newCount = index.findOrAddEntries(hashes, rowCount, ids, newRows);
     storeRows(newRows, newCount, firstId);
     for (int column = 0;
-        !hasExactHashes && newCount < rowCount && column < columns.length;
+        !hasExactHashes && !hasNarrowKeys && newCount < rowCount && column < columns.length;
         column++) {
       resolveCollisions(columns[column], ids, rowCount);
     }
@@ -96,6 +101,10 @@ final class HashedKeys {
       loadCodes(keys, rowCount);
       return;
     }
+    if (hasOneWord()) {
+      loadWords(keys[0], rowCount);
+      return;
+    }
     fullHashes = arena.ensureBuffer(fullHashes, rowCount);
     Arrays.fill(fullHashes, 0, rowCount, 0);
     for (int column = 0; column < columns.length; column++) {
@@ -115,8 +124,32 @@ final class HashedKeys {
       CodeRange.coverDictionary(((DictionaryVector) keys[column]).getDictionary())
           .combineOffsets(keys[column], rowCount, words);
     }
+    mixInvertibly(words, rowCount);
+  }
+
+  private boolean hasOneWord() {
+    return columns.length == 1
+        && columns[0] instanceof WordKeyColumn words
+        && words.getMaxKeyBytes() == Long.BYTES;
+  }
+
+  private void loadWords(ColumnVector keys, int rowCount) {
+    WordKeyColumn column = (WordKeyColumn) columns[0];
+    column.loadRows(keys, rowCount);
+    long[] words = column.getInputWords();
+    int[] folded = hashes;
+    long highBits = 0;
     for (int row = 0; row < rowCount; row++) {
-      // Each step is invertible.
+      long high = words[row] >>> Integer.SIZE;
+      highBits |= high;
+      folded[row] = (int) words[row] + (int) (KeyColumn.mixWord(0, high) >>> Integer.SIZE);
+    }
+    hasNarrowKeys &= highBits == 0;
+    mixInvertibly(folded, rowCount);
+  }
+
+  private static void mixInvertibly(int[] words, int rowCount) {
+    for (int row = 0; row < rowCount; row++) {
       int mixed = words[row] * 0x9E3779B1;
       mixed = (mixed ^ (mixed >>> 15)) * 0x85EBCA6B;
       words[row] = mixed ^ (mixed >>> 16);

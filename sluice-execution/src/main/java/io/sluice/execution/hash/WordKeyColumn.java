@@ -141,6 +141,11 @@ final class WordKeyColumn implements KeyColumn {
     return Long.BYTES * words.length;
   }
 
+  /** Returns the low words of the current input. That of NULL exceeds 32 bits. */
+  long[] getInputWords() {
+    return inputWords[0];
+  }
+
   private boolean matchesNullFlag(int row, int id) {
     return inputWords[0][row] != NULL_WORD || input.isNull(row) == isNullKey(id);
   }

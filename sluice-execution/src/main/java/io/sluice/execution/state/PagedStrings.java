@@ -85,11 +85,8 @@ public final class PagedStrings {
     byte[] data = target.ensureDataCapacity(byteCount);
     // This short loop has many cache misses in flight, where each copy would wait for its own.
     for (int index = 0; index < count; index++) {
-      int length = offsets[index + 1] - offsets[index];
-      if (length > 0) {
-        byte[] page = getPage(addresses[index]);
-        int offset = getOffset(addresses[index]);
-        data[offsets[index]] = (byte) (page[offset] ^ page[offset + length - 1]);
+      if (offsets[index + 1] > offsets[index]) {
+        data[offsets[index]] = touchString(addresses[index]);
       }
     }
     for (int start = 0, end; start < count; start = end) {
@@ -107,6 +104,13 @@ public final class PagedStrings {
           offsets[start],
           offsets[end] - offsets[start]);
     }
+  }
+
+  /** Loads both ends of a string that is not empty into the cache. The result is arbitrary. */
+  public byte touchString(long address) {
+    byte[] page = getPage(address);
+    return (byte)
+        (page[getOffset(address)] ^ page[getOffset(address) + getLength(address, page) - 1]);
   }
 
   public boolean matchesString(long address, byte[] data, int start, int end) {

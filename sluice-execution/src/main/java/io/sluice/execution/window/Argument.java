@@ -1,5 +1,6 @@
 package io.sluice.execution.window;
 
+import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.VectorRows;
@@ -26,6 +27,11 @@ final class Argument {
 
   boolean isConstant() {
     return constant != null;
+  }
+
+  /** Returns the values in {@code block}, or null for a constant. */
+  @Nullable ColumnVector findColumn(WindowBlock block) {
+    return constant != null ? null : block.getBatch().getColumn(columnIndex);
   }
 
   boolean isNull(WindowBlock block, int offset) {

@@ -103,6 +103,14 @@ final class FrameEdge {
     return kind == BoundKind.UNBOUNDED_PRECEDING ? Long.MAX_VALUE : position;
   }
 
+  long getKnownEndRow() {
+    return knownEndRow;
+  }
+
+  long[] getEdges() {
+    return edges;
+  }
+
   /** Returns the edge for row {@code offset} of {@code block}, or {@link #SUSPENDED}. */
   long findEdge(WindowBlock block, int offset) {
     return block.startRow + offset < knownEndRow ? edges[offset] : findEdges(block, offset);

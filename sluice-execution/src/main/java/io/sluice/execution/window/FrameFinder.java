@@ -101,6 +101,22 @@ final class FrameFinder {
     return true;
   }
 
+  /**
+   * After {@link #findFrame} without EXCLUDE, returns the row up to which {@link #getStarts} and
+   * {@link #getEnds} have the following frames of the block. An end may precede its start.
+   */
+  long getKnownEndRow() {
+    return Math.min(startEdge.getKnownEndRow(), endEdge.getKnownEndRow());
+  }
+
+  long[] getStarts() {
+    return startEdge.getEdges();
+  }
+
+  long[] getEnds() {
+    return endEdge.getEdges();
+  }
+
   /** Returns whether every frame begins at its partition's start. */
   boolean keepsStart() {
     return startEdge.isPartitionStart();

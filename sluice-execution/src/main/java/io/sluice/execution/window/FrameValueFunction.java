@@ -1,5 +1,8 @@
 package io.sluice.execution.window;
 
+import io.sluice.columnar.ColumnVector;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.Layout;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.WindowCall;
@@ -33,7 +36,8 @@ final class FrameValueFunction implements WindowFunction {
 
   @Override
   public boolean appendResults(WindowBlock block, WindowResults target) {
-    for (int offset = target.getEndOffset(); target.needsResult(block); offset++) {
+    while (target.needsResult(block)) {
+      int offset = target.getEndOffset();
       if (!buffer.chargeCost(1) || !FrameFinder.findParts(parts, block, offset)) {
         return false;
       }
@@ -46,7 +50,14 @@ final class FrameValueFunction implements WindowFunction {
       if (source == null) {
         return false;
       }
-      value.appendValue(source, source.getOffset(row), target);
+      if (parts.size() == 1
+          && ordinal.isConstant()
+          && value.findColumn(source) instanceof ColumnVector column
+          && (column.getLayout() != Layout.BYTES || column instanceof DictionaryVector)) {
+        appendRowsOf(source, column, block, target);
+      } else {
+        value.appendValue(source, source.getOffset(row), target);
+      }
     }
     return true;
   }
@@ -61,6 +72,34 @@ final class FrameValueFunction implements WindowFunction {
               Math.min(part.getFirstNeededRow(), fromEnd ? part.getEnd() - 1 : part.getStart()));
     }
     return row;
+  }
+
+  /**
+   * Appends the next results for as long as their frames are known and they come from {@code
+   * source}.
+   */
+  private void appendRowsOf(
+      WindowBlock source, ColumnVector column, WindowBlock block, WindowResults target) {
+    FrameFinder frames = parts.getFirst();
+    int start = target.getEndOffset();
+    int maxCount = block.getOffset(frames.getKnownEndRow()) - start;
+    long number = readOrdinal(block, start);
+    long[] starts = frames.getStarts();
+    long[] ends = frames.getEnds();
+    int[] rows = target.getRowBuffer(block.getRowCount());
+    int count = 0;
+    for (; count < maxCount; count++) {
+      long row = fromEnd ? ends[start + count] - number : starts[start + count] + number - 1;
+      if (number > ends[start + count] - starts[start + count]) {
+        rows[count] = -1;
+      } else if (row < source.endRow) {
+        rows[count] = source.getOffset(row);
+      } else {
+        break;
+      }
+    }
+    target.appendRows(column, count);
+    buffer.chargeCost(count);
   }
 
   /** Returns the row with the one-based {@code number} in the frame, or {@link #NO_ROW}. */

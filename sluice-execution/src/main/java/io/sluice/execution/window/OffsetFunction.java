@@ -1,5 +1,6 @@
 package io.sluice.execution.window;
 
+import io.sluice.columnar.ColumnVector;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.window.WindowBlock.Position;
 import io.sluice.plan.Expression;
@@ -31,7 +32,8 @@ final class OffsetFunction implements WindowFunction {
 
   @Override
   public boolean appendResults(WindowBlock block, WindowResults target) {
-    for (int offset = target.getEndOffset(); target.needsResult(block); offset++) {
+    while (target.needsResult(block)) {
+      int offset = target.getEndOffset();
       if (!buffer.chargeCost(1)) {
         return false;
       }
@@ -41,6 +43,15 @@ final class OffsetFunction implements WindowFunction {
       }
       long partitionStart = block.getPosition(Position.PARTITION_START, offset);
       long row = getSourceRow(block, offset);
+      if (row >= block.startRow
+          && row < block.endRow
+          && defaultValue.isConstant()
+          && defaultValue.isNull(block, offset)
+          && rowOffset.isConstant()
+          && value.findColumn(block) instanceof ColumnVector column) {
+        appendShiftedRows(block, column, block.getOffset(row) - offset, target);
+        continue;
+      }
       if (row < partitionStart || buffer.isBeyondEnd(row)) {
         defaultValue.appendValue(block, offset, target);
         continue;
@@ -65,6 +76,21 @@ final class OffsetFunction implements WindowFunction {
     return rowOffset.isConstant()
         ? Math.max(partitionStart, getSourceRow(block, lastOffset))
         : partitionStart;
+  }
+
+  /** Appends all further results whose source row is in {@code block} too. */
+  private void appendShiftedRows(
+      WindowBlock block, ColumnVector column, int distance, WindowResults target) {
+    int start = target.getEndOffset();
+    int count = block.getRowCount() - start - Math.max(distance, 0);
+    int[] rows = target.getRowBuffer(block.getRowCount());
+    long[] partitions = block.getPositions(Position.PARTITION_START);
+    for (int index = 0; index < count; index++) {
+      int source = start + index + distance;
+      rows[index] = source | -(Long.signum(partitions[source] - partitions[start + index]) & 1);
+    }
+    target.appendRows(column, count);
+    buffer.chargeCost(count);
   }
 
   private long getSourceRow(WindowBlock block, int offset) {

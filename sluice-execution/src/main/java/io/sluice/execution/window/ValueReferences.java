@@ -5,6 +5,7 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.VectorRows;
 import io.sluice.execution.rows.NullableDictionary;
 import io.sluice.execution.state.StateArena;
@@ -42,19 +43,31 @@ final class ValueReferences {
 
   /** Adds a row of {@code column}, after moving the rows of another vector to {@code target}. */
   void addValue(ColumnVector column, int row, FlatVector target) {
-    FlatVector source = VectorRows.getValues(column);
-    if (source != values) {
-      if (nullCount < rowCount) {
-        moveRows(target);
-      }
-      values = source;
-      dictionary = column instanceof DictionaryVector encoded ? encoded.getDictionary() : null;
-    }
+    selectSource(column, target);
     int index = VectorRows.getIndex(column, row);
-    if (source instanceof BytesVector strings) {
+    if (values instanceof BytesVector strings) {
       stringBytes += strings.getLength(index);
     }
     addIndex(index);
+  }
+
+  /**
+   * Like {@link #addValue} for {@code rows[0, count)}, of which -1 is NULL. Overwrites {@code
+   * rows}.
+   */
+  void addValues(ColumnVector column, int[] rows, int count, FlatVector target) {
+    selectSource(column, target);
+    ensureCapacity(rowCount + count);
+    int[] sourceIndexes = VectorRows.getIndexes(column);
+    for (int index = 0; index < count; index++) {
+      indexes[rowCount + index] = sourceIndexes[Math.max(rows[index], 0)];
+    }
+    for (int index = 0, addedCount = RowKernels.listNegativeRows(rows, count, rows);
+        index < addedCount;
+        index++) {
+      nullRows[nullCount++] = rowCount + rows[index];
+    }
+    rowCount += count;
   }
 
   void addNull() {
@@ -115,11 +128,26 @@ final class ValueReferences {
     stringBytes = 0;
   }
 
-  private void addIndex(int index) {
-    if (rowCount == indexes.length) {
-      indexes = Arrays.copyOf(indexes, Math.max(16, 2 * rowCount));
+  private void selectSource(ColumnVector column, FlatVector target) {
+    FlatVector source = VectorRows.getValues(column);
+    if (source != values) {
+      if (nullCount < rowCount) {
+        moveRows(target);
+      }
+      values = source;
+      dictionary = column instanceof DictionaryVector encoded ? encoded.getDictionary() : null;
+    }
+  }
+
+  private void ensureCapacity(int capacity) {
+    if (capacity > indexes.length) {
+      indexes = Arrays.copyOf(indexes, Math.max(capacity, 2 * indexes.length));
       nullRows = Arrays.copyOf(nullRows, indexes.length);
     }
+  }
+
+  private void addIndex(int index) {
+    ensureCapacity(rowCount + 1);
     indexes[rowCount++] = index;
   }
 }

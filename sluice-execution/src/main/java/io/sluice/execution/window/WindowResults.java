@@ -21,6 +21,8 @@ final class WindowResults {
   /** The results that follow {@link #values}. */
   private final ValueReferences references;
 
+  private int[] rowBuffer = {};
+
   /** The offset in the block of the row that the first value belongs to. */
   private int startOffset;
 
@@ -42,6 +44,17 @@ final class WindowResults {
   /** Appends a row of {@code column}, which must not change until the results are emitted. */
   void appendRow(ColumnVector column, int row) {
     references.addValue(column, row, values);
+  }
+
+  /** Returns a buffer for the rows of {@link #appendRows}. */
+  int[] getRowBuffer(int rowCount) {
+    rowBuffer = rowBuffer.length < rowCount ? new int[rowCount] : rowBuffer;
+    return rowBuffer;
+  }
+
+  /** Appends the first {@code count} rows in the buffer, or NULL for -1, however large they are. */
+  void appendRows(ColumnVector column, int count) {
+    references.addValues(column, rowBuffer, count, values);
   }
 
   void appendNull() {

@@ -134,6 +134,7 @@ final class RandomAggregationTest {
             createCall("count", INTEGER, true, false),
             createCall("sum", INTEGER, true, false),
             createCall("max", DOUBLE, false, false),
+            createCall("percentile_disc", DOUBLE, false, true),
             createCall("count", TEXT, true, false),
             createCall("count", UUID_KEY, true, true),
             createCall("avg", WIDE_KEY, true, true));

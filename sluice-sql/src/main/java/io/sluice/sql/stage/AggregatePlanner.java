@@ -79,7 +79,8 @@ final class AggregatePlanner {
             .map(AggregateCall::arguments)
             .collect(Collectors.toCollection(LinkedHashSet::new));
     boolean decomposable = calls.stream().allMatch(AggregateCatalog::isDecomposable);
-    if (calls.stream().allMatch(AggregateCatalog::hasPartialState)) {
+    if (calls.stream()
+        .allMatch(call -> AggregateCatalog.hasPartialState(call) || collectsWords(call))) {
       return addTwoSteps(input, AggregateStep.PARTIAL);
     }
     input = removeDuplicates(input.retainColumns(used));
@@ -105,6 +106,14 @@ final class AggregatePlanner {
     }
     input = colocateGroups(input);
     return addResultStep(input, AggregateStep.SINGLE, resolveCalls(input));
+  }
+
+  /**
+   * The state of such a call is a list, so its keys are hashed and exchanged once for many rows.
+   */
+  private static boolean collectsWords(AggregateCall call) {
+    return AggregateCatalog.isOrderedSet(call.name())
+        && call.orderKeys().getFirst().column().type().getLayout() == Layout.INT64;
   }
 
   private Fragment colocateGroups(Fragment input) {
@@ -163,7 +172,9 @@ final class AggregatePlanner {
     Fragment states = addStateStep(input, firstStep, resolved);
     boolean hasLists = firstStep == AggregateStep.PARTIAL;
     boolean isLocal = hasShardedDistinctValues(input.partitioning());
-    if (hasLists && (isLocal || isWorthPartitioningValues())) {
+    if (hasLists
+        && calls.stream().noneMatch(AggregatePlanner::collectsWords)
+        && (isLocal || isWorthPartitioningValues())) {
       Fragment disjointLists =
           hasFewGroups()
               ? partitionValues(states, isLocal)

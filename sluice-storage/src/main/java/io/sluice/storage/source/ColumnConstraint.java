@@ -1,5 +1,6 @@
 package io.sluice.storage.source;
 
+import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Value;
@@ -17,6 +18,9 @@ public final class ColumnConstraint {
   /** The distinct non-NULL operands in ascending order. */
   private final FlatVector operands;
 
+  /** One bit for each length, modulo 64, that a string equal to an operand may have. */
+  private final long operandLengthBits;
+
   public ColumnConstraint(Column column, Comparison comparison, List<Value> values) {
     this.column = column;
     this.comparison = comparison;
@@ -32,6 +36,13 @@ public final class ColumnConstraint {
         operands.appendValue(value);
       }
     }
+    long lengthBits = column.type().hasBitwiseEquality() ? 0 : -1;
+    for (int row = 0;
+        operands instanceof BytesVector strings && row < operands.getRowCount();
+        row++) {
+      lengthBits |= 1L << strings.getLength(row);
+    }
+    this.operandLengthBits = lengthBits;
   }
 
   public Column getColumn() {
@@ -61,6 +72,11 @@ public final class ColumnConstraint {
   public boolean matchesRow(FlatVector values, int row) {
     if (values.isNull(row) || comparison == Comparison.IS_NULL) {
       return values.isNull(row) && comparison == Comparison.IS_NULL;
+    }
+    if (values instanceof BytesVector strings
+        && isEnumeration()
+        && ((operandLengthBits >>> strings.getLength(row)) & 1) == 0) {
+      return false;
     }
     return mayMatchRange(values, values, row);
   }

@@ -7,6 +7,7 @@ import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.LittleEndian;
 import io.sluice.execution.aggregate.accumulator.Accumulator;
 import io.sluice.execution.aggregate.grouping.GroupAssignment;
 import io.sluice.execution.state.StateArena;
@@ -15,7 +16,7 @@ import java.util.Arrays;
 
 /**
  * A function of all rows of a group, in sorted order. Each group has a list of elements, and its
- * state is the sequence of encoded batches that hold its rows.
+ * state is those elements if they are words, or else the encoded batches that hold its rows.
  */
 public final class HolisticAccumulator extends Accumulator {
   /** The word comparisons of one step. */
@@ -110,6 +111,10 @@ public final class HolisticAccumulator extends Accumulator {
   @Override
   public void mergeStates(ColumnVector[] states, GroupAssignment groups) {
     BytesVector encoded = (BytesVector) flattenVector(states[0]);
+    if (store instanceof WordElements) {
+      mergeWords(encoded, groups);
+      return;
+    }
     ColumnVector[] columns = new ColumnVector[store.getColumnTypes().size()];
     GroupAssignment group = new GroupAssignment();
     for (int row = 0; row < groups.getRowCount(); row++) {
@@ -137,6 +142,10 @@ public final class HolisticAccumulator extends Accumulator {
   @Override
   public void appendStates(int startGroup, int count, FlatVector[] targets) {
     BytesVector target = (BytesVector) targets[0];
+    if (store instanceof WordElements) {
+      appendWords(startGroup, count, target);
+      return;
+    }
     BatchBuilder rows = new BatchBuilder(store.getColumnTypes());
     for (int group = startGroup; group < startGroup + count; group++) {
       int byteCount = 0;
@@ -210,6 +219,36 @@ public final class HolisticAccumulator extends Accumulator {
       preparedEnd++;
     }
     return remainingBudget - GROUP_COST;
+  }
+
+  private void mergeWords(BytesVector states, GroupAssignment groups) {
+    discardResults(0);
+    batchElements = arena.ensureBuffer(batchElements, Batch.MAX_ROW_COUNT);
+    int[] ids = groups.getGroupIds();
+    for (int row = 0; row < groups.getRowCount(); row++) {
+      for (int offset = states.getOffset(row), end = states.getOffset(row + 1); offset < end; ) {
+        int count = Math.min((end - offset) / Long.BYTES, batchElements.length);
+        for (int index = 0; index < count; index++, offset += Long.BYTES) {
+          batchElements[index] = LittleEndian.readLong(states.getData(), offset);
+        }
+        lists.appendElements(ids[row], batchElements, 0, count);
+      }
+    }
+  }
+
+  private void appendWords(int startGroup, int count, BytesVector target) {
+    for (int group = startGroup; group < startGroup + count; group++) {
+      int length = lists.getLength(group);
+      byte[] data = target.reserveData((long) Long.BYTES * length);
+      if (length > 0) {
+        long[] list = lists.getList(group);
+        int offset = target.getDataLength();
+        for (int index = 0; index < length; index++) {
+          LittleEndian.writeLong(data, offset + Long.BYTES * index, list[index]);
+        }
+      }
+      target.appendReserved(Long.BYTES * length);
+    }
   }
 
   private int limitElementCount(int count) {
