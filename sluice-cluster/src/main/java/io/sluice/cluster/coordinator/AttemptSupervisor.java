@@ -364,6 +364,7 @@ final class AttemptSupervisor {
     if (mustQueue || context.backlogs().hasBacklog(getQueueKey(placement))) {
       attempt.beginAttempt(
           new ReservationSequence(
+              context.runtime().clock(),
               attempt.getAttemptId(),
               query.tenant(),
               placement,

@@ -5,6 +5,7 @@ import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.protocol.AttemptControlMessage;
 import io.sluice.cluster.protocol.ReserveMessage;
 import io.sluice.cluster.protocol.ResourceDemand;
+import io.sluice.runtime.io.Clock;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -16,18 +17,27 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>All coordinators use the order of node ids. An attempt thus waits only for a worker that
  * follows all that it holds, so attempts cannot deadlock. It keeps what it has acquired, so a wide
- * attempt cannot starve.
+ * attempt cannot starve. It also keeps its age, so it waits only as long as the longest queue
+ * takes.
  */
 final class ReservationSequence {
   private record Step(Member worker, ResourceDemand demand) {}
 
+  private final Clock clock;
+  private final long startNanos;
   private final long attemptId;
   private final String tenant;
   private final List<Step> steps = new ArrayList<>();
   private int sentCount;
 
   ReservationSequence(
-      long attemptId, String tenant, Placement placement, IntFunction<ResourceDemand> demands) {
+      Clock clock,
+      long attemptId,
+      String tenant,
+      Placement placement,
+      IntFunction<ResourceDemand> demands) {
+    this.clock = clock;
+    this.startNanos = clock.getNanos();
     this.attemptId = attemptId;
     this.tenant = tenant;
     for (int index = 0; index < placement.shares().size(); index++) {
@@ -44,7 +54,12 @@ final class ReservationSequence {
     }
     Step step = steps.get(sentCount++);
     step.worker.sendMessage(
-        new ReserveMessage(step.worker.getSessionId(), attemptId, tenant, step.demand));
+        new ReserveMessage(
+            step.worker.getSessionId(),
+            attemptId,
+            tenant,
+            step.demand,
+            clock.getNanos() - startNanos));
     return step.worker;
   }
 

@@ -8,8 +8,11 @@ import io.sluice.runtime.transport.MessageType;
 /**
  * Queues an attempt for admission to a worker, which answers with a {@link GrantMessage}. The
  * attempt's start message takes the reservation over, and a cancel message releases it.
+ *
+ * @param waitedNanos the time for which the attempt has queued for other workers
  */
-public record ReserveMessage(long sessionId, long attemptId, String tenant, ResourceDemand demand)
+public record ReserveMessage(
+    long sessionId, long attemptId, String tenant, ResourceDemand demand, long waitedNanos)
     implements Message {
   public static final MessageType<ReserveMessage> TYPE =
       new MessageType<>(MessageCodes.RESERVE, ReserveMessage::decode);
@@ -23,6 +26,7 @@ public record ReserveMessage(long sessionId, long attemptId, String tenant, Reso
   public void encode(ByteBuf output) {
     WirePrimitives.writeText(output.writeLong(sessionId).writeLong(attemptId), tenant);
     demand.encode(output);
+    output.writeLong(waitedNanos);
   }
 
   private static ReserveMessage decode(ByteBuf input) {
@@ -30,6 +34,7 @@ public record ReserveMessage(long sessionId, long attemptId, String tenant, Reso
         input.readLong(),
         input.readLong(),
         WirePrimitives.readText(input),
-        ResourceDemand.decode(input));
+        ResourceDemand.decode(input),
+        input.readLong());
   }
 }

@@ -52,9 +52,10 @@ final class AdmissionControl {
     private final ExecutionSlots.Slot slot;
     private final MemoryRequest memoryRequest;
 
-    AttemptReservation(String tenant, ResourceDemand demand, Runnable grantAction) {
+    AttemptReservation(
+        String tenant, ResourceDemand demand, long waitedNanos, Runnable grantAction) {
       memoryRequest = new MemoryRequest(tenant, demand.minimumBytes(), grantAction);
-      slot = executionSlots.new Slot(tenant, demand, memoryRequest::enqueueRequest);
+      slot = executionSlots.new Slot(tenant, demand, waitedNanos, memoryRequest::enqueueRequest);
     }
 
     /** Acquires both resources if that needs no wait. Otherwise it holds nothing, for good. */
@@ -141,7 +142,8 @@ final class AdmissionControl {
     largeMinimums = createMemorySemaphore(pool.getCapacityBytes() * LARGE_BUDGET_SHARE);
     tenantSlots = new FairSemaphore(Long.MAX_VALUE, tenant -> tenants.getConcurrencyLimit(tenant));
     executionSlots =
-        new ExecutionSlots(runtime.eventLoop(), threadCount, tenant -> tenants.getWeight(tenant));
+        new ExecutionSlots(
+            runtime.clock(), runtime.eventLoop(), threadCount, tenant -> tenants.getWeight(tenant));
     memoryWaker = () -> runtime.eventLoop().execute(this::grantWaitingRequests);
   }
 
@@ -154,8 +156,8 @@ final class AdmissionControl {
   }
 
   AttemptReservation createAttemptReservation(
-      String tenant, ResourceDemand demand, Runnable grantAction) {
-    return new AttemptReservation(tenant, demand, grantAction);
+      String tenant, ResourceDemand demand, long waitedNanos, Runnable grantAction) {
+    return new AttemptReservation(tenant, demand, waitedNanos, grantAction);
   }
 
   /** Creates a claim on a tenant's concurrency slot, which counts at once if {@code isHeld}. */

@@ -3,6 +3,7 @@ package io.sluice.cluster.worker;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.cluster.protocol.CostClass;
 import io.sluice.cluster.protocol.ResourceDemand;
+import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.Timer;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -36,7 +37,9 @@ final class ExecutionSlots {
   /** A long attempt takes a slot for each thread that it can use. */
   private static final int LONG_SLOTS_PER_THREAD = 4;
 
+  private final Clock clock;
   private final Timer timer;
+  private final BacklogPacer pacer;
   private final int threadCount;
   private final List<FairSemaphore> semaphores;
 
@@ -59,6 +62,7 @@ final class ExecutionSlots {
   final class Slot {
     private final String tenant;
     private final ResourceDemand demand;
+    private final long arrivalNanos;
     private final Runnable grantAction;
     private final ClassRequest firstRequest;
 
@@ -83,14 +87,20 @@ final class ExecutionSlots {
       }
 
       @Override
+      long getArrivalNanos() {
+        return arrivalNanos;
+      }
+
+      @Override
       void handleGrant() {
         grantAction.run();
       }
     }
 
-    Slot(String tenant, ResourceDemand demand, Runnable grantAction) {
+    Slot(String tenant, ResourceDemand demand, long waitedNanos, Runnable grantAction) {
       this.tenant = tenant;
       this.demand = demand;
+      this.arrivalNanos = clock.getNanos() - waitedNanos;
       this.grantAction = grantAction;
       this.firstRequest = new ClassRequest(demand.costClass());
       this.currentRequest = new AtomicReference<>(firstRequest);
@@ -133,7 +143,15 @@ final class ExecutionSlots {
         synchronized (ExecutionSlots.this) {
           admittedSlots.remove(this);
         }
-        request.releaseResources();
+        long delayNanos =
+            progress != null && request.costClass == CostClass.SHORT
+                ? pacer.computeReleaseDelayNanos(tenant, hasBacklog())
+                : 0;
+        if (delayNanos > 0) {
+          timer.scheduleAction(delayNanos, request::releaseResources);
+        } else {
+          request.releaseResources();
+        }
       }
     }
 
@@ -158,8 +176,11 @@ final class ExecutionSlots {
     }
   }
 
-  ExecutionSlots(Timer timer, int threadCount, ToDoubleFunction<String> tenantWeights) {
+  ExecutionSlots(
+      Clock clock, Timer timer, int threadCount, ToDoubleFunction<String> tenantWeights) {
+    this.clock = clock;
     this.timer = timer;
+    this.pacer = new BacklogPacer(clock, threadCount);
     this.threadCount = threadCount;
     this.semaphores =
         Arrays.stream(CostClass.values())

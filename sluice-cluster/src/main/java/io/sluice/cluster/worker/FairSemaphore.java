@@ -1,10 +1,11 @@
 package io.sluice.cluster.worker;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,10 @@ final class FairSemaphore {
     final String tenant;
     final long amount;
     private final FairSemaphore semaphore;
+
+    /** Positive once the request has been queued. */
+    private long sequence;
+
     private boolean isGranted;
     private boolean isReleased;
 
@@ -59,9 +64,18 @@ final class FairSemaphore {
       return true;
     }
 
+    /** Orders a tenant's requests. Equal values keep the order in which they were queued. */
+    long getArrivalNanos() {
+      return 0;
+    }
+
     /** Reports the grant of a queued request. Called without locks. */
     abstract void handleGrant();
   }
+
+  private static final Comparator<Request> OLDEST_FIRST =
+      Comparator.comparingLong(Request::getArrivalNanos)
+          .thenComparingLong(request -> request.sequence);
 
   private final long capacity;
   private final ToLongFunction<String> tenantLimits;
@@ -71,7 +85,7 @@ final class FairSemaphore {
 
   /** The waiting requests of each tenant, with the tenants in the order of their turns. */
   @GuardedBy("this")
-  private final LinkedHashMap<String, LinkedHashSet<Request>> queues = new LinkedHashMap<>();
+  private final LinkedHashMap<String, TreeSet<Request>> queues = new LinkedHashMap<>();
 
   @GuardedBy("this")
   private long grantedAmount;
@@ -82,6 +96,9 @@ final class FairSemaphore {
 
   @GuardedBy("this")
   private int waitingCount;
+
+  @GuardedBy("this")
+  private long lastSequence;
 
   FairSemaphore(long capacity, ToLongFunction<String> tenantLimits) {
     this.capacity = capacity;
@@ -100,7 +117,8 @@ final class FairSemaphore {
       if (request.isReleased || request.isGranted) {
         return;
       }
-      queues.computeIfAbsent(request.tenant, _ -> new LinkedHashSet<>()).add(request);
+      request.sequence = ++lastSequence;
+      queues.computeIfAbsent(request.tenant, _ -> new TreeSet<>(OLDEST_FIRST)).add(request);
       waitingCount++;
     }
     grantWaitingRequests();
@@ -133,7 +151,7 @@ final class FairSemaphore {
   }
 
   synchronized int countWaitingRequests(String tenant) {
-    LinkedHashSet<Request> queue = queues.get(tenant);
+    TreeSet<Request> queue = queues.get(tenant);
     return queue == null ? 0 : queue.size();
   }
 
@@ -143,7 +161,7 @@ final class FairSemaphore {
 
   private synchronized @Nullable Request grantNextRequest() {
     isExhausted = false;
-    for (LinkedHashSet<Request> queue : queues.values()) {
+    for (TreeSet<Request> queue : queues.values()) {
       Request request = queue.getFirst();
       if (!fitsTenantLimit(request)) {
         continue;
@@ -163,7 +181,7 @@ final class FairSemaphore {
 
   @GuardedBy("this")
   private void removeWaitingRequest(Request request) {
-    LinkedHashSet<Request> queue = queues.get(request.tenant);
+    TreeSet<Request> queue = queues.get(request.tenant);
     if (queue != null && queue.remove(request)) {
       waitingCount--;
       if (queue.isEmpty()) {

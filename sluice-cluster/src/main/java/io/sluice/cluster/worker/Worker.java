@@ -152,7 +152,7 @@ public final class Worker {
     }
     AdmissionControl.AttemptReservation reservation =
         admission.createAttemptReservation(
-            assignment.attempt().tenant(), assignment.demand(), () -> {});
+            assignment.attempt().tenant(), assignment.demand(), 0, () -> {});
     return reservation.tryAcquire() ? reservation : null;
   }
 
@@ -162,7 +162,8 @@ public final class Worker {
       Runnable grantAction = createGrantAction(session, message.attemptId());
       session.addReservation(
           message.attemptId(),
-          admission.createAttemptReservation(message.tenant(), message.demand(), grantAction));
+          admission.createAttemptReservation(
+              message.tenant(), message.demand(), message.waitedNanos(), grantAction));
     }
   }
 
