@@ -121,7 +121,8 @@ public final class ThreadPoolIoExecutor implements IoExecutor, AutoCloseable {
     }
     long startCpuNanos = threadClocks.getCurrentThreadCpuTime();
     try {
-      ScopedValue.where(CURRENT_REQUEST, request).run(request.operation());
+      ScopedValue.where(CURRENT_REQUEST, request)
+          .run(() -> LongQueryIo.runOperation(request.group(), request.operation()));
     } catch (Throwable failure) {
       LOGGER.error("An I/O operation threw instead of reporting its failure", failure);
     }

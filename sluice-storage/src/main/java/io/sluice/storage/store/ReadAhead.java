@@ -3,6 +3,7 @@ package io.sluice.storage.store;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.io.LongQueryIo;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Hides the latency of a remote store by fetching announced ranges concurrently, in a bounded
- * window ahead of one reader. Each request waits on a virtual thread. Not thread-safe.
+ * window ahead of one reader. Each request waits on a thread of its own. Not thread-safe.
  */
 public final class ReadAhead {
   private static final int MAX_REQUEST_COUNT = 32;
@@ -90,7 +91,7 @@ public final class ReadAhead {
         windowBytes += range.length();
         FutureTask<byte[]> content = new FutureTask<>(() -> fetchRange(range));
         window.add(new Request(range, content, 0));
-        Thread.startVirtualThread(content);
+        LongQueryIo.startRequest(content);
       }
     }
   }

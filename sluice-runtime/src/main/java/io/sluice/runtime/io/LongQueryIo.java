@@ -1,0 +1,66 @@
+package io.sluice.runtime.io;
+
+import io.sluice.runtime.scheduler.PriorityLevels;
+import io.sluice.runtime.scheduler.TaskGroup;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the reads of long queries from delaying short queries (journal/cold-scan-isolation.md). */
+public final class LongQueryIo {
+  private static final int MAX_REQUEST_THREAD_COUNT = 128;
+  private static final int THREAD_TIMEOUT_SECONDS = 5;
+
+  /** Bound during an operation of a long query, to whether short queries leave cores free. */
+  private static final ScopedValue<Boolean> HAS_FREE_CORES = ScopedValue.newInstance();
+
+  /** Its threads inherit the low priority of the I/O threads that start them. */
+  private static final Executor REQUEST_THREADS = createRequestThreads();
+
+  private LongQueryIo() {}
+
+  /**
+   * Starts a blocking request of the calling operation. That of a long query gets a platform
+   * thread, because virtual threads have no priority of their own.
+   */
+  public static void startRequest(Runnable request) {
+    if (HAS_FREE_CORES.isBound()) {
+      REQUEST_THREADS.execute(request);
+    } else {
+      Thread.startVirtualThread(request);
+    }
+  }
+
+  /**
+   * In an operation of a long query, lets a waiting thread have the core before the next timer
+   * tick.
+   */
+  public static void yieldCore() {
+    if (HAS_FREE_CORES.orElse(false)) {
+      Thread.yield();
+    }
+  }
+
+  static void runOperation(@Nullable TaskGroup group, Runnable operation) {
+    if (group == null || group.getCpuNanos() < PriorityLevels.BACKGROUND_CPU_NANOS) {
+      operation.run();
+    } else {
+      ScopedValue.where(HAS_FREE_CORES, group.countIdleThreads() > 0).run(operation);
+    }
+  }
+
+  private static Executor createRequestThreads() {
+    ThreadPoolExecutor threads =
+        new ThreadPoolExecutor(
+            MAX_REQUEST_THREAD_COUNT,
+            MAX_REQUEST_THREAD_COUNT,
+            THREAD_TIMEOUT_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("sluice-request-", 0).daemon().factory());
+    threads.allowCoreThreadTimeOut(true);
+    return threads;
+  }
+}
