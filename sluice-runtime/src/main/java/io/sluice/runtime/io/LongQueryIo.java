@@ -37,6 +37,7 @@ public final class LongQueryIo {
    * In an operation of a long query, lets a waiting thread have the core before the next timer
    * tick.
    */
+  @SuppressWarnings("ThreadPriorityCheck")
   public static void yieldCore() {
     if (HAS_FREE_CORES.orElse(false)) {
       Thread.yield();

@@ -68,7 +68,8 @@ final class ColumnStager {
       this.entries = budget.allocateVector(layout, rowCount, 0);
       entries.extendRows(rowCount);
     }
-    this.interner = isIndexed && !placement.isInOrder() ? new ValueInterner(entries, budget) : null;
+    this.interner =
+        isIndexed && placement.isScattered() ? new ValueInterner(entries, budget) : null;
     this.initialEntryBytes = entries.getRetainedBytes();
   }
 

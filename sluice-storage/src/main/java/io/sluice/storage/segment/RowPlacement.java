@@ -26,6 +26,8 @@ record RowPlacement(int[] sourceRows, int[] destinations, int rowCount, boolean 
   /** The destinations of all small placements in order. */
   private static final int[] IDENTITY = IntStream.range(0, 1 << 15).toArray();
 
+  private static final int SAMPLE_SIZE = 16;
+
   private record Run(int sourceRow, int destination, int length) {}
 
   /** Places ascending {@code sourceRows} in their own order. */
@@ -97,6 +99,18 @@ record RowPlacement(int[] sourceRows, int[] destinations, int rowCount, boolean 
     for (int index = 0; index < length; index++) {
       target[offset + index] = first + index;
     }
+  }
+
+  /** Returns whether most of a sample of neighboring source rows go to distant destinations. */
+  boolean isScattered() {
+    int stride = (rowCount - 1) / SAMPLE_SIZE;
+    return !isInOrder
+        && stride > 0
+        && IntStream.range(0, SAMPLE_SIZE)
+                .map(index -> index * stride)
+                .filter(position -> destinations[position + 1] != destinations[position] + 1)
+                .count()
+            > SAMPLE_SIZE / 2;
   }
 
   /** Returns the row groups that hold the source rows. */
