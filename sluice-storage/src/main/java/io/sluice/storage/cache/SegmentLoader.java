@@ -75,7 +75,8 @@ public final class SegmentLoader {
         && !group.hasOversizedChunk
         && CachePolicy.usesPeers(
             peerCount,
-            cause == LoadCause.ARRIVAL && (arePeersReliable || group.isSmall()),
+            cause == LoadCause.ARRIVAL
+                && (arePeersReliable || group.isSmall() || group.openData().isRemote()),
             () -> group.isSmall() || group.openData().getIndex().isClustered());
   }
 
