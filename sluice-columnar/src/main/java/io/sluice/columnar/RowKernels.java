@@ -147,6 +147,26 @@ public final class RowKernels {
     return mismatch < 0 ? rowCount : start + mismatch + 1;
   }
 
+  /** Returns whether any row is negative. */
+  public static boolean hasNegativeRow(int[] values, int rowCount) {
+    int count = 0;
+    int row = 0;
+    for (; IS_ENABLED && row <= rowCount - LANES; row += LANES) {
+      count += IntVector.fromArray(INTS, values, row).lt(0).trueCount();
+    }
+    for (; row < rowCount; row++) {
+      count += values[row] >>> 31;
+    }
+    return count > 0;
+  }
+
+  /** Writes {@code first}, {@code first + 1} and so on for at most a batch of rows. */
+  public static void fillAscending(int first, int rowCount, int[] target) {
+    for (int row = 0; row < rowCount; row++) {
+      target[row] = first + IDENTITY[row];
+    }
+  }
+
   /** Returns the number of rows that have {@code value}. */
   public static int countEqualRows(int[] values, int rowCount, int value) {
     int count = 0;

@@ -83,6 +83,8 @@ class OptimizerRewriteTest {
           no aggregation below extended rows that count | SELECT k, count(*) FROM dims LEFT JOIN facts USING (k) GROUP BY k | Aggregate(RIGHT(facts[0], dims[0]))
           grouping set reduction | SELECT sum(v) FROM facts GROUP BY GROUPING SETS ((k, t), (k)) | Aggregate(Expand(Aggregate(facts[0])))
               subplan sharing | WITH s AS (SELECT max(v) m FROM facts) SELECT a.m + b.m FROM s a, s b | Union(SpoolWrite(Aggregate(facts[0])), INNER(SpoolRead(), SpoolRead()))
+              aggregation below unnest | SELECT upper(tag), count(*) FROM (SELECT ARRAY[a, b] tags FROM dims) s, unnest(tags) tag GROUP BY 1 | Aggregate(TableFunction(Aggregate(dims[0])))
+              no aggregation of elements below unnest | SELECT max(tag) FROM (SELECT ARRAY[a, b] tags FROM dims) s, unnest(tags) tag | Aggregate(TableFunction(dims[0]))
               top-N | SELECT v FROM facts ORDER BY v LIMIT 5 | Limit(Sort(facts[0]))
               rank filter | SELECT v FROM (SELECT v, row_number() OVER (PARTITION BY k ORDER BY t) n FROM facts) s WHERE n = 2 | Filter(Window(Sort(RankFilter(facts[0]))))
               first rows by aggregation | SELECT v FROM (SELECT v, row_number() OVER (PARTITION BY k ORDER BY t) n FROM facts) s WHERE n = 1 | Filter(Aggregate(facts[0]))

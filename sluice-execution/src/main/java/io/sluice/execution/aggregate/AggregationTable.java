@@ -4,6 +4,7 @@ import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.VectorRows;
 import io.sluice.execution.aggregate.AggregationPlan.DistinctInput;
 import io.sluice.execution.aggregate.accumulator.Accumulator;
@@ -201,9 +202,7 @@ abstract sealed class AggregationTable permits CompleteTable, PartialTable {
   /** Returns {@code columnCount} columns, of which the keys of a range of groups are the first. */
   final ColumnVector[] readKeys(int startGroup, int count, int columnCount) {
     groupIds = arena.ensureBuffer(groupIds, count);
-    for (int index = 0; index < count; index++) {
-      groupIds[index] = startGroup + index;
-    }
+    RowKernels.fillAscending(startGroup, count, groupIds);
     ColumnVector[] columns = new ColumnVector[columnCount];
     grouper.readKeys(groupIds, count, columns);
     return columns;

@@ -5,6 +5,7 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
+import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.VectorRows;
 import io.sluice.execution.state.StateArena;
 import java.util.ArrayList;
@@ -55,9 +56,7 @@ final class DependentKeys implements ProvisionalKeys {
           decodedColumn == null ? KeyColumn.createColumn(layout, null, arena) : decodedColumn;
       int count = Math.min(getKeyCount() - decodedCount, Batch.MAX_ROW_COUNT);
       newRows = arena.ensureBuffer(newRows, count);
-      for (int index = 0; index < count; index++) {
-        newRows[index] = decodedCount + index;
-      }
+      RowKernels.fillAscending(decodedCount, count, newRows);
       target.loadRows(column.readKeys(newRows, count), count);
       target.storeRows(VectorRows.getIdentity(), count, decodedCount);
       decodedCount += count;

@@ -218,9 +218,7 @@ public final class KeyTable {
     int firstId = getHashedKeys().getKeyCount();
     int count = Math.min(keyCount - firstId, Batch.MAX_ROW_COUNT);
     scratch = arena.ensureBuffer(scratch, count);
-    for (int index = 0; index < count; index++) {
-      scratch[index] = firstId + index;
-    }
+    RowKernels.fillAscending(firstId, count, scratch);
     readKeys(scratch, count, decodedKeys);
     getHashedKeys().appendKeys(decodedKeys, count);
     return firstId + count == keyCount;

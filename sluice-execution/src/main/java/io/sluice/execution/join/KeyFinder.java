@@ -3,6 +3,7 @@ package io.sluice.execution.join;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.RowSelector;
 import io.sluice.execution.hash.CodeCache;
 import io.sluice.execution.state.StateArena;
@@ -62,7 +63,8 @@ final class KeyFinder implements JoinIndex.Finder {
     int[] slots = cache.computeSlots(keyColumns, rowCount);
     int[] entries = cache.getEntries();
     int bias = cache.getSlotBias();
-    if (readEntries(entries, slots, bias, rowCount, firstRows)) {
+    cache.readEntries(slots, rowCount, -ENTRY_BIAS, firstRows);
+    if (RowKernels.countEqualRows(firstRows, rowCount, -ENTRY_BIAS) == 0) {
       return;
     }
     uncachedRows = arena.ensureBuffer(uncachedRows, rowCount);
@@ -77,19 +79,7 @@ final class KeyFinder implements JoinIndex.Finder {
     for (int position = 0; position < uncachedCount; position++) {
       entries[slots[uncachedRows[position]] - bias] = uncachedMatches[position] + ENTRY_BIAS;
     }
-    readEntries(entries, slots, bias, rowCount, firstRows);
-  }
-
-  /** Writes the cached first rows, and returns whether all of them are known. */
-  private static boolean readEntries(
-      int[] entries, int[] slots, int bias, int rowCount, int[] firstRows) {
-    int signs = 0;
-    for (int row = 0; row < rowCount; row++) {
-      int entry = entries[slots[row] - bias];
-      firstRows[row] = entry - ENTRY_BIAS;
-      signs |= entry - 1;
-    }
-    return signs >= 0;
+    cache.readEntries(slots, rowCount, -ENTRY_BIAS, firstRows);
   }
 
   /** Lists the first row of each unknown slot, and returns their count. */

@@ -4,6 +4,7 @@ import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.RowKernels;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.rows.CodedColumn;
 import io.sluice.execution.rows.ReadableColumn;
@@ -188,11 +189,7 @@ final class KeyIndex implements JoinIndex {
     int count = keys.getRowCount();
     int[] replacedRows = buffers.replacedRows();
     wordIndex.insertRows(buffers.words(), count, startRow, replacedRows);
-    int signs = -1;
-    for (int index = 0; index < count; index++) {
-      signs &= replacedRows[index];
-    }
-    if (signs < 0) {
+    if (RowKernels.countEqualRows(replacedRows, count, WordIndex.NO_ROW) == count) {
       return;
     }
     unique = false;

@@ -184,7 +184,7 @@ final class Prober implements Operator {
       for (int row = 0; row < rowCount; row++) {
         matches[row] += (matches[row] >> 31) & (nullRow + 1);
       }
-    } else if (!RowPairs.areAllMatched(matches, rowCount)) {
+    } else if (RowKernels.hasNegativeRow(matches, rowCount)) {
       return emitPairs(RowPairs.listPairs(matches, rowCount, leftRows, rightRows));
     }
     output.setLeftRows(left, null, rowCount);

@@ -6,6 +6,7 @@ import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.VectorRows;
 import io.sluice.execution.rows.ReadableColumn;
 import java.util.Arrays;
@@ -34,10 +35,12 @@ final class RightColumns {
 
   /** Like {@link #gatherRows} for the rows in {@code [start, end)}, listed in {@code buffer}. */
   Batch gatherRange(int start, int end, int[] buffer) {
-    for (int index = 0; index < end - start; index++) {
-      buffer[index] = start + index;
+    RowKernels.fillAscending(start, end - start, buffer);
+    for (int index = 0; index < columns.length; index++) {
+      columns[index].gatherConsecutiveRows(buffer, end - start, batch.getColumn(index));
     }
-    return gatherRows(buffer, end - start);
+    batch.setRowCount(end - start);
+    return batch;
   }
 
   /**

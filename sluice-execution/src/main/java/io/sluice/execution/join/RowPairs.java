@@ -26,12 +26,4 @@ final class RowPairs {
       matches[leftRows[pair]] = rightRows[pair];
     }
   }
-
-  static boolean areAllMatched(int[] matches, int rowCount) {
-    int signs = 0;
-    for (int row = 0; row < rowCount; row++) {
-      signs |= matches[row];
-    }
-    return signs >= 0;
-  }
 }

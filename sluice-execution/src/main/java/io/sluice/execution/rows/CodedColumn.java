@@ -132,6 +132,16 @@ public final class CodedColumn implements StoredColumn {
     encoded.setCodeBounds(minCode, maxCode);
   }
 
+  @Override
+  public void gatherConsecutiveRows(int[] rows, int count, ColumnVector target) {
+    readRange(rows[0], count, (DictionaryVector) target);
+  }
+
+  private void readRange(int startRow, int count, DictionaryVector target) {
+    codes.copyRange(startRow, count, target.resetRows(dictionary, count), 0);
+    target.setCodeBounds(minCode, maxCode);
+  }
+
   /** Appends some of the rows from {@code startRow} to {@code target}, and returns their count. */
   int copyRows(int startRow, StoredColumn target) {
     long entryBytes = dictionary.getValues().getUsedBytes() / dictionary.getEntryCount();
@@ -139,8 +149,7 @@ public final class CodedColumn implements StoredColumn {
         Math.min(
             rowCount - startRow, Math.clamp(COPY_STEP_BYTES / entryBytes, 1, Batch.MAX_ROW_COUNT));
     DictionaryVector vector = createOutputVector();
-    codes.copyRange(startRow, count, vector.resetRows(dictionary, count), 0);
-    vector.setCodeBounds(minCode, maxCode);
+    readRange(startRow, count, vector);
     target.appendVector(vector, count);
     return count;
   }
@@ -179,6 +188,21 @@ public final class CodedColumn implements StoredColumn {
       for (int index = 0; index < count; index++) {
         values[index] =
             pages[rows[index] >>> PagedInts.PAGE_SHIFT][rows[index] & PagedInts.PAGE_MASK];
+      }
+      markNullCodes(dictionary, (Int64Vector) target);
+    }
+
+    @Override
+    public void gatherConsecutiveRows(int[] rows, int count, ColumnVector target) {
+      int offset = rows[0] & PagedInts.PAGE_MASK;
+      if (offset + count > PagedInts.PAGE_LENGTH) {
+        gatherRows(rows, count, target);
+        return;
+      }
+      long[] values = ((Int64Vector) target).resetRows(count);
+      int[] page = codes.getPages()[rows[0] >>> PagedInts.PAGE_SHIFT];
+      for (int index = 0; index < count; index++) {
+        values[index] = page[offset + index];
       }
       markNullCodes(dictionary, (Int64Vector) target);
     }

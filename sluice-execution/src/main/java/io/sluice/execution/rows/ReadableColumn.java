@@ -17,4 +17,9 @@ public interface ReadableColumn {
 
   /** Replaces the content of {@code target} with the rows at {@code rows[0, count)}. */
   void gatherRows(int[] rows, int count, ColumnVector target);
+
+  /** Like {@link #gatherRows}, for one or more rows that each follow the previous one. */
+  default void gatherConsecutiveRows(int[] rows, int count, ColumnVector target) {
+    gatherRows(rows, count, target);
+  }
 }

@@ -73,6 +73,9 @@ final class EagerAggregation {
         || Plans.isVolatile(aggregate)) {
       return rewritten;
     }
+    if (UnnestAggregation.trySplit(aggregate, allocator) instanceof LogicalPlan unnested) {
+      return unnested;
+    }
     LogicalPlan split =
         aggregate.keys().size() < MIN_STRING_KEY_COUNT
             ? null

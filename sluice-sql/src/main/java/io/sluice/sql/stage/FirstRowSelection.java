@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FirstRowSelection {
   /** Each selected column stores the sort keys before it, so wide rows are sorted instead. */
-  private static final int MAX_SORT_KEY_COUNT = 5;
+  private static final int MAX_SORT_KEY_COUNT = 3;
 
   private FirstRowSelection() {}
 

@@ -8,6 +8,7 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int128Vector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Layout;
+import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.Values;
 import io.sluice.columnar.VectorRows;
@@ -121,11 +122,7 @@ final class GroupValues {
     }
     int[] target = codedOutput.resetRows(dictionary, count);
     codes.copyRange(startGroup, count, target, 0);
-    int signs = 0;
-    for (int index = 0; index < count; index++) {
-      signs |= target[index];
-    }
-    return signs < 0 ? null : codedOutput;
+    return RowKernels.hasNegativeRow(target, count) ? null : codedOutput;
   }
 
   void appendValues(int startGroup, int count, FlatVector target) {
