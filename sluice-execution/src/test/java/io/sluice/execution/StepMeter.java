@@ -22,6 +22,7 @@ import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.simulation.SimulatedNode;
 import io.sluice.simulation.Simulation;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -65,6 +66,8 @@ public final class StepMeter {
             (_, instanceFailure) -> failure = instanceFailure,
             null);
     TaskStatus status = TaskStatus.YIELDED;
+    // A violation does not end the run, so that the first run loads the classes of all steps.
+    List<String> violations = new ArrayList<>();
     for (int step = 0; step < limits.stepCount && status == TaskStatus.YIELDED; step++) {
       long startBytes = THREADS.getCurrentThreadAllocatedBytes();
       long startNanos = THREADS.getCurrentThreadCpuTime();
@@ -74,7 +77,7 @@ public final class StepMeter {
       if (cpuNanos > MAX_STEP_CPU_NANOS
           || allocatedBytes
               > limits.unreservedBytes + limits.garbageFactor * memory.getPeakBytes()) {
-        return Optional.of(
+        violations.add(
             "step=%d, cpu_millis=%d, allocated_bytes=%d, reserved_bytes=%d, pool_bytes=%d"
                 .formatted(
                     step,
@@ -86,7 +89,7 @@ public final class StepMeter {
     }
     return failure != null && failure.getSqlState() == SqlState.INTERNAL_ERROR
         ? Optional.of(failure.getMessage())
-        : Optional.empty();
+        : violations.stream().findFirst();
   }
 
   private static OperatorTree compileTree(PlanNode plan, List<Batch> input) {

@@ -7,6 +7,7 @@ import io.sluice.function.kernel.Registry;
 import io.sluice.function.kernel.Row;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
@@ -16,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code format}, and the functions that quote and parse SQL identifiers and literals. */
 public final class QuotingFunctions {
+  /** The text of a row, given its fields. */
+  public static final String FORMAT_ROW = "row.text";
+
+  private static final String QUOTED_FIELD_CHARACTERS = "(),\"\\ \t\n\r\f\u000B";
+
   private static final Pattern PLAIN_IDENTIFIER = Pattern.compile("[a-z_][a-z0-9_]*");
   private static final Pattern ASCII_UPPERCASE = Pattern.compile("[A-Z]+");
   private static final Pattern NAME_PART =
@@ -49,6 +55,7 @@ public final class QuotingFunctions {
   private QuotingFunctions() {}
 
   public static void registerFunctions(Registry registry) {
+    registry.addNonStrictFunction(FORMAT_ROW + "(any...) text", QuotingFunctions::formatRow);
     registry.addRowFunction(
         "quote_ident(text) text", row -> row.returnText(quoteIdentifier(row.getText(0))));
     registry.addRowFunction(
@@ -163,5 +170,41 @@ public final class QuotingFunctions {
               SqlState.INVALID_PARAMETER_VALUE,
               "unrecognized format() type specifier \"" + conversion + "\"");
     };
+  }
+
+  private static void formatRow(Row row) {
+    TextBuffer buffer = row.startBuffer();
+    for (int index = 0; index < row.getArgumentCount(); index++) {
+      buffer.appendByte(index == 0 ? '(' : ',');
+      if (!row.isNull(index)) {
+        int start = buffer.getLength();
+        row.formatArgument(index, buffer);
+        quoteField(buffer, start);
+      }
+    }
+    buffer.appendByte(')');
+    row.returnBuffer();
+  }
+
+  /**
+   * Quotes the text from {@code start} to the end of {@code buffer}, if a row's syntax requires it.
+   */
+  private static void quoteField(TextBuffer buffer, int start) {
+    byte[] field = Arrays.copyOfRange(buffer.getBytes(), start, buffer.getLength());
+    boolean needsQuotes = field.length == 0;
+    for (byte character : field) {
+      needsQuotes |= QUOTED_FIELD_CHARACTERS.indexOf(character) >= 0;
+    }
+    if (needsQuotes) {
+      buffer.setLength(start);
+      buffer.appendByte('"');
+      for (byte character : field) {
+        buffer.appendByte(character);
+        if (character == '"' || character == '\\') {
+          buffer.appendByte(character);
+        }
+      }
+      buffer.appendByte('"');
+    }
   }
 }

@@ -21,6 +21,9 @@ import java.util.List;
 public final class StringFunctions {
   private static final byte[] SPACE = {' '};
 
+  /** A block stays in the cache, and its copy does not delay a safepoint. */
+  private static final int MAX_REPEATED_BLOCK_BYTES = 16 << 10;
+
   private StringFunctions() {}
 
   public static void registerFunctions(Registry registry) {
@@ -309,9 +312,11 @@ public final class StringFunctions {
     int start = result.getDataLength();
     System.arraycopy(
         row.getData(0), row.getStart(0), data, start, Math.min(length, row.getLength(0)));
-    for (int filledLength = row.getLength(0); filledLength < length; filledLength *= 2) {
+    int blockLength = row.getLength(0);
+    for (int filledLength = blockLength; filledLength < length; filledLength += blockLength) {
+      blockLength = filledLength <= MAX_REPEATED_BLOCK_BYTES ? filledLength : blockLength;
       System.arraycopy(
-          data, start, data, start + filledLength, Math.min(filledLength, length - filledLength));
+          data, start, data, start + filledLength, Math.min(blockLength, length - filledLength));
     }
     result.appendReserved(length);
   }

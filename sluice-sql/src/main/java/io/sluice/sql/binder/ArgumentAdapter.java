@@ -3,6 +3,7 @@ package io.sluice.sql.binder;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.TypeKind;
 import io.sluice.function.kernel.TypeModifiers;
+import io.sluice.function.string.QuotingFunctions;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.FunctionNames;
@@ -46,6 +47,7 @@ final class ArgumentAdapter {
           "format",
           "quote_literal",
           "quote_nullable",
+          QuotingFunctions.FORMAT_ROW,
           "array_to_string");
 
   static final Set<String> JSON_FUNCTIONS =

@@ -87,13 +87,11 @@ final class BindContext {
   Relation bindWithReference(NamedQuery definition, Supplier<Relation> binder) {
     int earlierCount = volatileCallCount;
     Relation relation = binder.get();
-    if (volatileCallCount > earlierCount && withQueryIds.containsKey(definition)) {
-      throw QueryException.createUnsupported(
-          "a second reference to a WITH query that calls a volatile function");
-    }
+
     int queryId = withQueryIds.computeIfAbsent(definition, _ -> withQueryIds.size());
     return new Relation(
-        new LogicalPlan.WithReference(relation.plan(), queryId, relation.columns()),
+        new LogicalPlan.WithReference(
+            relation.plan(), queryId, volatileCallCount > earlierCount, relation.columns()),
         relation.columns(),
         relation.names());
   }

@@ -81,6 +81,11 @@ final class CastBinder {
     if (name.array() && cast.operand() instanceof ArrayConstructor array) {
       return bindArray(array, name, baseType);
     }
+    if (baseType == PostgresType.TEXT
+        && !name.array()
+        && new ColumnResolver(binder).resolveRowText(cast.operand()) instanceof Expression text) {
+      return text;
+    }
     Expression operand =
         baseType.getDataType().isFloatingPoint()
                 && cast.operand() instanceof ExpressionNode.Literal literal

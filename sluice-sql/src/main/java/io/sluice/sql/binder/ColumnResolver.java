@@ -2,6 +2,7 @@ package io.sluice.sql.binder;
 
 import io.sluice.columnar.DataType;
 import io.sluice.function.FunctionCatalog;
+import io.sluice.function.string.QuotingFunctions;
 import io.sluice.plan.Expression;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
@@ -91,6 +92,21 @@ final class ColumnResolver {
     return row == null
         ? null
         : row.fields().stream().map(field -> resolveColumn(field, node.position())).toList();
+  }
+
+  /** Returns the text of {@code node} if it is a row or a whole row, otherwise null. */
+  @Nullable Expression resolveRowText(ExpressionNode node) {
+    TypeResolver types = binder.getContext().getTypes();
+    if (node instanceof ExpressionNode.Row row) {
+      return types.resolveCall(
+          QuotingFunctions.FORMAT_ROW, row.fields().stream().map(binder::bindTyped).toList());
+    }
+    return findWholeRow(node) instanceof WholeRow row
+        ? restrictToRow(
+            row,
+            types.resolveCall(
+                QuotingFunctions.FORMAT_ROW, Objects.requireNonNull(resolveRowColumns(node))))
+        : null;
   }
 
   boolean isWholeRow(ExpressionNode node) {

@@ -86,6 +86,7 @@ final class ScalePropagation {
           new LogicalPlan.WithReference(
               reference.input(),
               reference.queryId(),
+              reference.isVolatile(),
               insertCompanions(reference.columns(), _ -> true));
       default -> plan;
     };

@@ -226,9 +226,11 @@ public sealed interface LogicalPlan {
 
   /**
    * One reference to a WITH query, whose result is {@code columns}. The optimizer removes this node
-   * once it has given all references with the same {@code queryId} the same tie-breakers.
+   * once it has given all references with the same {@code queryId} the same tie-breakers, and if
+   * they call a volatile function, the same evaluation.
    */
-  record WithReference(LogicalPlan input, int queryId, List<ColumnReference> columns)
+  record WithReference(
+      LogicalPlan input, int queryId, boolean isVolatile, List<ColumnReference> columns)
       implements Unary {}
 
   /** OFFSET and LIMIT, as row-independent bigints. */

@@ -30,16 +30,7 @@ public final class LogicalOptimizer {
     LogicalPlan plan =
         TieBreaking.chooseTieBreakers(RowOrdering.makeOrdersExplicit(query), query.outputs());
     plan = ExactCountSubstitution.substituteCounts(plan, estimator);
-    // Any later rewrite could make two references to a WITH query differ, and so keep other rows.
-    plan =
-        SubplanSharing.shareSubplans(
-            plan,
-            node ->
-                node instanceof LogicalPlan.Limit
-                    && Plans.hasUnorderedLimit(node)
-                    && !Plans.isCorrelated(node),
-            allocator,
-            this::decorrelatePlan);
+    plan = NondeterministicSharing.shareSubplans(plan, allocator, this::decorrelatePlan);
     if (appliesRewrites) {
       plan = JoinKeyAliasing.aliasKeys(plan, catalog, derivedColumnAdmission);
       plan =
@@ -62,11 +53,17 @@ public final class LogicalOptimizer {
     if (!appliesRewrites) {
       // Two evaluations of such a limit could keep different rows.
       return SubplanSharing.shareSubplans(
-          plan, Plans::hasUnorderedLimit, allocator, UnaryOperator.identity());
+          plan,
+          node -> SubplanSharing.isShareable(node) && Plans.hasUnorderedLimit(node),
+          allocator,
+          UnaryOperator.identity());
     }
     return optimizeJoins(
         SubplanSharing.shareSubplans(
-            PredicatePushdown.pushPredicates(plan), _ -> true, allocator, this::optimizeJoins));
+            PredicatePushdown.pushPredicates(plan),
+            SubplanSharing::isShareable,
+            allocator,
+            this::optimizeJoins));
   }
 
   private LogicalPlan optimizeJoins(LogicalPlan plan) {

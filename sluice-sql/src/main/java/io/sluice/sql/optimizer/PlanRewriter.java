@@ -135,7 +135,10 @@ public final class PlanRewriter {
           new Sort(mapInput(sort), mapSortKeys(sort.keys()), mapColumns(sort.tieBreakers()));
       case LogicalPlan.WithReference reference ->
           new LogicalPlan.WithReference(
-              mapInput(reference), reference.queryId(), mapColumns(reference.columns()));
+              mapInput(reference),
+              reference.queryId(),
+              reference.isVolatile(),
+              mapColumns(reference.columns()));
       case Limit limit ->
           new Limit(mapInput(limit), mapOptional(limit.offset()), mapOptional(limit.limit()));
       case Union union ->

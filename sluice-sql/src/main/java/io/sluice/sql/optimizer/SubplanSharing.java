@@ -72,9 +72,8 @@ final class SubplanSharing {
 
   /** Only the first occurrence of a subplan runs, so only its inputs count. */
   private void countUses(LogicalPlan plan) {
-    if (shapeCounts.getOrDefault(shapeHashes.get(plan), 0) > 1
-        && isShareable(plan)
-        && isCandidate.test(plan)) {
+    if (shapeCounts.getOrDefault(shapeHashes.get(plan), 0) > 1 && isCandidate.test(plan)) {
+
       Subplan subplan =
           subplansByCanonicalForm.computeIfAbsent(createCanonicalForm(plan), _ -> new Subplan());
       subplansByNode.put(plan, subplan);
@@ -102,7 +101,8 @@ final class SubplanSharing {
         first.spoolId(), first.source(), first.sourceColumns(), plan.getOutputs());
   }
 
-  private static boolean isShareable(LogicalPlan plan) {
+  /** Returns whether equal occurrences of {@code plan} may be evaluated once, and gain by it. */
+  static boolean isShareable(LogicalPlan plan) {
     return endsInBlockingNode(plan)
         && readsTable(plan)
         && !Plans.isVolatile(plan)

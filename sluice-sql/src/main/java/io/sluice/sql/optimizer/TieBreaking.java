@@ -51,7 +51,8 @@ final class TieBreaking {
   private LogicalPlan rewritePlan(LogicalPlan plan) {
     if (plan instanceof WithReference reference) {
       shareUsedColumns(reference);
-      return rewritePlan(reference.input());
+      LogicalPlan input = rewritePlan(reference.input());
+      return reference.isVolatile() ? Plans.replaceInput(reference, input) : input;
     }
     if (plan instanceof Limit(Sort sort, _, _)) {
       // A subquery keeps the rows that it would return as a statement.
