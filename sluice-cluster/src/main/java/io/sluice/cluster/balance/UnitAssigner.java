@@ -37,7 +37,7 @@ final class UnitAssigner {
   private final Weight[] totals;
   private final Weight mean;
 
-  /** For each unit, how many shards of its tenant each worker has. Those shards share the array. */
+  /** For each unit, how many shards of its tenant each worker has in either role. Those shards share the array. */
   private final int[][] shardCounts;
 
   /** Assigns each unit to its preferred worker, or else by rendezvous hashing. */
@@ -55,9 +55,12 @@ final class UnitAssigner {
                     ? countsByTenant.computeIfAbsent(range.tenant(), _ -> new int[totals.length])
                     : new int[totals.length])
             .toArray(int[][]::new);
-    IntStream.range(0, owners.length)
-        .boxed()
-        .sorted(Comparator.comparing(unit -> requests.get(unit).preferredWorker == NO_WORKER))
+    for (int unit = 0; unit < owners.length; unit++) {
+      if (requests.get(unit).forbiddenWorker != NO_WORKER) {
+        shardCounts[unit][requests.get(unit).forbiddenWorker]++;
+      }
+    }
+    IntStream.range(0, owners.length).boxed().sorted(Comparator.comparing(unit -> requests.get(unit).preferredWorker == NO_WORKER))
         .forEach(unit -> addUnit(unit, chooseInitialOwner(unit)));
     this.mean =
         Arrays.stream(totals).reduce(Weight.ZERO, Weight::addWeight).divideBy(totals.length);
