@@ -37,7 +37,10 @@ final class UnitAssigner {
   private final Weight[] totals;
   private final Weight mean;
 
-  /** For each unit, how many shards of its tenant each worker has in either role. Those shards share the array. */
+  /**
+   * For each unit, how many shards of its tenant each worker has in either role. Those shards share
+   * the array.
+   */
   private final int[][] shardCounts;
 
   /** Assigns each unit to its preferred worker, or else by rendezvous hashing. */
@@ -60,7 +63,9 @@ final class UnitAssigner {
         shardCounts[unit][requests.get(unit).forbiddenWorker]++;
       }
     }
-    IntStream.range(0, owners.length).boxed().sorted(Comparator.comparing(unit -> requests.get(unit).preferredWorker == NO_WORKER))
+    IntStream.range(0, owners.length)
+        .boxed()
+        .sorted(Comparator.comparing(unit -> requests.get(unit).preferredWorker == NO_WORKER))
         .forEach(unit -> addUnit(unit, chooseInitialOwner(unit)));
     this.mean =
         Arrays.stream(totals).reduce(Weight.ZERO, Weight::addWeight).divideBy(totals.length);

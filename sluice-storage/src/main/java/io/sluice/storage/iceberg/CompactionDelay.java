@@ -27,7 +27,7 @@ public final class CompactionDelay {
   /** Fewer rows are loaded before their snapshot is published. */
   private static final long MIN_ROW_COUNT = 128 * 1024;
 
-  private static final Duration MAX_DELAY = Duration.ofSeconds(4);
+  private static final Duration MAX_DELAY = Duration.ofSeconds(20);
 
   /** A query that finds an input file deleted forces refreshes, and has more retries than this. */
   private static final int MAX_LISTING_COUNT = 3;
