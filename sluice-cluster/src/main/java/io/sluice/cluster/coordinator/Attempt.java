@@ -62,7 +62,10 @@ final class Attempt {
   private long cpuNanos;
   private long scannedRowCount;
   private boolean isProfiled;
-  private boolean countsAsInteractiveLoad;
+  
+/** What the attempt adds to the interactive load of each worker, or null if nothing. */
+private long @Nullable [] interactiveWork;
+
   private long startNanos;
   private long lastProgressNanos;
 
@@ -78,7 +81,7 @@ final class Attempt {
     this.attemptId = context.allocateId();
     this.result = new ResultBuffer(context.runtime().pool(), deliveredPrefix);
     this.usages = new AttemptUsage[placement.shares().size()];
-    this.countsAsInteractiveLoad = placement.isInteractive();
+    this.interactiveWork = placement.isInteractive() ? supervisor.getCostModel().predictWork(placement) : null;
     // A queued attempt counts too, so that placement spreads a backlog.
     for (int index = 0; index < usages.length; index++) {
       addLoad(index, 1);
@@ -373,9 +376,7 @@ final class Attempt {
   }
 
   private void addInteractiveLoad(int workerIndex, int sign) {
-    if (countsAsInteractiveLoad) {
-      Placement.Share share = placement.shares().get(workerIndex);
-      share.worker().addInteractiveLoad(sign, sign * share.getWork());
+    if (interactiveWork != null) { getWorker(workerIndex).addInteractiveLoad(sign, sign * interactiveWork[workerIndex]);
     }
   }
 
@@ -388,7 +389,7 @@ final class Attempt {
         addInteractiveLoad(index, -1);
       }
     }
-    countsAsInteractiveLoad = false;
+    interactiveWork = null;
   }
 
   private void settleIfEnded() {

@@ -1,5 +1,7 @@
 package io.sluice.cluster.placement;
 
+import io.sluice.cluster.balance.TenantTraffic;
+import java.util.Arrays;
 import io.sluice.cluster.protocol.CostClass;
 import io.sluice.runtime.scheduler.PriorityLevels;
 
@@ -17,12 +19,20 @@ public final class CostModel {
   /** The prediction falls at once, and one sample raises it by this factor at most. */
   private static final double MAX_GROWTH_FACTOR = 2;
 
+  /** Work is counted in rows of this cost. */
+  private static final double ORDINARY_NANOS_PER_ROW = 5;
+
+  /** An attempt with at least this many rows replaces half of {@link #workPerRow}. */
+  private static final double FULL_SAMPLE_ROW_COUNT = 10_000_000;
+
   private static final double UNKNOWN = Double.POSITIVE_INFINITY;
 
   private final RowCost rowCost = new RowCost();
 
   /** Of the attempts that were not interactive. */
   private volatile double nanosPerRow = UNKNOWN;
+
+  private volatile double workPerRow = 1;
 
   /**
    * Records that an attempt with {@code placement} has completed.
@@ -33,11 +43,23 @@ public final class CostModel {
    */
   public void recordCompletion(Placement placement, long firstWorkerCpuNanos, long cpuNanos) {
     rowCost.recordAttempt(placement.shares().getFirst().estimatedRowCount(), firstWorkerCpuNanos);
+    double firstRowCount = countSharedRows(placement, 0);
+    double work = Math.min(MAX_GROWTH_FACTOR * workPerRow, (double) firstWorkerCpuNanos / ORDINARY_NANOS_PER_ROW / firstRowCount);
+    double weight = Math.min(1, (double) countRows(placement) / FULL_SAMPLE_ROW_COUNT) / 2;
+    double previousWork = workPerRow;
+    workPerRow = previousWork + weight * (work - previousWork);
     if (!placement.isInteractive()) {
       double previous = nanosPerRow;
       double sample = Math.max(1.0, (double) cpuNanos) / (double) Math.max(1, countRows(placement));
       nanosPerRow = Math.min(sample, previous * MAX_GROWTH_FACTOR);
     }
+  }
+
+  /** Returns the cost of each worker's share, in ordinary rows. */
+  public long[] predictWork(Placement placement) {
+    long[] work = new long[placement.shares().size()];
+    Arrays.setAll(work, index -> (long) (workPerRow * countSharedRows(placement, index)));
+    return work;
   }
 
   public CostClass predictCostClass(Placement placement) {
@@ -67,6 +89,13 @@ public final class CostModel {
     double learned = nanosPerRow;
     double rate = placement.isInteractive() || learned == UNKNOWN ? MIN_NANOS_PER_ROW : learned;
     return (long) (rate * (double) countRows(placement));
+  }
+
+  /** Half of the work is taken to follow a worker's splits, and half to follow its partitions. */
+  private static double countSharedRows(Placement placement, int workerIndex) {
+    double meanRowCount = (double) countRows(placement) / placement.shares().size();
+    double ownRowCount = (double) placement.shares().get(workerIndex).estimatedRowCount();
+    return TenantTraffic.ATTEMPT_COST_ROWS + (ownRowCount + meanRowCount) / 2;
   }
 
   private static long countRows(Placement placement) {

@@ -44,12 +44,7 @@ public record Placement(
    *
    * @param splits by scan id
    */
-  public record Share(Member worker, List<List<Split>> splits, long estimatedRowCount) {
-    /** Returns the estimated cost, in scanned rows. */
-    public long getWork() {
-      return TenantTraffic.ATTEMPT_COST_ROWS + estimatedRowCount;
-    }
-  }
+  public record Share(Member worker, List<List<Split>> splits, long estimatedRowCount) {}
 
   /** Returns what a worker must grant, after {@code memoryFailureCount} attempts lacked memory. */
   public ResourceDemand computeDemand(

@@ -1,5 +1,7 @@
 package io.sluice.cluster.placement;
 
+import java.util.Map;
+import java.util.stream.IntStream;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.membership.WorkerRing;
 import io.sluice.execution.exchange.ScanPlacement;
@@ -15,8 +17,10 @@ import java.util.List;
  * @param scans by scan id
  */
 record ScanAssignment(List<Placement.Share> shares, List<ScanPlacement> scans) {
+  private static final int CANDIDATES_PER_WORKER = 4;
+
   /**
-   * Completes the {@code scanShares} with workers that get no splits, from {@code startIndex} on,
+   * Completes the {@code scanShares} with workers that get no splits, the least loaded of those from {@code startIndex} on,
    * until there are {@code workerCount}.
    *
    * <p>A small scan that feeds a broadcast is repeated on each consumer instead. It then stays off
@@ -43,12 +47,15 @@ record ScanAssignment(List<Placement.Share> shares, List<ScanPlacement> scans) {
     form.replicableScans()
         .forEach(
             (scanId, drivingScanIds) -> assignment.replicateIfSmall(query, scanId, drivingScanIds));
-    for (int index = startIndex; shares.size() < workerCount; index++) {
-      Member worker = ring.getWorker(index);
-      if (scanShares.stream().noneMatch(share -> share.worker() == worker)) {
-        shares.add(new Placement.Share(worker, Collections.nCopies(scanCount, List.of()), 0));
-      }
-    }
+    int missingCount = workerCount - shares.size();
+    IntStream.range(startIndex, startIndex + ring.getWorkerCount())
+        .mapToObj(ring::getWorker)
+        .filter(worker -> scanShares.stream().noneMatch(share -> share.worker() == worker))
+        .limit((long) CANDIDATES_PER_WORKER * missingCount)
+        .map(worker -> Map.entry(worker, worker.getWorkPerThread()))
+        .sorted(Map.Entry.comparingByValue())
+        .limit(missingCount)
+        .forEach(entry -> shares.add(new Placement.Share(entry.getKey(), Collections.nCopies(scanCount, List.of()), 0)));
     return assignment;
   }
 
