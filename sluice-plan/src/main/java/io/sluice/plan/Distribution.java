@@ -15,7 +15,21 @@ public sealed interface Distribution {
    * Each row goes to the consumer partition that the hash of its key columns selects. Without keys,
    * whole batches go to any partition.
    */
-  record Hash(List<Integer> keyIndexes, boolean isLocal) implements Distribution {}
+  record Hash(List<Integer> keyIndexes, Scope scope) implements Distribution {
+    /** Between which workers rows move. */
+    public enum Scope {
+      /** Rows stay on their worker. */
+      LOCAL,
+      /** The rows of each key come from one worker, and go to any. */
+      FROM_SHARDS,
+      GLOBAL
+    }
+
+    @Override
+    public boolean isLocal() {
+      return scope == Scope.LOCAL;
+    }
+  }
 
   /**
    * For the output of a PARTIAL aggregation, whose first {@code keyCount} columns are its keys.

@@ -62,9 +62,9 @@ final class Attempt {
   private long cpuNanos;
   private long scannedRowCount;
   private boolean isProfiled;
-  
-/** What the attempt adds to the interactive load of each worker, or null if nothing. */
-private long @Nullable [] interactiveWork;
+
+  /** What the attempt adds to the interactive load of each worker, or null if nothing. */
+  private long @Nullable [] interactiveWork;
 
   private long startNanos;
   private long lastProgressNanos;
@@ -81,7 +81,8 @@ private long @Nullable [] interactiveWork;
     this.attemptId = context.allocateId();
     this.result = new ResultBuffer(context.runtime().pool(), deliveredPrefix);
     this.usages = new AttemptUsage[placement.shares().size()];
-    this.interactiveWork = placement.isInteractive() ? supervisor.getCostModel().predictWork(placement) : null;
+    this.interactiveWork =
+        placement.isInteractive() ? supervisor.getCostModel().predictWork(placement) : null;
     // A queued attempt counts too, so that placement spreads a backlog.
     for (int index = 0; index < usages.length; index++) {
       addLoad(index, 1);
@@ -376,7 +377,8 @@ private long @Nullable [] interactiveWork;
   }
 
   private void addInteractiveLoad(int workerIndex, int sign) {
-    if (interactiveWork != null) { getWorker(workerIndex).addInteractiveLoad(sign, sign * interactiveWork[workerIndex]);
+    if (interactiveWork != null) {
+      getWorker(workerIndex).addInteractiveLoad(sign, sign * interactiveWork[workerIndex]);
     }
   }
 

@@ -1,9 +1,9 @@
 package io.sluice.cluster.placement;
 
 import io.sluice.cluster.balance.TenantTraffic;
-import java.util.Arrays;
 import io.sluice.cluster.protocol.CostClass;
 import io.sluice.runtime.scheduler.PriorityLevels;
+import java.util.Arrays;
 
 /**
  * Predicts the CPU time of one statement shape from its earlier executions. Thread-safe; of two
@@ -44,7 +44,10 @@ public final class CostModel {
   public void recordCompletion(Placement placement, long firstWorkerCpuNanos, long cpuNanos) {
     rowCost.recordAttempt(placement.shares().getFirst().estimatedRowCount(), firstWorkerCpuNanos);
     double firstRowCount = countSharedRows(placement, 0);
-    double work = Math.min(MAX_GROWTH_FACTOR * workPerRow, (double) firstWorkerCpuNanos / ORDINARY_NANOS_PER_ROW / firstRowCount);
+    double work =
+        Math.min(
+            MAX_GROWTH_FACTOR * workPerRow,
+            (double) firstWorkerCpuNanos / ORDINARY_NANOS_PER_ROW / firstRowCount);
     double weight = Math.min(1, (double) countRows(placement) / FULL_SAMPLE_ROW_COUNT) / 2;
     double previousWork = workPerRow;
     workPerRow = previousWork + weight * (work - previousWork);

@@ -1,6 +1,5 @@
 package io.sluice.cluster.placement;
 
-import io.sluice.cluster.balance.TenantTraffic;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.protocol.CostClass;
 import io.sluice.cluster.protocol.ResourceDemand;

@@ -1,8 +1,5 @@
 package io.sluice.cluster.placement;
 
-import java.util.Map;
-import java.util.stream.IntStream;
-import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.membership.WorkerRing;
 import io.sluice.execution.exchange.ScanPlacement;
 import io.sluice.storage.catalog.Split;
@@ -10,6 +7,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * The splits of each worker of a parallel attempt.
@@ -20,8 +19,8 @@ record ScanAssignment(List<Placement.Share> shares, List<ScanPlacement> scans) {
   private static final int CANDIDATES_PER_WORKER = 4;
 
   /**
-   * Completes the {@code scanShares} with workers that get no splits, the least loaded of those from {@code startIndex} on,
-   * until there are {@code workerCount}.
+   * Completes the {@code scanShares} with workers that get no splits, the least loaded of those
+   * from {@code startIndex} on, until there are {@code workerCount}.
    *
    * <p>A small scan that feeds a broadcast is repeated on each consumer instead. It then stays off
    * the network, and shares its dictionaries with the rows that probe it.
@@ -55,7 +54,9 @@ record ScanAssignment(List<Placement.Share> shares, List<ScanPlacement> scans) {
         .map(worker -> Map.entry(worker, worker.getWorkPerThread()))
         .sorted(Map.Entry.comparingByValue())
         .limit(missingCount)
-        .forEach(entry -> shares.add(new Placement.Share(entry.getKey(), Collections.nCopies(scanCount, List.of()), 0)));
+        .forEach(entry ->
+            shares.add(
+                new Placement.Share(entry.getKey(), Collections.nCopies(scanCount, List.of()), 0)));
     return assignment;
   }
 

@@ -124,7 +124,6 @@ final class AggregateOperator implements MergingAggregation {
   public void addInput(Batch batch) {
     input = batch;
     hasUniqueKeys |= batch.hasUniqueKeys() && plan.readsStates;
-    hasWholeGroups = hasUniqueKeys;
   }
 
   /**

@@ -100,6 +100,10 @@ final class UniqueKeyBypass implements MergingAggregation {
 
   @Override
   public void addInput(Batch batch) {
+    if (batch.hasUniqueKeys() && plan.readsStates && plan.convertsUniqueStates) {
+      bypassRows(batch);
+      return;
+    }
     if (!hasDeferred && shouldDefer(batch)) {
       hasDeferred = true;
       deferred = new DeferredRows();
@@ -154,6 +158,11 @@ final class UniqueKeyBypass implements MergingAggregation {
     return hashesValues
         && !batch.hasUniqueKeys()
         && merging.getGroupCount() >= Math.max(MIN_GROUP_COUNT, MIN_DISTINCT_SHARE * inputRowCount);
+  }
+
+  private void bypassRows(Batch batch) {
+    bypassing = bypassing == null ? new AggregateOperator(plan, context, 0) : bypassing;
+    bypassing.addUniqueRows(batch);
   }
 
   private OperatorStatus advanceBypass(AggregateOperator operator) {
@@ -227,8 +236,7 @@ final class UniqueKeyBypass implements MergingAggregation {
       int uniqueCount = RowKernels.listNonNegativeRows(flags, rowCount, rows);
       if (uniqueCount > 0) {
 
-        bypassing = bypassing == null ? new AggregateOperator(plan, context, 0) : bypassing;
-        bypassing.addUniqueRows(bypassingReader.readRows(nextBatch, rows, uniqueCount));
+        bypassRows(bypassingReader.readRows(nextBatch, rows, uniqueCount));
       }
       finishBatch();
     }

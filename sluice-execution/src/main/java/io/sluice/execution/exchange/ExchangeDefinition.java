@@ -2,6 +2,7 @@ package io.sluice.execution.exchange;
 
 import io.sluice.columnar.DataType;
 import io.sluice.execution.sort.SortOrder;
+import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Distribution;
 import io.sluice.plan.PlanNode;
 import io.sluice.plan.Stage;
@@ -12,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * What the plan determines about the exchange that carries one stage's output.
  *
  * @param isLocal whether rows stay on their node
+ * @param hasOneNodePerKey whether a consumer gets each key from one node, and accepts states with
+ *     unique keys from some nodes beside other states from the rest
  * @param broadcastScan the scan whose columns are broadcast unchanged, or null. Its rows for the
  *     same node keep their dictionaries, which belong to storage
  * @param keyIndexes the columns to hash; empty unless the distribution is by hash
@@ -23,6 +26,7 @@ record ExchangeDefinition(
     List<DataType> types,
     int consumerStageId,
     boolean isLocal,
+    boolean hasOneNodePerKey,
     boolean broadcast,
     PlanNode.@Nullable Scan broadcastScan,
     int[] keyIndexes,
@@ -38,6 +42,7 @@ record ExchangeDefinition(
         types,
         consumer.id(),
         output.isLocal(),
+        output.isLocal() || hasPlainStatesOfShards(producer),
         output instanceof Distribution.Broadcast,
         producer.findBroadcastScan(),
         output instanceof Distribution.Hash hash
@@ -46,5 +51,12 @@ record ExchangeDefinition(
         output instanceof Distribution.DistinctValues values ? values : null,
         output instanceof Distribution.Merge merge ? new SortOrder(types, merge.keys()) : null,
         output instanceof Distribution.Gather && producer.root() instanceof PlanNode.Limit);
+  }
+
+  private static boolean hasPlainStatesOfShards(Stage producer) {
+    return producer.output() instanceof Distribution.Hash hash
+        && hash.scope() == Distribution.Hash.Scope.FROM_SHARDS
+        && producer.root() instanceof PlanNode.Aggregate aggregate
+        && aggregate.calls().stream().noneMatch(AggregateCall::distinct);
   }
 }

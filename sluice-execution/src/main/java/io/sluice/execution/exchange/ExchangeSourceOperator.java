@@ -69,7 +69,10 @@ final class ExchangeSourceOperator implements Operator {
     long byteCount = first.getRetainedBytes();
     while (rowCount < TARGET_ROW_COUNT && byteCount < Batch.TARGET_BYTE_COUNT) {
       Batch batch = inbox.pollBatch(queueIndex, context.getWaker());
-      if (batch == null || batch.getRowCount() >= TARGET_ROW_COUNT || batch.hasCodes()) {
+      if (batch == null
+          || batch.getRowCount() >= TARGET_ROW_COUNT
+          || batch.hasCodes()
+          || batch.hasUniqueKeys() != first.hasUniqueKeys()) {
         nextBatch = batch;
         break;
       }

@@ -36,7 +36,7 @@ final class PartitionBuffers {
 
   private boolean hasSeenRows;
 
-  /** The same for all batches of an exchange. */
+  /** The same for all batches that a node sends to an exchange. */
   private boolean hasUniqueKeys;
 
   private int nextPartition;

@@ -124,7 +124,7 @@ public final class QueryExchanges implements AutoCloseable {
       StageLocation location = locations.get(stageId);
       boolean isOnlyProducerNode =
           stageId < definitions.size()
-              && (definitions.get(stageId).isLocal() || !location.hasRemoteNodes());
+              && (definitions.get(stageId).hasOneNodePerKey() || !location.hasRemoteNodes());
       for (int index = 0; index < location.localCount(); index++) {
         int partitionIndex =
             (index * placement.workers().size() + workerIndex) % location.partitionCount();

@@ -5,7 +5,7 @@ package io.sluice.execution.operator;
  *
  * @param partitionIndex the position among the stage's {@code partitionCount} instances
  * @param localIndex the position among the stage's {@code localCount} instances on this node
- * @param isOnOnlyProducerNode whether the stage's consumers get rows from no other node
+ * @param isOnOnlyProducerNode whether no other node sends the consumers rows with the same keys
  */
 public record InstanceId(
     int stageId,

@@ -4,6 +4,7 @@ import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
 import io.sluice.plan.Distribution;
+import io.sluice.plan.Distribution.Hash.Scope;
 import io.sluice.plan.Expression;
 import io.sluice.plan.JoinKey;
 import io.sluice.plan.JoinType;
@@ -46,15 +47,15 @@ final class PlanBuilder {
   }
 
   Relation shuffleByKey(Relation input) {
-    return addStage(input, new Distribution.Hash(List.of(0), false), true);
+    return addStage(input, new Distribution.Hash(List.of(0), Scope.GLOBAL), true);
   }
 
   Relation shuffleBatches(Relation input) {
-    return addStage(input, new Distribution.Hash(List.of(), false), true);
+    return addStage(input, new Distribution.Hash(List.of(), Scope.GLOBAL), true);
   }
 
   Relation shuffleLocally(Relation input) {
-    return addStage(input, new Distribution.Hash(List.of(0), true), true);
+    return addStage(input, new Distribution.Hash(List.of(0), Scope.LOCAL), true);
   }
 
   Relation gatherRows(Relation input) {

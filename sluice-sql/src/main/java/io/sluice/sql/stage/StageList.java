@@ -2,6 +2,7 @@ package io.sluice.sql.stage;
 
 import io.sluice.columnar.Column;
 import io.sluice.plan.Distribution;
+import io.sluice.plan.Distribution.Hash.Scope;
 import io.sluice.plan.Expression.ColumnReference;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.PlanNode;
@@ -30,23 +31,24 @@ final class StageList {
     if (shardUse == Topology.ShardUse.ALL && input.partitioning().hasShardKeyAmong(keys)) {
       return addExchange(
           input,
-          new Distribution.Hash(input.getIndexes(keys), true),
+          new Distribution.Hash(input.getIndexes(keys), Scope.LOCAL),
           input.partitioning().withHashKeys(keys));
     }
     return keys.isEmpty() ? gatherRows(input) : partitionRows(input, keys);
   }
 
   Fragment partitionRows(Fragment input, List<ColumnReference> keys) {
+    Scope scope = input.partitioning().hasShardKeyAmong(keys) ? Scope.FROM_SHARDS : Scope.GLOBAL;
     return addExchange(
         input,
-        new Distribution.Hash(input.getIndexes(keys), false),
+        new Distribution.Hash(input.getIndexes(keys), scope),
         Partitioning.ARBITRARY.withHashKeys(keys));
   }
 
   /** Brings the rows of each worker that agree on {@code keys} to one of its partitions. */
   Fragment partitionRowsLocally(Fragment input, List<ColumnReference> keys) {
     return addExchange(
-        input, new Distribution.Hash(input.getIndexes(keys), true), Partitioning.ARBITRARY);
+        input, new Distribution.Hash(input.getIndexes(keys), Scope.LOCAL), Partitioning.ARBITRARY);
   }
 
   Fragment partitionDistinctValues(Fragment input, Distribution.DistinctValues output) {
