@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  */
 record MapPlanner(PlacementMap previous, List<Long> workerHashes) {
   // With the same workers, units move only once a worker exceeds the mean by this much.
-  private static final double MAX_EXCESS_BYTES = 0.2;
+  private static final double MAX_EXCESS_BYTES = 0.25;
   private static final double MAX_EXCESS_LOAD = 0.3;
 
   List<PlacementMap.Entry> assignOwners(

@@ -4,6 +4,9 @@ package io.sluice.cluster.balance;
 record Weight(double bytes, double load) {
   static final Weight ZERO = new Weight(0, 0);
 
+  /** Bytes count more, because second owners and replicas also balance the load of each moment. */
+  private static final double BYTES_FACTOR = 3;
+
   Weight addWeight(Weight other) {
     return new Weight(bytes + other.bytes, load + other.load);
   }
@@ -17,6 +20,6 @@ record Weight(double bytes, double load) {
   }
 
   double computeDotProduct(Weight other) {
-    return bytes * other.bytes + load * other.load;
+    return BYTES_FACTOR * bytes * other.bytes + load * other.load;
   }
 }
