@@ -24,7 +24,16 @@ public final class JvmOptions {
    * A node with so few threads spends its first minutes in the compiler, which less inlining
    * shortens by half (journal/jvm-options.md).
    */
-  private static final int MAX_THREADS_WITH_LESS_INLINING = 2;
+  private static final int MAX_THREADS_WITH_MINIMAL_INLINING = 2;
+
+  /** Up to this count, a milder limit saves a third of the warm-up and costs no throughput. */
+  private static final int MAX_THREADS_WITH_LIMITED_INLINING = 8;
+
+  /**
+   * From this heap size on, the resident bound has room for the compiler's freed memory. Returning
+   * it to the kernel blocks other threads for up to 20 ms.
+   */
+  private static final long UNTRIMMED_HEAP_BYTES = 8 * ByteSize.GIBIBYTE;
 
   /** The system property in which {@code bin/sluice} names the directory that holds lib/. */
   static final String BUILD_PROPERTY = "sluice.build";
@@ -60,15 +69,19 @@ public final class JvmOptions {
         "-Dio.netty.allocator.smallCacheSize=8",
         "-Dio.netty.allocator.normalCacheSize=4",
         "-Dio.netty.leakDetection.level=disabled");
-    if (threadCount <= MAX_THREADS_WITH_LESS_INLINING) {
+    if (threadCount <= MAX_THREADS_WITH_MINIMAL_INLINING) {
       Collections.addAll(options, "-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000");
+    } else if (threadCount <= MAX_THREADS_WITH_LIMITED_INLINING) {
+      options.add("-XX:FreqInlineSize=150");
     }
     boolean usesZgc =
         profile != CommonOptions.Profile.SMALL
             && layout.heapBytes() >= CONCURRENT_COLLECTOR_HEAP_BYTES;
     if (usesZgc) {
-      Collections.addAll(
-          options, "-XX:+UseZGC", "-Xms256m", "-XX:-ZUncommit", "-XX:TrimNativeHeapInterval=30000");
+      Collections.addAll(options, "-XX:+UseZGC", "-Xms256m", "-XX:-ZUncommit");
+      if (layout.heapBytes() < UNTRIMMED_HEAP_BYTES) {
+        options.add("-XX:TrimNativeHeapInterval=5000");
+      }
     } else {
       // The cache holds compressed pointers, which ZGC does not use.
       options.addAll(AotCache.listJvmOptions());
