@@ -47,7 +47,7 @@ final class BytesKeyColumn implements KeyColumn {
 
   BytesKeyColumn(StateArena arena) {
     this.arena = arena;
-    this.words = new PagedLongs(arena, 0);
+    this.words = PagedLongs.createUninitialized(arena);
     this.strings = new PagedStrings(arena);
   }
 

@@ -43,7 +43,7 @@ final class WordKeyColumn implements KeyColumn {
     this.output = layout.createVector();
     this.input = output;
     this.nullBits = new PagedLongs(arena, 0);
-    Arrays.setAll(words, _ -> new PagedLongs(arena, 0));
+    Arrays.setAll(words, _ -> PagedLongs.createUninitialized(arena));
     Arrays.fill(gatheredWords, EMPTY);
   }
 

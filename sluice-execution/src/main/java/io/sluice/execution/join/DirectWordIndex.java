@@ -1,5 +1,6 @@
 package io.sluice.execution.join;
 
+import java.util.Arrays;
 import static io.sluice.execution.state.PagedInts.PAGE_MASK;
 import static io.sluice.execution.state.PagedInts.PAGE_SHIFT;
 
@@ -16,14 +17,13 @@ final class DirectWordIndex implements WordIndex {
   private final boolean concurrent;
 
   DirectWordIndex(StateArena arena, boolean concurrent) {
-    this.rowsByWord = new PagedInts(arena, NO_ROW);
+    this.rowsByWord = PagedInts.createUninitialized(arena);
     this.concurrent = concurrent;
   }
 
-  /** Adds entries for the words below {@code wordCount}. */
-  void ensureWordCount(int wordCount) {
-    rowsByWord.ensureLength(wordCount + 1);
-  }
+  void scheduleAllocation(BuildSchedule schedule, int wordCount) {
+schedule.addSerialPhase(wordCount + 1, ALLOCATION_STEP_SIZE, (_, end) -> rowsByWord.ensureLength(end));
+schedule.addParallelPhase(wordCount + 1, PagedInts.PAGE_LENGTH, (start, end) -> Arrays.fill(rowsByWord.getPages()[start >>> PAGE_SHIFT], 0, end - start, NO_ROW)); }
 
   @Override
   public void insertRows(long[] words, int count, int startRow, int[] replacedRows) {

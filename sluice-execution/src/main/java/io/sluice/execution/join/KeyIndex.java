@@ -1,5 +1,6 @@
 package io.sluice.execution.join;
 
+import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
@@ -59,7 +60,7 @@ final class KeyIndex implements JoinIndex {
     this.table = table;
     this.keyColumns = keyColumns;
     this.indexesCodes = indexesCodes;
-    this.nextRows = new PagedInts(table.getArena(), WordIndex.NO_ROW);
+    this.nextRows = PagedInts.createUninitialized(table.getArena());
     int rowCount = table.getRowCount();
     encoder = new KeyEncoder(join.keys, keyColumns, HashedWordIndex.getExactWordLimit(rowCount));
     long wordCount = encoder.isExact() ? encoder.getWordCount() : Long.MAX_VALUE;
@@ -87,8 +88,7 @@ final class KeyIndex implements JoinIndex {
     WordIndex index;
     if (hasRows && wordCount <= (long) DIRECT_WORDS_PER_ROW * rowCount + EXTRA_DIRECT_WORDS) {
       DirectWordIndex direct = new DirectWordIndex(table.getArena(), table.isConcurrent());
-      schedule.addSerialPhase(
-          (int) wordCount, WordIndex.ALLOCATION_STEP_SIZE, (_, end) -> direct.ensureWordCount(end));
+      direct.scheduleAllocation(schedule, (int) wordCount);
       index = direct;
     } else if (isDense) {
       DenseWordIndex dense = new DenseWordIndex(wordCount, table.isConcurrent(), table.getArena());
@@ -96,7 +96,7 @@ final class KeyIndex implements JoinIndex {
       scheduleWords(
           schedule, (buffers, keys, _) -> dense.addWords(buffers.words(), keys.getRowCount()));
       if (hasRows) {
-        dense.scheduleRanking(schedule);
+        dense.scheduleRanking(schedule, rowCount);
       }
       index = dense;
     } else {
@@ -189,14 +189,12 @@ final class KeyIndex implements JoinIndex {
     int count = keys.getRowCount();
     int[] replacedRows = buffers.replacedRows();
     wordIndex.insertRows(buffers.words(), count, startRow, replacedRows);
+if (!(wordIndex instanceof InlineWordIndex)) { nextRows.writeRange(startRow, count, replacedRows); }
     if (RowKernels.countEqualRows(replacedRows, count, WordIndex.NO_ROW) == count) {
       return;
     }
     unique = false;
-    if (wordIndex instanceof InlineWordIndex) {
-      return;
-    }
-    nextRows.writeRange(startRow, count, replacedRows);
+    
     if (!encoder.isExact() && !keyCollisions) {
       int[] rows = buffers.rows();
       int pairCount = RowPairs.listPairs(replacedRows, count, rows, replacedRows);

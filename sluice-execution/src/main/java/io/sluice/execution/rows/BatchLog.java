@@ -79,7 +79,7 @@ public final class BatchLog {
   public BatchLog(int dictionaryHolderCount, StateArena arena) {
     this.dictionaryHolderCount = dictionaryHolderCount;
     this.arena = arena;
-    this.codes = new PagedInts(arena, 0);
+    this.codes = PagedInts.createUninitialized(arena);
   }
 
   public int getBatchCount() {

@@ -25,7 +25,7 @@ public final class CodedColumn implements StoredColumn {
 
   CodedColumn(Dictionary dictionary, StateArena arena) {
     this.dictionary = dictionary;
-    this.codes = new PagedInts(arena, 0);
+    this.codes = PagedInts.createUninitialized(arena);
   }
 
   /**

@@ -39,7 +39,7 @@ final class InternedColumn implements StoredColumn {
 
   InternedColumn(StateArena arena) {
     this.arena = arena;
-    this.codes = new PagedInts(arena, 0);
+    this.codes = PagedInts.createUninitialized(arena);
     this.entries = new BytesColumn(arena);
   }
 

@@ -91,10 +91,10 @@ public final class RowSorter {
     this.store = store;
     this.arena = arena;
     this.limit = limit;
-    this.sortedRows = new PagedInts(arena, 0);
-    this.scatteredRows = new PagedInts(arena, 0);
-    this.rangeWords = new PagedLongs(arena, 0);
-    this.scatteredWords = new PagedLongs(arena, 0);
+    this.sortedRows = PagedInts.createUninitialized(arena);
+    this.scatteredRows = PagedInts.createUninitialized(arena);
+    this.rangeWords = PagedLongs.createUninitialized(arena);
+    this.scatteredWords = PagedLongs.createUninitialized(arena);
     this.end = store.getRowCount();
     int bufferLength = Math.min(end, STEP_ROW_COUNT);
     arena.reserveBytes((3L * Integer.BYTES + Long.BYTES + WordSorter.BYTES_PER_ROW) * bufferLength);

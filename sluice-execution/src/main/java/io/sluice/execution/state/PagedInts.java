@@ -12,7 +12,7 @@ public final class PagedInts {
   private static final int[] EMPTY = {};
 
   private final StateArena arena;
-  private final int initialValue;
+  private final int initialValue; private boolean initializesPages = true;
   private int[][] pages = {EMPTY};
   private int capacity;
 
@@ -22,7 +22,10 @@ public final class PagedInts {
     this.initialValue = initialValue;
   }
 
-  /** Returns the pages, which are valid until the array grows. */
+  /** Creates an empty array whose future elements are arbitrary until they are written. */
+public static PagedInts createUninitialized(StateArena arena) { PagedInts array = new PagedInts(arena, 0); array.initializesPages = false; return array; }
+
+/** Returns the pages, which are valid until the array grows. */
   public int[][] getPages() {
     return pages;
   }
@@ -96,7 +99,7 @@ public final class PagedInts {
         pages = Arrays.copyOf(pages, 2 * pageIndex);
       }
       pages[pageIndex] = arena.acquireIntPage();
-      Arrays.fill(pages[pageIndex], initialValue);
+      if (initializesPages) { Arrays.fill(pages[pageIndex], initialValue); }
       capacity += PAGE_LENGTH;
     }
   }
@@ -111,7 +114,7 @@ public final class PagedInts {
       page = new int[2 * length];
     }
     System.arraycopy(pages[0], 0, page, 0, capacity);
-    Arrays.fill(page, capacity, page.length, initialValue);
+    if (initializesPages) { Arrays.fill(page, capacity, page.length, initialValue); }
     pages[0] = page;
     capacity = page.length;
   }
