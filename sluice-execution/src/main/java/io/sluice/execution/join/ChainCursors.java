@@ -14,7 +14,8 @@ final class ChainCursors implements PairCursor {
   private final StateArena arena;
   private int[] leftRows = {};
   private int[] rightRows = {};
-  private int[] endRows = {}; private int[] continuingCursors = {};
+  private int[] endRows = {};
+  private int[] continuingCursors = {};
   private int cursorCount;
 
   /** The next cursor of the current round. */
@@ -37,7 +38,8 @@ final class ChainCursors implements PairCursor {
     leftRows = arena.ensureBuffer(leftRows, rowCount);
     rightRows = arena.ensureBuffer(rightRows, rowCount);
     endRows = arena.ensureBuffer(endRows, rowCount);
-    continuingCursors = arena.ensureBuffer(continuingCursors, rowCount); cursorCount = RowPairs.listPairs(firstRows, rowCount, leftRows, rightRows);
+    continuingCursors = arena.ensureBuffer(continuingCursors, rowCount);
+    cursorCount = RowPairs.listPairs(firstRows, rowCount, leftRows, rightRows);
     for (int cursor = 0; cursor < cursorCount; cursor++) {
       endRows[cursor] = finder.getEndRow(leftRows[cursor]);
     }
@@ -53,8 +55,13 @@ final class ChainCursors implements PairCursor {
     int count = 0;
     while (count < maxCount && cursorCount > 0) {
       int length = Math.min(maxCount - count, cursorCount - readPosition);
-      System.arraycopy(leftRows, readPosition, pairLeftRows, count, length); System.arraycopy(rightRows, readPosition, pairRightRows, count, length);
-if (!unique) { advanceCursors(length); } count += length; readPosition += length;
+      System.arraycopy(leftRows, readPosition, pairLeftRows, count, length);
+      System.arraycopy(rightRows, readPosition, pairRightRows, count, length);
+      if (!unique) {
+        advanceCursors(length);
+      }
+      count += length;
+      readPosition += length;
       if (readPosition == cursorCount) {
         finishRound();
       }
@@ -77,15 +84,29 @@ if (!unique) { advanceCursors(length); } count += length; readPosition += length
   }
 
   /** Moves the next cursors to their successors, in separate loops so that the loads overlap. */
-private void advanceCursors(int count) { int[] flags = continuingCursors; int start = readPosition;
-for (int index = 0; index < count; index++) { rightRows[start + index] = nextRows.getInt(rightRows[start + index]); }
-for (int index = 0; index < count; index++) { int difference = rightRows[start + index] ^ endRows[start + index]; flags[index] = difference | -difference; }
-int continuingCount = RowKernels.listNegativeRows(flags, count, flags);
-if (keptCount + continuingCount < start + count) {
-for (int index = 0, kept = keptCount; index < continuingCount; index++) { int cursor = start + flags[index]; leftRows[kept + index] = leftRows[cursor]; rightRows[kept + index] = rightRows[cursor]; endRows[kept + index] = endRows[cursor]; } }
-keptCount += continuingCount; }
+  private void advanceCursors(int count) {
+    int[] flags = continuingCursors;
+    int start = readPosition;
+    for (int index = 0; index < count; index++) {
+      rightRows[start + index] = nextRows.getInt(rightRows[start + index]);
+    }
+    for (int index = 0; index < count; index++) {
+      int difference = rightRows[start + index] ^ endRows[start + index];
+      flags[index] = difference | -difference;
+    }
+    int continuingCount = RowKernels.listNegativeRows(flags, count, flags);
+    if (keptCount + continuingCount < start + count) {
+      for (int index = 0, kept = keptCount; index < continuingCount; index++) {
+        int cursor = start + flags[index];
+        leftRows[kept + index] = leftRows[cursor];
+        rightRows[kept + index] = rightRows[cursor];
+        endRows[kept + index] = endRows[cursor];
+      }
+    }
+    keptCount += continuingCount;
+  }
 
-private void finishRound() {
+  private void finishRound() {
     cursorCount = keptCount;
     readPosition = 0;
     keptCount = 0;

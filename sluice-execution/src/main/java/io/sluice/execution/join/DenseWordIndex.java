@@ -43,7 +43,8 @@ final class DenseWordIndex implements WordIndex {
   }
 
   /** Adds the phase between the last {@link #addWords} and the first {@link #insertRows}. */
-  void scheduleRanking(BuildSchedule schedule, int rowCount) { rowsByRank.scheduleAllocation(schedule, rowCount);
+  void scheduleRanking(BuildSchedule schedule, int rowCount) {
+    rowsByRank.scheduleAllocation(schedule, rowCount);
     schedule.addSerialPhase(blockCount, PagedLongs.PAGE_LENGTH, this::rankBlocks);
   }
 
@@ -94,6 +95,5 @@ final class DenseWordIndex implements WordIndex {
       rank += Long.bitCount(bitmap);
     }
     distinctCount = (int) rank;
-    
   }
 }

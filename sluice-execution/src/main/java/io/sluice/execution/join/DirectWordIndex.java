@@ -1,6 +1,5 @@
 package io.sluice.execution.join;
 
-import java.util.Arrays;
 import static io.sluice.execution.state.PagedInts.PAGE_MASK;
 import static io.sluice.execution.state.PagedInts.PAGE_SHIFT;
 
@@ -8,6 +7,7 @@ import io.sluice.execution.state.PagedInts;
 import io.sluice.execution.state.StateArena;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 
 /** An array with the row of each exact word, after one entry for {@link KeyEncoder#NO_WORD}. */
 final class DirectWordIndex implements WordIndex {
@@ -22,8 +22,14 @@ final class DirectWordIndex implements WordIndex {
   }
 
   void scheduleAllocation(BuildSchedule schedule, int wordCount) {
-schedule.addSerialPhase(wordCount + 1, ALLOCATION_STEP_SIZE, (_, end) -> rowsByWord.ensureLength(end));
-schedule.addParallelPhase(wordCount + 1, PagedInts.PAGE_LENGTH, (start, end) -> Arrays.fill(rowsByWord.getPages()[start >>> PAGE_SHIFT], 0, end - start, NO_ROW)); }
+    schedule.addSerialPhase(
+        wordCount + 1, ALLOCATION_STEP_SIZE, (_, end) -> rowsByWord.ensureLength(end));
+    schedule.addParallelPhase(
+        wordCount + 1,
+        PagedInts.PAGE_LENGTH,
+        (start, end) ->
+            Arrays.fill(rowsByWord.getPages()[start >>> PAGE_SHIFT], 0, end - start, NO_ROW));
+  }
 
   @Override
   public void insertRows(long[] words, int count, int startRow, int[] replacedRows) {

@@ -1,6 +1,5 @@
 package io.sluice.execution.join;
 
-import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DictionaryVector;
@@ -189,12 +188,14 @@ final class KeyIndex implements JoinIndex {
     int count = keys.getRowCount();
     int[] replacedRows = buffers.replacedRows();
     wordIndex.insertRows(buffers.words(), count, startRow, replacedRows);
-if (!(wordIndex instanceof InlineWordIndex)) { nextRows.writeRange(startRow, count, replacedRows); }
+    if (!(wordIndex instanceof InlineWordIndex)) {
+      nextRows.writeRange(startRow, count, replacedRows);
+    }
     if (RowKernels.countEqualRows(replacedRows, count, WordIndex.NO_ROW) == count) {
       return;
     }
     unique = false;
-    
+
     if (!encoder.isExact() && !keyCollisions) {
       int[] rows = buffers.rows();
       int pairCount = RowPairs.listPairs(replacedRows, count, rows, replacedRows);

@@ -179,11 +179,21 @@ public final class BatchMerger implements Operator {
 
   /** Restores the tree after the next row of the previous winner has changed. */
   private void replayMatches(int input) {
-    int winner = input; long prefix = headPrefixes[input];
-for (int node = (input + losers.length) >> 1; node > 0; node >>= 1) { int opponent = losers[node]; long opponentPrefix = headPrefixes[opponent];
-long mask = opponentPrefix == prefix ? getPrecedenceMask(opponent, winner) : getLessMask(opponentPrefix, prefix);
-int swapped = (opponent ^ winner) & (int) mask; losers[node] = opponent ^ swapped; winner ^= swapped; prefix ^= (prefix ^ opponentPrefix) & mask; }
-losers[0] = winner;
+    int winner = input;
+    long prefix = headPrefixes[input];
+    for (int node = (input + losers.length) >> 1; node > 0; node >>= 1) {
+      int opponent = losers[node];
+      long opponentPrefix = headPrefixes[opponent];
+      long mask =
+          opponentPrefix == prefix
+              ? getPrecedenceMask(opponent, winner)
+              : getLessMask(opponentPrefix, prefix);
+      int swapped = (opponent ^ winner) & (int) mask;
+      losers[node] = opponent ^ swapped;
+      winner ^= swapped;
+      prefix ^= (prefix ^ opponentPrefix) & mask;
+    }
+    losers[0] = winner;
   }
 
   /** Returns -1 if the left input's next row comes first, and otherwise 0. */
@@ -236,15 +246,33 @@ losers[0] = winner;
     return mergedBatch;
   }
 
-  private void gatherIntegers(int columnIndex, int count, Int64Vector target) { long[][] sources = new long[inputs.length][]; boolean mayHaveNulls = false;
-for (int index = 0; index < inputs.length; index++) { Batch batch = inputs[index].batch;
-if (batch.getColumnCount() > 0 && batch.getColumn(columnIndex) instanceof Int64Vector source) { sources[index] = source.getValues(); mayHaveNulls |= source.mayHaveNulls(); } }
-long[] values = target.resetRows(count);
-for (int index = 0; index < count; index++) { values[index] = sources[mergedInputs[index]][mergedRows[index]]; }
-for (int index = 0; mayHaveNulls && index < count; index++) { if (inputs[mergedInputs[index]].batch.getColumn(columnIndex).isNull(mergedRows[index])) { target.setNull(index); } } }
+  private void gatherIntegers(int columnIndex, int count, Int64Vector target) {
+    long[][] sources = new long[inputs.length][];
+    boolean mayHaveNulls = false;
+    for (int index = 0; index < inputs.length; index++) {
+      Batch batch = inputs[index].batch;
+      if (batch.getColumnCount() > 0
+          && batch.getColumn(columnIndex) instanceof Int64Vector source) {
+        sources[index] = source.getValues();
+        mayHaveNulls |= source.mayHaveNulls();
+      }
+    }
+    long[] values = target.resetRows(count);
+    for (int index = 0; index < count; index++) {
+      values[index] = sources[mergedInputs[index]][mergedRows[index]];
+    }
+    for (int index = 0; mayHaveNulls && index < count; index++) {
+      if (inputs[mergedInputs[index]].batch.getColumn(columnIndex).isNull(mergedRows[index])) {
+        target.setNull(index);
+      }
+    }
+  }
 
-private void gatherColumn(int columnIndex, int count, FlatVector target) {
-    if (target instanceof Int64Vector longs) { gatherIntegers(columnIndex, count, longs); return; }
+  private void gatherColumn(int columnIndex, int count, FlatVector target) {
+    if (target instanceof Int64Vector longs) {
+      gatherIntegers(columnIndex, count, longs);
+      return;
+    }
     target.clear();
     for (int index = 0; index < count; index++) {
       FlatVector source = (FlatVector) inputs[mergedInputs[index]].batch.getColumn(columnIndex);

@@ -12,7 +12,8 @@ public final class PagedInts {
   private static final int[] EMPTY = {};
 
   private final StateArena arena;
-  private final int initialValue; private boolean initializesPages = true;
+  private final int initialValue;
+  private boolean initializesPages = true;
   private int[][] pages = {EMPTY};
   private int capacity;
 
@@ -23,9 +24,13 @@ public final class PagedInts {
   }
 
   /** Creates an empty array whose future elements are arbitrary until they are written. */
-public static PagedInts createUninitialized(StateArena arena) { PagedInts array = new PagedInts(arena, 0); array.initializesPages = false; return array; }
+  public static PagedInts createUninitialized(StateArena arena) {
+    PagedInts array = new PagedInts(arena, 0);
+    array.initializesPages = false;
+    return array;
+  }
 
-/** Returns the pages, which are valid until the array grows. */
+  /** Returns the pages, which are valid until the array grows. */
   public int[][] getPages() {
     return pages;
   }
@@ -99,7 +104,9 @@ public static PagedInts createUninitialized(StateArena arena) { PagedInts array 
         pages = Arrays.copyOf(pages, 2 * pageIndex);
       }
       pages[pageIndex] = arena.acquireIntPage();
-      if (initializesPages) { Arrays.fill(pages[pageIndex], initialValue); }
+      if (initializesPages) {
+        Arrays.fill(pages[pageIndex], initialValue);
+      }
       capacity += PAGE_LENGTH;
     }
   }
@@ -114,7 +121,9 @@ public static PagedInts createUninitialized(StateArena arena) { PagedInts array 
       page = new int[2 * length];
     }
     System.arraycopy(pages[0], 0, page, 0, capacity);
-    if (initializesPages) { Arrays.fill(page, capacity, page.length, initialValue); }
+    if (initializesPages) {
+      Arrays.fill(page, capacity, page.length, initialValue);
+    }
     pages[0] = page;
     capacity = page.length;
   }

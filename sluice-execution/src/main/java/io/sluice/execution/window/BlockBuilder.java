@@ -135,6 +135,15 @@ final class BlockBuilder {
         }
       } else if (comparesWords && column instanceof Int64Vector longs) {
         addChanges(longs.getValues(), count, changes);
+      } else if (column instanceof Int64Vector doubles && !doubles.mayHaveNulls()) {
+        long[] words = doubles.getValues();
+        for (int offset = 1; offset < count; offset++) {
+          changes[offset] |=
+              Long.signum(
+                      ValueOrder.getDoubleSortKey(words[offset])
+                          ^ ValueOrder.getDoubleSortKey(words[offset - 1]))
+                  & 1;
+        }
       } else if (comparesWords && column instanceof Int128Vector words) {
         addChanges(words.getHighWords(), count, changes);
         addChanges(words.getLowWords(), count, changes);

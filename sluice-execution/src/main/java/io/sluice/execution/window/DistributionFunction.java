@@ -39,29 +39,19 @@ final class DistributionFunction implements WindowFunction {
 
   @Override
   public boolean appendResults(WindowBlock block, WindowResults target) {
-    Int64Vector values = (Int64Vector) target.getValues();
-    for (int offset = target.getEndOffset(); offset < block.getRowCount(); offset++) {
-      long end = partitionEnd.findEdge(block, offset);
-      if (end == FrameEdge.SUSPENDED) {
+    Int64Vector results = (Int64Vector) target.getValues();
+    while (target.needsResult(block)) {
+      int offset = target.getEndOffset();
+      if (partitionEnd.findEdge(block, offset) == FrameEdge.SUSPENDED
+          || (peerEnd != null && peerEnd.findEdge(block, offset) == FrameEdge.SUSPENDED)) {
         return false;
       }
-      long start = block.getPosition(Position.PARTITION_START, offset);
-      if (bucketArgument != null) {
-        long index = block.startRow + offset - start;
-        if (index == 0) {
-          bucketCount = readBucketCount(bucketArgument, block, offset);
-        }
-        appendBucket(index, end - start, values);
-      } else if (peerEnd != null) {
-        long peersEnd = peerEnd.findEdge(block, offset);
-        if (peersEnd == FrameEdge.SUSPENDED) {
-          return false;
-        }
-        values.appendDouble((double) (peersEnd - start) / (end - start));
-      } else {
-        long precedingCount = block.getPosition(Position.PEER_START, offset) - start;
-        values.appendDouble((double) precedingCount / Math.max(1, end - start - 1));
-      }
+      int endOffset =
+          block.getOffset(
+              Math.min(
+                  partitionEnd.getKnownEndRow(),
+                  peerEnd == null ? block.endRow : peerEnd.getKnownEndRow()));
+      appendKnownResults(block, offset, endOffset, results);
     }
     return true;
   }
@@ -69,6 +59,36 @@ final class DistributionFunction implements WindowFunction {
   @Override
   public long getFirstNeededRow(WindowBlock block) {
     return block.endRow;
+  }
+
+  private void appendKnownResults(
+      WindowBlock block, int startOffset, int endOffset, Int64Vector results) {
+    int bias = results.extendRows(endOffset - startOffset) - startOffset;
+    long[] values = results.getValues();
+    long[] starts = block.getPositions(Position.PARTITION_START);
+    long[] ends = partitionEnd.getEdges();
+    if (bucketArgument == null) {
+      long[] peerEdges =
+          peerEnd == null ? block.getPositions(Position.PEER_START) : peerEnd.getEdges();
+      int excludedCount = peerEnd == null ? 1 : 0;
+      for (int offset = startOffset; offset < endOffset; offset++) {
+        long rowCount = Math.max(1, ends[offset] - starts[offset] - excludedCount);
+        values[bias + offset] =
+            Double.doubleToRawLongBits((double) (peerEdges[offset] - starts[offset]) / rowCount);
+      }
+      return;
+    }
+    for (int offset = startOffset; offset < endOffset; offset++) {
+      long index = block.startRow + offset - starts[offset];
+      if (index == 0) {
+        bucketCount = readBucketCount(bucketArgument, block, offset);
+      }
+      if (bucketCount == 0) {
+        results.setNull(bias + offset);
+      } else {
+        values[bias + offset] = advanceBucket(index, ends[offset] - starts[offset]);
+      }
+    }
   }
 
   private static long readBucketCount(Argument argument, WindowBlock block, int offset) {
@@ -85,11 +105,7 @@ final class DistributionFunction implements WindowFunction {
   }
 
   /** The first {@code rowCount % bucketCount} buckets have one more row than the others. */
-  private void appendBucket(long index, long rowCount, Int64Vector results) {
-    if (bucketCount == 0) {
-      results.appendNull();
-      return;
-    }
+  private long advanceBucket(long index, long rowCount) {
     if (index == 0) {
       bucket = 0;
       bucketEnd = 0;
@@ -97,6 +113,6 @@ final class DistributionFunction implements WindowFunction {
     if (index == bucketEnd) {
       bucketEnd += rowCount / bucketCount + (bucket++ < rowCount % bucketCount ? 1 : 0);
     }
-    results.appendLong(bucket);
+    return bucket;
   }
 }

@@ -31,9 +31,8 @@ final class PartitionAggregation {
         || !window.calls().stream().allMatch(call -> aggregatesPartition(call.value()))
         || !isFilteredScan(window.input())
         || Plans.isNondeterministic(window.input())
-        || estimator.estimateRowCount(window.input())
-            < MIN_ROWS_PER_PARTITION
-                * estimator.estimateGroupCount(window.input(), window.partitionKeys())) {
+        || window.partitionKeys().stream()
+            .anyMatch(key -> isNearlyUnique(key, window.input(), estimator))) {
       return rewritten;
     }
     PlanCopy copy = PlanCopy.createCopy(window.input(), allocator);
@@ -56,6 +55,13 @@ final class PartitionAggregation {
             .toList();
     return new LogicalPlan.Join(
         JoinType.INNER, window.input(), totals, Expressions.combineConjuncts(equalities));
+  }
+
+  /** Each key is judged by itself, because the estimate for correlated keys is far too high. */
+  private static boolean isNearlyUnique(
+      ColumnReference key, LogicalPlan input, CardinalityEstimator estimator) {
+    return estimator.estimateRowCount(input)
+        < MIN_ROWS_PER_PARTITION * estimator.estimateGroupCount(input, List.of(key));
   }
 
   /** Without ORDER BY, all rows of a partition are peers. */
