@@ -37,7 +37,7 @@ public final class LongQueryIo {
    * In an operation of a long query, lets a waiting thread have the core before the next timer
    * tick.
    */
-  @SuppressWarnings("ThreadPriorityCheck")
+  @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the yield.
   public static void yieldCore() {
     if (HAS_FREE_CORES.orElse(false)) {
       Thread.yield();

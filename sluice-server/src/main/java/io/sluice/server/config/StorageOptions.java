@@ -6,13 +6,14 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Access to S3, and the disk tier of the segment cache. */
 public final class StorageOptions {
-  private static final int DISK_CACHE_BYTES_PER_MEMORY_BYTE = 4;
-  private static final int FREE_SPACE_DIVISOR = 4;
+  private static final int DISK_CACHE_BYTES_PER_MEMORY_BYTE = 8;
+  private static final int FREE_SPACE_DIVISOR = 3;
 
   @Option(
       names = "--s3-endpoint",
@@ -43,22 +44,32 @@ public final class StorageOptions {
       names = "--disk-cache-size",
       paramLabel = "SIZE",
       description =
-          "Segments on a worker's disk. Default: 4 times --memory, or 1/4 of the free space.")
+          "Segments on a worker's disk. Default: 8 times --memory, or 1/3 of the free space.")
   @Nullable ByteSize diskCacheSize;
 
   /** Creates the configuration of a node; only a worker has a disk tier. */
   public StorageConfig createStorageConfig(NodeOptions node) throws IOException {
-    Path directory = node.stateDirectory;
+    Path directory = node.stateDirectory.resolve("cache");
     long diskCacheBytes =
         diskCacheSize != null
             ? diskCacheSize.bytes()
             : Math.min(
                 DISK_CACHE_BYTES_PER_MEMORY_BYTE * node.getMemoryCap().bytes(),
-                Files.getFileStore(directory).getUsableSpace() / FREE_SPACE_DIVISOR);
+                (Files.getFileStore(node.stateDirectory).getUsableSpace()
+                        + countFileBytes(directory))
+                    / FREE_SPACE_DIVISOR);
     return new StorageConfig(
         node.common.getDataLocation(),
         new S3Config(s3Endpoint, s3Region, usesInstanceRole, null),
-        node.role.isWorker() ? directory.resolve("cache") : null,
+        node.role.isWorker() ? directory : null,
         diskCacheBytes);
+  }
+
+  /** The cache of an earlier process counts as free space, or each restart would shrink it. */
+  private static long countFileBytes(Path directory) throws IOException {
+    try (Stream<Path> paths =
+        Files.isDirectory(directory) ? Files.list(directory) : Stream.empty()) {
+      return paths.mapToLong(path -> path.toFile().length()).sum();
+    }
   }
 }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DictionaryChain {
   /** A record stays apart if it has more than this many times the entries that follow it. */
-  private static final int MERGE_RATIO = 4;
+  private static final int MERGE_RATIO = 2;
 
   /** The end of a record, as an index into the checkpoints and a number of entries. */
   private record Boundary(int checkpointIndex, int entryCount) {}

@@ -102,7 +102,7 @@ public final class DiskTier implements AutoCloseable {
 
   /** Returns whether more records fit without displacing any, with room left for merges. */
   boolean hasFreeSpace() {
-    return usedBytes.get() < capacityBytes / 4 * 3;
+    return usedBytes.get() < capacityBytes / 8 * 7;
   }
 
   Set<Long> listGroupIds() {
