@@ -57,8 +57,7 @@ The collector did not run.
 I guessed that one write was blocked by the disk. That was wrong: with the cache on tmpfs the stall lasted 23 s, the writing thread changes between dumps, and the log grew by 1.66 GB in 14 s.
 So all loads share one writer, of about 120 MB/s there, and each holds its claims until its records are written. I infer that the clients all end up waiting for such a claim.
 
-Not tried: release the claims before the write; reserve the extent under the monitor and write outside it; a bounded write-behind queue.
-A dropped record needs care, because a dictionary's records form a chain. Whether a fully warm node stalls is not measured.
+The fix is in [write-behind.md](write-behind.md).
 
 ## 25 minutes at a fixed rate
 
