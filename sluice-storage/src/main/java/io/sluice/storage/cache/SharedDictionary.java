@@ -7,6 +7,7 @@ import io.sluice.storage.segment.DictionaryDomain;
 import io.sluice.storage.segment.EncodedColumn;
 import io.sluice.storage.segment.SegmentKey;
 import io.sluice.storage.store.ScopedBudget;
+import io.sluice.storage.store.ScratchBudget;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -100,7 +101,7 @@ final class SharedDictionary extends CacheItem {
       return column;
     }
     long previousBytes = domain.getRetainedBytes();
-    try (ScopedBudget scratch = new ScopedBudget(budget)) {
+    try (ScratchBudget scratch = new ScratchBudget(budget)) {
       return domain.adoptColumn(column, rowCount, scratch);
     } finally {
       isGrowing |= isSmallGroup;

@@ -9,6 +9,7 @@ import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.Int64Vector;
 import io.sluice.storage.source.ColumnConstraint;
 import io.sluice.storage.source.Int64Range;
+import io.sluice.storage.store.MemoryBudget;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,19 +47,28 @@ final class DictionaryColumn extends EncodedColumn {
   /** Creates a column of the {@code domainCodes} of its rows, and overwrites that array. */
   static DictionaryColumn packCodes(
       int[] domainCodes, DictionaryDomain domain, int meanValueBytes) {
-    int minCode = Integer.MAX_VALUE;
-    int maxCode = 0;
-    for (int code : domainCodes) {
-      minCode = Math.min(minCode, code);
-      maxCode = Math.max(maxCode, code);
-    }
-    for (int row = 0; row < domainCodes.length; row++) {
-      domainCodes[row] -= minCode;
-    }
+    Interval range = rebaseCodes(domainCodes, domainCodes.length);
     return new DictionaryColumn(
-        new CodeArray(domainCodes, domainCodes.length, maxCode - minCode),
-        minCode,
+        new CodeArray(domainCodes, domainCodes.length, range.getLength() - 1),
+        range.start(),
         domain,
+        meanValueBytes);
+  }
+
+  /**
+   * Returns the column in {@code target}, given the code there of each own entry. Overwrites {@code
+   * codesByEntry}.
+   */
+  DictionaryColumn translateCodes(
+      int rowCount, int[] codesByEntry, DictionaryDomain target, MemoryBudget scratch) {
+    Interval range = rebaseCodes(codesByEntry, getEntries().getRowCount());
+    int[] rowCodes = scratch.allocateInts(rowCount);
+    codes.copyCodes(rowCount, 0, rowCodes, 0);
+    CodeArray.translateCodes(rowCodes, rowCount, codesByEntry);
+    return new DictionaryColumn(
+        new CodeArray(rowCodes, rowCount, range.getLength() - 1),
+        range.start(),
+        target,
         meanValueBytes);
   }
 
@@ -150,5 +160,22 @@ final class DictionaryColumn extends EncodedColumn {
 
   FlatVector getEntries() {
     return (domain == null ? requireNonNull(ownDictionary) : domain.getDictionary()).getValues();
+  }
+
+  /**
+   * Subtracts their minimum from the first {@code count} of {@code codes}, and returns their former
+   * range.
+   */
+  private static Interval rebaseCodes(int[] codes, int count) {
+    int minCode = Integer.MAX_VALUE;
+    int maxCode = 0;
+    for (int index = 0; index < count; index++) {
+      minCode = Math.min(minCode, codes[index]);
+      maxCode = Math.max(maxCode, codes[index]);
+    }
+    for (int index = 0; index < count; index++) {
+      codes[index] -= minCode;
+    }
+    return new Interval(minCode, maxCode + 1);
   }
 }

@@ -90,9 +90,9 @@ public final class DictionaryDomain {
     DictionaryColumn local = (DictionaryColumn) column;
     FlatVector values = local.getEntries();
     int valueCount = values.getRowCount();
-    scratch.reserve(2L * Integer.BYTES * rowCount + 3L * Integer.BYTES * valueCount);
+    scratch.reserve((long) Integer.BYTES * rowCount);
     int knownCount = entries.getRowCount();
-    int[] codes = new int[valueCount];
+    int[] codes = scratch.allocateInts(valueCount);
     if (knownCount == 0) {
       Arrays.fill(codes, -1);
     } else {
@@ -101,7 +101,7 @@ public final class DictionaryDomain {
       }
       index.findCodes(entries, values, codes);
     }
-    int[] newValues = new int[valueCount];
+    int[] newValues = scratch.allocateInts(valueCount);
     int newCount = 0;
     for (int value = 0; value < valueCount; value++) {
       if (codes[value] < 0) {
@@ -118,9 +118,7 @@ public final class DictionaryDomain {
     if (newCount == valueCount) {
       return new DictionaryColumn(local.getCodes(), knownCount, this, local.getMeanValueBytes());
     }
-    int[] rowCodes = local.getCodes().copyCodes(rowCount);
-    CodeArray.translateCodes(rowCodes, rowCount, codes);
-    return DictionaryColumn.packCodes(rowCodes, this, local.getMeanValueBytes());
+    return local.translateCodes(rowCount, codes, this, scratch);
   }
 
   @GuardedBy("this")
