@@ -27,7 +27,7 @@ public final class LoadGenerator implements AutoCloseable {
   /** A later request of the warm-up is dropped, so that a cold start leaves no backlog. */
   private static final long MAX_WARM_UP_DELAY_NANOS = 1_000_000_000;
 
-private final Workload workload;
+  private final Workload workload;
   private final Target target;
   private final AnswerLog answers;
   private final SplittableRandom seedSource;
@@ -73,7 +73,10 @@ private final Workload workload;
                     schedule == null ? System.nanoTime() : schedule.claimArrivalNanos();
                 if (!window.isBeforeEnd(sendNanos)) {
                   return null;
-                } else if (!window.containsTime(sendNanos) && System.nanoTime() - sendNanos > MAX_WARM_UP_DELAY_NANOS) { continue; }
+                } else if (!window.containsTime(sendNanos)
+                    && System.nanoTime() - sendNanos > MAX_WARM_UP_DELAY_NANOS) {
+                  continue;
+                }
                 waitUntil(sendNanos);
                 OptionalLong finishNanos = answers.executeRequest(client, request);
                 if (finishNanos.isPresent() && window.containsTime(sendNanos)) {

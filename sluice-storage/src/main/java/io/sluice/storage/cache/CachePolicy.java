@@ -22,6 +22,9 @@ public final class CachePolicy {
   /** Fewer workers each decode everything, which costs less than shipping (journal/extracts.md). */
   private static final int MIN_PEER_COUNT = 5;
 
+  /** The same while workers are failing, so that each request may wait for a timeout. */
+  private static final int MIN_UNRELIABLE_PEER_COUNT = 17;
+
   /** Coordinators publish a snapshot after as long, and queries then wait for its loads. */
   private static final Duration SHORT_PEER_TIMEOUT = Duration.ofSeconds(1);
 
@@ -98,13 +101,14 @@ public final class CachePolicy {
   /**
    * Returns whether workers divide the decoding of a group, and ship each other the rows.
    *
-   * @param isSharedArrival whether all workers load it now, and are expected to answer promptly
+   * @param avoidsPeers whether workers have been failing, and the files are quick to read
    */
   static boolean usesPeers(
-      int peerCount, boolean isSharedArrival, BooleanSupplier isBelowLoadCostLimit) {
-    return isSharedArrival
+      int peerCount, boolean isArrival, boolean avoidsPeers, BooleanSupplier isBelowLoadCostLimit) {
+    return isArrival && !avoidsPeers
         ? peerCount > 1
-        : peerCount >= MIN_PEER_COUNT && !isBelowLoadCostLimit.getAsBoolean();
+        : peerCount >= (avoidsPeers ? MIN_UNRELIABLE_PEER_COUNT : MIN_PEER_COUNT)
+            && !isBelowLoadCostLimit.getAsBoolean();
   }
 
   /** Returns how long a load of a group waits for a worker before it asks another one. */

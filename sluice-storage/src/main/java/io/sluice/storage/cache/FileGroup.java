@@ -51,6 +51,9 @@ public final class FileGroup extends CacheItem {
 
   private static final long VANISHED_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** Loading this many rows again takes a fraction of a second. */
+  private static final int MAX_RELOADED_ROW_COUNT = 512 * 1024;
+
   /** A younger group that comes from no merge has probably not been loaded yet. */
   private static final long MAX_COLD_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -282,7 +285,8 @@ public final class FileGroup extends CacheItem {
     boolean isFirst = nanos - vanishedEndNanos.getAndSet(nanos + VANISHED_NANOS) >= 0;
     if (isFirst
         && parts.size() > 1
-        && (isSmall() || (!isMerged && nanos - creationNanos < MAX_COLD_AGE_NANOS))) {
+        && (getRowCount() <= MAX_RELOADED_ROW_COUNT
+            || (!isMerged && nanos - creationNanos < MAX_COLD_AGE_NANOS))) {
       table.getMerges().divideGroup(this);
     }
   }

@@ -82,10 +82,10 @@ final class MergeScheduler {
               CachedTable table = group.getTable();
               List<FileGroup> groups = table.divideGroup(group, MAX_DIVIDED_GROUP_COUNT);
               scheduleEviction(List.of(group));
-              BitSet buckets = ownership.listActiveBuckets(table, group.isSmall());
+              BitSet buckets = ownership.listActiveBuckets(table, !group.hasLargeParts());
               List<CachedColumn> columns = table.listColumns(table.listUsedColumns());
               LoadPriority priority =
-                  group.isSmall() ? LoadPriority.ARRIVAL : LoadPriority.REQUESTED;
+                  group.hasLargeParts() ? LoadPriority.REQUESTED : LoadPriority.ARRIVAL;
               return steps.submitFirst(
                   priority,
                   groups,

@@ -71,13 +71,15 @@ public final class SegmentLoader {
 
   /** Returns whether loads of {@code group} take their rows from other workers. */
   public boolean usesPeers(FileGroup group, LoadCause cause) {
-    return group.hasTenants()
-        && !group.hasOversizedChunk
-        && CachePolicy.usesPeers(
-            peerCount,
-            cause == LoadCause.ARRIVAL
-                && (arePeersReliable || group.isSmall() || group.openData().isRemote()),
-            () -> group.isSmall() || group.openData().getIndex().isClustered());
+    if (!group.hasTenants() || group.hasOversizedChunk) {
+      return false;
+    }
+    boolean avoidsPeers = !arePeersReliable && !group.isSmall() && !group.openData().isRemote();
+    return CachePolicy.usesPeers(
+        peerCount,
+        cause == LoadCause.ARRIVAL,
+        avoidsPeers,
+        () -> group.isSmall() || group.openData().getIndex().isClustered());
   }
 
   /** Returns whether the disk tier has the rows of {@code keys} and {@code buckets}. */

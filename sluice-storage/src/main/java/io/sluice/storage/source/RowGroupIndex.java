@@ -29,6 +29,10 @@ public final class RowGroupIndex {
   private final int[] firstRows;
   private final @Nullable ColumnBounds[] bounds;
   private final ColumnSummary[] summaries;
+
+  /** The sequences of row groups with ascending tenants, such as sorted files. */
+  private final int sortedSequenceCount;
+
   private final boolean isSortedByTenant;
   private final double tenantReadShare;
 
@@ -65,7 +69,8 @@ public final class RowGroupIndex {
       bounds[column] = columnBounds;
       summaries[column] = collectColumn(column, rowCounts, provider, columnBounds);
     }
-    this.isSortedByTenant = hasAscendingTenants();
+    this.sortedSequenceCount = countSortedSequences();
+    this.isSortedByTenant = sortedSequenceCount == 1;
     this.tenantBlocks = coverTenantBlocks();
     this.repeatedTenants = findRepeatedTenants();
     this.tenantReadShare = measureTenantReadShare();
@@ -81,7 +86,8 @@ public final class RowGroupIndex {
     this.provider = null;
     this.bounds = bounds;
     this.summaries = summaries;
-    this.isSortedByTenant = hasAscendingTenants();
+    this.sortedSequenceCount = countSortedSequences();
+    this.isSortedByTenant = sortedSequenceCount == 1;
     this.tenantBlocks = coverTenantBlocks();
     this.repeatedTenants = findRepeatedTenants();
     this.tenantReadShare = measureTenantReadShare();
@@ -169,8 +175,12 @@ public final class RowGroupIndex {
 
   /** Returns whether a tenant's rows can be read without reading most others. */
   public boolean isClustered() {
+    // The read share counts the row groups of both ends of a range, which are three in a sorted
+    // file.
+
     return tenantReadShare <= CLUSTERED_READ_SHARE
-        || (isSortedByTenant && getRowGroupCount() * CLUSTERED_READ_SHARE >= 1);
+        || (getRowGroupCount() * CLUSTERED_READ_SHARE >= sortedSequenceCount
+            && (isSortedByTenant || tenantReadShare <= 3 * CLUSTERED_READ_SHARE));
   }
 
   /** Returns how many rows of other tenants a typical tenant's row groups hold. */
@@ -268,9 +278,10 @@ public final class RowGroupIndex {
     return rowGroups;
   }
 
-  private boolean hasAscendingTenants() {
-    return layout.tenantColumnIndex() >= 0
-        && getTenantBounds().countAscendingRuns() == getRowGroupCount();
+  private int countSortedSequences() {
+    return getRowGroupCount()
+        + 1
+        - (layout.tenantColumnIndex() < 0 ? 0 : getTenantBounds().countAscendingRuns());
   }
 
   private int findFirstRowGroup(FlatVector tenants, int row) {

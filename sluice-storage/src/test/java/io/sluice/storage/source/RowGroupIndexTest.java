@@ -34,6 +34,24 @@ class RowGroupIndexTest {
     }
   }
 
+  @Test
+  void countsSortedFilesOfFewRowGroupsAsClustered() {
+    assertThat(indexSortedFiles(13, 6).isClustered()).isTrue();
+    assertThat(indexSortedFiles(13, 1).isClustered()).isFalse();
+  }
+
+  private static RowGroupIndex indexSortedFiles(int fileCount, int rowGroupsPerFile) {
+    int[] rowCounts = IntStream.range(0, fileCount * rowGroupsPerFile).map(_ -> 10).toArray();
+    return new RowGroupIndex(
+        LAYOUT,
+        rowCounts,
+        (rowGroup, _) -> {
+          long minTenant = rowGroup % rowGroupsPerFile * 100L;
+          return new ChunkStatistics(
+              Value.fromLong(minTenant), Value.fromLong(minTenant + 100), 0, -1, 0);
+        });
+  }
+
   private static ChunkStatistics createChunk(Random random) {
     long tenant = random.nextInt(30);
     return switch (random.nextInt(12)) {
