@@ -91,7 +91,7 @@ final class AttemptSupervisor {
     this.query = query;
     this.costModel = query.pruned().statement().getCostModel();
     this.retryPolicy = execution.getRetryPolicy();
-    this.hedgePolicy = new HedgePolicy(context);
+    this.hedgePolicy = execution.getHedgePolicy();
     this.admissionWait = execution.getAdmissionWait();
     this.workerTimer = execution.createTimer(() -> execution.failQuery(createNoWorkerError()));
     this.rejoinTimer = execution.createTimer(this::failAfterWorkerLosses);

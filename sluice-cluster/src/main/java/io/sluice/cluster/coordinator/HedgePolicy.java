@@ -18,9 +18,11 @@ final class HedgePolicy {
   private static final int MAX_HEDGE_COUNT = 3;
 
   private final CoordinatorContext context;
+  private final RetryPolicy retryPolicy;
   private int hedgeCount;
 
-  HedgePolicy(CoordinatorContext context) {
+  HedgePolicy(CoordinatorContext context, RetryPolicy retryPolicy) {
+    this.retryPolicy = retryPolicy;
     this.context = context;
   }
 
@@ -41,7 +43,8 @@ final class HedgePolicy {
   /** Charges a hedge of {@code attempt} to the query's limit and the budget, if both allow it. */
   boolean tryChargeHedge(Attempt attempt) {
     if (hedgeCount == MAX_HEDGE_COUNT
-        || !context.retryBudget().tryTakeTokens(attempt.getPlacement().shares().size())) {
+        || !context.retryBudget().tryTakeTokens(attempt.getPlacement().shares().size())
+        || !retryPolicy.tryChargeAttempt()) {
       return false;
     }
     hedgeCount++;

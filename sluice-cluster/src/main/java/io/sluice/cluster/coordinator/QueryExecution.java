@@ -74,6 +74,7 @@ final class QueryExecution implements QueryHandle {
   private final MailboxTimer slotOwnerTimer;
   private final AdmissionWait admissionWait;
   private final RetryPolicy retryPolicy;
+  private final HedgePolicy hedgePolicy;
   private final long startNanos;
 
   /** The value of {@code now()} in all attempts. */
@@ -108,6 +109,7 @@ final class QueryExecution implements QueryHandle {
     this.slotOwnerTimer = createTimer(this::checkSlotOwner);
     this.retryPolicy =
         new RetryPolicy(context.retryBudget(), context.settings().limits().maxMemoryBytes());
+    this.hedgePolicy = new HedgePolicy(context, retryPolicy);
     this.admissionWait = new AdmissionWait(context, this);
   }
 
@@ -142,6 +144,10 @@ final class QueryExecution implements QueryHandle {
 
   QueryRecord getRecord() {
     return record;
+  }
+
+  HedgePolicy getHedgePolicy() {
+    return hedgePolicy;
   }
 
   RetryPolicy getRetryPolicy() {

@@ -3,6 +3,7 @@ package io.sluice.cluster.coordinator;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.runtime.error.QueryException;
+import io.sluice.runtime.error.SqlState;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -12,12 +13,13 @@ final class RetryPolicy {
   /** The result of {@link #computeRetryDelay} for a query that fails. */
   static final long NO_RETRY = -1;
 
+  /** Bounds the attempts of all causes together, except for workers that announce their stop. */
+  private static final int MAX_ATTEMPT_COUNT = 13;
+
   private static final int MAX_FAILURE_COUNT = 8;
 
   /** A rolling restart interrupts a long query once for each of its workers. */
   private static final int MAX_PLANNED_FAILURE_COUNT = 256;
-
-  private static final int MAX_REFRESH_COUNT = 8;
 
   private static final long FIRST_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -30,6 +32,7 @@ final class RetryPolicy {
   private boolean hasRetriedDamage;
   private int memoryFailureCount;
   private int refreshCount;
+  private int attemptCount = 1;
 
   RetryPolicy(RetryBudget budget, long maxMemoryBytes) {
     this.maxMemoryBytes = maxMemoryBytes;
@@ -70,7 +73,13 @@ final class RetryPolicy {
 
   /** Records that a file has changed, and returns whether to retry on a new snapshot. */
   boolean tryChargeRefresh() {
-    return ++refreshCount <= MAX_REFRESH_COUNT;
+    refreshCount++;
+    return tryChargeAttempt();
+  }
+
+  /** Counts a further attempt, unless the query has had all. */
+  boolean tryChargeAttempt() {
+    return ++attemptCount <= MAX_ATTEMPT_COUNT;
   }
 
   /**
@@ -80,11 +89,13 @@ final class RetryPolicy {
    * @param isPlanned whether one of the attempt's workers had announced that it stops
    */
   long computeRetryDelay(QueryException error, Placement placement, boolean isPlanned) {
+    if (isPlanned && error.getSqlState() == SqlState.CONNECTION_FAILURE) {
+      return ++plannedFailureCount <= MAX_PLANNED_FAILURE_COUNT ? 0 : NO_RETRY;
+    } else if (!tryChargeAttempt()) {
+      return NO_RETRY;
+    }
     return switch (error.getSqlState()) {
       case CONNECTION_FAILURE -> {
-        if (isPlanned) {
-          yield ++plannedFailureCount <= MAX_PLANNED_FAILURE_COUNT ? 0 : NO_RETRY;
-        }
         if (++failureCount == 1) {
           yield 0;
         }
