@@ -105,7 +105,7 @@ public final class CachePolicy {
    */
   static boolean usesPeers(
       int peerCount, boolean isArrival, boolean avoidsPeers, BooleanSupplier isBelowLoadCostLimit) {
-    return isArrival && !avoidsPeers
+    return (isArrival && !avoidsPeers)
         ? peerCount > 1
         : peerCount >= (avoidsPeers ? MIN_UNRELIABLE_PEER_COUNT : MIN_PEER_COUNT)
             && !isBelowLoadCostLimit.getAsBoolean();
