@@ -98,7 +98,7 @@ public final class Balancer {
   private void handleTick() {
     ClusterView view = membership.getView();
     PlacementMap latest = membership.getLatestMap();
-    List<Member> workers = view.listActiveWorkers();
+    List<Member> workers = view.listJoinedWorkers();
     long nanos = runtime.clock().getNanos();
     List<Long> workerHashes = updateWorkers(workers, latest, nanos);
     CatalogSnapshot snapshot = catalog.getSnapshot();

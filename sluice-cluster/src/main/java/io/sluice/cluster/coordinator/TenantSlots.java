@@ -125,9 +125,7 @@ final class TenantSlots {
 
   synchronized void handleViewChange(ClusterView view) {
     List<Member> newWorkers =
-        view.members().stream()
-            .filter(member -> member.getDescription().role().isWorker() && !member.isDraining())
-            .toList();
+        view.listJoinedWorkers();
     if (!newWorkers.equals(workers)) {
       List<Member> previousWorkers = workers;
       if (hasSeenWorker) {

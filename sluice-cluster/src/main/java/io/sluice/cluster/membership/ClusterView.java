@@ -43,9 +43,9 @@ public record ClusterView(
         .toList();
   }
 
-  /** Returns the workers that answer and are not draining, including those that are loading. */
-  public List<Member> listActiveWorkers() {
-    return selectWorkers(members, Member.State.ACTIVE);
+/** Returns the workers that are not draining, including those that are suspected or loading. */
+  public List<Member> listJoinedWorkers() {
+    return members.stream().filter(member -> member.getDescription().role().isWorker() && !member.isDraining).toList();
   }
 
   static ClusterView createView(

@@ -75,7 +75,7 @@ final class OwnershipTracker {
   }
 
   /**
-   * Returns null unless {@code member} is an active worker for which the latest map was planned.
+   * Returns null unless {@code member} is a worker for which the latest map was planned.
    */
   @Nullable OwnedRows findOwnedRows(Member member, ClusterView view) {
     if (ownedRows == null) {
@@ -84,10 +84,12 @@ final class OwnershipTracker {
     return ownedRows.get(member);
   }
 
-  /** A worker that is loading gets the rows that it will have afterwards. */
+/**
+   * A worker that is suspected or loading keeps its rows. It is soon back, and every change makes
+   * the others plan their loads again.
+   */
   private Map<Member, OwnedRows> assignRows(ClusterView view) {
-    Map<Member, OwnedRows> rows = assignRows(view.listActiveWorkers());
-    rows.putAll(assignRows(view.workers().listWorkers()));
+    Map<Member, OwnedRows> rows = assignRows(view.listJoinedWorkers());
     Set<Long> plannedHashes = Set.copyOf(latestMap.getWorkerHashes());
     rows.keySet().removeIf(worker -> !plannedHashes.contains(worker.getPlacementHash()));
     return rows;

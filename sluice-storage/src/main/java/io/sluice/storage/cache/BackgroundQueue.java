@@ -41,9 +41,6 @@ final class BackgroundQueue {
   /** A burst of cold scans ends when none has started for this long. */
   private static final Duration BURST_TIMEOUT = Duration.ofSeconds(2);
 
-  /** A standby step is followed by a pause of this many times its duration. */
-  private static final int STANDBY_PAUSE_FACTOR = 1;
-
   /** The kinds of steps, from the most urgent. */
   enum LoadPriority {
     /** Loads new files, whose snapshot a coordinator is holding back. */
@@ -86,7 +83,7 @@ final class BackgroundQueue {
   private volatile Executor arrivalExecutor;
   private volatile Executor writeExecutor;
   private final Timer timer;
-  private final Clock clock;
+  
 
   @GuardedBy("this")
   private final Map<LoadPriority, Lane> lanes = new EnumMap<>(LoadPriority.class);
@@ -113,11 +110,11 @@ final class BackgroundQueue {
   /**
    * Creates a queue whose writes yield to the loads of owned tenants while {@code hasAmpleMemory}.
    */
-  BackgroundQueue(IoExecutor ioExecutor, Timer timer, Clock clock, BooleanSupplier hasAmpleMemory) {
+  BackgroundQueue(IoExecutor ioExecutor, Timer timer,  BooleanSupplier hasAmpleMemory) {
     this.hasAmpleMemory = hasAmpleMemory;
     this.ioExecutor = ioExecutor;
     this.timer = timer;
-    this.clock = clock;
+    
     this.arrivalExecutor = action -> ioExecutor.execute(null, action);
     this.writeExecutor = arrivalExecutor;
   }
@@ -269,7 +266,7 @@ final class BackgroundQueue {
   }
 
   private void runStep(Step step) {
-    long startNanos = clock.getNanos();
+    
     CompletableFuture<Void> successors = DONE;
     try {
       successors = step.action().runStep();
@@ -280,10 +277,7 @@ final class BackgroundQueue {
         LOGGER.warn("background load failed: {}", failure.getMessage());
       }
     } finally {
-      long elapsedNanos = clock.getNanos() - startNanos;
-      if (step.priority().isStandby() && elapsedNanos > 0) {
-        pauseStandby(Duration.ofNanos(STANDBY_PAUSE_FACTOR * elapsedNanos));
-      }
+      
       synchronized (this) {
         getLane(step.priority()).runningCount--;
       }
