@@ -124,8 +124,7 @@ final class TenantSlots {
   }
 
   synchronized void handleViewChange(ClusterView view) {
-    List<Member> newWorkers =
-        view.listJoinedWorkers();
+    List<Member> newWorkers = view.listJoinedWorkers();
     if (!newWorkers.equals(workers)) {
       List<Member> previousWorkers = workers;
       if (hasSeenWorker) {

@@ -43,9 +43,11 @@ public record ClusterView(
         .toList();
   }
 
-/** Returns the workers that are not draining, including those that are suspected or loading. */
+  /** Returns the workers that are not draining, including those that are suspected or loading. */
   public List<Member> listJoinedWorkers() {
-    return members.stream().filter(member -> member.getDescription().role().isWorker() && !member.isDraining).toList();
+    return members.stream()
+        .filter(member -> member.getDescription().role().isWorker() && !member.isDraining)
+        .toList();
   }
 
   static ClusterView createView(

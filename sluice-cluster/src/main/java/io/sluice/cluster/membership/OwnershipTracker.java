@@ -74,9 +74,7 @@ final class OwnershipTracker {
     return true;
   }
 
-  /**
-   * Returns null unless {@code member} is a worker for which the latest map was planned.
-   */
+  /** Returns null unless {@code member} is a worker for which the latest map was planned. */
   @Nullable OwnedRows findOwnedRows(Member member, ClusterView view) {
     if (ownedRows == null) {
       ownedRows = assignRows(view);
@@ -84,7 +82,7 @@ final class OwnershipTracker {
     return ownedRows.get(member);
   }
 
-/**
+  /**
    * A worker that is suspected or loading keeps its rows. It is soon back, and every change makes
    * the others plan their loads again.
    */

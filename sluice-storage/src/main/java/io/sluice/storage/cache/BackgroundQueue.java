@@ -3,7 +3,6 @@ package io.sluice.storage.cache;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
-import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.io.Timer;
 import java.time.Duration;
@@ -83,7 +82,6 @@ final class BackgroundQueue {
   private volatile Executor arrivalExecutor;
   private volatile Executor writeExecutor;
   private final Timer timer;
-  
 
   @GuardedBy("this")
   private final Map<LoadPriority, Lane> lanes = new EnumMap<>(LoadPriority.class);
@@ -110,11 +108,11 @@ final class BackgroundQueue {
   /**
    * Creates a queue whose writes yield to the loads of owned tenants while {@code hasAmpleMemory}.
    */
-  BackgroundQueue(IoExecutor ioExecutor, Timer timer,  BooleanSupplier hasAmpleMemory) {
+  BackgroundQueue(IoExecutor ioExecutor, Timer timer, BooleanSupplier hasAmpleMemory) {
     this.hasAmpleMemory = hasAmpleMemory;
     this.ioExecutor = ioExecutor;
     this.timer = timer;
-    
+
     this.arrivalExecutor = action -> ioExecutor.execute(null, action);
     this.writeExecutor = arrivalExecutor;
   }
@@ -266,7 +264,7 @@ final class BackgroundQueue {
   }
 
   private void runStep(Step step) {
-    
+
     CompletableFuture<Void> successors = DONE;
     try {
       successors = step.action().runStep();
@@ -277,7 +275,7 @@ final class BackgroundQueue {
         LOGGER.warn("background load failed: {}", failure.getMessage());
       }
     } finally {
-      
+
       synchronized (this) {
         getLane(step.priority()).runningCount--;
       }
