@@ -108,7 +108,7 @@ Wrong guesses:
 
 Open:
 
-- In that stuck run, about 140 queries scanned 6.8 billion rows although their `LIMIT` of 20,000 rows was satisfied. With a reading client, one scans 500,000. I did not find the cause.
+- In that stuck run, about 140 queries scanned 6.8 billion rows although their `LIMIT` of 20,000 rows was satisfied. With a reading client, one scans 500,000. The cause was found and fixed later ([exchange.md](exchange.md#a-closed-exchange-did-not-reach-the-scans)).
 - Without memory, each stream keeps its own parsed footers outside the pool: about 15 MB on a worker of 256 MB in a burst.
 
 ## Fault runs on 4895b1ac

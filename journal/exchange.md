@@ -37,6 +37,15 @@ that of the idle cluster. All results were then read correctly in about 5 s. [sc
   instance, which stays on codes. The placer now keeps more of one tenant's rows on one instance.
 - **Shuffled joins on one worker** dominated four TPC-H queries. A third plan form lets the instances of a single worker share one table, with no exchange (hash-join.md).
 
+## A closed exchange did not reach the scans
+
+In `bench stall`, 140 queries scanned 6.8 billion rows after their `LIMIT` was satisfied, while no client read. A sink learned that its consumers had closed only when it ran.
+That query has four join keys, so 60 of a stage's 64 instances never got a row and never ran. They kept their inbox open, and the four closed partitions dropped all rows,
+which also removed the backpressure. A reading client hid this, because a complete result cancels the attempt.
+
+The inbox and the sender now wake every producer of an output when it closes. `DeadlockShapeTest.satisfiedLimitStopsTheScansBehindParkedPartitions` scanned all 200,000 rows before,
+and under 20,000 after. The earlier test of this shape had distinct keys, so all of its partitions ran.
+
 ## Later work
 
 Forcing 64 partitions on four workers lowered light throughput from about 3,300 to 322 and 385 queries/s; see [partitioned-light-queries.md](partitioned-light-queries.md).
