@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Decides which tenants leave their buckets, and into how many shards each is divided.
  *
  * <p>Every query of a tenant runs on all of its shards, whereas a replica costs only memory. So
- * load divides a tenant into a few shards, and further only until they are small enough to be replicated. Changing a
+ * load divides a tenant only until its shards are small enough to be replicated. Changing a
  * division reloads its rows, so the previous one stays until it is far off.
  */
 final class BucketDivider {
@@ -28,9 +28,6 @@ final class BucketDivider {
 
   /** The weight up to which units can be packed evenly. */
   private static final Weight MAX_UNIT_WEIGHT = new Weight(0.5, 0.25);
-
-  /** Up to this many shards cost a query no more CPU time than one replica (journal/multistage-cost.md). */
-  private static final int HOT_SHARD_COUNT = 4;
 
   private static final double REPLICABLE_POOL_SHARE = 0.25;
 
@@ -139,7 +136,7 @@ final class BucketDivider {
 
   private int chooseShardCount(Value tenant, Weight weight) {
     double countForLoad =
-        Math.min(weight.load() / MAX_UNIT_WEIGHT.load(), Math.max(HOT_SHARD_COUNT, weight.bytes() / maxReplicableBytes));
+        Math.min(weight.load() / MAX_UNIT_WEIGHT.load(), weight.bytes() / maxReplicableBytes);
     double maxCount =
         Math.min(
             Math.floor(weight.bytes() / minShardBytes), Math.min(workerCount, MAX_SHARD_COUNT));
@@ -177,7 +174,10 @@ final class BucketDivider {
         previous.findEntry(new PlacementUnit(bucket, shard, true, 0).getKey());
     int previousCount = entry == null ? 0 : entry.unit().replicaCount();
     // A query uses no two shards on one worker.
-    int maxCount = shard instanceof Shard.KeyRange range && range.count() > 1 ? Math.clamp(workerCount / range.count() - 1, 0, MAX_REPLICA_COUNT) : MAX_REPLICA_COUNT;
+    int maxCount =
+        shard instanceof Shard.KeyRange range && range.count() > 1
+            ? Math.clamp(workerCount / range.count() - 1, 0, MAX_REPLICA_COUNT)
+            : MAX_REPLICA_COUNT;
     int requiredCount = (int) Math.min(maxCount, REPLICA_SLACK * weight.load());
     return demand.isLoadMeasured()
             && (requiredCount > MAX_COUNT_FACTOR * previousCount
