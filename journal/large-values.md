@@ -78,3 +78,23 @@ single runs, idle p99 1.5 to 2.8 ms. Each column includes those before it.
 The `IN` list of eight hashes had been error 54000, because a row could not yield while it filled a dictionary's table of results. It can now.
 
 Beside 300 `count(DISTINCT ...)` calls the collector still stalls, and p99 is about 100 ms. One batch updates all 300 sets in one step.
+
+## All cases on real processes
+
+Single runs of `experiments/large-statements` on virtual machines, with 2 GB for each node.
+
+| Case | One node | Three workers |
+|---|---|---|
+| Light queries within 3 times their idle median, beside each of 40 statements | 75% to 99.8%; 52% beside the 300 `DISTINCT` calls | 71% to 99.4% |
+| Statements beside which the slowest light query took 350 to 560 ms | 5 | 1 |
+| Slowest cancellation of eight clients | 0.3 s | 1.2 s |
+| Ten times the input: lateral joins, subqueries, `NOT IN`, join on `OR` | 3.6, 13, 1.1 and 7.8 times as long | 3.4, 8.8, 1.2 and 5.3 |
+| Ten times the input: `array_agg` of 20 million rows, which spills | 29 times | 53 times |
+| A query of 145 ms beside 24 clients on one thread | 1.2 s | |
+| A query of 1 s with a busy process on each core | At most 1.6 s | |
+| A query of 23 ms beside 40 stalled aggregations | At most 22 ms | |
+| 100 queries with a tenant limit of 2 while workers pause | | All right, and at most 2 seen running |
+
+The shares miss the promise, and we did not find all causes. Lowering the priority of the collector's workers changed them by under 3 points. Stack samples of long
+foreground runs showed the join's index build, the sort's passes and the growth of a collection's list. We suspect safepoints that wait for copies of large arrays, and for the slowest queries
+the eviction of the light tenant's cache, but verified neither.
