@@ -117,7 +117,11 @@ public final class VectorHasher {
       for (int row = 0; row < rowCount; row++) {
         hashes[row] = combineHashes(hashes[row], hashLong(values[row]));
       }
-    } else {
+    } else if (column instanceof Int64Vector longs) { long[] values = longs.getValues(); boolean[] nulls = longs.getNulls();
+for (int row = 0; row < rowCount; row++) { long hash = hashLong(values[row]); hashes[row] = combineHashes(hashes[row], nulls[row] ? NULL_HASH : hash); }
+} else if (column instanceof Int128Vector words && !words.mayHaveNulls()) { long[] highWords = words.getHighWords(); long[] lowWords = words.getLowWords();
+for (int row = 0; row < rowCount; row++) { hashes[row] = combineHashes(hashes[row], hashWords(highWords[row], lowWords[row])); }
+} else {
       FlatVector flat = (FlatVector) column;
       for (int row = 0; row < rowCount; row++) {
         hashes[row] = combineHashes(hashes[row], hashRow(flat, row));

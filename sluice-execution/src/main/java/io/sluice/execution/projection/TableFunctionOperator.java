@@ -29,7 +29,12 @@ final class TableFunctionOperator implements Operator {
 
   private final int inputCount;
   private final SetCall[] calls;
-  private final @Nullable Int64Vector ordinals;
+  private final @Nullable Int64Vector ordinals; private final @Nullable DictionaryElements dictionaryElements;
+
+/** {@link #dictionaryElements} if it applies to the current input. */
+private @Nullable DictionaryElements activeElements;
+
+
   private RowSelector[] selectors = {};
   private int[] inputRows = {};
   private @Nullable Batch input;
@@ -41,19 +46,20 @@ final class TableFunctionOperator implements Operator {
   /** The rows emitted for {@link #inputRow}; 0 if its calls have not started. */
   private long ordinal;
 
-  TableFunctionOperator(
+  /** {@code unnestedIndex} is the argument's column if the only call is {@code unnest}, or -1. */
+TableFunctionOperator(
       OperatorContext context,
       Operator argumentProjection,
       int inputCount,
       List<SetCall.Factory> factories,
-      boolean ordinality) {
+      int unnestedIndex, boolean ordinality) {
     this.argumentProjection = argumentProjection;
     this.inputCount = inputCount;
     this.reservation = new BufferReservation(context);
     this.evaluation = new EvaluationContext(context.getQuery(), reservation::reserveBytes);
     this.calls =
         factories.stream().map(factory -> new SetCall(factory, evaluation)).toArray(SetCall[]::new);
-    this.ordinals = ordinality ? (Int64Vector) evaluation.createBuffer(DataType.BIGINT) : null;
+    this.dictionaryElements = unnestedIndex < 0 ? null : new DictionaryElements(unnestedIndex, factories.getFirst().type(), evaluation); this.ordinals = ordinality ? (Int64Vector) evaluation.createBuffer(DataType.BIGINT) : null;
   }
 
   @Override
@@ -107,9 +113,9 @@ final class TableFunctionOperator implements Operator {
     inputRow = 0;
     maxRowCount = computeMaxRowCount(rows);
     evaluation.startStep(projected.getRowCount());
-    for (SetCall call : calls) {
+    activeElements = dictionaryElements != null && dictionaryElements.tryStartBatch(projected) ? dictionaryElements : null; if (activeElements == null) { for (SetCall call : calls) {
       call.startBatch(projected);
-    }
+    } }
     return encodeStrings(rows);
   }
 
@@ -121,7 +127,7 @@ final class TableFunctionOperator implements Operator {
       ordinals.clear();
     }
 
-    inputRows = Evaluator.ensureLength(inputRows, maxRowCount);
+    inputRows = Evaluator.ensureLength(inputRows, maxRowCount); if (activeElements != null) { return generateCodes(activeElements, batch.getRowCount()); }
     int rowCount = 0;
     while (inputRow < batch.getRowCount() && rowCount < maxRowCount) {
       if (calls.length == 1 && ordinal == 0 && calls[0].tryAppendRow(inputRow, maxRowCount)) {
@@ -137,7 +143,17 @@ final class TableFunctionOperator implements Operator {
     return rowCount;
   }
 
-  /**
+  private int generateCodes(DictionaryElements elements, int inputRowCount) {
+int[] codes = elements.resizeOutput(maxRowCount); int rowCount = 0;
+while (inputRow < inputRowCount && rowCount < maxRowCount) {
+int code = elements.getFirstCode(inputRow) + (int) ordinal;
+int endRow = Math.min(rowCount + elements.getEndCode(inputRow) - code, maxRowCount);
+for (int row = rowCount; row < endRow; row++) { codes[row] = code++; }
+rowCount = numberRows(rowCount, endRow);
+if (rowCount < maxRowCount) { inputRow++; ordinal = 0; } }
+elements.resizeOutput(rowCount); return rowCount; }
+
+/**
    * Makes each string column a dictionary, so that repeating a row, such as its array, copies a
    * code.
    */
@@ -217,7 +233,7 @@ final class TableFunctionOperator implements Operator {
       columns[index] = selectors[index].selectRows(batch.getColumn(index), inputRows, 0, rowCount);
     }
     for (int index = 0; index < calls.length; index++) {
-      columns[inputCount + index] = calls[index].getOutput();
+      columns[inputCount + index] = activeElements != null ? activeElements.getOutput() : calls[index].getOutput();
     }
     if (ordinals != null) {
       columns[columns.length - 1] = ordinals;

@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BatchMerger implements Operator {
   private static final int NO_INPUT = -1;
+
+/** The consecutive wins of one input after which its rows are compared only with the second. */
+private static final int MIN_STREAK_LENGTH = 3;
+
+
   private static final int[] NO_INTS = {};
 
   private final SortOrder order;
@@ -179,21 +184,16 @@ public final class BatchMerger implements Operator {
 
   /** Restores the tree after the next row of the previous winner has changed. */
   private void replayMatches(int input) {
-    int winner = input;
-    long prefix = headPrefixes[input];
-    for (int node = (input + losers.length) >> 1; node > 0; node >>= 1) {
-      int opponent = losers[node];
-      long opponentPrefix = headPrefixes[opponent];
-      long mask =
-          opponentPrefix == prefix
-              ? getPrecedenceMask(opponent, winner)
-              : getLessMask(opponentPrefix, prefix);
-      int swapped = (opponent ^ winner) & (int) mask;
-      losers[node] = opponent ^ swapped;
-      winner ^= swapped;
-      prefix ^= (prefix ^ opponentPrefix) & mask;
-    }
-    losers[0] = winner;
+    int winner = input; long prefix = headPrefixes[input]; long suffix = headSuffixes[input];
+for (int node = (input + losers.length) >> 1; node > 0; node >>= 1) { int opponent = losers[node];
+long opponentPrefix = headPrefixes[opponent]; long opponentSuffix = headSuffixes[opponent];
+long mask = ((opponentPrefix ^ prefix) | (opponentSuffix ^ suffix)) == 0 ? getPrecedenceMask(opponent, winner) : getWordsLessMask(opponentPrefix, opponentSuffix, prefix, suffix);
+int swapped = (opponent ^ winner) & (int) mask; losers[node] = opponent ^ swapped; winner ^= swapped;
+prefix ^= (prefix ^ opponentPrefix) & mask; suffix ^= (suffix ^ opponentSuffix) & mask; }
+losers[0] = winner; }
+
+private static long getWordsLessMask(long leftPrefix, long leftSuffix, long rightPrefix, long rightSuffix) {
+return getLessMask(leftPrefix, rightPrefix) | (getLessMask(leftSuffix, rightSuffix) & ~getLessMask(rightPrefix, leftPrefix));
   }
 
   /** Returns -1 if the left input's next row comes first, and otherwise 0. */
@@ -203,9 +203,7 @@ public final class BatchMerger implements Operator {
     long leftSuffix = headSuffixes[leftInput];
     long rightSuffix = headSuffixes[rightInput];
     if (((leftPrefix ^ rightPrefix) | (leftSuffix ^ rightSuffix)) != 0) {
-      return (int)
-          (getLessMask(leftPrefix, rightPrefix)
-              | (getLessMask(leftSuffix, rightSuffix) & ~getLessMask(rightPrefix, leftPrefix)));
+      return (int) getWordsLessMask(leftPrefix, leftSuffix, rightPrefix, rightSuffix);
     }
     Input left = inputs[leftInput];
     Input right = inputs[rightInput];
@@ -214,8 +212,7 @@ public final class BatchMerger implements Operator {
 
   /** Selects rows until the output is full or an input's batch ends, and returns their count. */
   private int mergeRows() {
-    int count = 0;
-    while (count < maxOutputRowCount) {
+    int count = 0; int streakStart = 0; while (count < maxOutputRowCount) {
       if (count == mergedRows.length) {
         mergedRows = Arrays.copyOf(mergedRows, Math.max(16, 2 * count));
         mergedInputs = Arrays.copyOf(mergedInputs, mergedRows.length);
@@ -223,17 +220,24 @@ public final class BatchMerger implements Operator {
       int winner = losers[0];
       Input input = inputs[winner];
       mergedInputs[count] = winner;
-      mergedRows[count++] = input.row++;
+      mergedRows[count++] = input.row++; if (count - streakStart == MIN_STREAK_LENGTH) { count = continueStreak(winner, count); }
       if (input.row == input.batch.getRowCount()) {
         requestedInput = winner;
         break;
       }
       headPrefixes[winner] = input.prefixes[input.row];
       headSuffixes[winner] = input.suffixes[input.row];
-      replayMatches(winner);
-    }
-    return count;
-  }
+      replayMatches(winner); streakStart = losers[0] == winner ? streakStart : count; } return count; }
+
+/** Selects the rows of {@code winner} that precede all other inputs by their two words. */
+private int continueStreak(int winner, int startCount) {
+long prefix = Long.MAX_VALUE; long suffix = Long.MAX_VALUE;
+for (int node = (winner + losers.length) >> 1; node > 0; node >>= 1) { int opponent = losers[node];
+if (getWordsLessMask(headPrefixes[opponent], headSuffixes[opponent], prefix, suffix) != 0) { prefix = headPrefixes[opponent]; suffix = headSuffixes[opponent]; } }
+Input input = inputs[winner]; int row = input.row; int count = startCount;
+int endCount = Math.min(Math.min(mergedRows.length, maxOutputRowCount), count + input.batch.getRowCount() - row);
+while (count < endCount && getWordsLessMask(input.prefixes[row], input.suffixes[row], prefix, suffix) != 0) { mergedInputs[count] = winner; mergedRows[count++] = row++; }
+input.row = row; return count; }
 
   private Batch gatherRows(int count) {
     if (mergedBatch == null) {

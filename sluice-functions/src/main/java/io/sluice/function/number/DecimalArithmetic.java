@@ -194,7 +194,7 @@ public final class DecimalArithmetic {
       long remainder = dividend - whole * divisor;
       long estimate = (long) ((double) remainder * (double) factor / (double) divisor);
       long error = remainder * factor - estimate * divisor;
-      long fraction = estimate + Math.floorDiv(2 * error + divisor, 2 * divisor);
+      long fraction = estimate + divideRoundingDown(2 * error + divisor, 2 * divisor);
       long sign = ((dividends[row] ^ divisors[row]) >> 63) | 1;
       long signedWhole = sign * whole;
       long signedFraction = sign * fraction;
@@ -207,7 +207,11 @@ public final class DecimalArithmetic {
     return result;
   }
 
-  /** Leaves its result in {@code left}, or returns false if 128 bits do not suffice. */
+  /** A floating-point division does not branch on the sign, and has the same floor below 2^52. */
+private static long divideRoundingDown(long dividend, long positiveDivisor) {
+return (Math.abs(dividend) | positiveDivisor) >>> 52 == 0 ? (long) Math.floor((double) dividend / (double) positiveDivisor) : Math.floorDiv(dividend, positiveDivisor); }
+
+/** Leaves its result in {@code left}, or returns false if 128 bits do not suffice. */
   @FunctionalInterface
   private interface WideOperation {
     boolean computeValue(MutableInt128 left, MutableInt128 right);

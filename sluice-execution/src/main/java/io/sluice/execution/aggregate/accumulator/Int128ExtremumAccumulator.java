@@ -1,5 +1,6 @@
 package io.sluice.execution.aggregate.accumulator;
 
+import io.sluice.columnar.order.ValueOrder;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
@@ -55,18 +56,15 @@ public final class Int128ExtremumAccumulator extends ResultStateAccumulator {
       return;
     }
     states.ensureLength(STATE_LENGTH * groupCount);
-    int[] ids = groups.getGroupIds();
-    for (int row = 0; row < groups.getRowCount(); row++) {
-      int index = STATE_LENGTH * ids[row];
-      long high = values.getHighWords()[row];
-      long low = values.getLowWords()[row];
-      if (replacesState(index, high, low)) {
-        states.setLong(index, 1);
-        states.setLong(index + 1, high);
-        states.setLong(index + 2, low);
-      }
-    }
-  }
+    if (type.kind() == TypeKind.DECIMAL && groups.hasRuns()) {
+for (int run = 0; run < groups.getRunCount(); run++) { addValue(groups.getRunGroup(run), values, findExtremeDecimal(values, groups.getRunStart(run), groups.getRunEnd(run))); } return; }
+int[] ids = groups.getGroupIds();
+for (int row = 0; row < groups.getRowCount(); row++) { addValue(ids[row], values, row); } }
+
+private int findExtremeDecimal(Int128Vector values, int startRow, int endRow) { long[] high = values.getHighWords(); long[] low = values.getLowWords(); int extremeRow = startRow;
+for (int row = startRow + 1; row < endRow; row++) { if (direction * ValueOrder.compareInt128(type, high[row], low[row], high[extremeRow], low[extremeRow]) > 0) { extremeRow = row; } } return extremeRow; }
+
+private void addValue(int group, Int128Vector values, int row) { int index = STATE_LENGTH * group; long high = values.getHighWords()[row]; long low = values.getLowWords()[row]; if (replacesState(index, high, low)) { states.setLong(index, 1); states.setLong(index + 1, high); states.setLong(index + 2, low); } }
 
   @Override
   public void appendResults(int startGroup, int count, FlatVector target) {
