@@ -18,7 +18,10 @@ final class PartialAggregateOperator implements MergingAggregation {
   /** At this size a table that does not reduce its input is abandoned. */
   private static final int TRIAL_GROUP_COUNT = 1 << 16;
 
-  private static final int MAX_GROUP_COUNT = 1 << 19;
+  /** The same for groups that each allocate a list. */
+private static final int TRIAL_LIST_COUNT = 1 << 13;
+
+private static final int MAX_GROUP_COUNT = 1 << 19;
 
   /** Hashing a row twice costs more than sending it, unless this many rows form one group. */
   private static final double MIN_REDUCTION = 1.3;
@@ -210,7 +213,7 @@ final class PartialAggregateOperator implements MergingAggregation {
     }
     return getTable().isFull()
         || groupCount >= MAX_GROUP_COUNT
-        || (groupCount >= TRIAL_GROUP_COUNT && !reducesInput());
+        || (groupCount >= (plan.collectsRows ? TRIAL_LIST_COUNT : TRIAL_GROUP_COUNT) && !reducesInput());
   }
 
   private boolean reducesInput() {
