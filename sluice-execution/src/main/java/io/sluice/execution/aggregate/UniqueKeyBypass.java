@@ -1,5 +1,7 @@
 package io.sluice.execution.aggregate;
 
+import io.sluice.columnar.BytesVector;
+import io.sluice.execution.aggregate.distinct.DistinctLists;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
@@ -186,7 +188,7 @@ final class UniqueKeyBypass implements MergingAggregation {
     final BatchLog log = new BatchLog(context.getInstanceId().localCount(), arena);
     final RepetitionFilter filter = new RepetitionFilter(arena);
     final BatchLog.Reader mergingReader = log.new Reader();
-    final BatchLog.Reader bypassingReader = log.new Reader();
+    final BatchLog.Reader bypassingReader = log.new Reader(); final BytesVector distinctCounts = new BytesVector();
     final int[] flags = arena.ensureBuffer(new int[0], Batch.MAX_ROW_COUNT);
     final int[] rows = arena.ensureBuffer(new int[0], Batch.MAX_ROW_COUNT);
 
@@ -236,12 +238,20 @@ final class UniqueKeyBypass implements MergingAggregation {
       int uniqueCount = RowKernels.listNonNegativeRows(flags, rowCount, rows);
       if (uniqueCount > 0) {
 
-        bypassRows(bypassingReader.readRows(nextBatch, rows, uniqueCount));
+        bypassRows(countShortLists(bypassingReader.readRows(nextBatch, rows, uniqueCount)));
       }
       finishBatch();
     }
 
-    void finishBatch() {
+    /** Returns {@code states}, if possible with counts instead of the lists of a DISTINCT call. */
+Batch countShortLists(Batch states) {
+if (!plan.readsStates || plan.writesStates || !plan.countsDistinctValues || plan.distinctInputs.length != 1 || plan.distinctInputs[0].layouts()[0] != Layout.INT64) { return states; }
+int listIndex = plan.partialStateIndexes[plan.distinctInputs[0].callIndexes()[0]];
+if (!(states.getColumn(listIndex) instanceof BytesVector lists) || lists.mayHaveNulls() || !DistinctLists.tryCountWords(lists, distinctCounts)) { return states; }
+ColumnVector[] columns = new ColumnVector[states.getColumnCount()]; Arrays.setAll(columns, index -> index == listIndex ? distinctCounts : states.getColumn(index));
+Batch counted = new Batch(states.getRowCount(), columns); counted.setUniqueKeys(true); return counted; }
+
+void finishBatch() {
       nextRow += log.getRowCount(nextBatch++);
       if (nextBatch == log.getBatchCount()) {
         close();

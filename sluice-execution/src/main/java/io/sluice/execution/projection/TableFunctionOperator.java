@@ -1,5 +1,6 @@
 package io.sluice.execution.projection;
 
+import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
@@ -27,12 +28,17 @@ final class TableFunctionOperator implements Operator {
   /** Adds the computed arguments to the input columns, in slices if they are large or costly. */
   private final Operator argumentProjection;
 
-  private final int inputCount;
+  private final int inputCount; private final int unnestedIndex;
   private final SetCall[] calls;
   private final @Nullable Int64Vector ordinals; private final @Nullable DictionaryElements dictionaryElements;
 
 /** {@link #dictionaryElements} if it applies to the current input. */
 private @Nullable DictionaryElements activeElements;
+
+/** The argument of {@code unnest}, if it is flat, is never NULL and has 64-bit elements. */
+private @Nullable BytesVector integerArrays;
+
+
 
 
   private RowSelector[] selectors = {};
@@ -54,7 +60,7 @@ TableFunctionOperator(
       List<SetCall.Factory> factories,
       int unnestedIndex, boolean ordinality) {
     this.argumentProjection = argumentProjection;
-    this.inputCount = inputCount;
+    this.inputCount = inputCount; this.unnestedIndex = unnestedIndex;
     this.reservation = new BufferReservation(context);
     this.evaluation = new EvaluationContext(context.getQuery(), reservation::reserveBytes);
     this.calls =
@@ -116,7 +122,7 @@ TableFunctionOperator(
     activeElements = dictionaryElements != null && dictionaryElements.tryStartBatch(projected) ? dictionaryElements : null; if (activeElements == null) { for (SetCall call : calls) {
       call.startBatch(projected);
     } }
-    return encodeStrings(rows);
+    integerArrays = unnestedIndex >= 0 && calls[0].getOutput() instanceof Int64Vector && projected.getColumn(unnestedIndex) instanceof BytesVector arrays && !arrays.mayHaveNulls() ? arrays : null; return encodeStrings(rows);
   }
 
   private int generateRows(Batch batch) {
@@ -128,8 +134,7 @@ TableFunctionOperator(
     }
 
     inputRows = Evaluator.ensureLength(inputRows, maxRowCount); if (activeElements != null) { return generateCodes(activeElements, batch.getRowCount()); }
-    int rowCount = 0;
-    while (inputRow < batch.getRowCount() && rowCount < maxRowCount) {
+    int rowCount = integerArrays != null && ordinal == 0 ? appendWholeArrays(integerArrays) : 0; while (inputRow < batch.getRowCount() && rowCount < maxRowCount) {
       if (calls.length == 1 && ordinal == 0 && calls[0].tryAppendRow(inputRow, maxRowCount)) {
         rowCount = numberRows(rowCount, calls[0].getOutput().getRowCount());
       } else {
@@ -143,7 +148,12 @@ TableFunctionOperator(
     return rowCount;
   }
 
-  private int generateCodes(DictionaryElements elements, int inputRowCount) {
+  private int appendWholeArrays(BytesVector arrays) { int startRow = inputRow; int rowCount = 0;
+for (; inputRow < arrays.getRowCount(); inputRow++) { int elementCount = ArrayCodec.getElementCount(arrays, inputRow);
+if (elementCount > maxRowCount - rowCount) { break; } rowCount = numberRows(rowCount, rowCount + elementCount); ordinal = 0; }
+ArrayCodec.appendIntegers(arrays, startRow, inputRow, rowCount, (Int64Vector) calls[0].getOutput()); return rowCount; }
+
+private int generateCodes(DictionaryElements elements, int inputRowCount) {
 int[] codes = elements.resizeOutput(maxRowCount); int rowCount = 0;
 while (inputRow < inputRowCount && rowCount < maxRowCount) {
 int code = elements.getFirstCode(inputRow) + (int) ordinal;

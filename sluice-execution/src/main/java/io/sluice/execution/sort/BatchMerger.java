@@ -1,6 +1,5 @@
 package io.sluice.execution.sort;
 
-import static io.sluice.columnar.RowKernels.getLessMask;
 
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchBuilder;
@@ -15,15 +14,17 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges sorted streams of batches with a tree of losers over key prefixes. It follows the {@link
+ * Merges sorted streams of batches by key prefixes. It follows the {@link
  * Operator} protocol with one input for each stream, except that a batch must stay valid until its
  * own input is requested again. The caller reserves {@link #getRetainedBytes}.
  */
 public final class BatchMerger implements Operator {
   private static final int NO_INPUT = -1;
 
-/** The consecutive wins of one input after which its rows are compared only with the second. */
-private static final int MIN_STREAK_LENGTH = 3;
+/** The id of a row is its input, followed by this many bits of its index in the batch. */
+private static final int ROW_BITS = Integer.SIZE - Integer.numberOfLeadingZeros(Batch.MAX_ROW_COUNT - 1);
+
+private static final int ROW_MASK = (1 << ROW_BITS) - 1;
 
 
   private static final int[] NO_INTS = {};
@@ -31,21 +32,11 @@ private static final int MIN_STREAK_LENGTH = 3;
   private final SortOrder order;
   private final Input[] inputs;
 
-  /** The prefix of each input's next row; {@link Long#MAX_VALUE} after its end. */
-  private final long[] headPrefixes;
-
-  /** The suffix of each input's next row; after its end, one that no such prefix has. */
-  private final long[] headSuffixes;
-
-  /** Entry 0 is the input with the least row; entry {@code n} lost the match at tree node n. */
-  private final int[] losers;
-
-  private int startedCount;
+  private final SegmentMerger segments;
   private int finishedCount;
   private int requestedInput;
   private int maxOutputRowCount = Batch.MAX_ROW_COUNT;
-  private int[] mergedInputs = NO_INTS;
-  private int[] mergedRows = NO_INTS;
+  private int[] mergedIds = NO_INTS;
   private @Nullable Batch mergedBatch;
   private @Nullable Batch output;
 
@@ -57,20 +48,20 @@ private static final int MIN_STREAK_LENGTH = 3;
     final @Nullable FlatVector[] decodedColumns;
     long[] prefixes = NO_PREFIXES;
     long[] suffixes = NO_PREFIXES;
-    int row;
+    int row; boolean isFinished;
 
-    Input(int columnCount) {
+Input(int columnCount) {
       batch = new Batch(columnCount);
       decodedColumns = new FlatVector[columnCount];
     }
+
+int getRemainingRowCount() { return batch.getRowCount() - row; }
   }
 
   public BatchMerger(SortOrder order, int inputCount) {
     this.order = order;
     this.inputs = new Input[inputCount];
-    this.headPrefixes = new long[inputCount];
-    this.headSuffixes = new long[inputCount];
-    this.losers = new int[inputCount];
+    this.segments = new SegmentMerger(inputCount, this::compareRows);
     Arrays.setAll(inputs, _ -> new Input(order.getTypes().size()));
   }
 
@@ -82,14 +73,7 @@ private static final int MIN_STREAK_LENGTH = 3;
     if (requestedInput != NO_INPUT) {
       return OperatorStatus.NEEDS_INPUT;
     }
-    Input winner = inputs[losers[0]];
-    if (finishedCount == inputs.length - 1 && winner.row == 0) {
-      output = winner.batch;
-      requestedInput = losers[0];
-    } else {
-      output = gatherRows(mergeRows());
-    }
-    return OperatorStatus.HAS_OUTPUT;
+    output = mergeBatch(); requestedInput = findEmptyInput(0); return OperatorStatus.HAS_OUTPUT;
   }
 
   @Override
@@ -117,14 +101,14 @@ private static final int MIN_STREAK_LENGTH = 3;
     order.computePrefixes(input.batch, input.prefixes);
     order.computeSuffixes(input.batch, input.prefixes, input.suffixes);
     input.row = 0;
-    resumeInput(input.prefixes[0], input.suffixes[0]);
+    requestedInput = findEmptyInput(requestedInput);
   }
 
   @Override
   public void finishInput() {
     inputs[requestedInput] = new Input(0);
     finishedCount++;
-    resumeInput(Long.MAX_VALUE, 1L + requestedInput);
+    inputs[requestedInput].isFinished = true; requestedInput = findEmptyInput(requestedInput);
   }
 
   @Override
@@ -134,7 +118,7 @@ private static final int MIN_STREAK_LENGTH = 3;
 
   /** Returns the bytes of the merger's own buffers, which exclude the input batches. */
   public long getRetainedBytes() {
-    long byteCount = 2L * Integer.BYTES * mergedRows.length;
+    long byteCount = (long) Integer.BYTES * mergedIds.length + segments.getRetainedBytes();
     for (Input input : inputs) {
       byteCount += 2L * Long.BYTES * input.prefixes.length;
       for (FlatVector column : input.decodedColumns) {
@@ -156,90 +140,40 @@ private static final int MIN_STREAK_LENGTH = 3;
     return batch.getColumn(index).flattenInto(buffer);
   }
 
-  private void resumeInput(long prefix, long suffix) {
-    int input = requestedInput;
-    headPrefixes[input] = prefix;
-    headSuffixes[input] = suffix;
-    requestedInput = NO_INPUT;
-    if (startedCount == inputs.length) {
-      replayMatches(input);
-    } else if (++startedCount < inputs.length) {
-      requestedInput = startedCount;
-    } else {
-      losers[0] = playMatches(1);
-    }
-  }
+  private int findEmptyInput(int startIndex) { for (int index = startIndex; index < inputs.length; index++) { if (!inputs[index].isFinished && inputs[index].getRemainingRowCount() == 0) { return index; } } return NO_INPUT; }
 
-  /** Fills the subtree at {@code node} and returns its winner. Input i is node inputCount + i. */
-  private int playMatches(int node) {
-    if (node >= inputs.length) {
-      return node - inputs.length;
-    }
-    int left = playMatches(2 * node);
-    int right = playMatches(2 * node + 1);
-    boolean leftWins = getPrecedenceMask(left, right) != 0;
-    losers[node] = leftWins ? right : left;
-    return leftWins ? left : right;
-  }
+private Batch mergeBatch() { int activeCount = inputs.length - finishedCount;
+for (Input input : inputs) { if (activeCount == 1 && !input.isFinished && input.row == 0) { input.row = input.batch.getRowCount(); return input.batch; } }
+int count = 0;
+do { addSegments(findLimitRow(Math.max(1, (maxOutputRowCount - count) / activeCount)));
+int endCount = count + segments.getRowCount();
+if (mergedIds.length < endCount) { mergedIds = Arrays.copyOf(mergedIds, Math.min(2 * endCount, Batch.MAX_ROW_COUNT)); }
+segments.drainIds(mergedIds, count); count = endCount;
+} while (2 * count < maxOutputRowCount && findEmptyInput(0) == NO_INPUT);
+return gatherRows(count); }
 
-  /** Restores the tree after the next row of the previous winner has changed. */
-  private void replayMatches(int input) {
-    int winner = input; long prefix = headPrefixes[input]; long suffix = headSuffixes[input];
-for (int node = (input + losers.length) >> 1; node > 0; node >>= 1) { int opponent = losers[node];
-long opponentPrefix = headPrefixes[opponent]; long opponentSuffix = headSuffixes[opponent];
-long mask = ((opponentPrefix ^ prefix) | (opponentSuffix ^ suffix)) == 0 ? getPrecedenceMask(opponent, winner) : getWordsLessMask(opponentPrefix, opponentSuffix, prefix, suffix);
-int swapped = (opponent ^ winner) & (int) mask; losers[node] = opponent ^ swapped; winner ^= swapped;
-prefix ^= (prefix ^ opponentPrefix) & mask; suffix ^= (suffix ^ opponentSuffix) & mask; }
-losers[0] = winner; }
+/** Returns the least of the rows that end the next {@code rowCount} rows of each input. */
+private int findLimitRow(int rowCount) { int limitId = -1;
+for (int index = 0; index < inputs.length; index++) { Input input = inputs[index]; if (!input.isFinished) {
+int id = (index << ROW_BITS) + input.row + Math.min(rowCount, input.getRemainingRowCount()) - 1;
+limitId = limitId < 0 || compareRows(id, limitId) < 0 ? id : limitId; } }
+return limitId; }
 
-private static long getWordsLessMask(long leftPrefix, long leftSuffix, long rightPrefix, long rightSuffix) {
-return getLessMask(leftPrefix, rightPrefix) | (getLessMask(leftSuffix, rightSuffix) & ~getLessMask(rightPrefix, leftPrefix));
-  }
+/** Moves the row {@code limitId} and the rows that precede it to {@link #segments}. */
+private void addSegments(int limitId) {
+for (int index = 0; index < inputs.length; index++) { Input input = inputs[index];
+int endRow = index == limitId >>> ROW_BITS ? (limitId & ROW_MASK) + 1 : findEndRow(index, limitId);
+if (endRow > input.row) { segments.addSegment(input.prefixes, input.suffixes, input.row, endRow, index << ROW_BITS); input.row = endRow; } } }
 
-  /** Returns -1 if the left input's next row comes first, and otherwise 0. */
-  private int getPrecedenceMask(int leftInput, int rightInput) {
-    long leftPrefix = headPrefixes[leftInput];
-    long rightPrefix = headPrefixes[rightInput];
-    long leftSuffix = headSuffixes[leftInput];
-    long rightSuffix = headSuffixes[rightInput];
-    if (((leftPrefix ^ rightPrefix) | (leftSuffix ^ rightSuffix)) != 0) {
-      return (int) getWordsLessMask(leftPrefix, leftSuffix, rightPrefix, rightSuffix);
-    }
-    Input left = inputs[leftInput];
-    Input right = inputs[rightInput];
-    return order.compareRows(left.batch, left.row, right.batch, right.row) >> 31;
-  }
+private int findEndRow(int inputIndex, int limitId) { int low = inputs[inputIndex].row; int high = inputs[inputIndex].batch.getRowCount();
+for (int row = low; low < high; row = (low + high) >>> 1) { if (compareRows((inputIndex << ROW_BITS) + row, limitId) < 0) { low = row + 1; } else { high = row; } } return low; }
 
-  /** Selects rows until the output is full or an input's batch ends, and returns their count. */
-  private int mergeRows() {
-    int count = 0; int streakStart = 0; while (count < maxOutputRowCount) {
-      if (count == mergedRows.length) {
-        mergedRows = Arrays.copyOf(mergedRows, Math.max(16, 2 * count));
-        mergedInputs = Arrays.copyOf(mergedInputs, mergedRows.length);
-      }
-      int winner = losers[0];
-      Input input = inputs[winner];
-      mergedInputs[count] = winner;
-      mergedRows[count++] = input.row++; if (count - streakStart == MIN_STREAK_LENGTH) { count = continueStreak(winner, count); }
-      if (input.row == input.batch.getRowCount()) {
-        requestedInput = winner;
-        break;
-      }
-      headPrefixes[winner] = input.prefixes[input.row];
-      headSuffixes[winner] = input.suffixes[input.row];
-      replayMatches(winner); streakStart = losers[0] == winner ? streakStart : count; } return count; }
+private int compareRows(int leftId, int rightId) { Input left = inputs[leftId >>> ROW_BITS]; Input right = inputs[rightId >>> ROW_BITS]; int leftRow = leftId & ROW_MASK; int rightRow = rightId & ROW_MASK;
+int result = Long.compare(left.prefixes[leftRow], right.prefixes[rightRow]);
+if (result == 0) { result = Long.compare(left.suffixes[leftRow], right.suffixes[rightRow]); }
+return result != 0 ? result : order.compareRows(left.batch, leftRow, right.batch, rightRow); }
 
-/** Selects the rows of {@code winner} that precede all other inputs by their two words. */
-private int continueStreak(int winner, int startCount) {
-long prefix = Long.MAX_VALUE; long suffix = Long.MAX_VALUE;
-for (int node = (winner + losers.length) >> 1; node > 0; node >>= 1) { int opponent = losers[node];
-if (getWordsLessMask(headPrefixes[opponent], headSuffixes[opponent], prefix, suffix) != 0) { prefix = headPrefixes[opponent]; suffix = headSuffixes[opponent]; } }
-Input input = inputs[winner]; int row = input.row; int count = startCount;
-int endCount = Math.min(Math.min(mergedRows.length, maxOutputRowCount), count + input.batch.getRowCount() - row);
-while (count < endCount && getWordsLessMask(input.prefixes[row], input.suffixes[row], prefix, suffix) != 0) { mergedInputs[count] = winner; mergedRows[count++] = row++; }
-input.row = row; return count; }
-
-  private Batch gatherRows(int count) {
+private Batch gatherRows(int count) {
     if (mergedBatch == null) {
       mergedBatch = new BatchBuilder(order.getTypes()).viewBatch();
     }
@@ -263,10 +197,10 @@ input.row = row; return count; }
     }
     long[] values = target.resetRows(count);
     for (int index = 0; index < count; index++) {
-      values[index] = sources[mergedInputs[index]][mergedRows[index]];
+      values[index] = sources[mergedIds[index] >>> ROW_BITS][mergedIds[index] & ROW_MASK];
     }
     for (int index = 0; mayHaveNulls && index < count; index++) {
-      if (inputs[mergedInputs[index]].batch.getColumn(columnIndex).isNull(mergedRows[index])) {
+      int id = mergedIds[index]; if (inputs[id >>> ROW_BITS].batch.getColumn(columnIndex).isNull(id & ROW_MASK)) {
         target.setNull(index);
       }
     }
@@ -279,8 +213,8 @@ input.row = row; return count; }
     }
     target.clear();
     for (int index = 0; index < count; index++) {
-      FlatVector source = (FlatVector) inputs[mergedInputs[index]].batch.getColumn(columnIndex);
-      int row = mergedRows[index];
+      int id = mergedIds[index]; FlatVector source = (FlatVector) inputs[id >>> ROW_BITS].batch.getColumn(columnIndex);
+      int row = id & ROW_MASK;
       if (source instanceof BytesVector strings && !strings.isNull(row)) {
         ((BytesVector) target)
             .appendBytes(strings.getData(), strings.getOffset(row), strings.getLength(row));

@@ -194,7 +194,9 @@ public final class DecimalArithmetic {
       long remainder = dividend - whole * divisor;
       long estimate = (long) ((double) remainder * (double) factor / (double) divisor);
       long error = remainder * factor - estimate * divisor;
-      long fraction = estimate + divideRoundingDown(2 * error + divisor, 2 * divisor);
+      
+// The estimate is off by less than 512, which is added so that the dividend is positive.
+long fraction = estimate + (2 * error + 1025 * divisor) / (2 * divisor) - 512;
       long sign = ((dividends[row] ^ divisors[row]) >> 63) | 1;
       long signedWhole = sign * whole;
       long signedFraction = sign * fraction;
@@ -207,9 +209,7 @@ public final class DecimalArithmetic {
     return result;
   }
 
-  /** A floating-point division does not branch on the sign, and has the same floor below 2^52. */
-private static long divideRoundingDown(long dividend, long positiveDivisor) {
-return (Math.abs(dividend) | positiveDivisor) >>> 52 == 0 ? (long) Math.floor((double) dividend / (double) positiveDivisor) : Math.floorDiv(dividend, positiveDivisor); }
+  
 
 /** Leaves its result in {@code left}, or returns false if 128 bits do not suffice. */
   @FunctionalInterface

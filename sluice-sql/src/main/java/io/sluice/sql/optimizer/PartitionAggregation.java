@@ -29,7 +29,7 @@ final class PartitionAggregation {
     if (!(rewritten instanceof LogicalPlan.Window window)
         || !window.orderKeys().isEmpty()
         || !window.calls().stream().allMatch(call -> aggregatesPartition(call.value()))
-        || !isFilteredScan(window.input())
+        || !Plans.isFilteredScan(window.input())
         || Plans.isNondeterministic(window.input())
         || window.partitionKeys().stream()
             .anyMatch(key -> isNearlyUnique(key, window.input(), estimator))) {
@@ -71,11 +71,7 @@ final class PartitionAggregation {
         && call.frame().equals(WindowCall.Frame.DEFAULT);
   }
 
-  private static boolean isFilteredScan(LogicalPlan plan) {
-    return plan instanceof LogicalPlan.Scan
-        || ((plan instanceof LogicalPlan.Filter || plan instanceof LogicalPlan.Project)
-            && isFilteredScan(plan.getInputs().getFirst()));
-  }
+  
 
   private static AggregateCall convertCall(WindowCall call) {
     return new AggregateCall(

@@ -296,4 +296,7 @@ public final class Plans {
     visitor.accept(plan);
     plan.getInputs().forEach(input -> visitNodes(input, visitor));
   }
+
+  /** Returns whether {@code plan} has only filters and projections above a scan. */
+  public static boolean isFilteredScan(LogicalPlan plan) { return plan instanceof LogicalPlan.Scan || ((plan instanceof LogicalPlan.Filter || plan instanceof LogicalPlan.Project) && isFilteredScan(plan.getInputs().getFirst())); }
 }

@@ -61,8 +61,11 @@ for (int run = 0; run < groups.getRunCount(); run++) { addValue(groups.getRunGro
 int[] ids = groups.getGroupIds();
 for (int row = 0; row < groups.getRowCount(); row++) { addValue(ids[row], values, row); } }
 
-private int findExtremeDecimal(Int128Vector values, int startRow, int endRow) { long[] high = values.getHighWords(); long[] low = values.getLowWords(); int extremeRow = startRow;
-for (int row = startRow + 1; row < endRow; row++) { if (direction * ValueOrder.compareInt128(type, high[row], low[row], high[extremeRow], low[extremeRow]) > 0) { extremeRow = row; } } return extremeRow; }
+private int findExtremeDecimal(Int128Vector values, int startRow, int endRow) { long[] high = values.getHighWords(); long[] low = values.getLowWords(); 
+// Complementing both words reverses the order, and the sign bit makes the low words signed.
+long highMask = direction >> 1; long lowMask = highMask ^ Long.MIN_VALUE; long bestHigh = Long.MIN_VALUE; long bestLow = Long.MIN_VALUE; int extremeRow = startRow;
+for (int row = startRow; row < endRow; row++) { long highKey = high[row] ^ highMask; long lowKey = low[row] ^ lowMask;
+if (highKey > bestHigh || (highKey == bestHigh && lowKey > bestLow)) { bestHigh = highKey; bestLow = lowKey; extremeRow = row; } } return extremeRow; }
 
 private void addValue(int group, Int128Vector values, int row) { int index = STATE_LENGTH * group; long high = values.getHighWords()[row]; long low = values.getLowWords()[row]; if (replacesState(index, high, low)) { states.setLong(index, 1); states.setLong(index + 1, high); states.setLong(index + 2, low); } }
 

@@ -17,7 +17,9 @@ import io.sluice.columnar.VectorRows;
  * number of distinct values.
  */
 public final class DistinctLists {
-  private DistinctLists() {}
+  private static final int MAX_COMPARED_WORD_COUNT = 24;
+
+private DistinctLists() {}
 
   /** Returns the encoded length of the value at {@code offset}. */
   public static int getValueLength(Layout layout, byte[] data, int offset) {
@@ -37,7 +39,17 @@ public final class DistinctLists {
     target.appendReserved(Long.BYTES);
   }
 
-  /** Returns a bound on the encoded length of the values of {@code column}. */
+  /** Replaces {@code counts} with those of lists of single words, unless one of them is long. */
+public static boolean tryCountWords(BytesVector lists, BytesVector counts) { byte[] data = lists.getData(); int[] offsets = lists.getOffsets(); counts.clear();
+for (int row = 0; row < lists.getRowCount(); row++) { int start = offsets[row]; int end = offsets[row + 1];
+if (end - start > MAX_COMPARED_WORD_COUNT * Long.BYTES) { return false; }
+long count = 0;
+for (int offset = start; offset < end; offset += Long.BYTES) { long value = LittleEndian.readLong(data, offset); long isNew = 1;
+for (int previous = start; previous < offset; previous += Long.BYTES) { long difference = value ^ LittleEndian.readLong(data, previous); isNew &= (difference | -difference) >>> 63; }
+count += isNew; }
+appendCount(count, counts); } return true; }
+
+/** Returns a bound on the encoded length of the values of {@code column}. */
   static int getMaxValueLength(ColumnVector column) {
     return VectorRows.getMaxValueBytes(column)
         + (column.getLayout() == Layout.BYTES ? Integer.BYTES : 0);
