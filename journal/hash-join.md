@@ -73,3 +73,13 @@ smaller input, so only unit tests reach the case of one key that exceeds memory.
 A trial workload with UUID keys grouped 244,000 joined rows by a customer's name, which is unique among 20,000 build rows. The build had stopped interning
 that column, so the join copied each name and the aggregation hashed it again. A column that fits now becomes a dictionary even so, marked as not distinct,
 and the aggregation hashes each name once. The query went from 111 to 11 ms, in single runs on a busy machine on which unrelated queries varied by 1.5 times.
+
+## Parallel copies, and the scan's lock
+
+A shared build now only reserves its range under the lock, and copies the rows afterwards. Together with bulk copies of strings, that took TPC-H query 10 from 509 to 335 ms on 8 cores.
+The first version failed on a virtual machine with an index out of bounds: a column's first page grows by replacement, so a deferred copy could target the old one. Only copies to full-size pages are deferred.
+
+`heavy_company_usage` did not gain from it, although [heavy-queries.md](heavy-queries.md) had named that lock as the reason for its poor scaling. The serial part was in the scan, which pinned
+the segments of 3,000 tenants under its own lock, for about 250 ms a query. Without that, the four heavy dashboard queries went from 880, 693, 1,209 and 2,115 ms to 462, 381, 692 and 1,249.
+
+Chains of duplicate keys are followed in separate loops, one that loads and one that lists pairs. A self-join of 60 million rows went from 2,080 to 1,750 ms, which is near the noise.

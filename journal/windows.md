@@ -26,3 +26,16 @@ On a shared virtual machine:
   Frames of up to 64 rows inside one block are now aggregated directly, 256 frames at a time: 1,101 ms against 656 ms. Both times include the sort.
 
 In the first case a third of the profile is the collector copying blocks, which are ordinary arrays and not pooled pages.
+
+## Blocks instead of rows
+
+Frame edges, `lag`, `lead`, `first_value` and the distribution functions now handle a block of rows in one loop, blocks are reused, and values stay dictionary codes. On 8 cores, in milliseconds, with the changes to the [sort](sort.md):
+
+| Query of `families` | Before | After | DuckDB |
+|---|---|---|---|
+| `window_totals` | 516 | 188 to 225 | 209 |
+| `window_range` | 162 | 92 to 107 | 396 |
+| `window_frames` | 120 | 80 to 96 | 170 |
+| `window_ranking` | 63 | 39 to 44 | 79 |
+
+A share of a partition's total, `x / sum(x) OVER (PARTITION BY k)`, needs no order at all. Over a scan it is now a join with the groups of a second scan: 256 to 54 ms on TPC-H data, where DuckDB takes 121.

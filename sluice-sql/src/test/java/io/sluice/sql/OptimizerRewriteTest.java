@@ -73,6 +73,7 @@ class OptimizerRewriteTest {
               build input of an outer join | SELECT v FROM dims LEFT JOIN facts USING (k) | RIGHT(facts[0], dims[0])
               semi join | SELECT v FROM facts WHERE k IN (SELECT k FROM dims) | SEMI(facts[0], dims[0])
               partition totals | SELECT v, sum(v) OVER (PARTITION BY k) FROM facts | INNER(facts[0], Aggregate(facts[0]))
+              distinct rows | SELECT count(DISTINCT (k, v)), count(DISTINCT (t, v)) FROM facts | INNER(Aggregate(facts[0]), Aggregate(facts[0]))
               inner join before a left join | SELECT f.v, g.t FROM facts f LEFT JOIN facts g ON g.v = f.v JOIN dims ON dims.k = f.k WHERE a = 'x' | RIGHT(facts[0], INNER(facts[0], dims[1]))
               anti join | SELECT v FROM facts f WHERE NOT EXISTS (SELECT FROM dims WHERE k = f.k) | ANTI(facts[0], dims[0])
               decorrelation by equality | SELECT (SELECT max(a) FROM dims WHERE k = f.k) FROM facts f | LEFT(facts[0], Aggregate(dims[1]))
