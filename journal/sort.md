@@ -34,3 +34,17 @@ that a heap of prefixes proves to be too late, and may stop at any time, so the 
 For `slowest_per_service` over 99,775 rows in 60 partitions, 817 rows reach the sort, and the query's CPU time fell from 15.5 ms to 1.7 ms. The comparison
 is the same build with the filter written as `rank + 0 <= 3`.
 `DISTINCT ON` over 2 million rows, on one thread, went from 499 ms to 130 ms; DuckDB took 247 and 546 ms in those two runs, which shows the noise.
+
+## The merge is the serial part
+
+A window without partitions, or a large ordered result, waits for one instance that merges the runs of all others. For `window_values`, 2 million rows in 8 runs on 8 cores:
+
+| Merger | Its CPU time for each row | Query, ms |
+|---|---|---|
+| Tree of losers over one word, before the work on windows | Not separated | 457 |
+| The same over two words, without branches | 32 ns | 186 |
+| With a shortcut for consecutive rows of one run | 40 ns | 205 |
+| Segments of all runs, merged in pairs (kept) | 22 ns | 164 |
+
+Removing the branches gained less than expected. On these virtual machines a load appears to wait for the addresses of all earlier stores, and a tree of losers stores to addresses that its comparisons select.
+A merge of two segments stores in sequence. DuckDB takes 100 ms, because it also merges and evaluates the window in parallel. Partitioning by ranges would do that, and is not built.

@@ -55,18 +55,29 @@ public final class ArrayCodec {
 
   /** Appends the elements of the array encoded at {@code offset} to {@code target}. */
   public static void appendElements(byte[] data, int offset, FlatVector target) {
-    int count = readInt(data, offset); if (target instanceof Int64Vector longs) { readIntegers(data, offset, longs, longs.extendRows(count)); return; } int position = offset + Integer.BYTES;
+    int count = readInt(data, offset);
+    if (target instanceof Int64Vector longs) {
+      readIntegers(data, offset, longs, longs.extendRows(count));
+      return;
+    }
+    int position = offset + Integer.BYTES;
     for (int remaining = count; remaining > 0; remaining--) {
       position = readElement(data, position, target);
     }
   }
 
   /** Appends the {@code count} elements of the non-NULL arrays {@code [startRow, endRow)}. */
-public static void appendIntegers(BytesVector arrays, int startRow, int endRow, int count, Int64Vector target) {
-byte[] data = arrays.getData(); int[] offsets = arrays.getOffsets(); int targetRow = target.extendRows(count);
-for (int row = startRow; row < endRow; row++) { targetRow = readIntegers(data, offsets[row], target, targetRow); } }
+  public static void appendIntegers(
+      BytesVector arrays, int startRow, int endRow, int count, Int64Vector target) {
+    byte[] data = arrays.getData();
+    int[] offsets = arrays.getOffsets();
+    int targetRow = target.extendRows(count);
+    for (int row = startRow; row < endRow; row++) {
+      targetRow = readIntegers(data, offsets[row], target, targetRow);
+    }
+  }
 
-/** Appends the element with the zero-based {@code index} of the array at {@code offset}. */
+  /** Appends the element with the zero-based {@code index} of the array at {@code offset}. */
   public static void appendElement(byte[] data, int offset, int index, FlatVector target) {
     int position = offset + Integer.BYTES;
     for (int skipped = 0; skipped < index; skipped++) {
@@ -93,11 +104,26 @@ for (int row = startRow; row < endRow; row++) { targetRow = readIntegers(data, o
     return elements;
   }
 
-  /** Writes the elements of the array at {@code offset} from {@code startRow} on; returns their end. */
-private static int readIntegers(byte[] data, int offset, Int64Vector target, int startRow) { long[] values = target.getValues(); int position = offset + Integer.BYTES; int row = startRow;
-for (int endRow = row + readInt(data, offset); row < endRow; row++, position += Integer.BYTES) { if (readInt(data, position) == NULL_LENGTH) { values[row] = 0; target.setNull(row); } else { values[row] = readLong(data, position + Integer.BYTES); position += Long.BYTES; } } return row; }
+  /**
+   * Writes the elements of the array at {@code offset} from {@code startRow} on; returns their end.
+   */
+  private static int readIntegers(byte[] data, int offset, Int64Vector target, int startRow) {
+    long[] values = target.getValues();
+    int position = offset + Integer.BYTES;
+    int row = startRow;
+    for (int endRow = row + readInt(data, offset); row < endRow; row++, position += Integer.BYTES) {
+      if (readInt(data, position) == NULL_LENGTH) {
+        values[row] = 0;
+        target.setNull(row);
+      } else {
+        values[row] = readLong(data, position + Integer.BYTES);
+        position += Long.BYTES;
+      }
+    }
+    return row;
+  }
 
-/** Appends the element at {@code position}, and returns the position of the next one. */
+  /** Appends the element at {@code position}, and returns the position of the next one. */
   private static int readElement(byte[] data, int position, FlatVector target) {
     int length = readInt(data, position);
     int start = position + Integer.BYTES;

@@ -105,26 +105,40 @@ public final class VectorHasher {
   }
 
   private static void combineColumn(ColumnVector column, int rowCount, long[] hashes) {
-    if (column instanceof DictionaryVector encoded) {
-      FlatVector entries = encoded.getDictionary().getValues();
-      int[] codes = encoded.getCodes();
+    switch (column) {
+      case DictionaryVector encoded -> {
+        FlatVector entries = encoded.getDictionary().getValues();
+        int[] codes = encoded.getCodes();
 
-      for (int row = 0; row < rowCount; row++) {
-        hashes[row] = combineHashes(hashes[row], hashRow(entries, codes[row]));
+        for (int row = 0; row < rowCount; row++) {
+          hashes[row] = combineHashes(hashes[row], hashRow(entries, codes[row]));
+        }
       }
-    } else if (column instanceof Int64Vector longs && !longs.mayHaveNulls()) {
-      long[] values = longs.getValues();
-      for (int row = 0; row < rowCount; row++) {
-        hashes[row] = combineHashes(hashes[row], hashLong(values[row]));
+      case Int64Vector longs when !longs.mayHaveNulls() -> {
+        long[] values = longs.getValues();
+        for (int row = 0; row < rowCount; row++) {
+          hashes[row] = combineHashes(hashes[row], hashLong(values[row]));
+        }
       }
-    } else if (column instanceof Int64Vector longs) { long[] values = longs.getValues(); boolean[] nulls = longs.getNulls();
-for (int row = 0; row < rowCount; row++) { long hash = hashLong(values[row]); hashes[row] = combineHashes(hashes[row], nulls[row] ? NULL_HASH : hash); }
-} else if (column instanceof Int128Vector words && !words.mayHaveNulls()) { long[] highWords = words.getHighWords(); long[] lowWords = words.getLowWords();
-for (int row = 0; row < rowCount; row++) { hashes[row] = combineHashes(hashes[row], hashWords(highWords[row], lowWords[row])); }
-} else {
-      FlatVector flat = (FlatVector) column;
-      for (int row = 0; row < rowCount; row++) {
-        hashes[row] = combineHashes(hashes[row], hashRow(flat, row));
+      case Int64Vector longs -> {
+        long[] values = longs.getValues();
+        boolean[] nulls = longs.getNulls();
+        for (int row = 0; row < rowCount; row++) {
+          long hash = hashLong(values[row]);
+          hashes[row] = combineHashes(hashes[row], nulls[row] ? NULL_HASH : hash);
+        }
+      }
+      case Int128Vector words when !words.mayHaveNulls() -> {
+        long[] highWords = words.getHighWords();
+        long[] lowWords = words.getLowWords();
+        for (int row = 0; row < rowCount; row++) {
+          hashes[row] = combineHashes(hashes[row], hashWords(highWords[row], lowWords[row]));
+        }
+      }
+      case FlatVector flat -> {
+        for (int row = 0; row < rowCount; row++) {
+          hashes[row] = combineHashes(hashes[row], hashRow(flat, row));
+        }
       }
     }
   }

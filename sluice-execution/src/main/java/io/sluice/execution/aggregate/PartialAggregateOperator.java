@@ -19,9 +19,9 @@ final class PartialAggregateOperator implements MergingAggregation {
   private static final int TRIAL_GROUP_COUNT = 1 << 16;
 
   /** The same for groups that each allocate a list. */
-private static final int TRIAL_LIST_COUNT = 1 << 13;
+  private static final int TRIAL_LIST_COUNT = 1 << 13;
 
-private static final int MAX_GROUP_COUNT = 1 << 19;
+  private static final int MAX_GROUP_COUNT = 1 << 19;
 
   /** Hashing a row twice costs more than sending it, unless this many rows form one group. */
   private static final double MIN_REDUCTION = 1.3;
@@ -213,7 +213,8 @@ private static final int MAX_GROUP_COUNT = 1 << 19;
     }
     return getTable().isFull()
         || groupCount >= MAX_GROUP_COUNT
-        || (groupCount >= (plan.collectsRows ? TRIAL_LIST_COUNT : TRIAL_GROUP_COUNT) && !reducesInput());
+        || (groupCount >= (plan.collectsRows ? TRIAL_LIST_COUNT : TRIAL_GROUP_COUNT)
+            && !reducesInput());
   }
 
   private boolean reducesInput() {

@@ -1,14 +1,14 @@
 package io.sluice.execution.aggregate;
 
-import io.sluice.columnar.BytesVector;
-import io.sluice.execution.aggregate.distinct.DistinctLists;
 import io.sluice.columnar.Batch;
+import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.DictionaryVector;
 import io.sluice.columnar.Layout;
 import io.sluice.columnar.RowKernels;
 import io.sluice.columnar.VectorRows;
+import io.sluice.execution.aggregate.distinct.DistinctLists;
 import io.sluice.execution.hash.RepetitionFilter;
 import io.sluice.execution.operator.OperatorContext;
 import io.sluice.execution.operator.OperatorStatus;
@@ -188,7 +188,8 @@ final class UniqueKeyBypass implements MergingAggregation {
     final BatchLog log = new BatchLog(context.getInstanceId().localCount(), arena);
     final RepetitionFilter filter = new RepetitionFilter(arena);
     final BatchLog.Reader mergingReader = log.new Reader();
-    final BatchLog.Reader bypassingReader = log.new Reader(); final BytesVector distinctCounts = new BytesVector();
+    final BatchLog.Reader bypassingReader = log.new Reader();
+    final BytesVector distinctCounts = new BytesVector();
     final int[] flags = arena.ensureBuffer(new int[0], Batch.MAX_ROW_COUNT);
     final int[] rows = arena.ensureBuffer(new int[0], Batch.MAX_ROW_COUNT);
 
@@ -244,14 +245,29 @@ final class UniqueKeyBypass implements MergingAggregation {
     }
 
     /** Returns {@code states}, if possible with counts instead of the lists of a DISTINCT call. */
-Batch countShortLists(Batch states) {
-if (!plan.readsStates || plan.writesStates || !plan.countsDistinctValues || plan.distinctInputs.length != 1 || plan.distinctInputs[0].layouts()[0] != Layout.INT64) { return states; }
-int listIndex = plan.partialStateIndexes[plan.distinctInputs[0].callIndexes()[0]];
-if (!(states.getColumn(listIndex) instanceof BytesVector lists) || lists.mayHaveNulls() || !DistinctLists.tryCountWords(lists, distinctCounts)) { return states; }
-ColumnVector[] columns = new ColumnVector[states.getColumnCount()]; Arrays.setAll(columns, index -> index == listIndex ? distinctCounts : states.getColumn(index));
-Batch counted = new Batch(states.getRowCount(), columns); counted.setUniqueKeys(true); return counted; }
+    Batch countShortLists(Batch states) {
+      if (!plan.readsStates
+          || plan.writesStates
+          || !plan.countsDistinctValues
+          || plan.distinctInputs.length != 1
+          || plan.distinctInputs[0].layouts()[0] != Layout.INT64) {
+        return states;
+      }
+      int listIndex = plan.partialStateIndexes[plan.distinctInputs[0].callIndexes()[0]];
+      if (!(states.getColumn(listIndex) instanceof BytesVector lists)
+          || lists.mayHaveNulls()
+          || !DistinctLists.tryCountWords(lists, distinctCounts)) {
+        return states;
+      }
+      ColumnVector[] columns = new ColumnVector[states.getColumnCount()];
+      Arrays.setAll(
+          columns, index -> index == listIndex ? distinctCounts : states.getColumn(index));
+      Batch counted = new Batch(states.getRowCount(), columns);
+      counted.setUniqueKeys(true);
+      return counted;
+    }
 
-void finishBatch() {
+    void finishBatch() {
       nextRow += log.getRowCount(nextBatch++);
       if (nextBatch == log.getBatchCount()) {
         close();

@@ -1,14 +1,14 @@
 package io.sluice.execution.projection;
 
-import io.sluice.expression.EvaluationContext;
-import java.util.Objects;
-import io.sluice.columnar.DictionaryVector;
-import io.sluice.columnar.Dictionary;
 import io.sluice.columnar.ArrayCodec;
 import io.sluice.columnar.Batch;
-import io.sluice.columnar.FlatVector;
 import io.sluice.columnar.BytesVector;
 import io.sluice.columnar.DataType;
+import io.sluice.columnar.Dictionary;
+import io.sluice.columnar.DictionaryVector;
+import io.sluice.columnar.FlatVector;
+import io.sluice.expression.EvaluationContext;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The elements of all arrays of a dictionary, with which {@code unnest} returns codes. */
@@ -16,7 +16,8 @@ final class DictionaryElements {
   private static final int MAX_DICTIONARY_BYTES = 1 << 19;
   private static final int MAX_ARRAY_BYTES = 1 << 10;
 
-  private final int arrayIndex; private final DataType elementType;
+  private final int arrayIndex;
+  private final DataType elementType;
   private final EvaluationContext evaluation;
   private final DictionaryVector output = new DictionaryVector();
   private @Nullable Dictionary arrays;
@@ -30,7 +31,8 @@ final class DictionaryElements {
   private long reservedBytes;
 
   DictionaryElements(int arrayIndex, DataType elementType, EvaluationContext evaluation) {
-    this.arrayIndex = arrayIndex; this.elementType = elementType;
+    this.arrayIndex = arrayIndex;
+    this.elementType = elementType;
     this.evaluation = evaluation;
   }
 

@@ -54,20 +54,29 @@ public final class ExpressionOperators {
       columns.add(new Expression.ColumnReference(columns.size(), type));
     }
     int inputCount = columns.size();
-    List<SetCall.Factory> calls = new ArrayList<>(); int arrayIndex = -1;
+    List<SetCall.Factory> calls = new ArrayList<>();
+    int arrayIndex = -1;
     for (Expression.Call call : node.calls()) {
       List<Expression> arguments = new ArrayList<>(call.arguments());
-      arguments.replaceAll(argument -> projectArgument(argument, columns)); if (call.name().equals("unnest") && arguments.getFirst() instanceof Expression.ColumnReference array && array.type().getElementType().equals(call.type())) { arrayIndex = array.index(); }
+      arguments.replaceAll(argument -> projectArgument(argument, columns));
+      if (call.name().equals("unnest")
+          && arguments.getFirst() instanceof Expression.ColumnReference array
+          && array.type().getElementType().equals(call.type())) {
+        arrayIndex = array.index();
+      }
       calls.add(
           SetCall.Factory.compileCall(new Expression.Call(call.name(), arguments, call.type())));
     }
-    List<Projection> projections = List.of(new Projection(columns)); int unnestedIndex = calls.size() == 1 ? arrayIndex : -1;
+    List<Projection> projections = List.of(new Projection(columns));
+    int unnestedIndex = calls.size() == 1 ? arrayIndex : -1;
     return context ->
         new TableFunctionOperator(
             context,
             new ProjectOperator(context, projections),
             inputCount,
-            calls, unnestedIndex, node.ordinality());
+            calls,
+            unnestedIndex,
+            node.ordinality());
   }
 
   /** Moves a computed argument to {@code columns}, and returns what the call reads instead. */

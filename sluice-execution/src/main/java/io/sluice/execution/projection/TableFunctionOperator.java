@@ -28,18 +28,17 @@ final class TableFunctionOperator implements Operator {
   /** Adds the computed arguments to the input columns, in slices if they are large or costly. */
   private final Operator argumentProjection;
 
-  private final int inputCount; private final int unnestedIndex;
+  private final int inputCount;
+  private final int unnestedIndex;
   private final SetCall[] calls;
-  private final @Nullable Int64Vector ordinals; private final @Nullable DictionaryElements dictionaryElements;
+  private final @Nullable Int64Vector ordinals;
+  private final @Nullable DictionaryElements dictionaryElements;
 
-/** {@link #dictionaryElements} if it applies to the current input. */
-private @Nullable DictionaryElements activeElements;
+  /** {@link #dictionaryElements} if it applies to the current input. */
+  private @Nullable DictionaryElements activeElements;
 
-/** The argument of {@code unnest}, if it is flat, is never NULL and has 64-bit elements. */
-private @Nullable BytesVector integerArrays;
-
-
-
+  /** The argument of {@code unnest}, if it is flat, is never NULL and has 64-bit elements. */
+  private @Nullable BytesVector integerArrays;
 
   private RowSelector[] selectors = {};
   private int[] inputRows = {};
@@ -53,19 +52,25 @@ private @Nullable BytesVector integerArrays;
   private long ordinal;
 
   /** {@code unnestedIndex} is the argument's column if the only call is {@code unnest}, or -1. */
-TableFunctionOperator(
+  TableFunctionOperator(
       OperatorContext context,
       Operator argumentProjection,
       int inputCount,
       List<SetCall.Factory> factories,
-      int unnestedIndex, boolean ordinality) {
+      int unnestedIndex,
+      boolean ordinality) {
     this.argumentProjection = argumentProjection;
-    this.inputCount = inputCount; this.unnestedIndex = unnestedIndex;
+    this.inputCount = inputCount;
+    this.unnestedIndex = unnestedIndex;
     this.reservation = new BufferReservation(context);
     this.evaluation = new EvaluationContext(context.getQuery(), reservation::reserveBytes);
     this.calls =
         factories.stream().map(factory -> new SetCall(factory, evaluation)).toArray(SetCall[]::new);
-    this.dictionaryElements = unnestedIndex < 0 ? null : new DictionaryElements(unnestedIndex, factories.getFirst().type(), evaluation); this.ordinals = ordinality ? (Int64Vector) evaluation.createBuffer(DataType.BIGINT) : null;
+    this.dictionaryElements =
+        unnestedIndex < 0
+            ? null
+            : new DictionaryElements(unnestedIndex, factories.getFirst().type(), evaluation);
+    this.ordinals = ordinality ? (Int64Vector) evaluation.createBuffer(DataType.BIGINT) : null;
   }
 
   @Override
@@ -119,10 +124,23 @@ TableFunctionOperator(
     inputRow = 0;
     maxRowCount = computeMaxRowCount(rows);
     evaluation.startStep(projected.getRowCount());
-    activeElements = dictionaryElements != null && dictionaryElements.tryStartBatch(projected) ? dictionaryElements : null; if (activeElements == null) { for (SetCall call : calls) {
-      call.startBatch(projected);
-    } }
-    integerArrays = unnestedIndex >= 0 && calls[0].getOutput() instanceof Int64Vector && projected.getColumn(unnestedIndex) instanceof BytesVector arrays && !arrays.mayHaveNulls() ? arrays : null; return encodeStrings(rows);
+    activeElements =
+        dictionaryElements != null && dictionaryElements.tryStartBatch(projected)
+            ? dictionaryElements
+            : null;
+    if (activeElements == null) {
+      for (SetCall call : calls) {
+        call.startBatch(projected);
+      }
+    }
+    integerArrays =
+        unnestedIndex >= 0
+                && calls[0].getOutput() instanceof Int64Vector
+                && projected.getColumn(unnestedIndex) instanceof BytesVector arrays
+                && !arrays.mayHaveNulls()
+            ? arrays
+            : null;
+    return encodeStrings(rows);
   }
 
   private int generateRows(Batch batch) {
@@ -133,8 +151,15 @@ TableFunctionOperator(
       ordinals.clear();
     }
 
-    inputRows = Evaluator.ensureLength(inputRows, maxRowCount); if (activeElements != null) { return generateCodes(activeElements, batch.getRowCount()); }
-    int rowCount = integerArrays != null && ordinal == 0 ? appendWholeArrays(integerArrays) : 0; while (inputRow < batch.getRowCount() && rowCount < maxRowCount) {
+    inputRows = Evaluator.ensureLength(inputRows, maxRowCount);
+    if (activeElements != null) {
+      return generateCodes(activeElements, batch.getRowCount());
+    }
+    int rowCount = integerArrays != null && ordinal == 0 ? appendWholeArrays(integerArrays) : 0;
+    if (rowCount > 0) {
+      return rowCount;
+    }
+    while (inputRow < batch.getRowCount() && rowCount < maxRowCount) {
       if (calls.length == 1 && ordinal == 0 && calls[0].tryAppendRow(inputRow, maxRowCount)) {
         rowCount = numberRows(rowCount, calls[0].getOutput().getRowCount());
       } else {
@@ -148,22 +173,42 @@ TableFunctionOperator(
     return rowCount;
   }
 
-  private int appendWholeArrays(BytesVector arrays) { int startRow = inputRow; int rowCount = 0;
-for (; inputRow < arrays.getRowCount(); inputRow++) { int elementCount = ArrayCodec.getElementCount(arrays, inputRow);
-if (elementCount > maxRowCount - rowCount) { break; } rowCount = numberRows(rowCount, rowCount + elementCount); ordinal = 0; }
-ArrayCodec.appendIntegers(arrays, startRow, inputRow, rowCount, (Int64Vector) calls[0].getOutput()); return rowCount; }
+  private int appendWholeArrays(BytesVector arrays) {
+    int startRow = inputRow;
+    int rowCount = 0;
+    for (; inputRow < arrays.getRowCount(); inputRow++) {
+      int elementCount = ArrayCodec.getElementCount(arrays, inputRow);
+      if (elementCount > maxRowCount - rowCount) {
+        break;
+      }
+      rowCount = numberRows(rowCount, rowCount + elementCount);
+      ordinal = 0;
+    }
+    ArrayCodec.appendIntegers(
+        arrays, startRow, inputRow, rowCount, (Int64Vector) calls[0].getOutput());
+    return rowCount;
+  }
 
-private int generateCodes(DictionaryElements elements, int inputRowCount) {
-int[] codes = elements.resizeOutput(maxRowCount); int rowCount = 0;
-while (inputRow < inputRowCount && rowCount < maxRowCount) {
-int code = elements.getFirstCode(inputRow) + (int) ordinal;
-int endRow = Math.min(rowCount + elements.getEndCode(inputRow) - code, maxRowCount);
-for (int row = rowCount; row < endRow; row++) { codes[row] = code++; }
-rowCount = numberRows(rowCount, endRow);
-if (rowCount < maxRowCount) { inputRow++; ordinal = 0; } }
-elements.resizeOutput(rowCount); return rowCount; }
+  private int generateCodes(DictionaryElements elements, int inputRowCount) {
+    int[] codes = elements.resizeOutput(maxRowCount);
+    int rowCount = 0;
+    while (inputRow < inputRowCount && rowCount < maxRowCount) {
+      int code = elements.getFirstCode(inputRow) + (int) ordinal;
+      int endRow = Math.min(rowCount + elements.getEndCode(inputRow) - code, maxRowCount);
+      for (int row = rowCount; row < endRow; row++) {
+        codes[row] = code++;
+      }
+      rowCount = numberRows(rowCount, endRow);
+      if (rowCount < maxRowCount) {
+        inputRow++;
+        ordinal = 0;
+      }
+    }
+    elements.resizeOutput(rowCount);
+    return rowCount;
+  }
 
-/**
+  /**
    * Makes each string column a dictionary, so that repeating a row, such as its array, copies a
    * code.
    */
@@ -243,7 +288,8 @@ elements.resizeOutput(rowCount); return rowCount; }
       columns[index] = selectors[index].selectRows(batch.getColumn(index), inputRows, 0, rowCount);
     }
     for (int index = 0; index < calls.length; index++) {
-      columns[inputCount + index] = activeElements != null ? activeElements.getOutput() : calls[index].getOutput();
+      columns[inputCount + index] =
+          activeElements != null ? activeElements.getOutput() : calls[index].getOutput();
     }
     if (ordinals != null) {
       columns[columns.length - 1] = ordinals;

@@ -1,6 +1,5 @@
 package io.sluice.execution.sort;
 
-
 import io.sluice.columnar.Batch;
 import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.BytesVector;
@@ -14,18 +13,18 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges sorted streams of batches by key prefixes. It follows the {@link
- * Operator} protocol with one input for each stream, except that a batch must stay valid until its
- * own input is requested again. The caller reserves {@link #getRetainedBytes}.
+ * Merges sorted streams of batches by key prefixes. It follows the {@link Operator} protocol with
+ * one input for each stream, except that a batch must stay valid until its own input is requested
+ * again. The caller reserves {@link #getRetainedBytes}.
  */
 public final class BatchMerger implements Operator {
   private static final int NO_INPUT = -1;
 
-/** The id of a row is its input, followed by this many bits of its index in the batch. */
-private static final int ROW_BITS = Integer.SIZE - Integer.numberOfLeadingZeros(Batch.MAX_ROW_COUNT - 1);
+  /** The id of a row is its input, followed by this many bits of its index in the batch. */
+  private static final int ROW_BITS =
+      Integer.SIZE - Integer.numberOfLeadingZeros(Batch.MAX_ROW_COUNT - 1);
 
-private static final int ROW_MASK = (1 << ROW_BITS) - 1;
-
+  private static final int ROW_MASK = (1 << ROW_BITS) - 1;
 
   private static final int[] NO_INTS = {};
 
@@ -48,14 +47,17 @@ private static final int ROW_MASK = (1 << ROW_BITS) - 1;
     final @Nullable FlatVector[] decodedColumns;
     long[] prefixes = NO_PREFIXES;
     long[] suffixes = NO_PREFIXES;
-    int row; boolean isFinished;
+    int row;
+    boolean isFinished;
 
-Input(int columnCount) {
+    Input(int columnCount) {
       batch = new Batch(columnCount);
       decodedColumns = new FlatVector[columnCount];
     }
 
-int getRemainingRowCount() { return batch.getRowCount() - row; }
+    int getRemainingRowCount() {
+      return batch.getRowCount() - row;
+    }
   }
 
   public BatchMerger(SortOrder order, int inputCount) {
@@ -73,7 +75,9 @@ int getRemainingRowCount() { return batch.getRowCount() - row; }
     if (requestedInput != NO_INPUT) {
       return OperatorStatus.NEEDS_INPUT;
     }
-    output = mergeBatch(); requestedInput = findEmptyInput(0); return OperatorStatus.HAS_OUTPUT;
+    output = mergeBatch();
+    requestedInput = findEmptyInput(0);
+    return OperatorStatus.HAS_OUTPUT;
   }
 
   @Override
@@ -108,7 +112,8 @@ int getRemainingRowCount() { return batch.getRowCount() - row; }
   public void finishInput() {
     inputs[requestedInput] = new Input(0);
     finishedCount++;
-    inputs[requestedInput].isFinished = true; requestedInput = findEmptyInput(requestedInput);
+    inputs[requestedInput].isFinished = true;
+    requestedInput = findEmptyInput(requestedInput);
   }
 
   @Override
@@ -140,40 +145,89 @@ int getRemainingRowCount() { return batch.getRowCount() - row; }
     return batch.getColumn(index).flattenInto(buffer);
   }
 
-  private int findEmptyInput(int startIndex) { for (int index = startIndex; index < inputs.length; index++) { if (!inputs[index].isFinished && inputs[index].getRemainingRowCount() == 0) { return index; } } return NO_INPUT; }
+  private int findEmptyInput(int startIndex) {
+    for (int index = startIndex; index < inputs.length; index++) {
+      if (!inputs[index].isFinished && inputs[index].getRemainingRowCount() == 0) {
+        return index;
+      }
+    }
+    return NO_INPUT;
+  }
 
-private Batch mergeBatch() { int activeCount = inputs.length - finishedCount;
-for (Input input : inputs) { if (activeCount == 1 && !input.isFinished && input.row == 0) { input.row = input.batch.getRowCount(); return input.batch; } }
-int count = 0;
-do { addSegments(findLimitRow(Math.max(1, (maxOutputRowCount - count) / activeCount)));
-int endCount = count + segments.getRowCount();
-if (mergedIds.length < endCount) { mergedIds = Arrays.copyOf(mergedIds, Math.min(2 * endCount, Batch.MAX_ROW_COUNT)); }
-segments.drainIds(mergedIds, count); count = endCount;
-} while (2 * count < maxOutputRowCount && findEmptyInput(0) == NO_INPUT);
-return gatherRows(count); }
+  private Batch mergeBatch() {
+    int activeCount = inputs.length - finishedCount;
+    for (Input input : inputs) {
+      if (activeCount == 1 && !input.isFinished && input.row == 0) {
+        input.row = input.batch.getRowCount();
+        return input.batch;
+      }
+    }
+    int count = 0;
+    do {
+      addSegments(findLimitRow(Math.max(1, (maxOutputRowCount - count) / activeCount)));
+      int endCount = count + segments.getRowCount();
+      if (mergedIds.length < endCount) {
+        mergedIds = Arrays.copyOf(mergedIds, Math.min(2 * endCount, Batch.MAX_ROW_COUNT));
+      }
+      segments.drainIds(mergedIds, count);
+      count = endCount;
+    } while (2 * count < maxOutputRowCount && findEmptyInput(0) == NO_INPUT);
+    return gatherRows(count);
+  }
 
-/** Returns the least of the rows that end the next {@code rowCount} rows of each input. */
-private int findLimitRow(int rowCount) { int limitId = -1;
-for (int index = 0; index < inputs.length; index++) { Input input = inputs[index]; if (!input.isFinished) {
-int id = (index << ROW_BITS) + input.row + Math.min(rowCount, input.getRemainingRowCount()) - 1;
-limitId = limitId < 0 || compareRows(id, limitId) < 0 ? id : limitId; } }
-return limitId; }
+  /** Returns the least of the rows that end the next {@code rowCount} rows of each input. */
+  private int findLimitRow(int rowCount) {
+    int limitId = -1;
+    for (int index = 0; index < inputs.length; index++) {
+      Input input = inputs[index];
+      if (!input.isFinished) {
+        int id =
+            (index << ROW_BITS) + input.row + Math.min(rowCount, input.getRemainingRowCount()) - 1;
+        limitId = limitId < 0 || compareRows(id, limitId) < 0 ? id : limitId;
+      }
+    }
+    return limitId;
+  }
 
-/** Moves the row {@code limitId} and the rows that precede it to {@link #segments}. */
-private void addSegments(int limitId) {
-for (int index = 0; index < inputs.length; index++) { Input input = inputs[index];
-int endRow = index == limitId >>> ROW_BITS ? (limitId & ROW_MASK) + 1 : findEndRow(index, limitId);
-if (endRow > input.row) { segments.addSegment(input.prefixes, input.suffixes, input.row, endRow, index << ROW_BITS); input.row = endRow; } } }
+  /** Moves the row {@code limitId} and the rows that precede it to {@link #segments}. */
+  private void addSegments(int limitId) {
+    for (int index = 0; index < inputs.length; index++) {
+      Input input = inputs[index];
+      int endRow =
+          index == limitId >>> ROW_BITS ? (limitId & ROW_MASK) + 1 : findEndRow(index, limitId);
+      if (endRow > input.row) {
+        segments.addSegment(input.prefixes, input.suffixes, input.row, endRow, index << ROW_BITS);
+        input.row = endRow;
+      }
+    }
+  }
 
-private int findEndRow(int inputIndex, int limitId) { int low = inputs[inputIndex].row; int high = inputs[inputIndex].batch.getRowCount();
-for (int row = low; low < high; row = (low + high) >>> 1) { if (compareRows((inputIndex << ROW_BITS) + row, limitId) < 0) { low = row + 1; } else { high = row; } } return low; }
+  private int findEndRow(int inputIndex, int limitId) {
+    int low = inputs[inputIndex].row;
+    int high = inputs[inputIndex].batch.getRowCount();
+    for (int row = low; low < high; row = (low + high) >>> 1) {
+      if (compareRows((inputIndex << ROW_BITS) + row, limitId) < 0) {
+        low = row + 1;
+      } else {
+        high = row;
+      }
+    }
+    return low;
+  }
 
-private int compareRows(int leftId, int rightId) { Input left = inputs[leftId >>> ROW_BITS]; Input right = inputs[rightId >>> ROW_BITS]; int leftRow = leftId & ROW_MASK; int rightRow = rightId & ROW_MASK;
-int result = Long.compare(left.prefixes[leftRow], right.prefixes[rightRow]);
-if (result == 0) { result = Long.compare(left.suffixes[leftRow], right.suffixes[rightRow]); }
-return result != 0 ? result : order.compareRows(left.batch, leftRow, right.batch, rightRow); }
+  private int compareRows(int leftId, int rightId) {
+    Input left = inputs[leftId >>> ROW_BITS];
+    Input right = inputs[rightId >>> ROW_BITS];
+    int leftRow = leftId & ROW_MASK;
+    int rightRow = rightId & ROW_MASK;
+    int result = Long.compare(left.prefixes[leftRow], right.prefixes[rightRow]);
+    if (result == 0) {
+      result = Long.compare(left.suffixes[leftRow], right.suffixes[rightRow]);
+    }
+    return result != 0 ? result : order.compareRows(left.batch, leftRow, right.batch, rightRow);
+  }
 
-private Batch gatherRows(int count) {
+  private Batch gatherRows(int count) {
     if (mergedBatch == null) {
       mergedBatch = new BatchBuilder(order.getTypes()).viewBatch();
     }
@@ -200,7 +254,8 @@ private Batch gatherRows(int count) {
       values[index] = sources[mergedIds[index] >>> ROW_BITS][mergedIds[index] & ROW_MASK];
     }
     for (int index = 0; mayHaveNulls && index < count; index++) {
-      int id = mergedIds[index]; if (inputs[id >>> ROW_BITS].batch.getColumn(columnIndex).isNull(id & ROW_MASK)) {
+      int id = mergedIds[index];
+      if (inputs[id >>> ROW_BITS].batch.getColumn(columnIndex).isNull(id & ROW_MASK)) {
         target.setNull(index);
       }
     }
@@ -213,7 +268,8 @@ private Batch gatherRows(int count) {
     }
     target.clear();
     for (int index = 0; index < count; index++) {
-      int id = mergedIds[index]; FlatVector source = (FlatVector) inputs[id >>> ROW_BITS].batch.getColumn(columnIndex);
+      int id = mergedIds[index];
+      FlatVector source = (FlatVector) inputs[id >>> ROW_BITS].batch.getColumn(columnIndex);
       int row = id & ROW_MASK;
       if (source instanceof BytesVector strings && !strings.isNull(row)) {
         ((BytesVector) target)

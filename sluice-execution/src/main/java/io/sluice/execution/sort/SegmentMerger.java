@@ -1,8 +1,8 @@
 package io.sluice.execution.sort;
 
-import java.util.Arrays;
 import static io.sluice.columnar.RowKernels.getLessMask;
 
+import java.util.Arrays;
 import java.util.function.IntBinaryOperator;
 
 /**
@@ -88,7 +88,10 @@ final class SegmentMerger {
       int rightMask =
           ((leftPrefix ^ rightPrefix) | (leftSuffix ^ rightSuffix)) == 0
               ? rowComparator.applyAsInt((int) source[right + 2], (int) source[left + 2]) >> 31
-              : (int) (getLessMask(rightPrefix, leftPrefix) | (getLessMask(rightSuffix, leftSuffix) & ~getLessMask(leftPrefix, rightPrefix)));
+              : (int)
+                  (getLessMask(rightPrefix, leftPrefix)
+                      | (getLessMask(rightSuffix, leftSuffix)
+                          & ~getLessMask(leftPrefix, rightPrefix)));
       int first = left ^ ((left ^ right) & rightMask);
       target[index] = source[first];
       target[index + 1] = source[first + 1];

@@ -147,10 +147,12 @@ public final class SortOrder {
     DataType type = key.column().type();
     ColumnVector column = batch.getColumn(key.column().index());
     long inversionMask = key.descending() ? -1 : 0;
-    if (column instanceof Int64Vector longs && !longs.mayHaveNulls() && !type.isFloatingPoint()) {
+    if (column instanceof Int64Vector longs && !longs.mayHaveNulls()) {
       long[] values = longs.getValues();
+      boolean isFloat = type.isFloatingPoint();
       for (int row = 0; row < rowCount; row++) {
-        prefixes[row] = values[row] ^ inversionMask;
+        prefixes[row] =
+            (isFloat ? ValueOrder.getDoubleSortKey(values[row]) : values[row]) ^ inversionMask;
       }
       return;
     }

@@ -155,7 +155,12 @@ final class RandomAggregationTest {
     List<List<Value>> rows = createRows(70_000, keyCount, random);
     List<Batch> batches = RandomEncoder.encodeRows(TYPES, rows, random);
     List<Integer> keyIndexes = List.of(TEXT_KEY, WIDE_KEY);
-    for (AggregateCall count : List.of(createCall("count", TEXT, false, false), createCall("count", TEXT, true, false), createCall("count", INTEGER, true, true))) { List<AggregateCall> calls = List.of(createCall("sum", DECIMAL, false, true), count);
+    for (AggregateCall count :
+        List.of(
+            createCall("count", TEXT, false, false),
+            createCall("count", TEXT, true, false),
+            createCall("count", INTEGER, true, true))) {
+      List<AggregateCall> calls = List.of(createCall("sum", DECIMAL, false, true), count);
       AggregationRunner runner =
           new AggregationRunner(TYPES, keyIndexes, calls).limitMemory(memoryMegabytes << 20);
       List<List<Value>> expected = ReferenceAggregates.aggregateRows(rows, keyIndexes, calls);

@@ -194,9 +194,9 @@ public final class DecimalArithmetic {
       long remainder = dividend - whole * divisor;
       long estimate = (long) ((double) remainder * (double) factor / (double) divisor);
       long error = remainder * factor - estimate * divisor;
-      
-// The estimate is off by less than 512, which is added so that the dividend is positive.
-long fraction = estimate + (2 * error + 1025 * divisor) / (2 * divisor) - 512;
+
+      // The estimate is off by less than 512, which is added so that the dividend is positive.
+      long fraction = estimate + (2 * error + 1025 * divisor) / (2 * divisor) - 512;
       long sign = ((dividends[row] ^ divisors[row]) >> 63) | 1;
       long signedWhole = sign * whole;
       long signedFraction = sign * fraction;
@@ -209,9 +209,7 @@ long fraction = estimate + (2 * error + 1025 * divisor) / (2 * divisor) - 512;
     return result;
   }
 
-  
-
-/** Leaves its result in {@code left}, or returns false if 128 bits do not suffice. */
+  /** Leaves its result in {@code left}, or returns false if 128 bits do not suffice. */
   @FunctionalInterface
   private interface WideOperation {
     boolean computeValue(MutableInt128 left, MutableInt128 right);

@@ -1,12 +1,12 @@
 package io.sluice.sql.optimizer;
 
-import io.sluice.sql.logical.LogicalPlan;
 import io.sluice.plan.AggregateCall;
 import io.sluice.plan.Expressions;
 import io.sluice.plan.JoinType;
-import java.util.ArrayList;
 import io.sluice.sql.logical.Assignment;
 import io.sluice.sql.logical.ColumnAllocator;
+import io.sluice.sql.logical.LogicalPlan;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -14,7 +14,8 @@ import java.util.List;
  * costs less than exchanging a copy of each row, with the columns of all calls, for each call.
  */
 final class DistinctSeparation {
-  private static final double MIN_DISTINCT_ROW_COUNT = 1 << 16; private static final int MAX_ADDED_SCAN_COUNT = 3;
+  private static final double MIN_DISTINCT_ROW_COUNT = 1 << 14;
+  private static final int MAX_ADDED_SCAN_COUNT = 3;
 
   private DistinctSeparation() {}
 
@@ -41,13 +42,21 @@ final class DistinctSeparation {
       PlanCopy copy = PlanCopy.createCopy(aggregate.input(), allocator);
       Assignment<AggregateCall> translated =
           new Assignment<>(call.column(), call.value().mapExpressions(copy::translateExpression));
-      result = new LogicalPlan.Join(JoinType.INNER, result, new LogicalPlan.Aggregate(copy.plan(), List.of(), List.of(translated)), Expressions.TRUE);
+      result =
+          new LogicalPlan.Join(
+              JoinType.INNER,
+              result,
+              new LogicalPlan.Aggregate(copy.plan(), List.of(), List.of(translated)),
+              Expressions.TRUE);
     }
     return result;
   }
 
-  private static boolean hasManyDistinctRows(AggregateCall call, LogicalPlan input, CardinalityEstimator estimator) {
-    return call.distinct() && call.name().equals("count") && call.arguments().size() > 1
+  private static boolean hasManyDistinctRows(
+      AggregateCall call, LogicalPlan input, CardinalityEstimator estimator) {
+    return call.distinct()
+        && call.name().equals("count")
+        && call.arguments().size() > 1
         && estimator.estimateGroupCount(input, call.arguments()) >= MIN_DISTINCT_ROW_COUNT;
   }
 }

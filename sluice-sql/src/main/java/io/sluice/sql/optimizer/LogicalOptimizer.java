@@ -72,7 +72,8 @@ public final class LogicalOptimizer {
         orderer.placeSemiJoins(
             orderer.postponeLeftJoins(ConditionalAggregation.convertToFilters(plan, allocator)));
     optimized = PartitionAggregation.joinPartitionTotals(optimized, allocator, estimator);
-    optimized = DistinctSeparation.separateCalls(optimized, allocator, estimator); optimized = EagerAggregation.aggregateEagerly(optimized, allocator, estimator);
+    optimized = DistinctSeparation.separateCalls(optimized, allocator, estimator);
+    optimized = EagerAggregation.aggregateEagerly(optimized, allocator, estimator);
     optimized = new SemiJoinReduction(estimator, allocator).reduceAggregates(optimized);
     return orderer.orderJoins(orderer.placeSemiJoins(optimized));
   }

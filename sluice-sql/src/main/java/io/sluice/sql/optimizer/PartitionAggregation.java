@@ -71,8 +71,6 @@ final class PartitionAggregation {
         && call.frame().equals(WindowCall.Frame.DEFAULT);
   }
 
-  
-
   private static AggregateCall convertCall(WindowCall call) {
     return new AggregateCall(
         call.name(), call.arguments(), false, call.filter(), List.of(), call.type());

@@ -298,5 +298,9 @@ public final class Plans {
   }
 
   /** Returns whether {@code plan} has only filters and projections above a scan. */
-  public static boolean isFilteredScan(LogicalPlan plan) { return plan instanceof LogicalPlan.Scan || ((plan instanceof LogicalPlan.Filter || plan instanceof LogicalPlan.Project) && isFilteredScan(plan.getInputs().getFirst())); }
+  public static boolean isFilteredScan(LogicalPlan plan) {
+    return plan instanceof LogicalPlan.Scan
+        || ((plan instanceof LogicalPlan.Filter || plan instanceof LogicalPlan.Project)
+            && isFilteredScan(plan.getInputs().getFirst()));
+  }
 }

@@ -80,7 +80,9 @@ final class AggregatePlanner {
             .collect(Collectors.toCollection(LinkedHashSet::new));
     boolean decomposable = calls.stream().allMatch(AggregateCatalog::isDecomposable);
     if (calls.stream()
-        .allMatch(call -> AggregateCatalog.hasPartialState(call) || (collectsWords(call) && !hasIdentifierKey()))) {
+        .allMatch(call ->
+            AggregateCatalog.hasPartialState(call)
+                || (collectsWords(call) && !hasIdentifierKey()))) {
       return addTwoSteps(input, AggregateStep.PARTIAL);
     }
     input = removeDuplicates(input.retainColumns(used));
@@ -135,9 +137,13 @@ final class AggregatePlanner {
   }
 
   /** Rows with one integer key of many values are exchanged faster than short lists. */
-private boolean hasIdentifierKey() { return keys.size() == 1 && keys.getFirst().type().getLayout() == Layout.INT64 && !hasFewGroups(); }
+  private boolean hasIdentifierKey() {
+    return keys.size() == 1
+        && keys.getFirst().type().getLayout() == Layout.INT64
+        && !hasFewGroups();
+  }
 
-private boolean hasFewGroups() {
+  private boolean hasFewGroups() {
     return planner.getEstimator().estimateGroupCount(aggregate.input(), aggregate.keys())
         < MIN_GROUP_COUNT_TO_PARTITION;
   }

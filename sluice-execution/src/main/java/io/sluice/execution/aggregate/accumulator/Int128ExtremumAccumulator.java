@@ -1,6 +1,5 @@
 package io.sluice.execution.aggregate.accumulator;
 
-import io.sluice.columnar.order.ValueOrder;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
@@ -57,17 +56,51 @@ public final class Int128ExtremumAccumulator extends ResultStateAccumulator {
     }
     states.ensureLength(STATE_LENGTH * groupCount);
     if (type.kind() == TypeKind.DECIMAL && groups.hasRuns()) {
-for (int run = 0; run < groups.getRunCount(); run++) { addValue(groups.getRunGroup(run), values, findExtremeDecimal(values, groups.getRunStart(run), groups.getRunEnd(run))); } return; }
-int[] ids = groups.getGroupIds();
-for (int row = 0; row < groups.getRowCount(); row++) { addValue(ids[row], values, row); } }
+      for (int run = 0; run < groups.getRunCount(); run++) {
+        addValue(
+            groups.getRunGroup(run),
+            values,
+            findExtremeDecimal(values, groups.getRunStart(run), groups.getRunEnd(run)));
+      }
+      return;
+    }
+    int[] ids = groups.getGroupIds();
+    for (int row = 0; row < groups.getRowCount(); row++) {
+      addValue(ids[row], values, row);
+    }
+  }
 
-private int findExtremeDecimal(Int128Vector values, int startRow, int endRow) { long[] high = values.getHighWords(); long[] low = values.getLowWords(); 
-// Complementing both words reverses the order, and the sign bit makes the low words signed.
-long highMask = direction >> 1; long lowMask = highMask ^ Long.MIN_VALUE; long bestHigh = Long.MIN_VALUE; long bestLow = Long.MIN_VALUE; int extremeRow = startRow;
-for (int row = startRow; row < endRow; row++) { long highKey = high[row] ^ highMask; long lowKey = low[row] ^ lowMask;
-if (highKey > bestHigh || (highKey == bestHigh && lowKey > bestLow)) { bestHigh = highKey; bestLow = lowKey; extremeRow = row; } } return extremeRow; }
+  private int findExtremeDecimal(Int128Vector values, int startRow, int endRow) {
+    long[] high = values.getHighWords();
+    long[] low = values.getLowWords();
+    // Complementing both words reverses the order, and the sign bit makes the low words signed.
+    long highMask = direction >> 1;
+    long lowMask = highMask ^ Long.MIN_VALUE;
+    long bestHigh = Long.MIN_VALUE;
+    long bestLow = Long.MIN_VALUE;
+    int extremeRow = startRow;
+    for (int row = startRow; row < endRow; row++) {
+      long highKey = high[row] ^ highMask;
+      long lowKey = low[row] ^ lowMask;
+      if (highKey > bestHigh || (highKey == bestHigh && lowKey > bestLow)) {
+        bestHigh = highKey;
+        bestLow = lowKey;
+        extremeRow = row;
+      }
+    }
+    return extremeRow;
+  }
 
-private void addValue(int group, Int128Vector values, int row) { int index = STATE_LENGTH * group; long high = values.getHighWords()[row]; long low = values.getLowWords()[row]; if (replacesState(index, high, low)) { states.setLong(index, 1); states.setLong(index + 1, high); states.setLong(index + 2, low); } }
+  private void addValue(int group, Int128Vector values, int row) {
+    int index = STATE_LENGTH * group;
+    long high = values.getHighWords()[row];
+    long low = values.getLowWords()[row];
+    if (replacesState(index, high, low)) {
+      states.setLong(index, 1);
+      states.setLong(index + 1, high);
+      states.setLong(index + 2, low);
+    }
+  }
 
   @Override
   public void appendResults(int startGroup, int count, FlatVector target) {

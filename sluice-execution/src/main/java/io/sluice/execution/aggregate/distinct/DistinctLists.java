@@ -19,7 +19,7 @@ import io.sluice.columnar.VectorRows;
 public final class DistinctLists {
   private static final int MAX_COMPARED_WORD_COUNT = 24;
 
-private DistinctLists() {}
+  private DistinctLists() {}
 
   /** Returns the encoded length of the value at {@code offset}. */
   public static int getValueLength(Layout layout, byte[] data, int offset) {
@@ -40,16 +40,32 @@ private DistinctLists() {}
   }
 
   /** Replaces {@code counts} with those of lists of single words, unless one of them is long. */
-public static boolean tryCountWords(BytesVector lists, BytesVector counts) { byte[] data = lists.getData(); int[] offsets = lists.getOffsets(); counts.clear();
-for (int row = 0; row < lists.getRowCount(); row++) { int start = offsets[row]; int end = offsets[row + 1];
-if (end - start > MAX_COMPARED_WORD_COUNT * Long.BYTES) { return false; }
-long count = 0;
-for (int offset = start; offset < end; offset += Long.BYTES) { long value = LittleEndian.readLong(data, offset); long isNew = 1;
-for (int previous = start; previous < offset; previous += Long.BYTES) { long difference = value ^ LittleEndian.readLong(data, previous); isNew &= (difference | -difference) >>> 63; }
-count += isNew; }
-appendCount(count, counts); } return true; }
+  public static boolean tryCountWords(BytesVector lists, BytesVector counts) {
+    byte[] data = lists.getData();
+    int[] offsets = lists.getOffsets();
+    counts.clear();
+    for (int row = 0; row < lists.getRowCount(); row++) {
+      int start = offsets[row];
+      int end = offsets[row + 1];
+      if (end - start > MAX_COMPARED_WORD_COUNT * Long.BYTES) {
+        return false;
+      }
+      long count = 0;
+      for (int offset = start; offset < end; offset += Long.BYTES) {
+        long value = LittleEndian.readLong(data, offset);
+        long isNew = 1;
+        for (int previous = start; previous < offset; previous += Long.BYTES) {
+          long difference = value ^ LittleEndian.readLong(data, previous);
+          isNew &= (difference | -difference) >>> 63;
+        }
+        count += isNew;
+      }
+      appendCount(count, counts);
+    }
+    return true;
+  }
 
-/** Returns a bound on the encoded length of the values of {@code column}. */
+  /** Returns a bound on the encoded length of the values of {@code column}. */
   static int getMaxValueLength(ColumnVector column) {
     return VectorRows.getMaxValueBytes(column)
         + (column.getLayout() == Layout.BYTES ? Integer.BYTES : 0);

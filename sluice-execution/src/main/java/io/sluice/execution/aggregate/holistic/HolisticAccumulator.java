@@ -226,7 +226,12 @@ public final class HolisticAccumulator extends Accumulator {
     batchElements = arena.ensureBuffer(batchElements, Batch.MAX_ROW_COUNT);
     int[] ids = groups.getGroupIds();
     for (int row = 0; row < groups.getRowCount(); row++) {
-      if (states.getLength(row) == Long.BYTES) { lists.appendElement(ids[row], LittleEndian.readLong(states.getData(), states.getOffset(row))); continue; } for (int offset = states.getOffset(row), end = states.getOffset(row + 1); offset < end; ) {
+      if (states.getLength(row) == Long.BYTES) {
+        lists.appendElement(
+            ids[row], LittleEndian.readLong(states.getData(), states.getOffset(row)));
+        continue;
+      }
+      for (int offset = states.getOffset(row), end = states.getOffset(row + 1); offset < end; ) {
         int count = Math.min((end - offset) / Long.BYTES, batchElements.length);
         for (int index = 0; index < count; index++, offset += Long.BYTES) {
           batchElements[index] = LittleEndian.readLong(states.getData(), offset);
