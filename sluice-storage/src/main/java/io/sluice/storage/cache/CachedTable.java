@@ -48,10 +48,7 @@ public final class CachedTable {
   private final List<CachedColumn> columns = new ArrayList<>();
   private final Map<Integer, CachedColumn> derivedColumns = new ConcurrentHashMap<>();
   private final Function<Column, ColumnFamily> families;
-  private final MergeScheduler merges;
-
-  /** All tables of the worker, by the id of their definition. */
-  private final Map<Long, CachedTable> tables;
+  private final SegmentCache cache;
 
   private final Map<Long, FileGroup> groupsByPart = new ConcurrentHashMap<>();
 
@@ -77,14 +74,12 @@ public final class CachedTable {
       TableDefinition definition,
       CacheResources resources,
       Function<Column, ColumnFamily> families,
-      MergeScheduler merges,
-      Map<Long, CachedTable> tables) {
-    this.tables = tables;
+      SegmentCache cache) {
     this.definition = definition;
     this.resources = resources;
     this.partDeletes = new PartDeletes(definition);
     this.families = families;
-    this.merges = merges;
+    this.cache = cache;
     this.usedBuckets = new RecentUses(resources.clock().getNanos());
     this.tenantBuckets = new RecentUses(resources.clock().getNanos());
     this.churnEndNanos = resources.clock().getNanos();
@@ -211,16 +206,12 @@ public final class CachedTable {
         .filter(column -> column.getId() == other.getId());
   }
 
-  @Nullable FileGroup findGroup(FilePart part) {
-    return groupsByPart.get(part.id());
-  }
-
   TableDefinition getDefinition() {
     return definition;
   }
 
-  MergeScheduler getMerges() {
-    return merges;
+  SegmentCache getCache() {
+    return cache;
   }
 
   CacheResources getResources() {
@@ -290,8 +281,11 @@ public final class CachedTable {
 
   /** Returns the current groups of those {@code parts} that are obsolete. */
   List<FileGroup> findGroupsToRewrite(List<FilePart> parts) {
+    return findGroups(parts.stream().filter(this::isObsolete).toList());
+  }
+
+  List<FileGroup> findGroups(List<FilePart> parts) {
     return parts.stream()
-        .filter(this::isObsolete)
         .flatMap(part -> Stream.ofNullable(groupsByPart.get(part.id())))
         .distinct()
         .toList();
@@ -355,14 +349,15 @@ public final class CachedTable {
 
   /** Returns the groups that other schemas of the table have for {@code parts} without a group. */
   private List<FileGroup> listTransferableGroups(List<FilePart> parts) {
-    return tables.values().stream()
+    return cache
+        .streamTables()
         .filter(other ->
             other != this && other.definition.getRowOrderId() == definition.getRowOrderId())
         .flatMap(other ->
-            parts.stream()
-                .filter(part -> findGroup(part) == null)
-                .flatMap(part -> Stream.ofNullable(other.findGroup(part))))
-        .distinct()
+            other
+                .findGroups(
+                    parts.stream().filter(part -> !groupsByPart.containsKey(part.id())).toList())
+                .stream())
         .toList();
   }
 
@@ -387,7 +382,7 @@ public final class CachedTable {
                       known.stream().filter(each -> each.manifest().id() != manifest.id()))
                   .limit(COVERS_PER_MANIFEST)
                   .toList());
-      merges.scheduleMerge(manifest);
+      cache.getMerges().scheduleMerge(manifest);
     }
     return cover;
   }

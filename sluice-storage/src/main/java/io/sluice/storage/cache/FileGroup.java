@@ -192,7 +192,7 @@ public final class FileGroup extends CacheItem {
   public void recordRemainderScan() {
     long count = isSmall() ? remainderScanCount.incrementAndGet() : 0;
     if (count >= REMAINDER_SCANS_PER_REWRITE && Long.bitCount(count) == 1) {
-      table.getMerges().separateTenants(this);
+      table.getCache().getMerges().separateTenants(this);
     }
   }
 
@@ -287,7 +287,7 @@ public final class FileGroup extends CacheItem {
         && parts.size() > 1
         && (getRowCount() <= MAX_RELOADED_ROW_COUNT
             || (!isMerged && nanos - creationNanos < MAX_COLD_AGE_NANOS))) {
-      table.getMerges().divideGroup(this);
+      table.getCache().getReplacer().divideGroup(this);
     }
   }
 

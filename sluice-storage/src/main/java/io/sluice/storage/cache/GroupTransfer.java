@@ -29,7 +29,7 @@ final class GroupTransfer {
   /** Adds a copy of {@code source} to {@code table}, unless that has any of its parts. Blocks. */
   static void transferGroup(FileGroup source, CachedTable table) {
     synchronized (source.transferLock) {
-      if (source.getParts().stream().allMatch(part -> table.findGroup(part) == null)) {
+      if (table.findGroups(source.getParts()).isEmpty()) {
         new GroupTransfer(source, table).copyGroup();
       }
     }
@@ -46,7 +46,7 @@ final class GroupTransfer {
       target.recordLoad(source.listLoadedBuckets(), List.copyOf(columns.values()));
       target.isMerged = true;
       target.isDivided = source.isDivided;
-      target.getTable().getMerges().completeTransfer(source, target);
+      target.getTable().getCache().getReplacer().publishCopy(source, target);
     } finally {
       target.releasePin();
     }

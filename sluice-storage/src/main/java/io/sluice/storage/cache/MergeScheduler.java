@@ -3,22 +3,18 @@ package io.sluice.storage.cache;
 import static java.util.Objects.requireNonNull;
 
 import io.sluice.storage.cache.BackgroundQueue.LoadPriority;
-import io.sluice.storage.catalog.PartInventory;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.TenantBuckets;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the file groups of a manifest as in an LSM tree, and rewrites groups that have obsolete
@@ -31,12 +27,7 @@ final class MergeScheduler {
   /** A manifest is idle when it has had no new version and no new group for this long. */
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
-  /** Lets the scans that have chosen a retired group finish with its segments. */
-  private static final Duration EVICTION_DELAY = Duration.ofSeconds(1);
-
   private static final int ROWS_PER_STEP = 128 * 1024;
-
-  private static final int MAX_DIVIDED_GROUP_COUNT = 32;
 
   private final SegmentCache cache;
   private final CacheResources resources;
@@ -69,52 +60,9 @@ final class MergeScheduler {
     }
   }
 
-  /**
-   * Replaces a {@code group} that can no longer be loaded by several, and loads those whose files
-   * still exist. Each retry of a query then depends on fewer files that may vanish in turn.
-   */
-  void divideGroup(FileGroup group) {
-    var _ =
-        steps.submitFirst(
-            LoadPriority.ARRIVAL,
-            List.of(group),
-            _ -> {
-              CachedTable table = group.getTable();
-              List<FileGroup> groups = table.divideGroup(group, MAX_DIVIDED_GROUP_COUNT);
-              scheduleEviction(List.of(group));
-              BitSet buckets = ownership.listActiveBuckets(table, !group.hasLargeParts());
-              List<CachedColumn> columns = table.listColumns(table.listUsedColumns());
-              LoadPriority priority =
-                  group.hasLargeParts() ? LoadPriority.REQUESTED : LoadPriority.ARRIVAL;
-              return steps.submitFirst(
-                  priority,
-                  groups,
-                  each ->
-                      loadMissing(priority, each, buckets, columns)
-                          .thenRun(() -> each.isDivided = false));
-            });
-  }
-
-  /**
-   * Publishes the pinned {@code copy}, and evicts {@code source} once no query needs its schema.
-   */
-  void completeTransfer(FileGroup source, FileGroup copy) {
-    scheduleEviction(copy.getTable().replaceGroups(copy));
-    resources
-        .timer()
-        .scheduleAction(
-            PartInventory.RETENTION_TIME.toNanos(), () -> retireGroups(List.of(source)));
-  }
-
   /** Replaces a small {@code group} by one in which each tenant with a dictionary has a segment. */
   void separateTenants(FileGroup group) {
-    resources
-        .timer()
-        .scheduleAction(
-            0,
-            () -> {
-              var _ = startMerge(List.of(group));
-            });
+    resources.timer().scheduleAction(0, () -> tryStartMerge(List.of(group)));
   }
 
   /**
@@ -122,7 +70,7 @@ final class MergeScheduler {
    * those parts, so a retry looks up their groups again.
    */
   void rewriteGroup(FileGroup group) {
-    if (group.isRetired() || startMerge(List.of(group)) == null) {
+    if (!tryStartMerge(List.of(group))) {
       resources
           .timer()
           .scheduleAction(
@@ -175,36 +123,43 @@ final class MergeScheduler {
                 CachePolicy.countMergeInputs(
                     bySize.stream().mapToInt(FileGroup::getRowCount).toArray(), isIdle)));
     if (!inputs.isEmpty()) {
-      var _ = startMerge(candidates.stream().filter(inputs::contains).toList());
+      tryStartMerge(candidates.stream().filter(inputs::contains).toList());
     }
   }
 
-  /** Returns null if an input is busy. */
-  private @Nullable CompletableFuture<Void> startMerge(List<FileGroup> inputs) {
+  /** Returns false if an input is busy or retired. */
+  private boolean tryStartMerge(List<FileGroup> inputs) {
     List<FileGroup> claimed =
-        inputs.stream().filter(group -> group.isBusy.compareAndSet(false, true)).toList();
+        inputs.stream()
+            .filter(group -> !group.isRetired() && group.isBusy.compareAndSet(false, true))
+            .toList();
     if (claimed.size() < inputs.size()) {
       claimed.forEach(group -> group.isBusy.set(false));
-      return null;
+      return false;
     }
     GroupMerge merge = new GroupMerge(inputs, cache.getLoader());
     BitSet buckets = merge.listLoadedBuckets();
     buckets.and(ownership.listActiveBuckets(inputs.getFirst().getTable(), true));
-    return steps
-        .submitFirst(
-            LoadPriority.MERGE,
-            merge.getMergedGroup().getParts().isEmpty() ? List.<FileGroup>of() : inputs,
-            input -> loadMissing(LoadPriority.MERGE, input, buckets, merge.getColumns()))
-        .thenCompose(_ -> {
-          // The merged group would have only the columns and buckets that all inputs have.
-          if (inputs.size() > 1 && inputs.stream().anyMatch(FileGroup::hasVanishedFile)) {
-            inputs.forEach(input -> input.isBusy.set(false));
-            return BackgroundQueue.DONE;
-          }
-          return steps
-              .submitFirst(LoadPriority.MERGE, List.of(merge), _ -> runMerge(merge, buckets))
-              .thenRun(() -> retireGroups(inputs));
-        });
+    var _ =
+        steps
+            .submitFirst(
+                LoadPriority.MERGE,
+                merge.getMergedGroup().getParts().isEmpty() ? List.<FileGroup>of() : inputs,
+                input ->
+                    cache
+                        .getPreloader()
+                        .loadMissing(LoadPriority.MERGE, input, buckets, merge.getColumns()))
+            .thenCompose(_ -> {
+              // The merged group would have only the columns and buckets that all inputs have.
+              if (inputs.size() > 1 && inputs.stream().anyMatch(FileGroup::hasVanishedFile)) {
+                inputs.forEach(input -> input.isBusy.set(false));
+                return BackgroundQueue.DONE;
+              }
+              return steps
+                  .submitFirst(LoadPriority.MERGE, List.of(merge), _ -> runMerge(merge, buckets))
+                  .thenRun(() -> cache.getReplacer().retireGroups(inputs));
+            });
+    return true;
   }
 
   private CompletableFuture<Void> runMerge(GroupMerge merge, BitSet buckets) {
@@ -228,42 +183,8 @@ final class MergeScheduler {
               return BackgroundQueue.DONE;
             })
         .thenRun(() -> {
-          // These include groups that were formed after an input was evicted or divided.
-          scheduleEviction(merged.getTable().replaceGroups(merged));
+          cache.getReplacer().publishGroup(merged);
           merged.releasePin();
         });
-  }
-
-  /** Loads what {@code group} has neither in memory nor on disk. */
-  private CompletableFuture<Void> loadMissing(
-      LoadPriority priority, FileGroup group, BitSet buckets, List<CachedColumn> columns) {
-    if (cache.getLoader().isOnDisk(group, List.of(), buckets, columns)) {
-      return BackgroundQueue.DONE;
-    }
-    List<SegmentLoad> loads =
-        cache.getLoader().planMissingLoads(group, buckets, columns, LoadCause.DEMAND);
-    return cache.getPreloader().submitLoads(priority, loads, LoadCause.DEMAND, _ -> true);
-  }
-
-  private void retireGroups(List<FileGroup> groups) {
-    groups.forEach(FileGroup::markRetired);
-    scheduleEviction(groups);
-  }
-
-  private void scheduleEviction(List<FileGroup> groups) {
-    resources
-        .timer()
-        .scheduleAction(
-            EVICTION_DELAY.toNanos(),
-            () -> {
-              if (groups.stream().filter(FileGroup::evictSegments).count() < groups.size()) {
-                scheduleEviction(groups);
-                return;
-              }
-              cache.deleteStoredGroups(
-                  groups.stream()
-                      .map(FileGroup::getId)
-                      .collect(Collectors.toCollection(HashSet::new)));
-            });
   }
 }

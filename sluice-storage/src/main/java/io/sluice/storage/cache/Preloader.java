@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Loads segments ahead of their queries. Thread-safe. No method blocks.
+ * Loads segments ahead of their queries. Thread-safe. Methods that block say so.
  *
  * <p>A <em>target</em> is a manifest with the columns that are loaded for all owned tenants, into
  * free memory. A <em>pass</em> over a target plans its loads, and repeats when its columns or the
@@ -147,7 +147,7 @@ public final class Preloader {
                       .map(group ->
                           loadArrival(target, group, table.listColumns(columnIndexes))
                               .thenRun(() -> group.isBusy.set(false))))
-              .thenRun(() -> cache.scheduleMerge(shard));
+              .thenRun(() -> cache.getMerges().scheduleMerge(shard));
         });
   }
 
@@ -170,6 +170,18 @@ public final class Preloader {
       current = List.copyOf(targets.values());
     }
     current.forEach(this::startPass);
+  }
+
+  /** Queues the loads of what {@code group} has neither in memory nor on disk. Blocks. */
+  CompletableFuture<Void> loadMissing(
+      LoadPriority priority, FileGroup group, BitSet buckets, List<CachedColumn> columns) {
+    return loader.isOnDisk(group, List.of(), buckets, columns)
+        ? BackgroundQueue.DONE
+        : submitLoads(
+            priority,
+            loader.planMissingLoads(group, buckets, columns, LoadCause.DEMAND),
+            LoadCause.DEMAND,
+            _ -> true);
   }
 
   /** Queues a step for each of {@code loads}, which runs it if it then passes {@code filter}. */
@@ -320,7 +332,7 @@ public final class Preloader {
         Cover cover = cache.getTable(shard.table()).findKnownCover(shard);
         if (cover != null) {
           cover.views().forEach(view -> view.getGroup().isDivided = false);
-          cache.scheduleMerge(shard);
+          cache.getMerges().scheduleMerge(shard);
         }
       }
     }

@@ -47,6 +47,7 @@ public final class SegmentCache {
   private final BackgroundQueue steps;
   private final Preloader preloader;
   private final MergeScheduler merges;
+  private final GroupReplacer replacer;
   private final WarmUp warmUp;
   private final AtomicInteger coldScanCount = new AtomicInteger();
   private final Map<Long, CachedTable> tables = new ConcurrentHashMap<>();
@@ -83,6 +84,7 @@ public final class SegmentCache {
     this.loader = new SegmentLoader(queue, extractServer, steps, this::hasDictionary);
     this.warmUp = new WarmUp(steps, clock);
     this.preloader = new Preloader(this, loader, steps, ownership);
+    this.replacer = new GroupReplacer(this, resources, steps, ownership);
     this.merges = new MergeScheduler(this, resources, steps, ownership);
   }
 
@@ -142,8 +144,7 @@ public final class SegmentCache {
                     definition,
                     resources,
                     column -> getFamily(definition.getLayout(), column),
-                    merges,
-                    tables));
+                    this));
   }
 
   /**
@@ -315,8 +316,16 @@ public final class SegmentCache {
         .toList();
   }
 
-  void scheduleMerge(Manifest manifest) {
-    merges.scheduleMerge(manifest);
+  MergeScheduler getMerges() {
+    return merges;
+  }
+
+  GroupReplacer getReplacer() {
+    return replacer;
+  }
+
+  Stream<CachedTable> streamTables() {
+    return tables.values().stream();
   }
 
   /**
