@@ -129,13 +129,15 @@ final class ColumnFamily {
     } else if (referencingTable == null && valueCount >= MIN_EVIDENCE_COUNT) {
       referencingTable = segment.getGroup().getTable().getDefinition();
     }
-    boolean isSmallGroup = segment.getGroup().isSmall();
-    if (isSmallGroup) {
+    boolean keepsIndex =
+        segment.getGroup().isSmall()
+            || (segment.getGroup().isDivided && !resources.queue().isFull());
+    if (keepsIndex) {
       scheduleSweep();
     }
     return segment
         .attachDictionary(pinCurrentDictionary(segment.getKey(), budget))
-        .adoptColumn(column, segment.getRowCount(), isSmallGroup, budget);
+        .adoptColumn(column, segment.getRowCount(), keepsIndex, budget);
   }
 
   /** Pins the dictionary of {@code key}, after restoring or creating it if necessary. Blocks. */

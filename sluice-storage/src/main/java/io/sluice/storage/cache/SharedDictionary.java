@@ -32,7 +32,7 @@ final class SharedDictionary extends CacheItem {
   private final DictionaryDomain domain;
   private final DictionaryChain chain;
 
-  /** Whether a small group has been adopted since the last sweep. */
+  /** Whether an adoption has kept the hash table since the last sweep. */
   @GuardedBy("this")
   private boolean isGrowing;
 
@@ -92,11 +92,10 @@ final class SharedDictionary extends CacheItem {
    * Returns {@code column} with this dictionary's codes, or unchanged if it can take no more
    * entries.
    *
-   * @param isSmallGroup whether more such columns will follow soon, and repay keeping the hash
-   *     table
+   * @param keepsIndex whether more such columns will follow soon, and repay keeping the hash table
    */
   synchronized EncodedColumn adoptColumn(
-      EncodedColumn column, int rowCount, boolean isSmallGroup, LoadBudget budget) {
+      EncodedColumn column, int rowCount, boolean keepsIndex, LoadBudget budget) {
     if (domain.getDictionary().getEntryCount() > DictionaryDomain.MAX_ENTRY_COUNT) {
       return column;
     }
@@ -104,7 +103,7 @@ final class SharedDictionary extends CacheItem {
     try (ScratchBudget scratch = new ScratchBudget(budget)) {
       return domain.adoptColumn(column, rowCount, scratch);
     } finally {
-      isGrowing |= isSmallGroup;
+      isGrowing |= keepsIndex;
       if (!isGrowing) {
         domain.dropIndex();
       }
