@@ -1,5 +1,7 @@
 # Streaming or loading on a cold node
 
+Continued in [load-speed.md](load-speed.md).
+
 ## Problem
 
 A cold node under load serves 5 to 50 queries a second for 15 s, while DuckDB reads the same files at 82 (4 cores, 50 million rows). Contended scans wait for loads of their neighbors too.

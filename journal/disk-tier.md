@@ -1,5 +1,7 @@
 # Data that exceeds memory
 
+Continued in [range-reads.md](range-reads.md) and [write-behind.md](write-behind.md).
+
 ## Problem
 
 With 200 million rows and 2 GB, a node on 4 cores kept an eighth of its speed. The disk tier held each column with a dictionary of its own, so every miss hashed its values again and copied the tenant's dictionary.
