@@ -39,6 +39,11 @@ public final class TimeTruncation {
   private static final class TruncationKernel implements Kernel {
     private @Nullable TimeField unit;
     private @Nullable ZoneConverter zone;
+
+/** Direct-mapped pairs of a day, with an offset that keeps it from 0, and its result. */
+private long[] dayCache = {};
+
+
     private @Nullable ConstantDivisor width;
 
     @Override
@@ -61,7 +66,9 @@ public final class TimeTruncation {
         binRows(column, origin, width, result);
       } else {
         if (!tryTruncateRuns(column, unit, zone, result)) {
-          truncateRows(column, unit, zone, result);
+          int cacheLength = 2 * Integer.highestOneBit(Math.ceilDiv(result.getRowCount(), 2));
+dayCache = dayCache.length < cacheLength ? new long[cacheLength] : dayCache;
+truncateRows(column, unit, zone, dayCache, result);
         }
         if (!isWithinDay(unit) && (zone == null || zone.isFixedOffset())) {
           result.setStep(Dates.MICROS_PER_DAY);
@@ -112,22 +119,18 @@ public final class TimeTruncation {
   }
 
   private static void truncateRows(
-      Int64Vector column, TimeField unit, @Nullable ZoneConverter zone, Int64Vector result) {
+      Int64Vector column, TimeField unit, @Nullable ZoneConverter zone, long[] cache, Int64Vector result) {
     long[] source = column.getValues();
     long[] target = result.getValues();
     boolean wholeDays = !isWithinDay(unit);
-    long previousDay = Long.MIN_VALUE;
-    long previousResult = 0;
-    for (int row = 0, count = result.getRowCount(); row < count; row++) {
-      if (!result.isNull(row)) {
-        long day = Dates.getEpochDay(zone == null ? source[row] : zone.convertToLocal(source[row]));
-        if (day != previousDay || !wholeDays) {
-          previousDay = day;
-          previousResult = truncate(unit, source[row], zone);
-        }
-      }
-      target[row] = previousResult;
-    }
+int count = result.getRowCount();
+
+for (int row = 0; row < count; row++) {
+if (result.isNull(row)) { continue; }
+long day = Dates.getEpochDay(zone == null ? source[row] : zone.convertToLocal(source[row])) + Long.MIN_VALUE;
+int index = (2 * (int) day) & (cache.length - 1);
+if (cache[index] != day || !wholeDays) { cache[index] = day; cache[index + 1] = truncate(unit, source[row], zone); }
+target[row] = cache[index + 1]; }
 
     if (zone == null && TemporalCasts.hasOneOffset(column, null)) {
       result.setBounds(

@@ -56,7 +56,10 @@ public final class CardinalityEstimator {
   /** The share of each table that {@link #assumeLargeTenant} gives a tenant, at least. */
   private static final double LARGE_TENANT_SHARE = 0.05;
 
-  private final CatalogMetadata catalog;
+  /** Footers bound the number of text or UUID tenants only by the rows, which would leave each tenant one row of every table. */
+private static final double MAX_TENANT_COUNT = 4096;
+
+private final CatalogMetadata catalog;
   private final List<Value> sampleParameters;
   private final double minTenantShare;
   private final double minScannedRowCount;
@@ -212,7 +215,7 @@ public final class CardinalityEstimator {
       domains.put(
           scan.outputs().get(index),
           new ColumnDomain(
-              Math.max(1, (double) statistics.distinctCount()),
+              Math.clamp((double) statistics.distinctCount(), 1, index == table.getTenantColumnIndex() ? MAX_TENANT_COUNT : Double.POSITIVE_INFINITY),
               ColumnDomain.convertToNumber(column.type(), statistics.min()),
               ColumnDomain.convertToNumber(column.type(), statistics.max()),
               statistics.nullFraction()));
@@ -265,7 +268,10 @@ public final class CardinalityEstimator {
             : input.rowCount() * estimateSelectivity(combineConjuncts(conjuncts)));
   }
 
-  boolean isTenantColumn(Scan scan, ColumnReference column) {
+  /** Returns the rows of {@code plan} without its filters, other than that of the tenant. */
+double estimateBaseRowCount(LogicalPlan plan) { return estimatePlan(plan).baseRowCount(); }
+
+boolean isTenantColumn(Scan scan, ColumnReference column) {
     TableMetadata table = getTable(scan);
     int index = scan.outputs().indexOf(column);
     return index >= 0

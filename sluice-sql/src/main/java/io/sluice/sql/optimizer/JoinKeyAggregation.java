@@ -57,11 +57,12 @@ final class JoinKeyAggregation {
         || !Set.of(JoinType.INNER, JoinType.LEFT, JoinType.RIGHT).contains(join.type())) {
       return null;
     }
-    double leftRowCount = estimator.estimateRowCount(join.left());
-    double rightRowCount = estimator.estimateRowCount(join.right());
-    double factCount = Math.max(leftRowCount, rightRowCount);
-    if (factCount < MIN_FACTS_PER_DIMENSION_ROW * Math.min(leftRowCount, rightRowCount)
-        || estimator.estimateRowCount(join) < MIN_MATCHED_SHARE * factCount) {
+    // The plan also serves longer time ranges than the sampled one.
+double leftRowCount = estimator.estimateBaseRowCount(join.left());
+double rightRowCount = estimator.estimateBaseRowCount(join.right());
+LogicalPlan facts = leftRowCount > rightRowCount ? join.left() : join.right();
+if (Math.max(leftRowCount, rightRowCount) < MIN_FACTS_PER_DIMENSION_ROW * Math.min(leftRowCount, rightRowCount)
+|| estimator.estimateRowCount(join) < MIN_MATCHED_SHARE * estimator.estimateRowCount(facts)) {
       return null;
     }
     JoinKeyAggregation rewrite =

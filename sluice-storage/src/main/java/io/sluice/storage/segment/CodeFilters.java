@@ -57,16 +57,5 @@ final class CodeFilters {
     };
   }
 
-  /** Keeps the rows that satisfy {@code constraint} after decoding them. */
-  static RowFilter createDecodingFilter(EncodedColumn column, ColumnConstraint constraint) {
-    ColumnBuffer buffer = new ColumnBuffer(constraint.getColumn().type().getLayout());
-    return selection -> {
-      FlatVector values = (FlatVector) column.readRows(selection, buffer);
-      int[] scratch = selection.getScratch();
-      for (int row = 0; row < values.getRowCount(); row++) {
-        scratch[row] = constraint.matchesRow(values, row) ? 1 : 0;
-      }
-      selection.retainCodeRange(scratch, 1, 1);
-    };
-  }
+  
 }

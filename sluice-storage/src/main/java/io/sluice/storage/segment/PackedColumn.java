@@ -114,7 +114,7 @@ final class PackedColumn extends EncodedColumn {
     } else if (constraint.getComparison() == ScanPredicate.Comparison.IS_NOT_NULL) {
       return CodeFilters.createRangeFilter(codes, 0, maxValueCode);
     } else if (codes.getMaxCode() > MAX_MEMOIZED_CODE) {
-      return CodeFilters.createDecodingFilter(this, constraint);
+      return new DecodingFilter(this, constraint);
     }
     FlatVector candidate = constraint.getColumn().type().createVector();
     int[] candidateCode = new int[1];

@@ -35,7 +35,9 @@ final class SelectionAccumulator extends Accumulator {
   /** The prefix of a group without rows, which is above that of any row. */
   private static final long NO_PREFIX = Long.MAX_VALUE;
 
-  private record Key(Expression value, boolean descending, boolean nullsFirst) {}
+  private static final int MIN_PREDICTABLE_GROUP_SIZE = 4;
+
+private record Key(Expression value, boolean descending, boolean nullsFirst) {}
 
   private final List<Key> keys;
   private final GroupWords prefixes;
@@ -91,7 +93,30 @@ final class SelectionAccumulator extends Accumulator {
     long[] candidates = computePrefixes(inputs[0], rowCount);
     lowerRows = arena.ensureBuffer(lowerRows, rowCount);
     tiedRows = arena.ensureBuffer(tiedRows, rowCount);
-    int[] lowerFlags = lowerRows;
+    if (groups.hasRuns() || groups.getGroupLimit() < rowCount / MIN_PREDICTABLE_GROUP_SIZE) { lowerFewPrefixes(candidates, ids, rowCount); } else { lowerPrefixes(candidates, ids, rowCount); }
+storeRows(inputs, listLeastRows(lowerRows, ids, rowCount), ids);
+    int tiedCount = listLeastRows(tiedRows, ids, rowCount);
+    for (int index = 0; index < tiedCount; index++) {
+      int row = tiedRows[index];
+      if (compareRow(inputs, row, ids[row]) < 0) {
+        lowerRows[0] = row;
+        storeRows(inputs, 1, ids);
+      }
+    }
+}
+
+/** Visits the rows from the batch's better end, so that few lower a prefix and a branch is predictable. */
+private void lowerFewPrefixes(long[] candidates, int[] ids, int rowCount) {
+Arrays.fill(lowerRows, 0, rowCount, 0); Arrays.fill(tiedRows, 0, rowCount, 0);
+boolean isReversed = candidates[0] > candidates[rowCount - 1];
+for (int index = 0; index < rowCount; index++) {
+int row = isReversed ? rowCount - 1 - index : index;
+long prefix = prefixes.getLong(ids[row]);
+if (candidates[row] <= prefix) { (candidates[row] < prefix ? lowerRows : tiedRows)[row] = -1; prefixes.setLong(ids[row], candidates[row]); } } }
+
+/** Flags the rows that lower their group's prefix in {@link #lowerRows}, and those that equal it in {@link #tiedRows}. */
+private void lowerPrefixes(long[] candidates, int[] ids, int rowCount) {
+int[] lowerFlags = lowerRows;
     int[] tiedFlags = tiedRows;
     // This short loop has more cache misses in flight than the next one could.
     for (int row = 0; row < rowCount; row++) {
@@ -106,15 +131,7 @@ final class SelectionAccumulator extends Accumulator {
       lowerFlags[row] = (int) lowerMask;
       tiedFlags[row] = (int) ~((difference | -difference) >> 63);
     }
-    storeRows(inputs, listLeastRows(lowerRows, ids, rowCount), ids);
-    int tiedCount = listLeastRows(tiedRows, ids, rowCount);
-    for (int index = 0; index < tiedCount; index++) {
-      int row = tiedRows[index];
-      if (compareRow(inputs, row, ids[row]) < 0) {
-        lowerRows[0] = row;
-        storeRows(inputs, 1, ids);
-      }
-    }
+    
   }
 
   @Override

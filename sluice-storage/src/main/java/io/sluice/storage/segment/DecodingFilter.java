@@ -1,0 +1,106 @@
+package io.sluice.storage.segment;
+
+import java.util.Arrays;
+import io.sluice.storage.source.ColumnConstraint;
+import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.Layout;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.order.ValueOrder;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Int128Vector;
+import org.jspecify.annotations.Nullable;
+import io.sluice.plan.ScanPredicate.Comparison;
+
+/**
+ * Keeps the rows that satisfy a constraint after decoding them. Numbers that fit in 64 bits are
+ * compared as <em>keys</em>, whose signed order is that of the values.
+ */
+final class DecodingFilter implements RowFilter {
+  private final EncodedColumn column;
+  private final ColumnConstraint constraint;
+  private final DataType type;
+  private final ColumnBuffer buffer;
+  private final long @Nullable [] operandKeys;
+  private long[] doubleKeys = {};
+
+  DecodingFilter(EncodedColumn column, ColumnConstraint constraint) {
+    this.column = column;
+    this.constraint = constraint;
+    this.type = constraint.getColumn().type();
+    this.buffer = new ColumnBuffer(type.getLayout());
+    FlatVector operands = constraint.getOperands();
+    this.operandKeys = operands.getRowCount() > 0 && findKeys(operands) instanceof long[] keys ? Arrays.copyOf(keys, operands.getRowCount()) : null;
+  }
+
+  @Override
+  public void narrowSelection(RowSelection selection) {
+    if (excludesBounds(selection.getFirstRow(), selection.getLastRow())) {
+      selection.clear();
+      return;
+    }
+    FlatVector values = (FlatVector) column.readRows(selection, buffer);
+    int rowCount = values.getRowCount();
+    int[] matches = selection.getScratch();
+    int nullOutcome = constraint.getComparison() == Comparison.IS_NULL ? 1 : 0;
+    if (constraint.getOperands().getRowCount() == 0) {
+      Arrays.fill(matches, 0, rowCount, constraint.getComparison() == Comparison.IS_NOT_NULL ? 1 : 0);
+    } else if (operandKeys != null && findKeys(values) instanceof long[] keys) {
+      compareKeys(keys, operandKeys, rowCount, matches);
+    } else {
+      for (int row = 0; row < rowCount; row++) {
+        matches[row] = constraint.matchesRow(values, row) ? 1 : 0;
+      }
+    }
+    if (values.mayHaveNulls()) {
+      boolean[] nulls = values.getNulls();
+      for (int row = 0; row < rowCount; row++) {
+        matches[row] ^= (matches[row] ^ nullOutcome) & (nulls[row] ? 1 : 0);
+      }
+    }
+    selection.retainCodeRange(matches, 1, 1);
+  }
+
+  /** Returns whether the constraint lists integers, none of which is within the bounds of the rows. */
+  private boolean excludesBounds(int firstRow, int lastRow) {
+    if (operandKeys == null || !constraint.isEnumeration() || type.getLayout() != Layout.INT64 || type.isFloatingPoint()) {
+      return false;
+    }
+    int index = Arrays.binarySearch(operandKeys, column.getLowerBound(firstRow, lastRow));
+    return index < 0 && index == Arrays.binarySearch(operandKeys, column.getUpperBound(firstRow, lastRow));
+  }
+
+  private long @Nullable [] findKeys(FlatVector values) {
+    if (values instanceof Int128Vector wide) {
+      return type.kind() == TypeKind.DECIMAL && wide.fitsInLowWords() ? wide.getLowWords() : null;
+    }
+    long[] words = values instanceof Int64Vector longs ? longs.getValues() : null;
+    if (words == null || !type.isFloatingPoint()) {
+      return words;
+    }
+    doubleKeys = doubleKeys.length < words.length ? new long[words.length] : doubleKeys;
+    long[] keys = doubleKeys;
+    for (int row = 0, rowCount = values.getRowCount(); row < rowCount; row++) {
+      keys[row] = ValueOrder.getDoubleSortKey(words[row]);
+    }
+    return keys;
+  }
+
+  private void compareKeys(long[] keys, long[] operands, int rowCount, int[] matches) {
+    if (operands.length > 1) {
+      for (int row = 0; row < rowCount; row++) {
+        matches[row] = ~Arrays.binarySearch(operands, keys[row]) >>> 31;
+      }
+      return;
+    }
+    // Each comparison is the test for an inclusive range, or its negation.
+    Comparison comparison = constraint.getComparison();
+    long low = comparison == Comparison.LESS_OR_EQUAL || comparison == Comparison.GREATER ? Long.MIN_VALUE : operands[0];
+    long high = comparison == Comparison.GREATER_OR_EQUAL || comparison == Comparison.LESS ? Long.MAX_VALUE : operands[0];
+    int insideOutcome = comparison == Comparison.GREATER || comparison == Comparison.LESS || comparison == Comparison.NOT_EQUAL ? 0 : 1;
+    for (int row = 0; row < rowCount; row++) {
+      long excess = keys[row] ^ Math.max(low, Math.min(high, keys[row]));
+      matches[row] = (int) ((excess | -excess) >>> 63) ^ insideOutcome;
+    }
+  }
+}
