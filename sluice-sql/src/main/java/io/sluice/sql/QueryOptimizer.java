@@ -48,7 +48,8 @@ public final class QueryOptimizer {
       CatalogMetadata catalog,
       List<Value> sampleParameters,
       PlannerSettings settings) {
-    CardinalityEstimator estimator = new CardinalityEstimator(catalog, sampleParameters);
+    CardinalityEstimator estimator =
+        new CardinalityEstimator(query.root(), catalog, sampleParameters);
 
     LogicalPlan root =
         new LogicalOptimizer(query.allocator(), estimator, settings.appliesRewrites())

@@ -127,11 +127,48 @@ class OptimizerRewriteTest {
     assertThat(planQuery("WITH few AS (SELECT * FROM dims LIMIT 5) " + sql).listScans()).hasSize(1);
   }
 
-  @Test void comparesTheSizesOfTablesWhoseTenantsAreNotCounted() {
-Map.of("visits", 80_000, "visitors", 8_000).forEach((name, rowCount) -> CATALOG.putTable(name, List.of(new Column("tenant_id", DataType.TEXT), new Column("k", DataType.BIGINT)), IntStream.range(0, rowCount).mapToObj(row -> List.of(Value.fromText("t" + row), Value.fromLong(row))).toList(), 2000));
-assertThat(outlineNode(planQuery("SELECT k FROM visitors JOIN visits USING (tenant_id, k) WHERE visits.tenant_id = 't1'").getFinalStage().root())).isEqualTo("INNER(visits[1], visitors[1])"); }
+  @Test
+  void comparesTheSizesOfTablesWhoseTenantsAreNotCounted() {
+    Map.of("visits", 80_000, "visitors", 8_000)
+        .forEach((name, rowCount) ->
+            CATALOG.putTable(
+                name,
+                List.of(new Column("tenant_id", DataType.TEXT), new Column("k", DataType.BIGINT)),
+                IntStream.range(0, rowCount)
+                    .mapToObj(row -> List.of(Value.fromText("t" + row), Value.fromLong(row)))
+                    .toList(),
+                2000));
+    assertThat(
+            outlineNode(
+                planQuery(
+                        "SELECT k FROM visitors JOIN visits USING (tenant_id, k) WHERE visits.tenant_id = 't1'")
+                    .getFinalStage()
+                    .root()))
+        .isEqualTo("INNER(visits[1], visitors[1])");
+  }
 
-@Test
+  @Test
+  void aggregatesBelowAJoinThatAddsOneUniqueString() {
+    Map.of("charges", 120_000, "customers", 35_000)
+        .forEach((name, rowCount) ->
+            CATALOG.putTable(
+                name,
+                List.of(new Column("k", DataType.BIGINT), new Column(name, DataType.TEXT)),
+                IntStream.range(0, rowCount)
+                    .mapToObj(
+                        row -> List.of(Value.fromLong(row % 35_000), Value.fromText("name " + row)))
+                    .toList(),
+                2000));
+    assertThat(
+            outlineNode(
+                planQuery(
+                        "SELECT c.customers, count(*) FROM charges JOIN customers c USING (k) GROUP BY 1")
+                    .getFinalStage()
+                    .root()))
+        .contains("Aggregate(charges[0])");
+  }
+
+  @Test
   void decorrelatesAChainOfSubqueriesInLinearSize() {
     String chain =
         IntStream.range(1, 40)

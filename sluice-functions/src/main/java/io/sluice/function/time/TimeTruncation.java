@@ -40,9 +40,8 @@ public final class TimeTruncation {
     private @Nullable TimeField unit;
     private @Nullable ZoneConverter zone;
 
-/** Direct-mapped pairs of a day, with an offset that keeps it from 0, and its result. */
-private long[] dayCache = {};
-
+    /** Direct-mapped pairs of a day, with an offset that keeps it from 0, and its result. */
+    private long[] dayCache = {};
 
     private @Nullable ConstantDivisor width;
 
@@ -67,8 +66,8 @@ private long[] dayCache = {};
       } else {
         if (!tryTruncateRuns(column, unit, zone, result)) {
           int cacheLength = 2 * Integer.highestOneBit(Math.ceilDiv(result.getRowCount(), 2));
-dayCache = dayCache.length < cacheLength ? new long[cacheLength] : dayCache;
-truncateRows(column, unit, zone, dayCache, result);
+          dayCache = dayCache.length < cacheLength ? new long[cacheLength] : dayCache;
+          truncateRows(column, unit, zone, dayCache, result);
         }
         if (!isWithinDay(unit) && (zone == null || zone.isFixedOffset())) {
           result.setStep(Dates.MICROS_PER_DAY);
@@ -119,18 +118,30 @@ truncateRows(column, unit, zone, dayCache, result);
   }
 
   private static void truncateRows(
-      Int64Vector column, TimeField unit, @Nullable ZoneConverter zone, long[] cache, Int64Vector result) {
+      Int64Vector column,
+      TimeField unit,
+      @Nullable ZoneConverter zone,
+      long[] cache,
+      Int64Vector result) {
     long[] source = column.getValues();
     long[] target = result.getValues();
     boolean wholeDays = !isWithinDay(unit);
-int count = result.getRowCount();
+    int count = result.getRowCount();
 
-for (int row = 0; row < count; row++) {
-if (result.isNull(row)) { continue; }
-long day = Dates.getEpochDay(zone == null ? source[row] : zone.convertToLocal(source[row])) + Long.MIN_VALUE;
-int index = (2 * (int) day) & (cache.length - 1);
-if (cache[index] != day || !wholeDays) { cache[index] = day; cache[index + 1] = truncate(unit, source[row], zone); }
-target[row] = cache[index + 1]; }
+    for (int row = 0; row < count; row++) {
+      if (result.isNull(row)) {
+        continue;
+      }
+      long day =
+          Dates.getEpochDay(zone == null ? source[row] : zone.convertToLocal(source[row]))
+              + Long.MIN_VALUE;
+      int index = (2 * (int) day) & (cache.length - 1);
+      if (cache[index] != day || !wholeDays) {
+        cache[index] = day;
+        cache[index + 1] = truncate(unit, source[row], zone);
+      }
+      target[row] = cache[index + 1];
+    }
 
     if (zone == null && TemporalCasts.hasOneOffset(column, null)) {
       result.setBounds(

@@ -56,10 +56,10 @@ public final class CardinalityEstimator {
   /** The share of each table that {@link #assumeLargeTenant} gives a tenant, at least. */
   private static final double LARGE_TENANT_SHARE = 0.05;
 
-  /** Footers bound the number of text or UUID tenants only by the rows, which would leave each tenant one row of every table. */
-private static final double MAX_TENANT_COUNT = 4096;
+  private static final double MAX_TENANT_COUNT = 4096;
 
-private final CatalogMetadata catalog;
+  private final CatalogMetadata catalog;
+  private final double tenantCount;
   private final List<Value> sampleParameters;
   private final double minTenantShare;
   private final double minScannedRowCount;
@@ -76,16 +76,20 @@ private final CatalogMetadata catalog;
     }
   }
 
-  public CardinalityEstimator(CatalogMetadata catalog, List<Value> sampleParameters) {
-    this(catalog, sampleParameters, 0, 0);
+  /** Creates the estimator of {@code root} and of the plans that rewrites derive from it. */
+  public CardinalityEstimator(
+      LogicalPlan root, CatalogMetadata catalog, List<Value> sampleParameters) {
+    this(catalog, estimateTenantCount(root, catalog), sampleParameters, 0, 0);
   }
 
   private CardinalityEstimator(
       CatalogMetadata catalog,
+      double tenantCount,
       List<Value> sampleParameters,
       double minTenantShare,
       double minScannedRowCount) {
     this.catalog = catalog;
+    this.tenantCount = tenantCount;
     this.sampleParameters = sampleParameters;
     this.minTenantShare = minTenantShare;
     this.minScannedRowCount = minScannedRowCount;
@@ -98,7 +102,7 @@ private final CatalogMetadata catalog;
    */
   public CardinalityEstimator assumeLargeTenant(double minScannedRowCount) {
     return new CardinalityEstimator(
-        catalog, sampleParameters, LARGE_TENANT_SHARE, minScannedRowCount);
+        catalog, tenantCount, sampleParameters, LARGE_TENANT_SHARE, minScannedRowCount);
   }
 
   /** Returns the position of its table's shard key among the columns of {@code scan}, or -1. */
@@ -215,7 +219,10 @@ private final CatalogMetadata catalog;
       domains.put(
           scan.outputs().get(index),
           new ColumnDomain(
-              Math.clamp((double) statistics.distinctCount(), 1, index == table.getTenantColumnIndex() ? MAX_TENANT_COUNT : Double.POSITIVE_INFINITY),
+              Math.clamp(
+                  (double) statistics.distinctCount(),
+                  1,
+                  index == table.getTenantColumnIndex() ? tenantCount : Double.POSITIVE_INFINITY),
               ColumnDomain.convertToNumber(column.type(), statistics.min()),
               ColumnDomain.convertToNumber(column.type(), statistics.max()),
               statistics.nullFraction()));
@@ -269,9 +276,11 @@ private final CatalogMetadata catalog;
   }
 
   /** Returns the rows of {@code plan} without its filters, other than that of the tenant. */
-double estimateBaseRowCount(LogicalPlan plan) { return estimatePlan(plan).baseRowCount(); }
+  double estimateBaseRowCount(LogicalPlan plan) {
+    return estimatePlan(plan).baseRowCount();
+  }
 
-boolean isTenantColumn(Scan scan, ColumnReference column) {
+  boolean isTenantColumn(Scan scan, ColumnReference column) {
     TableMetadata table = getTable(scan);
     int index = scan.outputs().indexOf(column);
     return index >= 0
@@ -354,6 +363,27 @@ boolean isTenantColumn(Scan scan, ColumnReference column) {
       product *= getDomain(expression).distinctCount();
     }
     return product;
+  }
+
+  /**
+   * Returns one count for all tables. The bound that footers give for text or UUID tenants grows
+   * with a table's size, so with a count for each, a tenant would have equally many rows in all of
+   * them.
+   */
+  private static double estimateTenantCount(LogicalPlan plan, CatalogMetadata catalog) {
+    double count = MAX_TENANT_COUNT;
+    if (plan instanceof Scan scan
+        && catalog.findTable(scan.tableName()) instanceof TableMetadata table
+        && table.getTenantColumnIndex() >= 0
+        && table.getRowCount() > 0) {
+      count =
+          Math.clamp(
+              (double) table.getStatistics(table.getTenantColumnIndex()).distinctCount(), 1, count);
+    }
+    for (LogicalPlan input : plan.getInputs()) {
+      count = Math.min(count, estimateTenantCount(input, catalog));
+    }
+    return count;
   }
 
   private TableMetadata getTable(Scan scan) {

@@ -32,13 +32,12 @@ import org.jspecify.annotations.Nullable;
  * each group instead of once for each fact.
  */
 final class EagerAggregation {
-  private static final int MIN_STRING_KEY_COUNT = 2;
 
   /** Fewer combinations of keys are grouped by their dictionary codes, at little cost. */
   private static final double MIN_COMBINATION_COUNT = 1 << 15;
 
-  /** The threshold for the fewest string keys. Each further one halves it. */
-  private static final double MIN_FACTS_PER_DIMENSION_ROW = 1.5;
+  /** The threshold for one string key. Each further one halves it. */
+  private static final double MIN_FACTS_PER_DIMENSION_ROW = 3;
 
   /** A join that keeps a smaller share of the facts is better done first. */
   private static final double MIN_MATCHED_SHARE = 0.25;
@@ -77,7 +76,7 @@ final class EagerAggregation {
       return unnested;
     }
     LogicalPlan split =
-        aggregate.keys().size() < MIN_STRING_KEY_COUNT
+        aggregate.keys().isEmpty()
             ? null
             : new EagerAggregation(aggregate, estimator).splitAggregate(allocator);
     return split != null
@@ -123,7 +122,7 @@ final class EagerAggregation {
         || !operands.stream()
             .map(this::resolveColumns)
             .allMatch(value -> Plans.readsOnly(value, factColumns) && isSafeToPush(value))
-        || Math.scalb(factCount, listStringKeys(dimension).size() - MIN_STRING_KEY_COUNT)
+        || Math.scalb(factCount, listStringKeys(dimension).size() - 1)
             < MIN_FACTS_PER_DIMENSION_ROW * estimator.estimateRowCount(dimension)
         || estimateJoinedRowCount(relations, conditions) < MIN_MATCHED_SHARE * factCount) {
       return null;
@@ -147,9 +146,7 @@ final class EagerAggregation {
   }
 
   private boolean hasCostlyKeys(LogicalPlan relation) {
-    List<Expression> keys = listStringKeys(relation);
-    return keys.size() >= MIN_STRING_KEY_COUNT
-        && estimator.multiplyDistinctCounts(keys) >= MIN_COMBINATION_COUNT;
+    return estimator.multiplyDistinctCounts(listStringKeys(relation)) >= MIN_COMBINATION_COUNT;
   }
 
   private List<Expression> listStringKeys(LogicalPlan relation) {

@@ -58,11 +58,13 @@ final class JoinKeyAggregation {
       return null;
     }
     // The plan also serves longer time ranges than the sampled one.
-double leftRowCount = estimator.estimateBaseRowCount(join.left());
-double rightRowCount = estimator.estimateBaseRowCount(join.right());
-LogicalPlan facts = leftRowCount > rightRowCount ? join.left() : join.right();
-if (Math.max(leftRowCount, rightRowCount) < MIN_FACTS_PER_DIMENSION_ROW * Math.min(leftRowCount, rightRowCount)
-|| estimator.estimateRowCount(join) < MIN_MATCHED_SHARE * estimator.estimateRowCount(facts)) {
+    double leftRowCount = estimator.estimateBaseRowCount(join.left());
+    double rightRowCount = estimator.estimateBaseRowCount(join.right());
+    LogicalPlan facts = leftRowCount > rightRowCount ? join.left() : join.right();
+    if (Math.max(leftRowCount, rightRowCount)
+            < MIN_FACTS_PER_DIMENSION_ROW * Math.min(leftRowCount, rightRowCount)
+        || estimator.estimateRowCount(join)
+            < MIN_MATCHED_SHARE * estimator.estimateRowCount(facts)) {
       return null;
     }
     JoinKeyAggregation rewrite =

@@ -1,7 +1,5 @@
 package io.sluice.storage.segment;
 
-import io.sluice.columnar.FlatVector;
-import io.sluice.storage.source.ColumnConstraint;
 import java.util.function.IntPredicate;
 
 /** Filters that test a column's codes without decoding them. */
@@ -56,6 +54,4 @@ final class CodeFilters {
       selection.retainCodeRange(scratch, 1, 1);
     };
   }
-
-  
 }

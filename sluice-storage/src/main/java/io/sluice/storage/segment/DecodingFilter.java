@@ -1,16 +1,16 @@
 package io.sluice.storage.segment;
 
-import java.util.Arrays;
-import io.sluice.storage.source.ColumnConstraint;
-import io.sluice.columnar.TypeKind;
-import io.sluice.columnar.Layout;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
-import io.sluice.columnar.order.ValueOrder;
-import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.Int128Vector;
-import org.jspecify.annotations.Nullable;
+import io.sluice.columnar.Int64Vector;
+import io.sluice.columnar.Layout;
+import io.sluice.columnar.TypeKind;
+import io.sluice.columnar.order.ValueOrder;
 import io.sluice.plan.ScanPredicate.Comparison;
+import io.sluice.storage.source.ColumnConstraint;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the rows that satisfy a constraint after decoding them. Numbers that fit in 64 bits are
@@ -30,7 +30,10 @@ final class DecodingFilter implements RowFilter {
     this.type = constraint.getColumn().type();
     this.buffer = new ColumnBuffer(type.getLayout());
     FlatVector operands = constraint.getOperands();
-    this.operandKeys = operands.getRowCount() > 0 && findKeys(operands) instanceof long[] keys ? Arrays.copyOf(keys, operands.getRowCount()) : null;
+    this.operandKeys =
+        operands.getRowCount() > 0 && findKeys(operands) instanceof long[] keys
+            ? Arrays.copyOf(keys, operands.getRowCount())
+            : null;
   }
 
   @Override
@@ -44,7 +47,8 @@ final class DecodingFilter implements RowFilter {
     int[] matches = selection.getScratch();
     int nullOutcome = constraint.getComparison() == Comparison.IS_NULL ? 1 : 0;
     if (constraint.getOperands().getRowCount() == 0) {
-      Arrays.fill(matches, 0, rowCount, constraint.getComparison() == Comparison.IS_NOT_NULL ? 1 : 0);
+      Arrays.fill(
+          matches, 0, rowCount, constraint.getComparison() == Comparison.IS_NOT_NULL ? 1 : 0);
     } else if (operandKeys != null && findKeys(values) instanceof long[] keys) {
       compareKeys(keys, operandKeys, rowCount, matches);
     } else {
@@ -61,13 +65,19 @@ final class DecodingFilter implements RowFilter {
     selection.retainCodeRange(matches, 1, 1);
   }
 
-  /** Returns whether the constraint lists integers, none of which is within the bounds of the rows. */
+  /**
+   * Returns whether the constraint lists integers, none of which is within the bounds of the rows.
+   */
   private boolean excludesBounds(int firstRow, int lastRow) {
-    if (operandKeys == null || !constraint.isEnumeration() || type.getLayout() != Layout.INT64 || type.isFloatingPoint()) {
+    if (operandKeys == null
+        || !constraint.isEnumeration()
+        || type.getLayout() != Layout.INT64
+        || type.isFloatingPoint()) {
       return false;
     }
     int index = Arrays.binarySearch(operandKeys, column.getLowerBound(firstRow, lastRow));
-    return index < 0 && index == Arrays.binarySearch(operandKeys, column.getUpperBound(firstRow, lastRow));
+    return index < 0
+        && index == Arrays.binarySearch(operandKeys, column.getUpperBound(firstRow, lastRow));
   }
 
   private long @Nullable [] findKeys(FlatVector values) {
@@ -95,9 +105,20 @@ final class DecodingFilter implements RowFilter {
     }
     // Each comparison is the test for an inclusive range, or its negation.
     Comparison comparison = constraint.getComparison();
-    long low = comparison == Comparison.LESS_OR_EQUAL || comparison == Comparison.GREATER ? Long.MIN_VALUE : operands[0];
-    long high = comparison == Comparison.GREATER_OR_EQUAL || comparison == Comparison.LESS ? Long.MAX_VALUE : operands[0];
-    int insideOutcome = comparison == Comparison.GREATER || comparison == Comparison.LESS || comparison == Comparison.NOT_EQUAL ? 0 : 1;
+    long low =
+        comparison == Comparison.LESS_OR_EQUAL || comparison == Comparison.GREATER
+            ? Long.MIN_VALUE
+            : operands[0];
+    long high =
+        comparison == Comparison.GREATER_OR_EQUAL || comparison == Comparison.LESS
+            ? Long.MAX_VALUE
+            : operands[0];
+    int insideOutcome =
+        comparison == Comparison.GREATER
+                || comparison == Comparison.LESS
+                || comparison == Comparison.NOT_EQUAL
+            ? 0
+            : 1;
     for (int row = 0; row < rowCount; row++) {
       long excess = keys[row] ^ Math.max(low, Math.min(high, keys[row]));
       matches[row] = (int) ((excess | -excess) >>> 63) ^ insideOutcome;

@@ -60,7 +60,10 @@ final class PlainColumn extends EncodedColumn {
   }
 
   @Override
-  public RowFilter createFilter(ColumnConstraint constraint) { if (values instanceof Int64Vector || constraint.getColumn().type().isNumeric()) { return new DecodingFilter(this, constraint); }
+  public RowFilter createFilter(ColumnConstraint constraint) {
+    if (values instanceof Int64Vector || constraint.getColumn().type().isNumeric()) {
+      return new DecodingFilter(this, constraint);
+    }
 
     FlatVector operands = constraint.getOperands();
     boolean expectsEqual = constraint.isEnumeration();

@@ -1,6 +1,5 @@
 package io.sluice.storage.segment;
 
-import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.columnar.Batch;
@@ -25,6 +24,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares what consumers compute on encoded columns with the same on their values. */
@@ -82,20 +82,41 @@ class EncodedColumnTest {
     assertFiltersRows(DataType.TEXT, values, encodeValues(DataType.TEXT, values));
   }
 
-  @ParameterizedTest @EnumSource(ScanPredicate.Comparison.class)
-void comparesPlainNumbersAsTheirConstraintDoes(ScanPredicate.Comparison comparison) {
-double[] doubles = {Double.NEGATIVE_INFINITY, -Math.PI, -0.0, 0.0, Math.E, Double.POSITIVE_INFINITY, Double.NaN};
-for (DataType type : List.of(DataType.DOUBLE, DataType.BIGINT)) {
-FlatVector values = createValues(type, () -> Value.fromLong(Double.doubleToLongBits(doubles[random.nextInt(doubles.length)])));
-EncodedColumn column = type.isInteger() ? new PlainColumn((Int64Vector) values, false) : new PlainColumn(values);
-for (int operandRow = 30; operandRow < 50; operandRow++) {
-ColumnConstraint constraint = new ColumnConstraint(new Column("value", type), comparison, comparison.name().endsWith("NULL") ? List.of() : List.of(values.getValue(operandRow)));
-RowSelection selection = new RowSelection();
-selection.resetToRange(0, Batch.MAX_ROW_COUNT);
-column.createFilter(constraint).narrowSelection(selection);
-assertThat(selection.getRowCount()).isEqualTo(IntStream.range(0, Batch.MAX_ROW_COUNT).filter(row -> constraint.matchesRow(values, row)).count()); } } }
+  @ParameterizedTest
+  @EnumSource(ScanPredicate.Comparison.class)
+  void comparesPlainNumbersAsTheirConstraintDoes(ScanPredicate.Comparison comparison) {
+    double[] doubles = {
+      Double.NEGATIVE_INFINITY, -Math.PI, -0.0, 0.0, Math.E, Double.POSITIVE_INFINITY, Double.NaN
+    };
+    for (DataType type : List.of(DataType.DOUBLE, DataType.BIGINT)) {
+      FlatVector values =
+          createValues(
+              type,
+              () ->
+                  Value.fromLong(Double.doubleToLongBits(doubles[random.nextInt(doubles.length)])));
+      EncodedColumn column =
+          type.isInteger() ? new PlainColumn((Int64Vector) values, false) : new PlainColumn(values);
+      for (int operandRow = 30; operandRow < 50; operandRow++) {
+        ColumnConstraint constraint =
+            new ColumnConstraint(
+                new Column("value", type),
+                comparison,
+                comparison.name().endsWith("NULL")
+                    ? List.of()
+                    : List.of(values.getValue(operandRow)));
+        RowSelection selection = new RowSelection();
+        selection.resetToRange(0, Batch.MAX_ROW_COUNT);
+        column.createFilter(constraint).narrowSelection(selection);
+        assertThat(selection.getRowCount())
+            .isEqualTo(
+                IntStream.range(0, Batch.MAX_ROW_COUNT)
+                    .filter(row -> constraint.matchesRow(values, row))
+                    .count());
+      }
+    }
+  }
 
-private FlatVector createValues(DataType type, Supplier<Value> generator) {
+  private FlatVector createValues(DataType type, Supplier<Value> generator) {
     FlatVector values = type.createVector();
     for (int row = 0; row < ROW_COUNT; row++) {
       values.appendValue(row % 50 == 49 ? Values.NULL : generator.get());

@@ -37,7 +37,7 @@ final class SelectionAccumulator extends Accumulator {
 
   private static final int MIN_PREDICTABLE_GROUP_SIZE = 4;
 
-private record Key(Expression value, boolean descending, boolean nullsFirst) {}
+  private record Key(Expression value, boolean descending, boolean nullsFirst) {}
 
   private final List<Key> keys;
   private final GroupWords prefixes;
@@ -93,8 +93,12 @@ private record Key(Expression value, boolean descending, boolean nullsFirst) {}
     long[] candidates = computePrefixes(inputs[0], rowCount);
     lowerRows = arena.ensureBuffer(lowerRows, rowCount);
     tiedRows = arena.ensureBuffer(tiedRows, rowCount);
-    if (groups.hasRuns() || groups.getGroupLimit() < rowCount / MIN_PREDICTABLE_GROUP_SIZE) { lowerFewPrefixes(candidates, ids, rowCount); } else { lowerPrefixes(candidates, ids, rowCount); }
-storeRows(inputs, listLeastRows(lowerRows, ids, rowCount), ids);
+    if (groups.hasRuns() || groups.getGroupLimit() < rowCount / MIN_PREDICTABLE_GROUP_SIZE) {
+      lowerFewPrefixes(candidates, ids, rowCount);
+    } else {
+      lowerPrefixes(candidates, ids, rowCount);
+    }
+    storeRows(inputs, listLeastRows(lowerRows, ids, rowCount), ids);
     int tiedCount = listLeastRows(tiedRows, ids, rowCount);
     for (int index = 0; index < tiedCount; index++) {
       int row = tiedRows[index];
@@ -103,20 +107,32 @@ storeRows(inputs, listLeastRows(lowerRows, ids, rowCount), ids);
         storeRows(inputs, 1, ids);
       }
     }
-}
+  }
 
-/** Visits the rows from the batch's better end, so that few lower a prefix and a branch is predictable. */
-private void lowerFewPrefixes(long[] candidates, int[] ids, int rowCount) {
-Arrays.fill(lowerRows, 0, rowCount, 0); Arrays.fill(tiedRows, 0, rowCount, 0);
-boolean isReversed = candidates[0] > candidates[rowCount - 1];
-for (int index = 0; index < rowCount; index++) {
-int row = isReversed ? rowCount - 1 - index : index;
-long prefix = prefixes.getLong(ids[row]);
-if (candidates[row] <= prefix) { (candidates[row] < prefix ? lowerRows : tiedRows)[row] = -1; prefixes.setLong(ids[row], candidates[row]); } } }
+  /**
+   * Visits the rows from the batch's better end, so that few lower a prefix and a branch is
+   * predictable.
+   */
+  private void lowerFewPrefixes(long[] candidates, int[] ids, int rowCount) {
+    Arrays.fill(lowerRows, 0, rowCount, 0);
+    Arrays.fill(tiedRows, 0, rowCount, 0);
+    boolean isReversed = candidates[0] > candidates[rowCount - 1];
+    for (int index = 0; index < rowCount; index++) {
+      int row = isReversed ? rowCount - 1 - index : index;
+      long prefix = prefixes.getLong(ids[row]);
+      if (candidates[row] <= prefix) {
+        (candidates[row] < prefix ? lowerRows : tiedRows)[row] = -1;
+        prefixes.setLong(ids[row], candidates[row]);
+      }
+    }
+  }
 
-/** Flags the rows that lower their group's prefix in {@link #lowerRows}, and those that equal it in {@link #tiedRows}. */
-private void lowerPrefixes(long[] candidates, int[] ids, int rowCount) {
-int[] lowerFlags = lowerRows;
+  /**
+   * Flags the rows that lower their group's prefix in {@link #lowerRows}, and those that equal it
+   * in {@link #tiedRows}.
+   */
+  private void lowerPrefixes(long[] candidates, int[] ids, int rowCount) {
+    int[] lowerFlags = lowerRows;
     int[] tiedFlags = tiedRows;
     // This short loop has more cache misses in flight than the next one could.
     for (int row = 0; row < rowCount; row++) {
@@ -131,7 +147,6 @@ int[] lowerFlags = lowerRows;
       lowerFlags[row] = (int) lowerMask;
       tiedFlags[row] = (int) ~((difference | -difference) >> 63);
     }
-    
   }
 
   @Override
