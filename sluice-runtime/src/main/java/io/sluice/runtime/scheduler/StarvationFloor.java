@@ -18,20 +18,26 @@ final class StarvationFloor {
    */
   private static final double OTHER_LEVEL_RATIO = 0.25;
 
+  /** The credit for each thread with which a level takes a foreground thread's turn. */
+  private static final int THRESHOLD_QUANTA = 2;
+
+  /** Background levels get all spare CPU time anyway, so they can wait out a longer burst. */
+  private static final int BACKGROUND_THRESHOLD_QUANTA = 24;
+
+  private final int threadCount;
   private final long quantumNanos;
-  private final long foregroundThresholdNanos;
   private final long[] creditNanos = new long[PriorityLevels.COUNT];
 
   StarvationFloor(int threadCount, long quantumNanos) {
     this.quantumNanos = quantumNanos;
-    this.foregroundThresholdNanos = 2L * threadCount * quantumNanos;
+    this.threadCount = threadCount;
   }
 
   /** Returns the level that runs next, among those whose bits are set in {@code levelMask}. */
   int chooseLevel(int levelMask, boolean isBackground) {
-    long thresholdNanos = isBackground ? quantumNanos : foregroundThresholdNanos;
     int topLevel = Integer.numberOfTrailingZeros(levelMask);
     for (int level = PriorityLevels.LOWEST; level > topLevel; level--) {
+      long thresholdNanos = isBackground ? quantumNanos : computeThresholdNanos(level);
       if ((levelMask & (1 << level)) != 0 && creditNanos[level] >= thresholdNanos) {
         // The advance charge keeps other threads from spending the same credit.
         creditNanos[level] -= quantumNanos;
@@ -45,14 +51,18 @@ final class StarvationFloor {
   void recordRun(int level, boolean wasOutOfOrder, long elapsedNanos, int waitingMask) {
     long chargeNanos = elapsedNanos - (wasOutOfOrder ? quantumNanos : 0);
     creditNanos[level] =
-        Math.max(wasOutOfOrder ? -foregroundThresholdNanos : 0, creditNanos[level] - chargeNanos);
+        Math.max(wasOutOfOrder ? -computeThresholdNanos(level) : 0, creditNanos[level] - chargeNanos);
     for (int mask = waitingMask & (-2 << level); mask != 0; mask &= mask - 1) {
       int waitingLevel = Integer.numberOfTrailingZeros(mask);
       double ratio = waitingLevel == PriorityLevels.LOWEST ? LOWEST_LEVEL_RATIO : OTHER_LEVEL_RATIO;
       creditNanos[waitingLevel] =
           Math.min(
               creditNanos[waitingLevel] + (long) (elapsedNanos * ratio),
-              2 * foregroundThresholdNanos);
+              2 * computeThresholdNanos(waitingLevel));
     }
+  }
+
+  private long computeThresholdNanos(int level) {
+    return (level < PriorityLevels.FIRST_BACKGROUND ? THRESHOLD_QUANTA : BACKGROUND_THRESHOLD_QUANTA) * quantumNanos * threadCount;
   }
 }
