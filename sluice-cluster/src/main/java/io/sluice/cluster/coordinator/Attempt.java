@@ -10,6 +10,7 @@ import io.sluice.cluster.protocol.EndMessage;
 import io.sluice.cluster.protocol.ResultTotals;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.transport.NodeAddress;
 import java.util.ArrayList;
 import java.util.List;
@@ -66,6 +67,9 @@ final class Attempt {
   /** What the attempt adds to the interactive load of each worker, or null if nothing. */
   private long @Nullable [] interactiveWork;
 
+  /** The priority level of that load: the predicted one, until the attempt passes it. */
+  private int loadLevel;
+
   private long startNanos;
   private long lastProgressNanos;
 
@@ -83,6 +87,7 @@ final class Attempt {
     this.usages = new AttemptUsage[placement.shares().size()];
     this.interactiveWork =
         placement.isInteractive() ? supervisor.getCostModel().predictWork(placement) : null;
+    this.loadLevel = supervisor.getCostModel().predictLevel(supervisor.getPrunedQuery().estimatedRowCount());
     // A queued attempt counts too, so that placement spreads a backlog.
     for (int index = 0; index < usages.length; index++) {
       addLoad(index, 1);
@@ -153,6 +158,7 @@ final class Attempt {
   void handleProgress(AttemptUsage usage) {
     if (recordUsage(usage) && state == State.RUNNING) {
       lastProgressNanos = context.runtime().clock().getNanos();
+      updateLoadLevel();
       if (usages.length > 1) {
         getWorker(usage.workerIndex()).reportRemoteCpu(attemptId, cpuNanos - usage.cpuNanos());
       }
@@ -378,7 +384,7 @@ final class Attempt {
 
   private void addInteractiveLoad(int workerIndex, int sign) {
     if (interactiveWork != null) {
-      getWorker(workerIndex).addInteractiveLoad(sign, sign * interactiveWork[workerIndex]);
+      getWorker(workerIndex).addInteractiveLoad(loadLevel, sign, sign * interactiveWork[workerIndex]);
     }
   }
 
@@ -386,12 +392,25 @@ final class Attempt {
    * The client's next query must find the threads free, although some ends are still unreported.
    */
   private void removeInteractiveLoad() {
+    addInteractiveLoadOfRunningWorkers(-1);
+    interactiveWork = null;
+  }
+
+  private void updateLoadLevel() {
+    int level = PriorityLevels.computeLevel(cpuNanos);
+    if (level > loadLevel) {
+      addInteractiveLoadOfRunningWorkers(-1);
+      loadLevel = level;
+      addInteractiveLoadOfRunningWorkers(1);
+    }
+  }
+
+  private void addInteractiveLoadOfRunningWorkers(int sign) {
     for (int index = 0; index < usages.length; index++) {
       if (usages[index] != null) {
-        addInteractiveLoad(index, -1);
+        addInteractiveLoad(index, sign);
       }
     }
-    interactiveWork = null;
   }
 
   private void settleIfEnded() {

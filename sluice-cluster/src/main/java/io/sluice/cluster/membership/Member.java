@@ -11,6 +11,7 @@ import io.sluice.cluster.protocol.StartMessage;
 import io.sluice.cluster.protocol.StatusMessage;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
+import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.runtime.transport.Message;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -78,6 +80,10 @@ public final class Member {
   private final Map<Long, Long> remoteCpuNanos = new ConcurrentHashMap<>();
   private final AtomicInteger attemptCount = new AtomicInteger();
   private final AtomicInteger interactiveCount = new AtomicInteger();
+
+  /** By priority level, the interactive attempts that run on background threads. */
+  private final AtomicIntegerArray backgroundCounts = new AtomicIntegerArray(PriorityLevels.COUNT);
+
   private final AtomicLong interactiveWork = new AtomicLong();
 
   Member(Transport transport, NodeAddress address, JoinMessage join, long sessionId) {
@@ -172,20 +178,30 @@ public final class Member {
     }
   }
 
-  /** Changes the count of interactive attempts here, and their estimated work in rows. */
-  public void addInteractiveLoad(int count, long work) {
+  /** Changes the count of interactive attempts at a priority {@code level}, and their estimated work in rows. */
+  public void addInteractiveLoad(int level, int count, long work) {
+    if (level >= PriorityLevels.FIRST_BACKGROUND) {
+      backgroundCounts.addAndGet(level, count);
+    }
     interactiveCount.addAndGet(count);
     interactiveWork.addAndGet(work);
   }
 
   /** Returns whether this coordinator's interactive attempts leave a thread free. */
   public boolean hasFreeThread() {
-    return countFreeThreads() > 0;
+    return countFreeThreads(PriorityLevels.LOWEST) > 0;
   }
 
-  /** Returns the threads that exceed this coordinator's interactive attempts. */
-  public int countFreeThreads() {
-    return Math.max(0, description.threadCount() - interactiveCount.get());
+  /**
+   * Returns the threads that exceed this coordinator's interactive attempts. Those on background
+   * threads do not count if they are two or more levels below the priority {@code level}.
+   */
+  public int countFreeThreads(int level) {
+    int freeCount = description.threadCount() - interactiveCount.get();
+    for (int lowerLevel = level + 2; lowerLevel < PriorityLevels.COUNT; lowerLevel++) {
+      freeCount += backgroundCounts.get(lowerLevel);
+    }
+    return Math.clamp(freeCount, 0, description.threadCount());
   }
 
   public boolean isWarmingUp() {

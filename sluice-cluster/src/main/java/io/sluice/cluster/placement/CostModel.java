@@ -9,7 +9,7 @@ import java.util.Arrays;
  * Predicts the CPU time of one statement shape from its earlier executions. Thread-safe; of two
  * concurrent samples, one may be lost.
  *
- * <p>An interactive attempt is always assumed to be cheap, because a wrong prediction would queue
+ * <p>An interactive attempt is always admitted as cheap, and starts no lower than the first background level, because a wrong prediction would queue
  * it behind heavy queries.
  */
 public final class CostModel {
@@ -22,7 +22,7 @@ public final class CostModel {
   /** Work is counted in rows of this cost. */
   private static final double ORDINARY_NANOS_PER_ROW = 5;
 
-  /** An attempt with at least this many rows replaces half of {@link #workPerRow}. */
+  /** An attempt with at least this many rows, or this much work, replaces half of {@link #workPerRow}. */
   private static final double FULL_SAMPLE_ROW_COUNT = 10_000_000;
 
   private static final double UNKNOWN = Double.POSITIVE_INFINITY;
@@ -48,8 +48,12 @@ public final class CostModel {
         Math.min(
             MAX_GROWTH_FACTOR * workPerRow,
             (double) firstWorkerCpuNanos / ORDINARY_NANOS_PER_ROW / firstRowCount);
-    double weight = Math.min(1, (double) countRows(placement) / FULL_SAMPLE_ROW_COUNT) / 2;
     double previousWork = workPerRow;
+    double sampleSize =
+        Math.max(
+            (double) countRows(placement),
+            Math.max(previousWork * firstRowCount, (double) firstWorkerCpuNanos / ORDINARY_NANOS_PER_ROW));
+    double weight = Math.min(1, sampleSize / FULL_SAMPLE_ROW_COUNT) / 2;
     workPerRow = previousWork + weight * (work - previousWork);
     if (!placement.isInteractive()) {
       double previous = nanosPerRow;
@@ -65,6 +69,12 @@ public final class CostModel {
     return work;
   }
 
+  /** Returns the priority level at which an interactive attempt of {@code rowCount} rows ends. */
+  public int predictLevel(long rowCount) {
+    double work = workPerRow * (double) (TenantTraffic.ATTEMPT_COST_ROWS + rowCount);
+    return PriorityLevels.computeLevel((long) (work * ORDINARY_NANOS_PER_ROW));
+  }
+
   public CostClass predictCostClass(Placement placement) {
     return (placement.isInteractive() ? CostClass.SHORT : CostClass.MEDIUM)
         .raiseToCover(predictCpuNanos(placement));
@@ -77,7 +87,7 @@ public final class CostModel {
    */
   public long computeInitialCpuNanos(Placement placement) {
     if (placement.isInteractive()) {
-      return 0;
+      return predictLevel(countRows(placement)) < PriorityLevels.FIRST_BACKGROUND ? 0 : PriorityLevels.BACKGROUND_CPU_NANOS;
     }
     return nanosPerRow == UNKNOWN
         ? Math.min(predictCpuNanos(placement), PriorityLevels.BACKGROUND_CPU_NANOS)

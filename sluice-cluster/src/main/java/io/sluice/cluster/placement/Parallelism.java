@@ -1,6 +1,7 @@
 package io.sluice.cluster.placement;
 
 import io.sluice.cluster.membership.WorkerRing;
+import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.sql.stage.Topology;
 import io.sluice.storage.catalog.Split;
 
@@ -101,7 +102,7 @@ record Parallelism(
       long usefulCount =
           IDLE_PARTITION_FACTOR
               * Math.ceilDiv(estimateWeightedRowCount() / workerCount, rowsPerPartition);
-      int freeCount = ring.getWorker(startIndex).countFreeThreads();
+      int freeCount = countFreeThreads(startIndex);
       // The last quarter of the threads is left to further queries.
       if (4 * freeCount > getThreadsPerWorker()) {
         localCount = Math.max(localCount, Math.min(usefulCount, freeCount));
@@ -126,10 +127,18 @@ record Parallelism(
             partitionCount / Math.max(MIN_IDLE_WORKER_PARTITIONS, getThreadsPerWorker()));
     int count = 0;
     while (count < limit
-        && 2 * ring.getWorker(startIndex + count).countFreeThreads() >= getThreadsPerWorker()) {
+        && 2 * countFreeThreads(startIndex + count) >= getThreadsPerWorker()) {
       count++;
     }
     return count;
+  }
+
+  private int countFreeThreads(int workerIndex) {
+    int level =
+        isInteractive()
+            ? query.statement().getCostModel().predictLevel(query.estimatedRowCount())
+            : PriorityLevels.LOWEST;
+    return ring.getWorker(workerIndex).countFreeThreads(level);
   }
 
   private long countFullPartitions() {

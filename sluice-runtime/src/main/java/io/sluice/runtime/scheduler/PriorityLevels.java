@@ -11,7 +11,7 @@ public final class PriorityLevels {
    */
   public static final long BACKGROUND_CPU_NANOS = 1L << 27;
 
-  static final int FIRST_BACKGROUND = computeLevel(BACKGROUND_CPU_NANOS);
+  public static final int FIRST_BACKGROUND = computeLevel(BACKGROUND_CPU_NANOS);
 
   /** Bit {@code i} of a level mask stands for level {@code i}. */
   static final int ALL_LEVELS_MASK = (1 << COUNT) - 1;

@@ -20,6 +20,7 @@ import io.sluice.storage.catalog.MemoryCatalog;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.TenantBuckets;
+import io.sluice.runtime.scheduler.PriorityLevels;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -71,11 +72,11 @@ class QueryPlacerTest {
     assertThat(small.partitionCount()).isEqualTo(1);
     assertThat(placeQuery(large, 0, view).partitionCount()).isEqualTo(32);
 
-    workers.forEach(worker -> worker.addInteractiveLoad(worker == owner ? 3 : 8, 1));
+    workers.forEach(worker -> worker.addInteractiveLoad(0, worker == owner ? 3 : 8, 1));
     assertThat(placeQuery(large, 0, view).partitionCount()).isEqualTo(5);
     assertThat(listWorkers(placeQuery(large, 0, view))).containsExactly(owner);
 
-    owner.addInteractiveLoad(5, 1);
+    owner.addInteractiveLoad(0, 5, 1);
     assertThat(placeQuery(large, 0, view).form()).isSameAs(statement.getSingleStageForm());
   }
 
@@ -86,11 +87,42 @@ class QueryPlacerTest {
     PrunedQuery interactive = createTenantQuery(1, 100_000_000);
     assertThat(placeQuery(interactive, 0, view).partitionCount()).isEqualTo(8);
 
-    workers.getFirst().addInteractiveLoad(8, 1);
+    workers.getFirst().addInteractiveLoad(0, 8, 1);
 
     assertThat(placeQuery(interactive, 0, view).form()).isSameAs(statement.getSingleStageForm());
     assertThat(placeQuery(createTenantQuery(1, 200_000_000), 0, view).partitionCount())
         .isEqualTo(8);
+  }
+
+  @Test
+  void costlyInteractiveStatementStartsInTheBackgroundUntilItIsCheapAgain() {
+    ClusterView view = TestMembers.createView(TestMembers.createWorkers(1, 8));
+    Placement large = placeQuery(createTenantQuery(1, 2_000_000), 0, view);
+    Placement small = placeQuery(createTenantQuery(2, 1_000), 0, view);
+    CostModel model = new CostModel();
+
+    model.recordCompletion(large, 400_000_000, 400_000_000);
+    assertThat(model.computeInitialCpuNanos(large)).as("after one costly attempt").isZero();
+
+    IntStream.range(0, 12).forEach(_ -> model.recordCompletion(large, 400_000_000, 400_000_000));
+    assertThat(model.computeInitialCpuNanos(large)).isEqualTo(PriorityLevels.BACKGROUND_CPU_NANOS);
+    assertThat(model.computeInitialCpuNanos(small)).isZero();
+
+    IntStream.range(0, 2).forEach(_ -> model.recordCompletion(large, 1_000_000, 1_000_000));
+    assertThat(model.computeInitialCpuNanos(large)).isZero();
+  }
+
+  @Test
+  void takesTheThreadsOfMuchLongerInteractiveAttempts() {
+    List<Member> workers = TestMembers.createWorkers(1, 8);
+    ClusterView view = TestMembers.createView(workers);
+    PrunedQuery query = createTenantQuery(1, 4_000_000);
+
+    workers.getFirst().addInteractiveLoad(PriorityLevels.LOWEST, 32, 0);
+    assertThat(placeQuery(query, 0, view).partitionCount()).isEqualTo(8);
+
+    workers.getFirst().addInteractiveLoad(PriorityLevels.FIRST_BACKGROUND - 1, 8, 0);
+    assertThat(placeQuery(query, 0, view).partitionCount()).isEqualTo(1);
   }
 
   @Test
@@ -159,11 +191,11 @@ class QueryPlacerTest {
         int bucket = random.nextBoolean() ? 0 : random.nextInt(TenantBuckets.COUNT);
         listWorkers(placeQuery(createTenantQuery(bucket, 100_000), 0, view))
             .getFirst()
-            .addInteractiveLoad(1, work);
+            .addInteractiveLoad(0, 1, work);
       }
       List<Member> busyWorkers =
           workers.stream().filter(worker -> !worker.hasFreeThread()).toList();
-      busyWorkers.forEach(worker -> worker.addInteractiveLoad(-1, -work));
+      busyWorkers.forEach(worker -> worker.addInteractiveLoad(0, -1, -work));
       finishedCount = busyWorkers.size();
     }
     assertThat(finishedCount).isGreaterThanOrEqualTo(180);
@@ -176,7 +208,7 @@ class QueryPlacerTest {
     Set<Member> replicas = new HashSet<>();
     for (int index = 0; index < 2_000; index++) {
       Member worker = listWorkers(placeQuery(createTenantQuery(0, 100_000), 0, view)).getFirst();
-      worker.addInteractiveLoad(1, 1);
+      worker.addInteractiveLoad(0, 1, 1);
       replicas.add(worker);
     }
     assertThat(replicas).hasSizeBetween(attemptCount, 2 * attemptCount + 2);
@@ -205,7 +237,7 @@ class QueryPlacerTest {
     TestMembers.setUptime(owner, 1_000);
     assertThat(listWorkers(placeQuery(query, 0, view))).containsExactly(owner);
 
-    owner.addInteractiveLoad(1, 1);
+    owner.addInteractiveLoad(0, 1, 1);
     assertThat(listWorkers(placeQuery(query, 0, view))).doesNotContain(owner);
   }
 
@@ -216,7 +248,7 @@ class QueryPlacerTest {
     PrunedQuery query = createTenantQuery(1, 6_000_000);
     assertThat(placeQuery(query, 64, view).maxReaderCount()).isEqualTo(8);
 
-    workers.forEach(worker -> worker.addInteractiveLoad(8, 1));
+    workers.forEach(worker -> worker.addInteractiveLoad(0, 8, 1));
     Placement placement = placeQuery(query, 64, view);
     assertThat(placement.maxReaderCount()).isEqualTo(1);
     assertThat(placement.partitionCount()).isEqualTo(64);
