@@ -43,3 +43,42 @@ ones allocate from new pages too. Committing one 2 MB page takes about 1.6 ms in
 | **That, with a thread for 4 cores, and then filling the heap with softly held arrays** | Chosen; the last row of the 16-core table in isolation.md |
 
 It starts when a tenth of the heap is in use, so a node that only ever sees small data stays small. The price is that a busy node holds its whole cap.
+
+## Touching only what is needed
+
+That design had a cost that the isolation runs did not show. On a fresh virtual machine the host provides a page at its first touch, at 3 to 4 s for each gigabyte. The pre-touch took 35 of a new node's first 200 CPU seconds,
+and ZGC's garbage, which spreads over the whole heap, still overtook it. The light mix allocates 0.8 GB a second on 4 cores: a node that served 3,821 queries/s served 744 while it allocated from untouched pages.
+
+`HeapSizer` now sets `SoftMaxHeapSize` after each collection, and pre-touches at nice 19. New nodes of 16 GB with 4 cores and 50 million rows, one run on each of two hosts:
+
+| First 50 s | Queries/s | System CPU seconds | Heap in GB |
+|---|---|---|---|
+| Pre-touch of the whole heap | 346, 645 | 62, 66 | 10.6, 14.4 |
+| Soft limit of 1.5 times the live data and 256 MB for each thread | 822 | | 6 |
+| **1.1 times and 256 MB** | 909, 2,937 | 23, 33 | 4.7, 5.0 |
+| 1.1 times and 100 MB | 1,005, 1,843 | 23, 25 | 4.1, 4.1 |
+| G1 with a young generation of 512 MB and huge pages | 647, 1,471 | 40, 40 | 7.4, 7.5 |
+
+The smallest limit doubled the collector's time and gained nothing clear. The 2,937 fell in a quiet minute of that host.
+
+A first version touched pages with a volatile read whose value it dropped. C2 removed the read, so after a few gigabytes the limit raced ahead of the pages. The kernel's trace point `mm_khugepaged_scan_file` showed the holes. It now uses `MADV_POPULATE_READ`.
+
+## Huge pages, and what ZGC costs
+
+ZGC's heap is a shared-memory file, for which Linux disables transparent huge pages by default. `MADV_COLLAPSE` works regardless, so the pre-touch uses it. Committing a huge page is then one fault, and the arrays that filled the heap are gone.
+
+Alternating runs of 6 s varied by 10% and decided nothing. These four nodes of 6 GB ran at the same time on the same cores, and the figure is their CPU time for each scanned row, relative to the default. Each is the mean of 2 to 5 rounds of 25 s or more.
+
+| Option | Light mix | `heavy_company_usage` |
+|---|---|---|
+| ZGC on 4 KB pages | +5% | +3% |
+| G1 with huge pages and compressed pointers | -5% | -2% |
+| `-XX:-UseCountedLoopSafepoints` | -2% | -1% |
+| `-XX:-UseCompactObjectHeaders` | +3% | +5% |
+
+So "no measurable throughput" above was wrong: ZGC had cost 10% against G1, and now costs 5%. G1 still misses the isolation aim (97.1 to 98.8% in four runs). Loops keep their safepoints, because one long loop of a user's function would otherwise stop every tenant.
+
+After each phase of a collection, the first call of every compiled method takes a slow path that patches its barriers. A query enters hundreds, so the first few after a collection are 1 to 2 ms late. That is now the largest cause inside the engine (isolation.md).
+Only fewer collections would help. Four heavy clients allocate 1.3 GB a second on 4 cores, with no site above 15%.
+
+Trimming the native heap held the allocator's lock for up to 20 ms. Nodes from 8 GB have room for that memory, and no longer trim.

@@ -128,7 +128,7 @@ The variants were applied in turn to running nodes with `chrt`, `renice` and `ta
 | ZGC's workers and the compilers at `SCHED_BATCH`, nice 10 | 97.7, 98.5; 95.8, 97.8 | 98.9, 99.0; 99.6, 99.5 |
 | Headroom: those, the background and the I/O threads kept off one core | 85.8, 99.6; 97.8, 98.9 | 99.3, 98.3; 99.7, 99.2 |
 
-None differs by more than a variant differs from itself, so none was built. `experiments/isolation/waits.py` shows why: on one node, all waits of the engine's threads behind other threads made up 0.1 to 0.3% of the requests,
+None differs by more than a variant differs from itself, so none was built. A trace of the context switches shows why: on one node, all waits of the engine's threads behind other threads made up 0.1 to 0.3% of the requests,
 and the collector and the compilers were not among the largest. Another 0.5% was the client's thread waking on an idle core, which is the host's delay, and 0.9 to 1.8% had no wait in the guest's kernel at all.
 Without heavy clients, that machine later reached only 97.6%. Headroom may still pay on 16 quiet cores, where it was not tried.
 

@@ -124,3 +124,29 @@ The earlier trial of inlining limits was too mild. With four JVMs on the same co
 | `-XX:FreqInlineSize=100 -XX:InlineSmallCode=800 -XX:MaxInlineLevel=5` | 81 to 87 s, 54 s | 2,423 queries/s in the fifth 10 s, against 820 to 1,593 | Not measured |
 
 Nodes of one or two threads use the first. Larger nodes have the cores to compile soon, and keep the faster code.
+
+## Restarting a node of four threads
+
+The aim is 80% of full speed 15 s after a restart with the disk cache. Queries a second in each 5 s, 50 million rows, single runs.
+
+| Options, on a slow host | 10 s | 15 s | 20 s | 25 s | 30 s | 45 s |
+|---|---|---|---|---|---|---|
+| Default | 163 | 563 | 835 | 1,200 | 1,127 | 3,472 |
+| `CICompilerCount=8` | 78 | 312 | 698 | 955 | 2,258 | 3,672 |
+| And `InlineSmallCode=1000` | 115 | 452 | 698 | 1,810 | 2,226 | 3,685 |
+| And instead `InlineSmallCode=600`, `MaxInlineLevel=6` | 143 | 738 | 1,145 | 2,581 | 3,218 | 4,204 |
+| Only `FreqInlineSize=100`, `InlineSmallCode=1000` | 225 | 980 | 1,824 | 2,740 | 3,154 | 3,562 |
+| **On a fast host** | | | | | | |
+| Default | 2,491 | 4,261 | 6,202 | 8,195 | 7,622 | 9,084 |
+| An AOT cache with profiles, trained on this workload | 2,788 | 6,094 | 7,990 | 7,723 | 8,370 | 8,194 |
+
+The AOT cache does work with ZGC, if it is created with it. Even with ideal training it gains only about 4 s, so nodes do not record their own.
+
+`FreqInlineSize` is what matters. Measured side by side, as in garbage-collector.md:
+
+| Options | CPU time for each row in the first 110 s | Warm light mix | Warm heavy query |
+|---|---|---|---|
+| `FreqInlineSize=100`, `InlineSmallCode=1000` | -51% on the slow host, -18% on the fast one | +2% | +2% |
+| **`FreqInlineSize=150`** | -34% on the slow host | -1% | +1% |
+
+Nodes of three to eight threads use the second.
