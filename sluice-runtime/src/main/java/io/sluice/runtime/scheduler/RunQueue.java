@@ -26,6 +26,12 @@ final class RunQueue {
   private static final int BACKLOG_HOLD_QUANTA = 50;
   private static final int DEADLINE_STRETCH = 8;
 
+  /** A backlog with over four times the CPU time of the foreground levels is a flood. */
+  private static final double BACKLOG_WEIGHT = 0.25;
+
+  /** Queries at level 0 load the network threads more than the compute threads. */
+  private static final double TINY_BACKLOG_WEIGHT = 2;
+
   /** A dequeued task and what is needed to charge its run. Each thread reuses one instance. */
   static final class Turn {
     @Nullable ScheduledTask task;
@@ -58,7 +64,7 @@ final class RunQueue {
 
   private long backlogEndNanos;
 
-  /** The recent time at the backlog level of queries beyond level 0, minus that of the others. */
+  /** The recent time at the foreground levels, minus the weighted time at the backlog level. */
   private long backlogBalanceNanos;
 
   private volatile int publishedMask;
@@ -83,9 +89,9 @@ final class RunQueue {
   }
 
   /**
-   * Returns whether a tenant has recently had a backlog whose time is not mostly in tiny queries.
+   * Returns whether a tenant has recently had a backlog while the others caused much of the load too. One tenant's flood is no overload.
    */
-  boolean hasComputeBoundBacklog() {
+  boolean isOverloaded() {
     return totalRunNanos < backlogEndNanos && backlogBalanceNanos >= 0;
   }
 
@@ -160,10 +166,11 @@ final class RunQueue {
     task.group.addCpuNanos(elapsedNanos);
     queue.virtualNanos += (long) (elapsedNanos / tenant.weight);
     totalRunNanos += elapsedNanos;
-    if (queue.level == BACKLOG_LEVEL) {
-      long changeNanos = task.group.getPriority() == 0 ? -elapsedNanos : elapsedNanos;
-      backlogBalanceNanos =
-          Math.clamp(backlogBalanceNanos + changeNanos, -backlogHoldNanos, backlogHoldNanos);
+    if (queue.level < PriorityLevels.FIRST_BACKGROUND) {
+      changeBacklogBalance(elapsedNanos);
+    } else if (queue.level == BACKLOG_LEVEL) {
+      double weight = task.group.getPriority() == 0 ? TINY_BACKLOG_WEIGHT : BACKLOG_WEIGHT;
+      changeBacklogBalance((long) (-weight * elapsedNanos));
     }
     floor.recordRun(queue.level, queue.level != turn.topLevel, elapsedNanos, waitingMask);
     if (requeue) {
@@ -171,6 +178,10 @@ final class RunQueue {
     } else if (--tenant.taskCount == 0) {
       activeTenants.remove(tenant.name);
     }
+  }
+
+  private void changeBacklogBalance(long changeNanos) {
+    backlogBalanceNanos = Math.clamp(backlogBalanceNanos + changeNanos, -backlogHoldNanos, backlogHoldNanos);
   }
 
   private void queueTask(ScheduledTask task, TenantState tenant) {

@@ -174,10 +174,9 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
   }
 
   /**
-   * Moves the background levels between the two sets, and wakes the set that receives them. A
-   * backlog runs in the foreground, because a switch between the sets for each short query costs
-   * throughput just when the node is overloaded (journal/overload.md). One of tiny queries does
-   * not, because it would delay the network threads that it already loads.
+   * Moves the background levels between the two sets, and wakes the set that receives them. An
+   * overload runs in the foreground, because a switch between the sets for each short query costs
+   * throughput (journal/overload.md).
    */
   @GuardedBy("runQueue")
   private void updateForegroundMask() {
@@ -187,7 +186,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
     int mask =
         suspendedPeriodIndex != NOT_SUSPENDED
                 || contention.isContended()
-                || runQueue.hasComputeBoundBacklog()
+                || runQueue.isOverloaded()
             ? PriorityLevels.ALL_LEVELS_MASK
             : SHORT_QUERY_MASK;
     if (mask != foregroundMask) {
