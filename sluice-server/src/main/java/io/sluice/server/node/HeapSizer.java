@@ -39,6 +39,9 @@ public final class HeapSizer {
   /** A node that has served only a few queries stays below this, and backs nothing in advance. */
   private static final long BASE_LIVE_BYTES = 512 << 20;
 
+  /** Pages are backed for this time after each collection, so an idle node uses no CPU. */
+  private static final long ACTIVE_NANOS = 5_000_000_000L;
+
   private final HeapFile file;
   private final long minFreeBytes;
   private final HotSpotDiagnosticMXBean jvm =
@@ -46,6 +49,9 @@ public final class HeapSizer {
 
   @GuardedBy("this")
   private long peakLiveBytes;
+
+  @GuardedBy("this")
+  private long lastCollectionNanos;
 
   /** The prefix of the file that is backed, or that a thread is backing. ZGC uses it first. */
   @GuardedBy("this")
@@ -83,6 +89,7 @@ public final class HeapSizer {
   private synchronized void recordCollection() {
     Runtime runtime = Runtime.getRuntime();
     peakLiveBytes = Math.max(peakLiveBytes, runtime.totalMemory() - runtime.freeMemory());
+    lastCollectionNanos = System.nanoTime();
     updateSoftLimit();
     notifyAll();
   }
@@ -107,7 +114,7 @@ public final class HeapSizer {
 
   /** Claims the next huge page once the live data justifies it, and returns its offset. */
   private synchronized long awaitNextPage() throws InterruptedException {
-    while (backedBytes >= BACKED_FACTOR * (peakLiveBytes - BASE_LIVE_BYTES)) {
+    while (backedBytes >= BACKED_FACTOR * (peakLiveBytes - BASE_LIVE_BYTES) || System.nanoTime() - lastCollectionNanos > ACTIVE_NANOS) {
       wait();
     }
     updateSoftLimit();
