@@ -87,7 +87,8 @@ final class Attempt {
     this.usages = new AttemptUsage[placement.shares().size()];
     this.interactiveWork =
         placement.isInteractive() ? supervisor.getCostModel().predictWork(placement) : null;
-    this.loadLevel = supervisor.getCostModel().predictLevel(supervisor.getPrunedQuery().estimatedRowCount());
+    this.loadLevel =
+        supervisor.getCostModel().predictLevel(supervisor.getPrunedQuery().estimatedRowCount());
     // A queued attempt counts too, so that placement spreads a backlog.
     for (int index = 0; index < usages.length; index++) {
       addLoad(index, 1);
@@ -384,7 +385,8 @@ final class Attempt {
 
   private void addInteractiveLoad(int workerIndex, int sign) {
     if (interactiveWork != null) {
-      getWorker(workerIndex).addInteractiveLoad(loadLevel, sign, sign * interactiveWork[workerIndex]);
+      getWorker(workerIndex)
+          .addInteractiveLoad(loadLevel, sign, sign * interactiveWork[workerIndex]);
     }
   }
 

@@ -178,7 +178,10 @@ public final class Member {
     }
   }
 
-  /** Changes the count of interactive attempts at a priority {@code level}, and their estimated work in rows. */
+  /**
+   * Changes the count of interactive attempts at a priority {@code level}, and their estimated work
+   * in rows.
+   */
   public void addInteractiveLoad(int level, int count, long work) {
     if (level >= PriorityLevels.FIRST_BACKGROUND) {
       backgroundCounts.addAndGet(level, count);

@@ -9,8 +9,8 @@ import java.util.Arrays;
  * Predicts the CPU time of one statement shape from its earlier executions. Thread-safe; of two
  * concurrent samples, one may be lost.
  *
- * <p>An interactive attempt is always admitted as cheap, and starts no lower than the first background level, because a wrong prediction would queue
- * it behind heavy queries.
+ * <p>An interactive attempt starts no lower than the medium class and the first background level,
+ * because a wrong prediction would queue it behind heavy queries.
  */
 public final class CostModel {
   /** A scan takes at least about this long for each row. */
@@ -22,7 +22,10 @@ public final class CostModel {
   /** Work is counted in rows of this cost. */
   private static final double ORDINARY_NANOS_PER_ROW = 5;
 
-  /** An attempt with at least this many rows, or this much work, replaces half of {@link #workPerRow}. */
+  /**
+   * An attempt with at least this many rows, or this much work, replaces half of {@link
+   * #workPerRow}.
+   */
   private static final double FULL_SAMPLE_ROW_COUNT = 10_000_000;
 
   private static final double UNKNOWN = Double.POSITIVE_INFINITY;
@@ -52,7 +55,9 @@ public final class CostModel {
     double sampleSize =
         Math.max(
             (double) countRows(placement),
-            Math.max(previousWork * firstRowCount, (double) firstWorkerCpuNanos / ORDINARY_NANOS_PER_ROW));
+            Math.max(
+                previousWork * firstRowCount,
+                (double) firstWorkerCpuNanos / ORDINARY_NANOS_PER_ROW));
     double weight = Math.min(1, sampleSize / FULL_SAMPLE_ROW_COUNT) / 2;
     workPerRow = previousWork + weight * (work - previousWork);
     if (!placement.isInteractive()) {
@@ -76,7 +81,7 @@ public final class CostModel {
   }
 
   public CostClass predictCostClass(Placement placement) {
-    return (placement.isInteractive() ? CostClass.SHORT : CostClass.MEDIUM)
+    return (startsInForeground(placement) ? CostClass.SHORT : CostClass.MEDIUM)
         .raiseToCover(predictCpuNanos(placement));
   }
 
@@ -87,7 +92,7 @@ public final class CostModel {
    */
   public long computeInitialCpuNanos(Placement placement) {
     if (placement.isInteractive()) {
-      return predictLevel(countRows(placement)) < PriorityLevels.FIRST_BACKGROUND ? 0 : PriorityLevels.BACKGROUND_CPU_NANOS;
+      return startsInForeground(placement) ? 0 : PriorityLevels.BACKGROUND_CPU_NANOS;
     }
     return nanosPerRow == UNKNOWN
         ? Math.min(predictCpuNanos(placement), PriorityLevels.BACKGROUND_CPU_NANOS)
@@ -96,6 +101,11 @@ public final class CostModel {
 
   RowCost getRowCost() {
     return rowCost;
+  }
+
+  private boolean startsInForeground(Placement placement) {
+    return placement.isInteractive()
+        && predictLevel(countRows(placement)) < PriorityLevels.FIRST_BACKGROUND;
   }
 
   private long predictCpuNanos(Placement placement) {

@@ -126,8 +126,7 @@ record Parallelism(
             getMaxTenantWorkerCount(),
             partitionCount / Math.max(MIN_IDLE_WORKER_PARTITIONS, getThreadsPerWorker()));
     int count = 0;
-    while (count < limit
-        && 2 * countFreeThreads(startIndex + count) >= getThreadsPerWorker()) {
+    while (count < limit && 2 * countFreeThreads(startIndex + count) >= getThreadsPerWorker()) {
       count++;
     }
     return count;

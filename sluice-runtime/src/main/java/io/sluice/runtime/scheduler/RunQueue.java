@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * that one's size. At the lowest level they take turns, as a group's tasks always do.
  *
  * <p>A tenant with a long backlog could fill the foreground levels with new queries forever, so its
- * groups are queued at {@link #BACKLOG_LEVEL}.
+ * groups are queued at {@link #BACKLOG_LEVEL}. Longer groups do not count against a shorter one.
  */
 final class RunQueue {
   private static final int BACKLOG_LEVEL = PriorityLevels.LOWEST - 1;
@@ -89,7 +89,8 @@ final class RunQueue {
   }
 
   /**
-   * Returns whether a tenant has recently had a backlog while the others caused much of the load too. One tenant's flood is no overload.
+   * Returns whether a tenant has recently had a backlog while the others caused much of the load
+   * too. One tenant's flood is no overload.
    */
   boolean isOverloaded() {
     return totalRunNanos < backlogEndNanos && backlogBalanceNanos >= 0;
@@ -181,7 +182,8 @@ final class RunQueue {
   }
 
   private void changeBacklogBalance(long changeNanos) {
-    backlogBalanceNanos = Math.clamp(backlogBalanceNanos + changeNanos, -backlogHoldNanos, backlogHoldNanos);
+    backlogBalanceNanos =
+        Math.clamp(backlogBalanceNanos + changeNanos, -backlogHoldNanos, backlogHoldNanos);
   }
 
   private void queueTask(ScheduledTask task, TenantState tenant) {
@@ -193,10 +195,15 @@ final class RunQueue {
 
   private void attachGroup(ScheduledGroup group, TenantState tenant) {
     int level = group.isExpedited() ? 0 : group.getPriority();
-    group.countsInBacklog = level < PriorityLevels.FIRST_BACKGROUND && !group.isExpedited();
-    tenant.backlogCount += group.countsInBacklog ? 1 : 0;
+    group.countedLevel =
+        level < PriorityLevels.FIRST_BACKGROUND && !group.isExpedited() ? level : -1;
+    if (group.countedLevel >= 0) {
+      tenant.queuedCounts[group.countedLevel]++;
+    }
     boolean hasBacklog =
-        group.isBacklogged() || tenant.backlogCount > maxBacklogCount * Math.max(1, tenant.weight);
+        group.isBacklogged()
+            || tenant.countQueuedGroups(group.countedLevel)
+                > maxBacklogCount * Math.max(1, tenant.weight);
     if (hasBacklog && !group.isExpedited()) {
       level = Math.max(level, BACKLOG_LEVEL);
       backlogEndNanos = totalRunNanos + backlogHoldNanos;
@@ -221,8 +228,8 @@ final class RunQueue {
   }
 
   private static void detachGroup(ScheduledGroup group, TenantState tenant) {
-    if (group.countsInBacklog) {
-      tenant.backlogCount--;
+    if (group.countedLevel >= 0) {
+      tenant.queuedCounts[group.countedLevel]--;
     }
     group.queue = null;
   }

@@ -17,8 +17,8 @@ final class ScheduledGroup implements TaskGroup {
   /** The run queue's clock when the group was first queued, or -1 before that. */
   long arrivalNanos = -1;
 
-  /** Whether the queued group is included in {@link TenantState#backlogCount}. */
-  boolean countsInBacklog;
+  /** The element of {@link TenantState#queuedCounts} that includes the queued group, or -1. */
+  int countedLevel;
 
   /** How many of the group's queued tasks one turn takes. */
   int burstLength = 1;

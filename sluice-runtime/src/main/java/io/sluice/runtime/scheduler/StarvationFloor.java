@@ -51,7 +51,8 @@ final class StarvationFloor {
   void recordRun(int level, boolean wasOutOfOrder, long elapsedNanos, int waitingMask) {
     long chargeNanos = elapsedNanos - (wasOutOfOrder ? quantumNanos : 0);
     creditNanos[level] =
-        Math.max(wasOutOfOrder ? -computeThresholdNanos(level) : 0, creditNanos[level] - chargeNanos);
+        Math.max(
+            wasOutOfOrder ? -computeThresholdNanos(level) : 0, creditNanos[level] - chargeNanos);
     for (int mask = waitingMask & (-2 << level); mask != 0; mask &= mask - 1) {
       int waitingLevel = Integer.numberOfTrailingZeros(mask);
       double ratio = waitingLevel == PriorityLevels.LOWEST ? LOWEST_LEVEL_RATIO : OTHER_LEVEL_RATIO;
@@ -63,6 +64,10 @@ final class StarvationFloor {
   }
 
   private long computeThresholdNanos(int level) {
-    return (level < PriorityLevels.FIRST_BACKGROUND ? THRESHOLD_QUANTA : BACKGROUND_THRESHOLD_QUANTA) * quantumNanos * threadCount;
+    return (level < PriorityLevels.FIRST_BACKGROUND
+            ? THRESHOLD_QUANTA
+            : BACKGROUND_THRESHOLD_QUANTA)
+        * quantumNanos
+        * threadCount;
   }
 }

@@ -10,14 +10,23 @@ final class TenantState {
   /** The tenant's queued and running tasks. */
   int taskCount;
 
-  /** The tenant's queued groups whose own level is a foreground level. */
-  int backlogCount;
+  /** The tenant's queued groups, by their own foreground level. */
+  final int[] queuedCounts = new int[PriorityLevels.FIRST_BACKGROUND];
 
   private final @Nullable TenantQueue[] queues = new TenantQueue[PriorityLevels.COUNT];
 
   TenantState(String name, double weight) {
     this.name = name;
     this.weight = weight;
+  }
+
+  /** Counts the queued groups whose own level is the foreground {@code level} or a higher one. */
+  int countQueuedGroups(int level) {
+    int count = 0;
+    for (int index = 0; index <= level; index++) {
+      count += queuedCounts[index];
+    }
+    return count;
   }
 
   TenantQueue getQueue(int level) {

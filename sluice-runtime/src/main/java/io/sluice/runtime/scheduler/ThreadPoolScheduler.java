@@ -184,9 +184,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
       suspendedPeriodIndex = NOT_SUSPENDED;
     }
     int mask =
-        suspendedPeriodIndex != NOT_SUSPENDED
-                || contention.isContended()
-                || runQueue.isOverloaded()
+        suspendedPeriodIndex != NOT_SUSPENDED || contention.isContended() || runQueue.isOverloaded()
             ? PriorityLevels.ALL_LEVELS_MASK
             : SHORT_QUERY_MASK;
     if (mask != foregroundMask) {

@@ -7,6 +7,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SchedulingPolicyTest {
   private static final long TURN_NANOS = 1_000_000;
@@ -82,19 +84,32 @@ class SchedulingPolicyTest {
     assertThat(completedCount).hasPositiveValue();
   }
 
-  @Test
-  void newQueryRunsBeforeTheStartingLongQueriesOfItsTenant() {
+  @ParameterizedTest
+  @ValueSource(
+      longs = {PriorityLevels.BACKGROUND_CPU_NANOS / 2, PriorityLevels.BACKGROUND_CPU_NANOS})
+  void newQueryRunsBeforeTheLongerQueriesOfItsTenant(long cpuNanos) {
     for (int index = 0; index < 64; index++) {
       TaskGroup group = scheduler.createGroup("tenant");
-      group.setRemoteCpuNanos(PriorityLevels.BACKGROUND_CPU_NANOS);
+      group.setRemoteCpuNanos(cpuNanos);
       group.createTask(_ -> TaskStatus.YIELDED).wake();
     }
+    runTurns(2_000);
     TaskHandle light = scheduler.createGroup("tenant").createTask(_ -> TaskStatus.FINISHED);
     light.wake();
 
     runTurns(1);
 
     assertThat(light.isFinished()).isTrue();
+  }
+
+  @Test
+  void burstOfShortQueriesGivesALongQueryNoTurn() {
+    TaskGroup heavy = startLongQuery("heavy");
+    startClient("light", 5, new AtomicInteger());
+
+    runTurns(100);
+
+    assertThat(heavy.getCpuNanos()).isZero();
   }
 
   @Test

@@ -114,7 +114,8 @@ public final class HeapSizer {
 
   /** Claims the next huge page once the live data justifies it, and returns its offset. */
   private synchronized long awaitNextPage() throws InterruptedException {
-    while (backedBytes >= BACKED_FACTOR * (peakLiveBytes - BASE_LIVE_BYTES) || System.nanoTime() - lastCollectionNanos > ACTIVE_NANOS) {
+    while (backedBytes >= BACKED_FACTOR * (peakLiveBytes - BASE_LIVE_BYTES)
+        || System.nanoTime() - lastCollectionNanos > ACTIVE_NANOS) {
       wait();
     }
     updateSoftLimit();

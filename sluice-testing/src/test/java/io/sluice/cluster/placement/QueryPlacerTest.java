@@ -12,6 +12,7 @@ import io.sluice.cluster.protocol.CostClass;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
+import io.sluice.runtime.scheduler.PriorityLevels;
 import io.sluice.sql.PlanRequest;
 import io.sluice.sql.StatementPlanner;
 import io.sluice.sql.catalog.CatalogSettings;
@@ -20,7 +21,6 @@ import io.sluice.storage.catalog.MemoryCatalog;
 import io.sluice.storage.catalog.Split;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.TenantBuckets;
-import io.sluice.runtime.scheduler.PriorityLevels;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -106,6 +106,7 @@ class QueryPlacerTest {
 
     IntStream.range(0, 12).forEach(_ -> model.recordCompletion(large, 400_000_000, 400_000_000));
     assertThat(model.computeInitialCpuNanos(large)).isEqualTo(PriorityLevels.BACKGROUND_CPU_NANOS);
+    assertThat(model.predictCostClass(large)).isEqualTo(CostClass.MEDIUM);
     assertThat(model.computeInitialCpuNanos(small)).isZero();
 
     IntStream.range(0, 2).forEach(_ -> model.recordCompletion(large, 1_000_000, 1_000_000));
