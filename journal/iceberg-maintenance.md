@@ -40,8 +40,8 @@ Both changes were in one build, but they act on different seconds.
 
 | p99 of the 5 s after | Before | After |
 |---|---|---|
-| A delete, 90 s after a compaction | 1,501, 750 and 725 ms | 4 and 4 ms |
+| A delete, 90 s after a compaction | 1,501, 750 and 725 ms | 4 and 4 ms; 31 and 545 ms in the next 5 s |
 | A compaction | 1,895, 1,493 and 1,476 ms | 45 and 7 ms |
 | The whole run | 1,219 ms | 6.5 ms |
 
-One other interval of the second run had a p99 of 545 ms. No load was late in it, and I did not find its cause.
+No load was late in the interval with 545 ms, and I did not find its cause.

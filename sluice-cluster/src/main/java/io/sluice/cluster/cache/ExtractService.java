@@ -46,7 +46,10 @@ public final class ExtractService implements AutoCloseable {
   /** A worker that has failed to answer gets no requests for this long. */
   private static final Duration BACKOFF_TIME = Duration.ofSeconds(30);
 
-  /** Failures tend to recur, so for this long after one, large local files are read directly. */
+  /**
+   * Failures tend to recur, so for this long after one, workers prefer to read local files
+   * directly.
+   */
   private static final Duration UNRELIABLE_TIME = Duration.ofMinutes(1);
 
   private record PendingRequest(

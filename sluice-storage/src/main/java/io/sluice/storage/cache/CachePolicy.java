@@ -104,11 +104,17 @@ public final class CachePolicy {
    * @param avoidsPeers whether workers have been failing, and the files are quick to read
    */
   static boolean usesPeers(
-      int peerCount, boolean isArrival, boolean avoidsPeers, BooleanSupplier isBelowLoadCostLimit) {
-    return (isArrival && !avoidsPeers)
-        ? peerCount > 1
-        : peerCount >= (avoidsPeers ? MIN_UNRELIABLE_PEER_COUNT : MIN_PEER_COUNT)
-            && !isBelowLoadCostLimit.getAsBoolean();
+      int peerCount,
+      boolean isArrival,
+      boolean avoidsPeers,
+      boolean isSmall,
+      BooleanSupplier isClustered) {
+    if (avoidsPeers && peerCount < MIN_UNRELIABLE_PEER_COUNT) {
+      return false;
+    } else if (isArrival && (isSmall || !avoidsPeers)) {
+      return peerCount > 1;
+    }
+    return peerCount >= MIN_PEER_COUNT && !isSmall && !isClustered.getAsBoolean();
   }
 
   /** Returns how long a load of a group waits for a worker before it asks another one. */

@@ -74,12 +74,15 @@ public final class SegmentLoader {
     if (!group.hasTenants() || group.hasOversizedChunk) {
       return false;
     }
-    boolean avoidsPeers = !arePeersReliable && !group.isSmall() && !group.openData().isRemote();
+    boolean avoidsPeers =
+        !arePeersReliable
+            && !group.getTable().getDefinition().isRemote(group.getResources().footers());
     return CachePolicy.usesPeers(
         peerCount,
         cause == LoadCause.ARRIVAL,
         avoidsPeers,
-        () -> group.isSmall() || group.openData().getIndex().isClustered());
+        group.isSmall(),
+        () -> group.openData().getIndex().isClustered());
   }
 
   /** Returns whether the disk tier has the rows of {@code keys} and {@code buckets}. */

@@ -151,6 +151,10 @@ public final class TableDefinition {
     return new FilePart(partId, partId, batch.getRowCount(), encoded.array());
   }
 
+  public boolean isRemote(FooterCache footers) {
+    return binder != null && footers.getStore().isRemote(binder.location());
+  }
+
   /** Opens the stored rows of {@code parts}. This blocks while it reads footers. */
   public SourceData openParts(List<FilePart> parts, FooterCache footers) {
     return binder == null
