@@ -10,7 +10,7 @@ A model that wrote none of that code checked the promises against recorded histo
 | Complete or an error; order; damage costs no wrong row | The fault runs below | No wrong answer |
 | Freshness; one version of each file | `LEDGER` probes in those runs | At most 6.0 s stale, of 7 s. A run prints only its first 20 violations, so only those with fewer show that no answer mixed states. |
 | Failover within 30 s | The same | 8.5 s at most |
-| No query hangs | The same | Holds on static files. **Still fails** while 200,000 rows a second are replaced: light queries fall behind the open loop, whose backlog counts as their time. |
+| No query hangs | The same | Holds on static files. **Still fails** while 200,000 rows a second are replaced: light queries fall behind the open loop, whose backlog counts as their time. Fixed later: [replaced-files.md](replaced-files.md). |
 | Memory cap | `bench cap`: 50 million rows, 3 workers of 256 MB, alone, eight at once, and with a client that stalls for 30 s | Correct; 403 of 482 MB resident |
 | Nothing crashes | `bench burst` on that cluster | **Failed** in 2 of 6 clusters, and fixed. Then 24 of 24 bursts passed. |
 | Cancellation within 2 s | `bench cancel` there | 124 cancellations: p50 16 ms, maximum 381 ms; 504 ms during warm-up. With `--copies 12`, 15: 378 ms at most |

@@ -63,4 +63,21 @@ The fix is in [write-behind.md](write-behind.md).
 
 One run: a node with 16 GB, 50 million rows at the start, 3,200 light queries a second in an open loop, and four heavy clients.
 The node kept up for about nine minutes, with a median near 1 ms. Then its rate fell, to about 2,000 a second at the end, and the backlog grew to 230 s.
-There were no errors, and none of 60 sampled answers was wrong. I have no profile of it, so the table's growth and a cost of the cache are not separated.
+There were no errors, and none of 60 sampled answers was wrong.
+
+### The decline is the workload's
+
+Closed loops of 1,250 s with profiles, on 4 cores. All new rows fall into the dashboards' windows, so the mean query grew from 80,000 to 200,000 rows.
+
+| Engine | Early | Late |
+|---|---|---|
+| One node | 5,592 queries/s at 93,000 rows each: 520 million rows/s | 2,509 at 198,000: 497 million rows/s |
+| Four workers | 4,372 at 111,000 | About 3,500 at 174,000 to 197,000 |
+
+At the end the node spent 2.5% of its CPU on arrivals and merges, 1.2% on the collector, 1% on listings, and 4.2% on finding the segments of 38 groups. So a perfect cache would gain 9%.
+Memory grew by about 65 bytes for each new row; it cannot be flat before the cache is full.
+
+A fixed rate must therefore be judged against the capacity at the end of the run. By these figures, 70% of the first ten minutes' rate saturates one node after about 810 s.
+Only the reuse of partial results avoids that, and these runs turn it off.
+
+The gap between 4 and 16 cores had another cause: [schema-changes.md](schema-changes.md).
