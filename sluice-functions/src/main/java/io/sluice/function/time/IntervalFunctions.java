@@ -55,6 +55,11 @@ public final class IntervalFunctions {
       if (months == 0 && days == 0) {
         return new Fields(0, 0, convertToLong(Math.rint(operation.applyAsDouble((double) micros))));
       }
+      return scaleAllFields(operation);
+    }
+
+    /** Kept apart, so that the usual case is small enough to inline and allocates nothing. */
+    private Fields scaleAllFields(DoubleUnaryOperator operation) {
       double scaledMonths = operation.applyAsDouble((double) months);
       double scaledDays = operation.applyAsDouble((double) days);
       long wholeMonths = convertToLong(scaledMonths);
