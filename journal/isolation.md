@@ -174,3 +174,63 @@ Two coordinators and two workers, 20 million rows, clients on both coordinators:
 | `--tenant-concurrency c=2`, six clients | Two queries ran and four waited |
 | `--tenant-memory d=100MB`, four heavy clients | A worker's queries held at most 89 MB in samples 0.4 s apart, with no error |
 | `--tenant-weight a=3`, one query of `a` against four of `b` | 11.4 against 5.8 CPU seconds: 2 to 1. The query had only as many instances as threads, so `a` often had none queued, and a tenant keeps no credit then. |
+
+## Following the chain of wake-ups
+
+The traces above named the longest wait that overlapped a slow request, and half of the requests had none. `critical_path.py` instead walks back from the client's thread through each thread's waker, and adds CPU samples. A running thread without samples was stopped by the host.
+One node on 4 or 6 cores, 50 million rows, traces of 8 s beside 4 to 32 heavy clients, as a share of all requests:
+
+| Cause | Quiet host | Host with 3 to 5% stolen time |
+|---|---|---|
+| The host is slow to resume a halted core, nearly always the client's | 0.05 to 0.4% | 1.0 to 1.1% |
+| A compute or network thread runs too long. Its most frequent samples in the JVM are method entry barriers after a collection. | 0.1 to 0.15% | 0.3% |
+| A thread of the light query waits behind a background thread | 0.05 to 0.1% | 0.05% |
+| It waits behind a compiler or collector thread | 0.02 to 0.06% | 0.05% |
+
+The third row contradicted my belief that the kernel always preempts `SCHED_IDLE`. The likely mechanism: EEVDF picks only among threads that have not exceeded their share, so it passes over one that has just run, and does not look again until the next tick.
+Background threads now call `sched_yield` every 100 µs. That was inconclusive before, when each variant had a process of its own. This time the variants alternated in one process, four runs of 9 s each beside 8 heavy clients, with idle-priority loops that kept the client's cores from halting.
+
+| Requests beyond 3 times | One node | Four workers, noisy host |
+|---|---|---|
+| Before | 0.49, 0.40, 0.33, 0.20% | 0.70, 0.94, 1.05, 0.59% |
+| Background threads yield | 0.21, 0.16, 0.22, 0.32% | 0.64, 0.60, 1.50, 1.79% |
+| **And compilers and collector under `SCHED_BATCH`** | 0.14, 0.17, 0.10, 0.21% | 0.56, 0.79, 0.51, 1.07% |
+| And those at nice 8 | 0.20, 0.12, 0.18, 0.14% | 0.43, 1.53, 0.23, 0.68% |
+
+Heavy throughput did not change. The four workers' host hides any difference.
+
+I also suspected deoptimization, since heavy queries take branches that light ones never do. `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` cut the compiler's time after the first heavy queries to a quarter, but not the misses (99.67% against 99.71%), and it cost 15% of the throughput.
+
+## A longer burst before the floor
+
+At half of the peak rate, light queries often keep all threads busy for more than 8 ms. The floor then gave heavy queries foreground turns, with their long steps, although they were getting half of the CPU anyway.
+Background levels now wait for 100 ms. Variants alternated every 5 s in one open loop; the figure is the median of twelve intervals' p99.
+
+| | One node | Four workers |
+|---|---|---|
+| No heavy clients (seven intervals) | 9.6 ms | 9.4 ms |
+| 4 heavy clients | 12.1 ms | 12.2 ms |
+| **With the longer burst** | 9.6 ms | 10.5 ms |
+| And background threads park while all foreground threads are busy | 9.2 ms | 10.1 ms |
+
+The last variant was meant to let the kernel separate two foreground threads that share a core, which is the largest wait under that load. Its gain is within the noise, and it idles cores, so it was not adopted.
+At saturation heavy queries still keep 17% of their rate on one node.
+
+## Heavy queries of one tenant
+
+All heavy queries of the dashboard workload read all tenants, and the engine had come to rely on that. A costly statement over one tenant's rows counted as interactive: each execution spent its first 134 ms on the foreground threads, it occupied a thread in the eyes of
+placement until it ended, and it shared its tenant's short slots. Over 24 of them made a backlog, which demoted that tenant's light queries too.
+
+Now the statement's predicted work starts it at level 5 in the medium class, much shorter queries may take its threads, and only queries of the same or a higher level count toward a query's backlog.
+`heavy_tenant_usage.sql` on 4 cores, single runs, within 3 times beside 4 and 32 clients:
+
+| Heavy queries | Before | After |
+|---|---|---|
+| Of any tenant, one node | 99.2%, 98.5% | 99.6%, 99.7% (the first two changes) |
+| Of the light queries' tenant, about 150 ms each, one node | 98.1%, 0% with a median slowdown of 1,382 | 99.7%, 99.1% (the same) |
+| The same on four workers | 97.5%, 96.6% | 99.8%, 99.7% (all changes) |
+| Of any tenant, four workers of 4 GB | 98.9%, 98.5% | 98.2%, 95.9% (the first two changes) |
+
+In the last row the idle median was 1.09 ms before and 0.78 ms after. Its trace showed entry barriers: with less inlining the query allocated an object for each row (jvm-options.md), so the small heaps were collected all the time.
+
+Clients whose queries stay under 134 ms are light by the scheduler's definition. Beside 4 or 32 that fill all cores with queries just below that, 95 to 96% of the requests stay within 3 times.

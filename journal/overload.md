@@ -92,3 +92,24 @@ Beside a busy loop on each core, a query of 0.63 s took 2.6 to 5.7 s, and now ta
 
 Aggregations could not spill under a blocked consumer, and the pool asked the largest query to spill, which was the one that still ran. They now spill once stalled for 0.5 s, if queries hold a quarter of the pool.
 Beside 40 of them on a 4 GB node, a query of 0.2 s took 0.40 to 0.64 s, and now takes 0.18 to 0.26 s. The price is one copy of the output of tables above 1 MB, because a spill reuses the table's vectors; I did not time it.
+
+## Pacing a flood
+
+On four workers, a small tenant's flood ran at 6,000 to 7,000 queries/s, and its network threads took 226% of the four cores. They have no priority levels, and a connection may serve any tenant, so the only control is the rate.
+`BacklogPacer` delays the release of the flood's slots while other tenants are active.
+
+The largest tenant's flood had the opposite cause: it ran on the foreground threads, a rule meant for a general overload. That rule now needs the other tenants to cause a fifth of the load.
+
+| p99 of the other tenants' 500 queries/s, alone and beside the flood, in ms | One node | Four workers |
+|---|---|---|
+| Small tenant, before | 8.6; 13.7, 9.4 | 9.3; 36, 114 |
+| **Paced** | 8.6; 8.9, 10.2 | 8.1; 8.5, 10.7 |
+| Largest tenant, on the foreground threads | 4.7; 5.5 | 5.8; 12.1 |
+| **On the background threads** | 5.7; 4.4 | 7.6; 7.1 |
+
+The small tenant gets 3,000 queries/s while others are active, instead of 16,000 on one node and 6,500 on four workers. Each query of another tenant allows two more, so an overload with the usual mix is not paced.
+
+## Age across workers
+
+An attempt on several workers queues for them one after the other, and began at the end of each queue. It now keeps its age. At 50 million rows hardly any light query has two workers, and the slowest query with 1,024 clients did not improve
+(4.5 s before and 5.3 s after, in one process, at 4,532 and 3,837 queries/s). The change rests on the argument alone.
