@@ -40,7 +40,9 @@ public final class Member {
   /** The uptimes of processes that started together differ by less. */
   private static final long START_SKEW_MILLIS = 5_000;
 
-  /** The state of a session. */
+  private static final int BACKLOG_ATTEMPTS_PER_THREAD = 8;
+
+/** The state of a session. */
   public enum State {
     /** The node has not answered a probe yet. */
     JOINING,
@@ -155,13 +157,20 @@ public final class Member {
     }
   }
 
+  /**
+   * Starts an attempt. A worker without splits has no work until another sends it rows, so under a
+   * backlog its start message may share a packet with a later one.
+   */
   public void sendAssignment(Assignment assignment) {
     if (encoder == null) {
       sendMessage(new StartMessage(sessionId, assignment));
       return;
     }
-    synchronized (encoder) {
-      sendMessage(encoder.encodeAssignment(assignment));
+    boolean isDeferrable =
+        assignment.workerIndex() > 0
+            && interactiveCount.get() > BACKLOG_ATTEMPTS_PER_THREAD * description.threadCount()
+            && assignment.splits().stream().allMatch(List::isEmpty);
+    synchronized (encoder) { sendMessage(encoder.encodeAssignment(assignment, isDeferrable));
     }
   }
 

@@ -37,7 +37,7 @@ public final class StartEncoder {
     this.limitBytes = limitBytes;
   }
 
-  public StartMessage encodeAssignment(Assignment assignment) {
+  public StartMessage encodeAssignment(Assignment assignment, boolean isDeferrable) {
     AttemptDefinition attempt = assignment.attempt();
     // This is the only step that can fail, so it precedes all changes to the dictionary.
     byte[] encodedPlan = attempt.plan().getEncodedPlan();
@@ -57,7 +57,7 @@ public final class StartEncoder {
     if (result != null) {
       result.encode(output);
     }
-    return new StartMessage(sessionId, ByteBufUtil.getBytes(output));
+    return new StartMessage(sessionId, ByteBufUtil.getBytes(output), isDeferrable);
   }
 
   private void writeAttempt(ByteBuf output, AttemptDefinition attempt, byte[] encodedPlan) {

@@ -15,23 +15,26 @@ public final class StartMessage implements Message {
   public static final MessageType<StartMessage> TYPE =
       new MessageType<>(
           MessageCodes.START,
-          input -> new StartMessage(input.readLong(), WirePrimitives.readBytes(input)));
+          input -> new StartMessage(input.readLong(), WirePrimitives.readBytes(input), false));
 
   private final long sessionId;
   private final @Nullable Assignment assignment;
   private final byte @Nullable [] encodedAssignment;
+private final boolean isDeferrable;
 
   /** Creates a message for the sender's own node. */
   public StartMessage(long sessionId, Assignment assignment) {
     this.sessionId = sessionId;
     this.assignment = assignment;
     this.encodedAssignment = null;
+this.isDeferrable = false;
   }
 
-  StartMessage(long sessionId, byte[] encodedAssignment) {
+  StartMessage(long sessionId, byte[] encodedAssignment, boolean isDeferrable) {
     this.sessionId = sessionId;
     this.assignment = null;
     this.encodedAssignment = encodedAssignment;
+this.isDeferrable = isDeferrable;
   }
 
   public long getSessionId() {
@@ -51,6 +54,9 @@ public final class StartMessage implements Message {
   }
 
   @Override
+public boolean isDeferrable() { return isDeferrable; }
+
+@Override
   public void encode(ByteBuf output) {
     WirePrimitives.writeBytes(
         output.writeLong(sessionId), Objects.requireNonNull(encodedAssignment));
