@@ -1,0 +1,79 @@
+# Where a multistage query's CPU time goes
+
+## Problem
+
+On 16 cores and four workers, the light mix reached 6.9 times DuckDB's throughput, and 2.6 times with 64 forced partitions. The aims were 10 and 4 times.
+One client of the largest tenant waited up to 0.36 of DuckDB's time, and the aim was a third. This entry continues [partitioned-light-queries.md](partitioned-light-queries.md).
+
+Unless a line says otherwise: 200 million rows, four workers of two threads and 32 clients, all on one virtual machine of 8 cores. Such hosts differ by up to 3.7 times, so only figures of one host compare.
+
+## The suspected regression was warm-up
+
+Release 05161f3 had served 8,132 queries/s, and the later build 6,949. I repeated both on 16 idle cores, three times each, with the CPU time of each thread.
+
+| Seconds of load | 05161f3 | Later build | Cores that load, compile or pre-touch |
+|---|---|---|---|
+| 35 to 44 | 2,396, 5,078, 5,984 | 2,274, 6,977, 4,030 | 2.2 to 8.7 |
+| 48 to 57 | 4,399, 6,956, 7,008 | 5,538, 8,463, 4,781 | 1.2 to 4.2 |
+
+Each worker caches the hot tenants and compiles its own code, and neither had ended. The rates follow the last column, not the build. The cores were saturated, and the workers within 10% of each other,
+so my guess of idle time behind an overloaded worker was wrong.
+
+## Accounting
+
+Percent of all CPU time of the five processes, before the changes below.
+
+| Part | Default, 2.7 ms | 64 partitions, 5.9 ms | Bound |
+|---|---|---|---|
+| Scan | 16 | 8 | 0.35 ms of memory traffic; the scan takes 0.43 |
+| Expressions | 4 | 2 | |
+| Group ids, accumulators and DISTINCT of rows | 40 | 19 | About 0.4 ms: three passes of 0.4 ns a row ([light-mix.md](light-mix.md)) |
+| Joins | 11 | 13 | |
+| Exchange sinks and sources | | 13 | 0.3 ms together with the next row, at 20 ns for each group or value |
+| Final steps and their sorts | | 14 | |
+| Coordinator: protocol, plan cache, placement | 5 | 3 | |
+| Workers' network threads, in Java | 2 | 7 | |
+| Network threads in the kernel | 8 | 10 | 4 and 13 messages at 30 µs |
+| Collector | under 1 | 1 | |
+| Compiler and loads | 6 | under 1 | |
+
+Inside the operators' shares, 3 to 6% are the interrupts by which network threads preempt compute threads. A query causes 8 context switches, or 25 with partitions.
+
+## Changes
+
+| Change | Its own effect |
+|---|---|
+| The instances of a node merge their small partial tables and bitmaps on codes. A table with all rows sends counts instead of DISTINCT lists. | Forced: final steps 12.1% to 8.4%, sinks 10.6% to 9.2%. `top_pages` of the largest tenant sends 20,000 groups for each worker instead of for each reader. |
+| A completed attempt frees its workers' threads for placement at once. Their ends arrive after the client's next query, which therefore got one thread less. | Not timed by itself |
+| Forced partitions give a tenant only the readers of free threads. One idle moment had let a second reader join, which made all groups non-unique and the join tables concurrent. | Hashing of keys 3.6% to 2.2%, with the next row |
+| Partial steps use codes as group ids | Group ids 11.2% to 7.8% |
+| Hashed join tables are probed in rounds without branches | Per probe, with a fifth of the keys present: 27 to 13 ns at 30,000 rows, 45 to 26 at 250,000. With 2,000 rows and all keys present it lost: 5.6 to 8.2 ns. |
+| Consumed vectors are recycled; DISTINCT lists are split by words; dictionary strings are prefetched before they are hashed | Largest tenant: sinks 9.9% to 7.4%. No effect on the forced mix was visible. |
+| A worker's load counts each statement's measured cost, and workers without splits are the least loaded of four candidates | Not timed by itself |
+
+The merge needs no wait: an instance that ends early deposits its table, and the last one takes it. That replaced the wait in the sink by which unique keys had been detected.
+Tables above 32,768 groups are not merged, because one thread would then merge and emit what all had emitted in parallel.
+
+## Shards or replicas for a hot tenant
+
+Plans on [shards](../docs/placement.md) keep joins, groups, windows and DISTINCT on the shard key within each worker, through exchanges that stay on the node.
+Commit 96bec778 divided hot tenants into up to four shards even where replicas fit. Twelve hosts ran both forms in turn; these are the medians of the ratios.
+
+| Shards, relative to replicas | |
+|---|---|
+| One client's latency on the largest tenant | 0.67 |
+| Light throughput | 0.71 |
+| The same with 64 partitions | 0.84 |
+
+A query on four shards sends four times the messages, and emits each group of another key four times. `session_depth` exchanges all of its sessions. Throughput is the product's main figure,
+so the next commit removed that rule. The first attempt was worse, at 0.57: under load, replicas put two shards of one query on one worker, whose two dictionaries made it hash every key. That is fixed.
+
+Forced partitions on shards keep only joins and the DISTINCT values of the key local. Groups still cross to all workers, but the final step knows that each comes from one shard, and does not hash it.
+
+## Options that lost or were not built
+
+- **Fewer network threads on the coordinator.** With 8, 1 and 2 threads it took 0.21, 0.17 to 0.21 and 0.18 to 0.22 ms a query, and throughput was equal within the noise.
+- **Writing to a socket from the compute thread** would save a wake-up for each message, about 2%. It would bypass Netty's TLS and race with its closing of the descriptor.
+- **Codes between nodes.** A receiver needs values to sort and to evaluate expressions, and each worker has its own dictionaries. Counts and unique groups remove most of what codes would have saved.
+- **One plan for all topologies.** There is one planner, whose only parameter is the topology. It now runs for up to seven of them, and equal plans are kept once. Planning each on first use would be cheaper
+  for statements that never repeat, but would move planning from its budgeted threads to the network threads.
