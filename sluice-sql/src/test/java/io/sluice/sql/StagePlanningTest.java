@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sluice.columnar.Column;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.Value;
+import io.sluice.plan.PlanNode;
+import io.sluice.plan.QueryPlan;
 import io.sluice.plan.Stage;
 import io.sluice.sql.catalog.CatalogSettings;
 import io.sluice.sql.stage.Topology;
 import io.sluice.sql.stage.Topology.ShardUse;
 import io.sluice.storage.catalog.MemoryCatalog;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
@@ -83,27 +86,72 @@ class StagePlanningTest {
         "SELECT user_id, max(v.item + p.item) FROM visits v JOIN purchases p USING (user_id) GROUP BY 1");
   }
 
-  private static void assertExchanges(Topology topology, String expected, String sql) {
-    OptimizedQuery query = planQuery(sql);
+  /** Each outline lists the operators and exchanges from the result to the scans. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          two steps | SELECT key, sum(id) FROM facts GROUP BY 1 | gather FINAL hash PARTIAL facts
+          one step on partitioned rows | SELECT key, count(*) FROM facts JOIN facts f USING (key) GROUP BY 1 HAVING max(facts.id + f.id) > 0 | gather Filter SINGLE INSTANCE hash facts hash facts
+          partitioned DISTINCT arguments | SELECT corr(DISTINCT id, key) FROM facts | FINAL gather DISJOINT_PARTIAL hash facts
+          limit in each partition | SELECT id FROM facts LIMIT 5 | Limit gather Limit facts
+          top-N in each partition | SELECT id FROM facts ORDER BY id LIMIT 5 | Limit Sort gather Sort facts
+          rank filter before the exchange | SELECT id FROM (SELECT id, rank() OVER (PARTITION BY key ORDER BY id) r FROM facts) s WHERE r <= 2 | gather Filter Window Sort hash RankFilter facts
+          window without partitions | SELECT lag(id) OVER (ORDER BY id) FROM facts | Window merge Sort facts
+          copartitioned aggregates | SELECT a.n + b.n FROM (SELECT key, category, count(*) n FROM facts GROUP BY 1, 2) a FULL JOIN (SELECT key, max(id) n FROM facts GROUP BY 1) b USING (key) | gather INSTANCE FINAL hash PARTIAL facts FINAL hash PARTIAL facts
+          runtime filter | SELECT id FROM facts JOIN dimensions USING (key) WHERE label = 'x' | gather BROADCAST filtered-facts broadcast dimensions
+          constant rows in a union | SELECT id FROM facts UNION SELECT 1 | gather FINAL hash PARTIAL Union facts hash ValuesList
+          """)
+  void appliesStageRewrite(String rewrite, String sql, String expectedOutline) {
+    QueryPlan plan = planQuery(sql).selectPlan(Topology.createParallel(4, 4));
+    assertThat(String.join(" ", outlineStage(plan, plan.getFinalStage())))
+        .as(rewrite)
+        .isEqualTo(expectedOutline);
+  }
 
-    assertThat(query.selectPlan(Topology.SINGLE_INSTANCE).stages()).hasSize(1);
-    assertThat(query.selectPlan(topology).stages())
-        .map(Stage::output)
-        .map(output ->
-            (output.isLocal() ? "local-" : "")
-                + output.getClass().getSimpleName().toLowerCase(Locale.ROOT))
-        .containsExactly((expected + " result").split(" "));
+  private static List<String> outlineStage(QueryPlan plan, Stage stage) {
+    List<String> names = new ArrayList<>();
+    for (PlanNode node : stage.listNodes(PlanNode.class)) {
+      switch (node) {
+        case PlanNode.Project _ -> {}
+        case PlanNode.Scan scan ->
+            names.add((scan.runtimeFilters().isEmpty() ? "" : "filtered-") + scan.tableName());
+        case PlanNode.Aggregate aggregate -> names.add(aggregate.step().name());
+        case PlanNode.Join join -> names.add(join.scope().name());
+        case PlanNode.ExchangeSource source -> {
+          Stage producer = plan.stages().get(source.producerStageId());
+          names.add(describeOutput(producer));
+          names.addAll(outlineStage(plan, producer));
+        }
+        default -> names.add(node.getClass().getSimpleName());
+      }
+    }
+    return names;
+  }
+
+  private static String describeOutput(Stage stage) {
+    return (stage.output().isLocal() ? "local-" : "")
+        + stage.output().getClass().getSimpleName().toLowerCase(Locale.ROOT);
   }
 
   private static OptimizedQuery planQuery(String sql) {
     PlanRequest<?> request =
         new PlanRequest<>(
             sql, List.of(), List.of(), StatementPlannerTest.UNRESTRICTED, CATALOG.getSnapshot(), 0);
-
     return new StatementPlanner<OptimizedQuery>(
             CatalogSettings.DEFAULT, 1 << 20, Function.identity())
         .planStatement(request)
         .plan();
+  }
+
+  private static void assertExchanges(Topology topology, String expected, String sql) {
+    OptimizedQuery query = planQuery(sql);
+
+    assertThat(query.selectPlan(Topology.SINGLE_INSTANCE).stages()).hasSize(1);
+    assertThat(query.selectPlan(topology).stages())
+        .map(StagePlanningTest::describeOutput)
+        .containsExactly((expected + " result").split(" "));
   }
 
   private static MemoryCatalog createCatalog() {

@@ -42,7 +42,7 @@ public final class Member {
 
   private static final int BACKLOG_ATTEMPTS_PER_THREAD = 8;
 
-/** The state of a session. */
+  /** The state of a session. */
   public enum State {
     /** The node has not answered a probe yet. */
     JOINING,
@@ -170,7 +170,8 @@ public final class Member {
         assignment.workerIndex() > 0
             && interactiveCount.get() > BACKLOG_ATTEMPTS_PER_THREAD * description.threadCount()
             && assignment.splits().stream().allMatch(List::isEmpty);
-    synchronized (encoder) { sendMessage(encoder.encodeAssignment(assignment, isDeferrable));
+    synchronized (encoder) {
+      sendMessage(encoder.encodeAssignment(assignment, isDeferrable));
     }
   }
 

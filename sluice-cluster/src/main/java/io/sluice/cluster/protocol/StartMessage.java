@@ -20,21 +20,21 @@ public final class StartMessage implements Message {
   private final long sessionId;
   private final @Nullable Assignment assignment;
   private final byte @Nullable [] encodedAssignment;
-private final boolean isDeferrable;
+  private final boolean isDeferrable;
 
   /** Creates a message for the sender's own node. */
   public StartMessage(long sessionId, Assignment assignment) {
     this.sessionId = sessionId;
     this.assignment = assignment;
     this.encodedAssignment = null;
-this.isDeferrable = false;
+    this.isDeferrable = false;
   }
 
   StartMessage(long sessionId, byte[] encodedAssignment, boolean isDeferrable) {
     this.sessionId = sessionId;
     this.assignment = null;
     this.encodedAssignment = encodedAssignment;
-this.isDeferrable = isDeferrable;
+    this.isDeferrable = isDeferrable;
   }
 
   public long getSessionId() {
@@ -54,9 +54,11 @@ this.isDeferrable = isDeferrable;
   }
 
   @Override
-public boolean isDeferrable() { return isDeferrable; }
+  public boolean isDeferrable() {
+    return isDeferrable;
+  }
 
-@Override
+  @Override
   public void encode(ByteBuf output) {
     WirePrimitives.writeBytes(
         output.writeLong(sessionId), Objects.requireNonNull(encodedAssignment));

@@ -79,7 +79,8 @@ class StartCodecTest {
     encoder
         .encodeAssignment(
             new Assignment(
-                attempt, 1, new ResourceDemand(4096, CostClass.SHORT, 1), List.of(splits), null), false)
+                attempt, 1, new ResourceDemand(4096, CostClass.SHORT, 1), List.of(splits), null),
+            false)
         .encode(buffer);
     int byteCount = buffer.readableBytes();
 
