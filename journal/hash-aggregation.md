@@ -62,6 +62,4 @@ once with a list of its values, and the final step removes duplicates one group 
 The estimate for `heavy_page_reach` was 15 s of CPU. The scan then visited one week after another, so 35 million lists crossed the exchange
 for 15.5 million groups, and the profile is dominated by string hashing and table lookups. None of the three takes half of DuckDB's time.
 
-## Not tried
-
-- Codes as group ids, which would remove the gather.
+Codes as group ids and further forms of DISTINCT came [later](aggregation-on-codes.md).
