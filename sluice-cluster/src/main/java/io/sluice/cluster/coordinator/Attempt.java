@@ -2,6 +2,7 @@ package io.sluice.cluster.coordinator;
 
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.placement.Placement;
+import io.sluice.cluster.placement.PrunedQuery;
 import io.sluice.cluster.protocol.AttemptControlMessage;
 import io.sluice.cluster.protocol.AttemptDefinition;
 import io.sluice.cluster.protocol.AttemptUsage;
@@ -173,6 +174,15 @@ final class Attempt {
     }
     record.addProfiles(attemptId, message.profiles());
     if (message.outcome() instanceof EndMessage.Completed) {
+      PrunedQuery pruned = supervisor.getPrunedQuery();
+      pruned
+          .statement()
+          .getRowCost()
+          .recordAttempt(
+              pruned.tenant(),
+              placement.shares().getFirst().estimatedRowCount(),
+              message.usage().scannedRowCount(),
+              message.usage().cpuNanos());
       supervisor.getCostModel().recordCompletion(placement, message.usage().cpuNanos(), cpuNanos);
     }
     removeWorker(message.usage().workerIndex());

@@ -30,6 +30,7 @@ public final class CachedQuery {
 
   private final Map<Topology, PlanForm> forms = new LinkedHashMap<>();
 
+  private final RowCost rowCost = new RowCost();
   private final CostModel costModel = new CostModel();
   private final List<Column> columns;
   private final List<TableScan> scans;
@@ -68,7 +69,7 @@ public final class CachedQuery {
   }
 
   public RowCost getRowCost() {
-    return costModel.getRowCost();
+    return rowCost;
   }
 
   public CostModel getCostModel() {

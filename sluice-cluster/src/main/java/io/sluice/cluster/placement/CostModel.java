@@ -30,8 +30,6 @@ public final class CostModel {
 
   private static final double UNKNOWN = Double.POSITIVE_INFINITY;
 
-  private final RowCost rowCost = new RowCost();
-
   /** Of the attempts that were not interactive. */
   private volatile double nanosPerRow = UNKNOWN;
 
@@ -45,7 +43,7 @@ public final class CostModel {
    * @param cpuNanos reported by all workers so far
    */
   public void recordCompletion(Placement placement, long firstWorkerCpuNanos, long cpuNanos) {
-    rowCost.recordAttempt(placement.shares().getFirst().estimatedRowCount(), firstWorkerCpuNanos);
+
     double firstRowCount = countSharedRows(placement, 0);
     double work =
         Math.min(
@@ -97,10 +95,6 @@ public final class CostModel {
     return nanosPerRow == UNKNOWN
         ? Math.min(predictCpuNanos(placement), PriorityLevels.BACKGROUND_CPU_NANOS)
         : predictCpuNanos(placement) / 2;
-  }
-
-  RowCost getRowCost() {
-    return rowCost;
   }
 
   private boolean startsInForeground(Placement placement) {

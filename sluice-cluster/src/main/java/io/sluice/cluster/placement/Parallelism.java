@@ -147,7 +147,7 @@ record Parallelism(
   }
 
   private long estimateWeightedRowCount() {
-    return query.statement().getRowCost().scaleRowCount(query.estimatedRowCount());
+    return query.statement().getRowCost().scaleRowCount(query.tenant(), query.estimatedRowCount());
   }
 
   int getMinWorkerCount() {

@@ -1,6 +1,9 @@
 package io.sluice.cluster.placement;
 
 import io.sluice.cluster.balance.TenantTraffic;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The CPU time that recent executions of a statement took for each estimated row. It covers costly
@@ -19,7 +22,36 @@ public final class RowCost {
 
   private static final long MIN_MEASURED_ROW_COUNT = 2 * TenantTraffic.ATTEMPT_COST_ROWS;
 
+  /** An estimate that is too low by this factor, for a scan of this many rows, is remembered. */
+  private static final double MIN_TENANT_SKEW = 2;
+
+  private static final long MIN_SKEWED_ROW_COUNT = 100_000;
+  private static final int MAX_SKEWED_TENANT_COUNT = 64;
+
+  /**
+   * By tenant, its scanned rows for each estimated one. Files that mix tenants give all the same
+   * estimate.
+   */
+  private final Map<String, Double> tenantSkews = new ConcurrentHashMap<>(0);
+
   private volatile double weight = 1;
+
+  /** Records a completed attempt for {@code tenant}, which scanned {@code scannedRowCount} rows. */
+  public void recordAttempt(
+      @Nullable String tenant, long estimatedRowCount, long scannedRowCount, long cpuNanos) {
+    double skew = (double) scannedRowCount / Math.max(1, estimatedRowCount);
+    boolean isSkewed =
+        tenant != null && skew >= MIN_TENANT_SKEW && scannedRowCount >= MIN_SKEWED_ROW_COUNT;
+    if (tenant != null && isSkewed) {
+      if (tenantSkews.size() >= MAX_SKEWED_TENANT_COUNT) {
+        tenantSkews.clear();
+      }
+      tenantSkews.put(tenant, skew);
+    } else if (tenant != null && skew < MIN_TENANT_SKEW) {
+      tenantSkews.remove(tenant);
+    }
+    recordAttempt(isSkewed ? scannedRowCount : estimatedRowCount, cpuNanos);
+  }
 
   /**
    * Records a completed attempt. One attempt, which may have been cold, at most doubles the weight.
@@ -36,8 +68,16 @@ public final class RowCost {
     weight = Math.min((previous + measured) / 2, Math.clamp(2 * previous, 1, MAX_WEIGHT));
   }
 
+  /** Like {@link #scaleRowCount(long)}, after correcting the estimate for {@code tenant}. */
+  long scaleRowCount(@Nullable String tenant, long rowCount) {
+    return scaleRowCount(
+        tenant == null
+            ? rowCount
+            : Math.round((double) rowCount * tenantSkews.getOrDefault(tenant, 1.0)));
+  }
+
   /** Returns how many ordinary rows cost as much as {@code rowCount} rows of the statement. */
-  long scaleRowCount(long rowCount) {
+  private long scaleRowCount(long rowCount) {
     return Math.round((double) rowCount * weight);
   }
 }

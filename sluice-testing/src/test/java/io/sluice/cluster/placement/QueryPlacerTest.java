@@ -127,6 +127,17 @@ class QueryPlacerTest {
   }
 
   @Test
+  void correctsTheEstimateOfATenantByItsScannedRows() {
+    ClusterView view = TestMembers.createView(TestMembers.createWorkers(1, 8));
+    PrunedQuery query = createTenantQuery(1, 10_000);
+
+    statement.getRowCost().recordAttempt(query.tenant(), 10_000, 2_000_000, 20_000_000);
+
+    assertThat(placeQuery(query, 0, view).partitionCount()).isEqualTo(8);
+    assertThat(placeQuery(createTenantQuery(2, 10_000), 0, view).partitionCount()).isEqualTo(1);
+  }
+
+  @Test
   void followsTheMeasuredCostOfAStatementsRows() {
     ClusterView view = TestMembers.createView(TestMembers.createWorkers(1, 8));
     PrunedQuery small = createTenantQuery(1, 200_000);
