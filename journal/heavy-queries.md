@@ -64,5 +64,25 @@ The profile on four cores is 36% partial aggregation (17 ns a row, in about ten 
 
 ## Not built
 
-- Radix partitioning before the final aggregation. By the table above it would save about 35 ns a row, and buffering and permuting the rows would cost an estimated 30.
-- Row stores for each instance in a shared join build. This is the next step for `heavy_company_usage`.
+- Radix partitioning before the final aggregation. By the table above it would save about 35 ns a row, and buffering and permuting the rows would cost an estimated 30. It was later [built, and lost](unique-keys.md).
+- Row stores for each instance in a shared join build. The rows are now [copied in parallel](hash-join.md), and the serial part turned out to be elsewhere.
+
+## All workloads on 8 cores
+
+The changes are in [unique-keys.md](unique-keys.md), [hash-join.md](hash-join.md), [sort.md](sort.md) and [windows.md](windows.md). Besides those, `unnest` decodes a small dictionary of arrays once and returns codes,
+which took `heavy_tag_index` from 754 to 463 ms, and two counts of distinct rows scan twice instead of exchanging copies, which took `aggregate_distinct_rows` from 107 to 73 ms.
+
+| Query above half of the faster peer's time | Profile |
+|---|---|
+| `heavy_trace_sizes` | 48% final aggregation, 29% partial, 16% exchange. Each trace's text key is copied five times and never read |
+| `heavy_duplicate_audit` | 26% exchange, 24% Bloom filter and its hashes, 23% writing and reading the log |
+| `heavy_bounce_rates` | 37% join with 2 million UUIDs, at three dependent cache misses a row; 17% final and 14% partial aggregation; 14% exchange |
+| `heavy_billing_run` | 37% join, which tests each price period of a meter; 22% partial and 21% final aggregation |
+| `heavy_weekly_report` | 47% partial aggregation, mostly copying email addresses into lists; 39% final, which hashes them |
+
+**Roofline.** `heavy_duplicate_audit` moves 20 million rows of 40 bytes five times, 8 GB read and written, or 160 ms if all of it ran at an assumed 50 GB/s: nearly half of its time.
+Halving it needs fewer copies, such as an exchange that hands over its builders' buffers and an aggregation that does not emit keys that nobody reads.
+`heavy_bounce_rates` has 4.7 million probes with three misses of 20 to 40 ns, 35 to 70 ms on 8 cores, which is what its probe takes. Keys and codes inside the slots would save two of them. Neither is built.
+
+Fifteen other heavy queries on the `web-analytics` tables, written to find cliffs, took 0.84 of DuckDB's time in geometric mean, so the ratios of the tuned queries do not carry over. Seven were slower than DuckDB, two of them by more than 1.3 times:
+two distinct counts of wide keys without groups (1.6), and a `ROLLUP` with 10 million groups (3.2), which aggregates its finest set twice. On TPC-H data, a rank over all 15 million orders takes 2.2 to 2.8 times DuckDB's time, for its [serial merge](sort.md#the-merge-is-the-serial-part).

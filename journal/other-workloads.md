@@ -12,7 +12,7 @@ A sample of 200 answers of each run matched DuckDB, as did every query on the la
 | `billing` | 423 | 144 | 2.9 | `revenue_movements` 1.4; `deduplicated_usage` is level |
 | `error-tracking` | 578 | 53 | 11 | None |
 
-The six heavy queries take 0.6 to 1.8 times DuckDB's time.
+The six heavy queries took 0.6 to 1.8 times DuckDB's time; [heavy-queries.md](heavy-queries.md#all-workloads-on-8-cores) has later figures.
 
 ## Changes
 

@@ -51,10 +51,17 @@ of up to 4,096 bits per row, tested in separate passes (`hash-join.md`): 327 to 
 - Reading the first byte of each string in a pass of its own, to overlap the cache misses of gathering them: query 10 took 1,061 ms against 1,057.
 - Flushing a partial aggregation at 16,000 groups when its input is clustered: query 18 took 1,277 ms, inside its noise, and the rule could hurt other inputs. Not kept.
 
-## What remains
+## On 8 cores
 
-Query 18 hashes 15 million ordered keys in its final aggregation. Query 10 carries five strings through a join table and two aggregations, because
-nothing says that the customer key determines them. Query 1 is bound by its decimal sums.
+Medians of at least five runs on a virtual machine of its own, in milliseconds. The geometric mean was 0.52 of DuckDB's before these changes.
 
-In a later profile of query 10, half of the time was in its last join, mostly gathering and copying the customers' strings into a shared table, part of it under that table's lock. Eager aggregation ([optimizer.md](optimizer.md)) does not
-apply to it. Queries 10 and 18 are the ones that exceed twice DuckDB's time in single runs on a loaded machine.
+| Query | Before | After | DuckDB | Change |
+|---|---|---|---|---|
+| 1 | 163 | 98 to 133 | 199 | Sums of up to 8 groups with one vector mask for each group |
+| 10 | 509 | 122 to 127 | 382 | [Parallel copies](hash-join.md) gave 335; the rest is eager aggregation, whose threshold now halves for each further string key |
+| 18 | 534 | 322 to 336 | 429 | [Unique keys bypass the table](unique-keys.md) |
+
+Query 13 did not improve: 337 ms before, and 328 to 362 after. A third of it is `NOT LIKE` over 15 million comments, and a third the final aggregation of a million unclustered keys.
+A search with the Vector API seemed to save 15%, but allocated for each row until it was compiled, and was not kept.
+
+With the heap in huge pages, the mean of one build fell from 0.38 to 0.33. The collector's heap is shared memory, for which the kernel's default is to use none, so the table's figures are without them.

@@ -1,6 +1,6 @@
 # Aggregations whose keys are nearly unique
 
-Times are medians of at least five runs on a virtual machine with 8 cores (AMD EPYC). The same build varied by about 15% between runs.
+Times are medians of at least five runs on a virtual machine with 8 cores (AMD EPYC). The same build varied by about 15% between runs. Some intermediate figures had the heap in huge pages, which is worth [as much again](tpch.md#on-8-cores).
 
 ## Problem
 
@@ -32,4 +32,4 @@ The first version did that only while the operator was running, and `MemoryCapTe
 | Several percentiles of 60 million rows in few groups | 1,003 | 595 with one shared list, 367 with a partial step | 672 |
 
 **Wrong guess.** I gave every percentile a partial step. With 100,000 unclustered groups, a query went from 855 to 2,174 ms: each value was appended to a list outside the cache twice.
-Passing rows through when lists were short made it 3,012 ms, because the table was judged only at 65,536 groups. It is now judged at 8,192, and one integer key with many values gets no partial step.
+Passing rows through when lists were short made it 3,012 ms, because the table was judged only at 65,536 groups. It is now judged at 8,192, by the usual reduction of 1.3: a minimum of four values a list abandoned skewed keys too, and took 879 against 487 ms. One integer key with many values gets no partial step, and the query takes 769 ms.

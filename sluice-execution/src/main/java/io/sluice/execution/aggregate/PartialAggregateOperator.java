@@ -26,9 +26,6 @@ final class PartialAggregateOperator implements MergingAggregation {
   /** Hashing a row twice costs more than sending it, unless this many rows form one group. */
   private static final double MIN_REDUCTION = 1.3;
 
-  /** The same for groups that each allocate a list. */
-  private static final double MIN_LIST_LENGTH = 4;
-
   private static final int PASSED_ROWS_PER_TRIAL_ROW = 32;
 
   /** A smaller table is not worth emitting when memory is short. */
@@ -219,8 +216,7 @@ final class PartialAggregateOperator implements MergingAggregation {
 
   private boolean reducesInput() {
     return getTable().hasEmptyGroups()
-        || tableRowCount
-            >= (plan.collectsRows ? MIN_LIST_LENGTH : MIN_REDUCTION) * getTable().getGroupCount();
+        || tableRowCount >= MIN_REDUCTION * getTable().getGroupCount();
   }
 
   private OperatorStatus emitGroups() {
