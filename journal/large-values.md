@@ -98,3 +98,9 @@ Single runs of `experiments/large-statements` on virtual machines, with 2 GB for
 The shares miss the promise, and we did not find all causes. Lowering the priority of the collector's workers changed them by under 3 points. Stack samples of long
 foreground runs showed the join's index build, the sort's passes and the growth of a collection's list. We suspect safepoints that wait for copies of large arrays, and for the slowest queries
 the eviction of the light tenant's cache, but verified neither.
+
+## Many calls in one step
+
+A batch is bounded in rows, but its work also grows with the number of calls. Beside eight clients with 300 `count(DISTINCT event_id + n)` calls, a light query's p99 was 81 ms
+on 4 shared cores. A projection now computes at most 65,536 values at once, which also bounds its consumer, and an aggregation advances four DISTINCT inputs in a step.
+Together they gave 17 ms, where the idle p99 was 5 ms. They were not timed apart.

@@ -19,8 +19,12 @@ import java.util.function.UnaryOperator;
  * reads that result, which follows the input columns in the batch that the evaluators see.
  */
 public final class Projection {
+  /** Bounds a step of this operator, and of the one that consumes each computed value. */
+  private static final int MAX_COMPUTED_VALUE_COUNT = 1 << 16;
+
   private final List<CompiledExpression> expressions = new ArrayList<>();
   private final int inputCount;
+  private final int rowLimit;
 
   public Projection(List<Expression> sources) {
     Set<ColumnReference> columns = new HashSet<>();
@@ -38,6 +42,13 @@ public final class Projection {
       }
       expressions.add(ExpressionCompiler.compile(rewritten));
     }
+    rowLimit =
+        Integer.highestOneBit(Math.ceilDiv(MAX_COMPUTED_VALUE_COUNT, Math.max(1, computed.size())));
+  }
+
+  /** Returns the most rows to project at once. */
+  public int getRowLimit() {
+    return rowLimit;
   }
 
   /** Returns a function from an input batch to a reused output batch. */

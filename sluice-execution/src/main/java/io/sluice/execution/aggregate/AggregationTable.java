@@ -14,6 +14,7 @@ import io.sluice.execution.aggregate.grouping.RowFilter;
 import io.sluice.execution.operator.QueryContext;
 import io.sluice.execution.state.StateArena;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,8 @@ abstract sealed class AggregationTable permits CompleteTable, PartialTable {
 
   private static final int MAX_STATE_BYTES = 2 * Long.BYTES;
 
+  private static final int DISTINCT_INPUTS_PER_STEP = 4;
+
   final AggregationPlan plan;
   final StateArena arena;
   final KeyGrouper grouper;
@@ -42,6 +45,7 @@ abstract sealed class AggregationTable permits CompleteTable, PartialTable {
   private int[] groupIds = {};
   private long outputBytes;
   private boolean hasPendingPairs;
+  private int nextDistinctIndex;
 
   AggregationTable(AggregationPlan plan, QueryContext query, StateArena arena) {
     this.plan = plan;
@@ -163,6 +167,22 @@ abstract sealed class AggregationTable permits CompleteTable, PartialTable {
           sliceColumns(batch, stateIndexes[call], plan.specs[call].stateTypes.size()),
           grouper.getGroups());
     }
+  }
+
+  /**
+   * Applies {@code step} to the next few DISTINCT inputs, and returns whether it has returned true
+   * for all of them. The following call then starts again.
+   */
+  final boolean advanceDistinctInputs(IntPredicate step) {
+    int endIndex = Math.min(distinctFilters.length, nextDistinctIndex + DISTINCT_INPUTS_PER_STEP);
+    while (nextDistinctIndex < endIndex && step.test(nextDistinctIndex)) {
+      nextDistinctIndex++;
+    }
+    if (nextDistinctIndex < distinctFilters.length) {
+      return false;
+    }
+    nextDistinctIndex = 0;
+    return true;
   }
 
   /** Returns the rows that pass the FILTER of a DISTINCT input. */

@@ -27,12 +27,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A table that sees all rows of its groups, and so evaluates DISTINCT itself. */
 final class CompleteTable extends AggregationTable {
-  /** The value of {@link #pendingDistinctIndex} between batches. */
-  private static final int NONE = -1;
 
   private final DistinctSet[] distinctSets;
   private final List<ElementLists> holisticLists = new ArrayList<>();
-  private int pendingDistinctIndex = NONE;
+  private boolean hasPendingBatch;
   private FlatVector @Nullable [] resultColumns;
   private int[] pairGroupIds = {};
 
@@ -71,20 +69,14 @@ final class CompleteTable extends AggregationTable {
 
   /** Adds a batch of the plan's input. */
   boolean addBatch(Batch batch) {
-    if (pendingDistinctIndex == NONE) {
+    if (!hasPendingBatch) {
       if (!assignGroups(batch, plan.keyIndexes)) {
         return false;
       }
       addToPlainCalls(batch);
-      pendingDistinctIndex = 0;
     }
-    for (; pendingDistinctIndex < distinctSets.length; pendingDistinctIndex++) {
-      if (!addToDistinctSet(pendingDistinctIndex, batch)) {
-        return false;
-      }
-    }
-    pendingDistinctIndex = NONE;
-    return true;
+    hasPendingBatch = !advanceDistinctInputs(index -> addToDistinctSet(index, batch));
+    return !hasPendingBatch;
   }
 
   @Override
@@ -94,12 +86,7 @@ final class CompleteTable extends AggregationTable {
 
   /** Completes the DISTINCT calls, unless the table is spilled instead. */
   boolean finishInput() {
-    for (DistinctSet distinctSet : distinctSets) {
-      if (!distinctSet.finishInput()) {
-        return false;
-      }
-    }
-    return true;
+    return advanceDistinctInputs(index -> distinctSets[index].finishInput());
   }
 
   /** Adds pairs of keys and values of a DISTINCT input, which the caller has deduplicated. */

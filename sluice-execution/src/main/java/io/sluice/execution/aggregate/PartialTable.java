@@ -144,14 +144,14 @@ final class PartialTable extends AggregationTable {
 
   /** Returns the next states from {@code startGroup} on, or null after preparatory work. */
   @Nullable Batch readStates(int startGroup) {
+    if (!advanceDistinctInputs(index -> logs[index].sortValues())) {
+      return null;
+    }
     int count = limitGroupCount(startGroup);
     for (CodeBitmaps bitmap : bitmaps) {
       count = bitmap.limitGroupCount(startGroup, count);
     }
     for (ValueLog log : logs) {
-      if (!log.sortValues()) {
-        return null;
-      }
       count = log.limitGroupCount(startGroup, count);
     }
     return writeStates(startGroup, count, readKeys(startGroup, count, plan.partialColumnCount));

@@ -54,7 +54,9 @@ final class ProjectOperator implements Operator {
     if (!slicer.hasRows()) {
       slicer.startBatch(input);
     }
-    Batch slice = slicer.peekSlice(evaluation.getRowLimit());
+    Batch slice =
+        slicer.peekSlice(
+            Math.min(evaluation.getRowLimit(), projections.get(nextIndex).getRowLimit()));
     evaluation.startStep(slice.getRowCount());
     try {
       output = projectors.get(nextIndex).apply(slice);
