@@ -54,6 +54,23 @@ Inside the operators' shares, 3 to 6% are the interrupts by which network thread
 The merge needs no wait: an instance that ends early deposits its table, and the last one takes it. That replaced the wait in the sink by which unique keys had been detected.
 Tables above 32,768 groups are not merged, because one thread would then merge and emit what all had emitted in parallel.
 
+## Messages
+
+After those changes, the network threads and the wake-ups that they cause took 29% of a forced query, and up to 13% of the cores were idle. Each option below was switched in running processes:
+three runs of 9 s on each of three hosts. Single runs vary by 10%, so differences under 4% mean nothing.
+
+| Option | Queries/s | Kept |
+|---|---|---|
+| None | 1,261 | |
+| Under a backlog, the start message of a worker without splits waits for the next message | 1,326, with 15% fewer context switches | Yes |
+| The same, and small frames wait up to 1 ms | 1,277; the timers cost what the shared packets save | No |
+| An allowance of 2 MB instead of 256 KB, so that streams of up to 512 KB need no grant | 1,351 | Yes, for as many peers as 1/128 of the pool covers |
+| Exchange threads at nice 1 instead of 10 | 1,323; the median latency halves, and 3% are idle instead of 7% | No: heavy shuffles would preempt light queries ([isolation.md](isolation.md)) |
+| A worker's load counts only its own rows | 1,301 | No |
+
+A small query passes an exchange thread four times, and on saturated cores each waits for a timer tick. A second link for streams of one frame, served by the control threads,
+would gain what nice 1 does without its price. It would double the links, and was not built.
+
 ## Shards or replicas for a hot tenant
 
 Plans on [shards](../docs/placement.md) keep joins, groups, windows and DISTINCT on the shard key within each worker, through exchanges that stay on the node.
@@ -74,6 +91,7 @@ Forced partitions on shards keep only joins and the DISTINCT values of the key l
 
 - **Fewer network threads on the coordinator.** With 8, 1 and 2 threads it took 0.21, 0.17 to 0.21 and 0.18 to 0.22 ms a query, and throughput was equal within the noise.
 - **Writing to a socket from the compute thread** would save a wake-up for each message, about 2%. It would bypass Netty's TLS and race with its closing of the descriptor.
+- **Building a partitioned join's table from the narrower input**, and **bypassing the final table from 1,024 groups** instead of 8,192: `company_value` and `session_depth` took 0 to 4% longer.
 - **Codes between nodes.** A receiver needs values to sort and to evaluate expressions, and each worker has its own dictionaries. Counts and unique groups remove most of what codes would have saved.
 - **One plan for all topologies.** There is one planner, whose only parameter is the topology. It now runs for up to seven of them, and equal plans are kept once. Planning each on first use would be cheaper
   for statements that never repeat, but would move planning from its budgeted threads to the network threads.

@@ -281,7 +281,7 @@ public final class ClusterNode implements AutoCloseable {
     return new WorkerRuntime(
         scheduler,
         ioExecutor,
-        new ExchangeService(new StreamService(transport, timer), pool, config.threadCount()),
+        new ExchangeService(new StreamService(transport, timer, pool), pool, config.threadCount()),
         new SpillSpace(spillStorage, ioExecutor, config.spillLimitBytes()),
         storage.getSegmentCache(),
         new StateCache(pool, StateCache.DEFAULT_MIN_SPAN_ROW_COUNT));

@@ -213,7 +213,10 @@ public final class SimulatedCluster {
         host.getScheduler(),
         ioExecutor,
         new ExchangeService(
-            new StreamService(host.getTransport(), host), pool, threadCount, exchangeBufferBytes),
+            new StreamService(host.getTransport(), host, pool),
+            pool,
+            threadCount,
+            exchangeBufferBytes),
         new SpillSpace(host.getDisk(), ioExecutor, 1L << 30),
         new Storage(StorageConfig.forDirectory("simulated"), pool, simulation, ioExecutor, host)
             .getSegmentCache(),

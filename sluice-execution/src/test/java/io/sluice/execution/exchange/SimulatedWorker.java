@@ -25,7 +25,7 @@ record SimulatedWorker(
     for (int index = 0; index < workerCount; index++) {
       SimulatedNode node = simulation.startNode(new NodeAddress("worker", index), threadCount);
       MemoryPool pool = new MemoryPool(memoryBytes);
-      StreamService streams = new StreamService(node.getTransport(), node);
+      StreamService streams = new StreamService(node.getTransport(), node, pool);
       workers.add(
           new SimulatedWorker(
               node,

@@ -19,6 +19,8 @@ record FlowMessage(Kind kind, StreamId streamId, long offset) implements StreamM
     CLOSE,
     /** To a node: as many bytes as the offset return to its allowance. The stream is irrelevant. */
     ALLOWANCE,
+    /** To a node: its allowance is now as many bytes as the offset. The stream is irrelevant. */
+    EXTENSION,
     /** To a sender: the receiver has verified the stream. No result waits for this. */
     VERIFIED
   }

@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * wait for credit or for the socket. Thread-safe.
  */
 public final class FrameSender extends Endpoint implements AutoCloseable {
-  /** The most that one stream sends on its peer's allowance. */
-  private static final int MAX_INITIAL_BYTES = PeerAllowances.ALLOWANCE_BYTES / 4;
 
   /** Created when the stream is first used, and dropped when its receiver closes it. */
   private static final class Stream {
@@ -152,10 +150,12 @@ public final class FrameSender extends Endpoint implements AutoCloseable {
   }
 
   private boolean tryUseAllowance(int receiverIndex, Stream stream, int byteCount) {
-    int limitBytes = Math.min(MAX_INITIAL_BYTES, end.bufferBytes().getAsInt() / streams.length);
+    int limitBytes = end.bufferBytes().getAsInt() / streams.length;
     if (stream.queuedOffset > 0
         || stream.initialBytes + byteCount > limitBytes
-        || !service.getAllowances().tryAcquire(end.peers().get(receiverIndex), byteCount)) {
+        || !service
+            .getAllowances()
+            .tryAcquire(end.peers().get(receiverIndex), byteCount, stream.initialBytes)) {
       return false;
     }
     stream.initialBytes += byteCount;

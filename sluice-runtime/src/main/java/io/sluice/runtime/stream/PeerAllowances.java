@@ -10,15 +10,21 @@ import java.util.Map;
 /**
  * The bytes that each peer may send without a grant, which bound the data that arrives before its
  * receiver opens. Progress never depends on them. Thread-safe.
+ *
+ * <p>While its budget lasts, a node extends the allowance of each peer that has used some of it,
+ * which spares medium exchanges their round trips for credit.
  */
 final class PeerAllowances {
-  static final int ALLOWANCE_BYTES = 256 << 10;
+  private static final int BASE_BYTES = 256 << 10;
+  private static final int EXTENDED_BYTES = 2 << 20;
 
-  /** Used allowance returns in amounts of at least this size, to save messages. */
-  private static final int RETURN_BYTES = ALLOWANCE_BYTES / 4;
+  /** A stream uses at most one such part of an allowance, and no less returns in one message. */
+  private static final int PART_COUNT = 4;
 
   private static final class Balance {
+    long sendLimitBytes = BASE_BYTES;
     long sentBytes;
+    long receiveLimitBytes = BASE_BYTES;
     long owedBytes;
   }
 
@@ -27,18 +33,29 @@ final class PeerAllowances {
   @GuardedBy("this")
   private final Map<NodeAddress, Balance> balances = new HashMap<>();
 
-  PeerAllowances(Transport transport) {
+  @GuardedBy("this")
+  private long freeExtensionCount;
+
+  PeerAllowances(Transport transport, long budgetBytes) {
     this.transport = transport;
+    this.freeExtensionCount = budgetBytes / EXTENDED_BYTES;
   }
 
-  /** Takes {@code bytes} of the allowance for sending to {@code peer}. */
-  synchronized boolean tryAcquire(NodeAddress peer, int bytes) {
+  /**
+   * Takes {@code bytes} for a stream to {@code peer} that has already taken {@code streamBytes}.
+   */
+  synchronized boolean tryAcquire(NodeAddress peer, int bytes, long streamBytes) {
     Balance balance = getBalance(peer);
-    if (balance.sentBytes + bytes > ALLOWANCE_BYTES) {
+    if (balance.sentBytes + bytes > balance.sendLimitBytes
+        || streamBytes + bytes > balance.sendLimitBytes / PART_COUNT) {
       return false;
     }
     balance.sentBytes += bytes;
     return true;
+  }
+
+  synchronized void handleExtension(NodeAddress peer, long limitBytes) {
+    getBalance(peer).sendLimitBytes = limitBytes;
   }
 
   synchronized void handleReturn(NodeAddress peer, long bytes) {
@@ -52,22 +69,35 @@ final class PeerAllowances {
       return;
     }
     long returnedBytes;
+    boolean isExtended;
     synchronized (this) {
       Balance balance = getBalance(peer);
       balance.owedBytes += data.frame().length();
-      if (balance.owedBytes < RETURN_BYTES) {
+      if (balance.owedBytes < balance.receiveLimitBytes / PART_COUNT) {
         return;
       }
       returnedBytes = balance.owedBytes;
       balance.owedBytes = 0;
+      isExtended = balance.receiveLimitBytes == BASE_BYTES && freeExtensionCount > 0;
+      if (isExtended) {
+        balance.receiveLimitBytes = EXTENDED_BYTES;
+        freeExtensionCount--;
+      }
+    }
+    if (isExtended) {
+      transport.send(
+          peer, new FlowMessage(FlowMessage.Kind.EXTENSION, data.streamId(), EXTENDED_BYTES));
     }
     transport.send(
         peer, new FlowMessage(FlowMessage.Kind.ALLOWANCE, data.streamId(), returnedBytes));
   }
 
-  /** Restores the full allowance, because frames or returns may have been lost. */
+  /** Restores the base allowance, because frames or returns may have been lost. */
   synchronized void resetPeer(NodeAddress peer) {
-    balances.remove(peer);
+    if (balances.remove(peer) instanceof Balance balance
+        && balance.receiveLimitBytes == EXTENDED_BYTES) {
+      freeExtensionCount++;
+    }
   }
 
   @GuardedBy("this")

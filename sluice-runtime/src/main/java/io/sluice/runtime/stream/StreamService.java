@@ -1,6 +1,7 @@
 package io.sluice.runtime.stream;
 
 import io.sluice.runtime.io.Timer;
+import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +19,8 @@ public final class StreamService {
   /** Early messages wait at least this long, which exceeds the time to detect a failed node. */
   private static final long RETENTION_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  private static final int ALLOWANCE_POOL_DIVISOR = 128;
+
   private final Transport transport;
   private final Timer timer;
   private final PeerAllowances allowances;
@@ -26,10 +29,11 @@ public final class StreamService {
   private final AtomicBoolean expiryScheduled = new AtomicBoolean();
 
   /** Creates the service and registers it with {@code transport}. */
-  public StreamService(Transport transport, Timer timer) {
+  public StreamService(Transport transport, Timer timer, MemoryPool pool) {
     this.transport = transport;
     this.timer = timer;
-    this.allowances = new PeerAllowances(transport);
+    this.allowances =
+        new PeerAllowances(transport, pool.getCapacityBytes() / ALLOWANCE_POOL_DIVISOR);
     transport.registerHandler(DataMessage.TYPE, this::handleData);
     transport.registerHandler(FlowMessage.TYPE, this::handleFlow);
     transport.addLinkListener(this::handleLinkFailure);
@@ -98,6 +102,7 @@ public final class StreamService {
           scheduleExpiry();
         }
       }
+      case EXTENSION -> allowances.handleExtension(sender, message.offset());
       case ALLOWANCE -> allowances.handleReturn(sender, message.offset());
     }
   }

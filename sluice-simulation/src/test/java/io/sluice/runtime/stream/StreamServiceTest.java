@@ -23,11 +23,13 @@ class StreamServiceTest {
   private static final NodeAddress RECEIVER = new NodeAddress("receiver", 1);
 
   private final Simulation simulation = new Simulation(1);
+  private final MemoryPool pool = new MemoryPool(1L << 30);
   private final StreamService senderService = startService(SENDER);
   private final StreamService receiverService = startService(RECEIVER);
-  private final MemoryPool pool = new MemoryPool(1L << 30);
+
   private final List<QueryException> failures = new ArrayList<>();
   private final List<Frame> receivedFrames = new ArrayList<>();
+  private int bufferBytes = BUFFER_BYTES;
   private boolean ended;
 
   @Test
@@ -42,6 +44,22 @@ class StreamServiceTest {
     assertThat(sender.isComplete()).isTrue();
     assertThat(simulation.getNetwork().getMessageCount()).isEqualTo(2);
     assertNoLeak(sender, receiver);
+  }
+
+  @Test
+  void mediumStreamNeedsNoGrantOnceItsPeerHasUsedItsAllowance() {
+    bufferBytes = 1 << 20;
+    List<Long> messageCounts = new ArrayList<>();
+    for (int byteCount : List.of(200_000, 64 << 10, 200_000)) {
+      long previousCount = simulation.getNetwork().getMessageCount();
+      openReceiver(messageCounts.size());
+      openSender(messageCounts.size()).sendFrame(0, createFrame(byteCount, 0), true);
+      simulation.runFor(SETTLE_TIME);
+      messageCounts.add(simulation.getNetwork().getMessageCount() - previousCount);
+    }
+
+    assertThat(receivedFrames).hasSize(3);
+    assertThat(messageCounts).containsExactly(4L, 4L, 2L);
   }
 
   @Test
@@ -140,7 +158,7 @@ class StreamServiceTest {
 
   private StreamService startService(NodeAddress address) {
     SimulatedNode node = simulation.startNode(address, 1);
-    return new StreamService(node.getTransport(), node);
+    return new StreamService(node.getTransport(), node, pool);
   }
 
   private FrameSender openSender(long attemptId) {
@@ -158,7 +176,7 @@ class StreamServiceTest {
 
   private ChannelEnd createEnd(long attemptId, NodeAddress peer) {
     return ChannelEnd.createSingle(
-        new ChannelId(attemptId, 0), peer, pool.createQueryMemory(), BUFFER_BYTES, failures::add);
+        new ChannelId(attemptId, 0), peer, pool.createQueryMemory(), bufferBytes, failures::add);
   }
 
   private static Frame createFrame(int byteCount, long checksum) {
