@@ -77,7 +77,7 @@ single runs, idle p99 1.5 to 2.8 ms. Each column includes those before it.
 
 The `IN` list of eight hashes had been error 54000, because a row could not yield while it filled a dictionary's table of results. It can now.
 
-Beside 300 `count(DISTINCT ...)` calls the collector still stalls, and p99 is about 100 ms. One batch updates all 300 sets in one step.
+Beside 300 `count(DISTINCT ...)` calls the collector still stalled, and p99 was about 100 ms. One batch updated all 300 sets [in one step](#many-calls-in-one-step).
 
 ## All cases on real processes
 
