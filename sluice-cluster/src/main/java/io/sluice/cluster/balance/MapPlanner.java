@@ -41,7 +41,9 @@ record MapPlanner(PlacementMap previous, List<Long> workerHashes) {
                 .mapToObj(index -> createRequest(units.get(index), otherOwners.applyAsInt(index)))
                 .toList(),
             workerHashes);
-    if (!workerHashes.equals(previous.getWorkerHashes()) || assigner.hasExcess(maxExcess)) {
+    if (workerHashes.equals(previous.getWorkerHashes())) {
+      assigner.reduceExcess(maxExcess);
+    } else {
       assigner.balanceWorkers();
     }
     return assigner;

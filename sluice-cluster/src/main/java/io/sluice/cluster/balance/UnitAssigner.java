@@ -75,11 +75,23 @@ final class UnitAssigner {
     return owners[unit];
   }
 
-  /** Returns whether a worker exceeds the mean by more than {@code excess} in either component. */
-  boolean hasExcess(Weight excess) {
-    return Arrays.stream(totals)
-        .map(total -> total.subtractWeight(mean))
-        .anyMatch(actual -> actual.bytes() > excess.bytes() || actual.load() > excess.load());
+  /**
+   * Moves units only from or to the workers that exceed the mean by more than {@code maxExcess}. A
+   * unit that cannot be divided may keep one worker there, which must not make the others exchange
+   * units whenever their measured loads vary.
+   */
+  void reduceExcess(Weight maxExcess) {
+    for (int worker : listUnevenWorkers()) {
+      boolean shouldMove = hasExcess(worker, maxExcess);
+      while (shouldMove) {
+        shouldMove = tryMoveUnit(worker) && hasExcess(worker, maxExcess.divideBy(4));
+      }
+    }
+  }
+
+  private boolean hasExcess(int worker, Weight maxExcess) {
+    Weight excess = totals[worker].subtractWeight(mean);
+    return excess.bytes() > maxExcess.bytes() || excess.load() > maxExcess.load();
   }
 
   void balanceWorkers() {

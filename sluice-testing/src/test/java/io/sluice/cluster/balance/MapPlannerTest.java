@@ -1,5 +1,6 @@
 package io.sluice.cluster.balance;
 
+import io.sluice.cluster.protocol.PlacementUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.protocol.PlacementMap;
@@ -16,9 +17,11 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,6 +81,30 @@ class MapPlannerTest {
     assertThat(countShards(idle, tenant)).isZero();
     assertThat(countShards(busy, tenant)).isEqualTo(3);
     assertThat(countShards(planMap(busy, 0, 16), tenant)).isEqualTo(3);
+  }
+
+  @Test
+  void keepsOwnersWhileAnIndivisibleUnitExceedsTheMeanAndLoadsVary() {
+    List<Long> hashes = LongStream.range(0, 8).boxed().toList();
+    Random random = new Random(1);
+    PlacementMap previous = PlacementMap.EMPTY;
+    for (int version = 1; version <= 10; version++) {
+      units =
+          IntStream.range(0, TenantBuckets.COUNT)
+              .mapToObj(bucket ->
+                  new BucketDivider.WeightedUnit(
+                      new PlacementUnit(bucket, null, true, 0),
+                      bucket == 0
+                          ? new Weight(2, 2)
+                          : new Weight(6, random.nextDouble(2, 10)).divideBy(TenantBuckets.COUNT),
+                      1))
+              .toList();
+      List<PlacementMap.Entry> entries = new MapPlanner(previous, hashes).assignOwners(units, true);
+      if (version > 1) {
+        assertThat(entries).isEqualTo(previous.getEntries());
+      }
+      previous = new PlacementMap(version, false, hashes, entries, ShardKeys.NONE);
+    }
   }
 
   @Test
