@@ -46,7 +46,7 @@ final class DecodingFilter implements RowFilter {
     int rowCount = values.getRowCount();
     int[] matches = selection.getScratch();
     int nullOutcome = constraint.getComparison() == Comparison.IS_NULL ? 1 : 0;
-    if (constraint.getOperands().getRowCount() == 0) {
+    if (nullOutcome == 1 || constraint.getComparison() == Comparison.IS_NOT_NULL) {
       Arrays.fill(
           matches, 0, rowCount, constraint.getComparison() == Comparison.IS_NOT_NULL ? 1 : 0);
     } else if (operandKeys != null && findKeys(values) instanceof long[] keys) {

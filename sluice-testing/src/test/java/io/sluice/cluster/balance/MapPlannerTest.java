@@ -1,9 +1,9 @@
 package io.sluice.cluster.balance;
 
-import io.sluice.cluster.protocol.PlacementUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.cluster.protocol.PlacementMap;
+import io.sluice.cluster.protocol.PlacementUnit;
 import io.sluice.columnar.Value;
 import io.sluice.columnar.VectorHasher;
 import io.sluice.storage.catalog.TenantSizes;
