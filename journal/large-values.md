@@ -99,6 +99,12 @@ The shares miss the promise, and we did not find all causes. Lowering the priori
 foreground runs showed the join's index build, the sort's passes and the growth of a collection's list. We suspect safepoints that wait for copies of large arrays, and for the slowest queries
 the eviction of the light tenant's cache, but verified neither.
 
+The join's steps turned out to be bounded. Of 556,000 build steps of the two-column `NOT IN`, with four clients on three threads, none took over 3.1 ms of CPU time, and 99.9% of the steps over rows under 0.25 ms.
+The 54 that lasted over 4 ms were off the CPU for the rest. The sort's passes handle 4,096 rows a step, and were not timed. A collection's list still doubles in one step, but is now copied in pieces of 1 MB so that
+a safepoint can intervene; the effect on other queries was not measured.
+
+With cheaper copies of single integers, `array_agg` of 20 million rows takes 4.1 to 6.9 s on a node of 2 GB, which is 17 to 29 times as long as 2 million. With 6 GB it takes 0.5 to 2.4 s, so the excess is the spill and its external sort.
+
 ## Many calls in one step
 
 A batch is bounded in rows, but its work also grows with the number of calls. Beside eight clients with 300 `count(DISTINCT event_id + n)` calls, a light query's p99 was 81 ms

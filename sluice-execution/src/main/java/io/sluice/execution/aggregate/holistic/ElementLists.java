@@ -4,7 +4,6 @@ import io.sluice.execution.state.PagedLongs;
 import io.sluice.execution.state.PagedObjects;
 import io.sluice.execution.state.StateArena;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -96,7 +95,13 @@ public final class ElementLists {
       lengths.setLong(group, 0);
       return growList(group, null, addedCount);
     }
-    long[] grown = list == null ? new long[capacity] : Arrays.copyOf(list, capacity);
+    long[] grown = new long[capacity];
+    // A safepoint, and so every other thread, would wait for one copy of a large list.
+    for (int start = 0; list != null && start < length; ) {
+      int count = Math.min(length - start, LARGE_LENGTH);
+      System.arraycopy(list, start, grown, start, count);
+      start += count;
+    }
     arena.reserveBytes(list == null ? ARRAY_HEADER_BYTES : (long) -Long.BYTES * list.length);
     lists.setElement(group, grown);
     return grown;

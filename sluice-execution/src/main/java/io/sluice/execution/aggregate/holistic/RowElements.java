@@ -5,6 +5,7 @@ import io.sluice.columnar.BatchBuilder;
 import io.sluice.columnar.ColumnVector;
 import io.sluice.columnar.DataType;
 import io.sluice.columnar.FlatVector;
+import io.sluice.columnar.Int64Vector;
 import io.sluice.columnar.order.ValueOrder;
 import io.sluice.execution.sort.SortOrder;
 import io.sluice.execution.state.StateArena;
@@ -86,7 +87,13 @@ public final class RowElements implements ElementStore {
 
   @Override
   public void appendValue(long element, int column, FlatVector target) {
-    target.appendRow(getChunk(element).getColumn(column), (int) element);
+    ColumnVector source = getChunk(element).getColumn(column);
+    int row = (int) element;
+    if (source instanceof Int64Vector longs && !longs.isNull(row)) {
+      ((Int64Vector) target).appendLong(longs.getLong(row));
+    } else {
+      target.appendRow(source, row);
+    }
   }
 
   @Override
