@@ -275,6 +275,9 @@ public final class ClusterNode implements AutoCloseable {
   private WorkerRuntime startWorkerRuntime(Storage storage, Timer timer) throws IOException {
     ThreadPoolScheduler scheduler = new ThreadPoolScheduler(config.threadCount());
     closeActions.push(scheduler::close);
+    storage
+        .getSegmentCache()
+        .setQueryLoadProbe(() -> 2 * scheduler.countIdleThreads() < config.threadCount());
     DiskTemporaryStorage spillStorage =
         new DiskTemporaryStorage(config.stateDirectory().resolve("spill"));
     spillStorage.deleteAbandonedFiles();

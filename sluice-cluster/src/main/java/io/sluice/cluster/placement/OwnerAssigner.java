@@ -21,7 +21,8 @@ final class OwnerAssigner {
   /**
    * Chooses an owner for each unit that the query reads of the tables with a shard key. A unit
    * leaves its warm first owner only for a worker without another unit of the query: two shards
-   * have two dictionaries, so their keys would be hashed. A unit without replicas moves anyway, since it does only under overload.
+   * have two dictionaries, so their keys would be hashed. A unit without replicas moves anyway,
+   * since it does only under overload.
    *
    * @param ownerChooser returns the preferred worker for a placement key and the query's rows of it
    */
@@ -39,7 +40,8 @@ final class OwnerAssigner {
     if (query.tenant() != null) {
       rowCounts.forEach((key, rowCount) -> {
         Member preferred = ownerChooser.apply(key, rowCount);
-        if (!ownersByKey.containsValue(preferred) || !ring.findOwners(key).isReplicable()
+        if (!ownersByKey.containsValue(preferred)
+            || !ring.findOwners(key).isReplicable()
             || Objects.requireNonNull(ownersByKey.get(key)).isColderThan(preferred)) {
           ownersByKey.put(key, preferred);
         }

@@ -111,7 +111,7 @@ public final class ThreadPoolScheduler extends AbstractScheduler implements Auto
   }
 
   @Override
-  int countIdleThreads() {
+  public int countIdleThreads() {
     synchronized (runQueue) {
       return idleForegroundThreads.size();
     }

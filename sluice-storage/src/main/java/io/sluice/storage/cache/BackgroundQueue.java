@@ -3,6 +3,7 @@ package io.sluice.storage.cache;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.io.Clock;
 import io.sluice.runtime.io.IoExecutor;
 import io.sluice.runtime.io.Timer;
 import java.time.Duration;
@@ -39,6 +40,11 @@ final class BackgroundQueue {
 
   /** A burst of cold scans ends when none has started for this long. */
   private static final Duration BURST_TIMEOUT = Duration.ofSeconds(2);
+
+  /**
+   * While queries take the threads, a standby step is followed by this many pauses of its duration.
+   */
+  private static final int MAX_BUSY_PAUSE_COUNT = 4;
 
   /** The kinds of steps, from the most urgent. */
   enum LoadPriority {
@@ -81,7 +87,9 @@ final class BackgroundQueue {
   private final BooleanSupplier hasAmpleMemory;
   private volatile Executor arrivalExecutor;
   private volatile Executor writeExecutor;
+  private volatile BooleanSupplier isBusyWithQueries = () -> false;
   private final Timer timer;
+  private final Clock clock;
 
   @GuardedBy("this")
   private final Map<LoadPriority, Lane> lanes = new EnumMap<>(LoadPriority.class);
@@ -108,11 +116,11 @@ final class BackgroundQueue {
   /**
    * Creates a queue whose writes yield to the loads of owned tenants while {@code hasAmpleMemory}.
    */
-  BackgroundQueue(IoExecutor ioExecutor, Timer timer, BooleanSupplier hasAmpleMemory) {
+  BackgroundQueue(IoExecutor ioExecutor, Timer timer, Clock clock, BooleanSupplier hasAmpleMemory) {
     this.hasAmpleMemory = hasAmpleMemory;
     this.ioExecutor = ioExecutor;
     this.timer = timer;
-
+    this.clock = clock;
     this.arrivalExecutor = action -> ioExecutor.execute(null, action);
     this.writeExecutor = arrivalExecutor;
   }
@@ -123,6 +131,10 @@ final class BackgroundQueue {
 
   int getArrivalThreadCount() {
     return Math.max(MIN_ARRIVAL_LIMIT, getHalfThreadCount()) + getHalfThreadCount();
+  }
+
+  void setQueryLoadProbe(BooleanSupplier probe) {
+    isBusyWithQueries = probe;
   }
 
   void setArrivalExecutor(Executor executor) {
@@ -264,7 +276,7 @@ final class BackgroundQueue {
   }
 
   private void runStep(Step step) {
-
+    long startNanos = clock.getNanos();
     CompletableFuture<Void> successors = DONE;
     try {
       successors = step.action().runStep();
@@ -275,12 +287,29 @@ final class BackgroundQueue {
         LOGGER.warn("background load failed: {}", failure.getMessage());
       }
     } finally {
-
+      if (step.priority().isStandby()) {
+        pauseStandbyWhileBusy(
+            Duration.ofNanos(clock.getNanos() - startNanos), MAX_BUSY_PAUSE_COUNT);
+      }
       synchronized (this) {
         getLane(step.priority()).runningCount--;
       }
       var _ = successors.whenComplete((_, _) -> step.end().complete(null));
       startSteps();
+    }
+  }
+
+  private void pauseStandbyWhileBusy(Duration interval, int maxCount) {
+    if (maxCount > 0 && isBusyWithQueries.getAsBoolean()) {
+      synchronized (this) {
+        pauseCount++;
+      }
+      timer.scheduleAction(
+          interval.toNanos(),
+          () -> {
+            pauseStandbyWhileBusy(interval, maxCount - 1);
+            endPause();
+          });
     }
   }
 

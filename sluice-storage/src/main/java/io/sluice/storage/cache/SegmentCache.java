@@ -24,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -80,7 +81,7 @@ public final class SegmentCache {
 
     this.steps =
         new BackgroundQueue(
-            ioExecutor, timer, () -> queue.getUsedShare(0) < DEFERRED_WRITE_MEMORY_LIMIT);
+            ioExecutor, timer, clock, () -> queue.getUsedShare(0) < DEFERRED_WRITE_MEMORY_LIMIT);
     this.loader = new SegmentLoader(queue, extractServer, steps, this::hasDictionary);
     this.warmUp = new WarmUp(steps, clock);
     this.preloader = new Preloader(this, loader, steps, ownership);
@@ -109,6 +110,11 @@ public final class SegmentCache {
    */
   public void setWriteExecutor(Executor executor) {
     steps.setWriteExecutor(executor);
+  }
+
+  /** Slows the loads of standby rows while {@code isBusy} returns true. */
+  public void setQueryLoadProbe(BooleanSupplier isBusy) {
+    steps.setQueryLoadProbe(isBusy);
   }
 
   public SegmentLoader getLoader() {
