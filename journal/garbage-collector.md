@@ -81,4 +81,14 @@ So "no measurable throughput" above was wrong: ZGC had cost 10% against G1, and 
 After each phase of a collection, the first call of every compiled method takes a slow path that patches its barriers. A query enters hundreds, so the first few after a collection are 1 to 2 ms late. That is now the largest cause inside the engine (isolation.md).
 Only fewer collections would help. Four heavy clients allocate 1.3 GB a second on 4 cores, with no site above 15%.
 
-Trimming the native heap held the allocator's lock for up to 20 ms. Nodes from 8 GB have room for that memory, and no longer trim.
+Trimming the native heap held the allocator's lock for up to 20 ms, which delayed up to 0.14% of the requests on four workers. Nodes from 3 GB have room for that memory, and trim every 30 s instead of every 5.
+
+## A full heap
+
+With 200 million rows, 4 threads and 2 GB, the cache evicts all the time and 500 MB of the heap are free. ZGC then collects five times a second, takes a sixth of the CPU time, and stalls 400 to 4,300 allocations a minute. Queries a second in the last 20 s of single runs of 65 s:
+
+| Default | `ZTenuringThreshold=1` | `=6` | `ZFragmentationLimit=15`, `ZYoungCompactionLimit=40` | `ConcGCThreads=2` |
+|---|---|---|---|---|
+| 759 | 911 | 662 | 820 | 859 |
+
+The default's own intervals ranged from 616 to 985, and no option removed the stalls, so none was adopted. ZGC needs about 256 MB of free heap for each busy thread, which is a cap of 1 GB for each. A cache that shrinks while collections follow each other is untried.

@@ -33,7 +33,7 @@ public final class JvmOptions {
    * From this heap size on, the resident bound has room for the compiler's freed memory. Returning
    * it to the kernel blocks other threads for up to 20 ms.
    */
-  private static final long UNTRIMMED_HEAP_BYTES = 8 * ByteSize.GIBIBYTE;
+  private static final long RARELY_TRIMMED_HEAP_BYTES = 3 * ByteSize.GIBIBYTE;
 
   /** The system property in which {@code bin/sluice} names the directory that holds lib/. */
   static final String BUILD_PROPERTY = "sluice.build";
@@ -79,9 +79,7 @@ public final class JvmOptions {
             && layout.heapBytes() >= CONCURRENT_COLLECTOR_HEAP_BYTES;
     if (usesZgc) {
       Collections.addAll(options, "-XX:+UseZGC", "-Xms256m", "-XX:-ZUncommit");
-      if (layout.heapBytes() < UNTRIMMED_HEAP_BYTES) {
-        options.add("-XX:TrimNativeHeapInterval=5000");
-      }
+      options.add("-XX:TrimNativeHeapInterval=" + (layout.heapBytes() < RARELY_TRIMMED_HEAP_BYTES ? 5_000 : 30_000));
     } else {
       // The cache holds compressed pointers, which ZGC does not use.
       options.addAll(AotCache.listJvmOptions());
