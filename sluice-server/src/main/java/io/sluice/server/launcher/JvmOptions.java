@@ -79,7 +79,9 @@ public final class JvmOptions {
             && layout.heapBytes() >= CONCURRENT_COLLECTOR_HEAP_BYTES;
     if (usesZgc) {
       Collections.addAll(options, "-XX:+UseZGC", "-Xms256m", "-XX:-ZUncommit");
-      options.add("-XX:TrimNativeHeapInterval=" + (layout.heapBytes() < RARELY_TRIMMED_HEAP_BYTES ? 5_000 : 30_000));
+      options.add(
+          "-XX:TrimNativeHeapInterval="
+              + (layout.heapBytes() < RARELY_TRIMMED_HEAP_BYTES ? 5_000 : 30_000));
     } else {
       // The cache holds compressed pointers, which ZGC does not use.
       options.addAll(AotCache.listJvmOptions());
