@@ -39,6 +39,7 @@ Decompression takes about 100 of the 331 ns, and the [roofline](cold-loads.md#co
 | Strings of 8 to 32 bytes are hashed and compared as four words | `page_path` from 186 to 162 ns, together with the previous row. Nothing on longer strings. |
 | The sort by time makes two passes over the leading bits instead of up to eight | Not measured by itself. |
 | Scattered values are interned while they are staged | Cache misses on strings from 13% to 7% of the loads of `billing`. I first applied it to all groups of several sorted files too, where it only cost 7%. |
+| A dictionary keeps its hash table while the small groups of unsorted files load | Adoption from 26% to 17% of the loads of 5,000 files. The first minute did not change beyond the noise. |
 | Idle threads stage ranges of row groups and encode ranges of segments | 15 million rows in arrival order, in 14 successive loads: from 7.2 to 8.6 s on one thread to 5.2 to 5.9 s on four. In another series, on a busier machine, it gained nothing. |
 
 ## Data of three times the memory, on an empty disk
@@ -63,6 +64,17 @@ Contended scans now load the neighbors too as long as the disk has room. 200 mil
 **`billing` misses the aim.** Its rows take 110 bytes in the cache, three times the dashboard's, and arrive in random order of time. Its loads need 115 s of CPU time, and the first 20 s have 80.
 Decoding takes 34% of that, much of it for a JSON column that is read four times, once whole and once for each derived path. Interning takes 26% and gathering unique strings 11%.
 Deriving the paths from the cached column would save about a tenth. I did not try streams again: a load of a file's column costs about three scans of it, so 250 queries cost as much either way, and the compilers take a third of the time.
+
+## With a disk cache
+
+| Build | Series |
+|---|---|
+| Before the changes to the JVM's options | 17, 228, 613, 919, 1,256, 1,805, 2,071 |
+| After, two runs | 87, 1,116, 2,545, 4,594, 5,628, 5,672 and 160, 1,319, 3,259, 6,106, 5,623, 6,199 |
+| Six compiler threads instead of three, two runs | 56, 818, 2,504, 4,405, 5,292, 6,588 and 115, 1,532, 3,230, 5,502, 5,695, 6,021 |
+
+80% of full speed comes between 15 and 20 s, where the aim is 15 s. Of the 60 s of CPU time until then, the compilers take about 14, reading the log 7 and backing the heap 6, and the queries run partly uncompiled.
+A node that remembered its hot columns could read the log before its first query. That is not built.
 
 ## What failed
 

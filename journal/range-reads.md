@@ -40,6 +40,20 @@ The same build without reuse had served 1,650 with G1 earlier, so the gain is be
 
 Codes of fewer bits. From the columns' ranges, they would make the dashboard's events about a quarter smaller, and most of that is in columns of one byte that few queries read. That is a fifth to a half fewer bytes for misses that now take 14% of the CPU time, at a cost in every cached scan. This is an estimate.
 
+## What did not help with ZGC
+
+Identical runs differed by 15% within ten minutes, and none of these exceeded that.
+
+| Variant | Queries a second | Read for each query |
+|---|---|---|
+| The cache fills 85% to 90% of the pool, two runs | 1,540, 1,320 | 0.58 MB |
+| 70% to 74% | 1,590 | 0.83 MB |
+| 90% to 94% | 1,630 | 0.53 MB |
+| A fixed cost of a miss of 12 KB instead of 64 KB | 1,240 | 0.58 MB |
+| A miss does not admit all of a scan's readers; two alternating runs | 1,250, 1,250 against 1,270, 1,330 | |
+
+Half as many bytes again cost nothing there, so fewer bytes would not gain much either.
+
 ## What remains
 
 - **ZGC with 2 GB** has 560 MB of free heap. It collects without a pause between cycles, allocations stall, and it takes 17% of the CPU time, mostly to mark the million objects that any node has.
