@@ -31,9 +31,6 @@ public final class CachePolicy {
   /** On a cold cluster, every worker has a queue of chunks to decode. */
   static final Duration LONG_PEER_TIMEOUT = Duration.ofSeconds(10);
 
-  /** One thread decodes this many rows well within the short timeout. */
-  private static final int MAX_SHORT_TIMEOUT_ROW_COUNT = 512 * 1024;
-
   /** A group is merged with the smaller ones once it has at most this many times their rows. */
   private static final int MERGE_RATIO = 1;
 
@@ -118,10 +115,8 @@ public final class CachePolicy {
   }
 
   /** Returns how long a load of a group waits for a worker before it asks another one. */
-  static Duration getPeerTimeout(boolean isArrival, int groupRowCount) {
-    return isArrival || groupRowCount <= MAX_SHORT_TIMEOUT_ROW_COUNT
-        ? SHORT_PEER_TIMEOUT
-        : LONG_PEER_TIMEOUT;
+  static Duration getPeerTimeout(boolean isArrival, boolean isRemote) {
+    return (isArrival && !isRemote) ? SHORT_PEER_TIMEOUT : LONG_PEER_TIMEOUT;
   }
 
   /**

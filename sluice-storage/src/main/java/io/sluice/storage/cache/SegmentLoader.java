@@ -74,15 +74,17 @@ public final class SegmentLoader {
     if (!group.hasTenants() || group.hasOversizedChunk) {
       return false;
     }
-    boolean avoidsPeers =
-        !arePeersReliable
-            && !group.getTable().getDefinition().isRemote(group.getResources().footers());
+    boolean avoidsPeers = !arePeersReliable && !isRemote(group);
     return CachePolicy.usesPeers(
         peerCount,
         cause == LoadCause.ARRIVAL,
         avoidsPeers,
         group.isSmall(),
         () -> group.openData().getIndex().isClustered());
+  }
+
+  private static boolean isRemote(FileGroup group) {
+    return group.getTable().getDefinition().isRemote(group.getResources().footers());
   }
 
   /** Returns whether the disk tier has the rows of {@code keys} and {@code buckets}. */
@@ -300,7 +302,7 @@ public final class SegmentLoader {
           load.buckets(),
           CachedColumn.listIndexes(load.findMissingColumns()),
           usesPeers ? peers : ExtractSource.NONE,
-          CachePolicy.getPeerTimeout(cause == LoadCause.ARRIVAL, group.getRowCount()),
+          CachePolicy.getPeerTimeout(cause == LoadCause.ARRIVAL, isRemote(group)),
           request -> decodeLocally(group, request),
           budget);
     }
