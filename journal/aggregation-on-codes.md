@@ -31,6 +31,9 @@ Each comparison also contains other changes of that day; a row names the one tha
 | New codes of a narrow range get ids in one pass; `sum` counts no rows | `session_depth` | 4.0 | 3.3 |
 | Buckets of sorted times by binary search | `daily_active_users`, `hourly_events` | 1.19, 0.64 | 0.87, 0.61 |
 
+The dashboard mix as a whole gained little: 2.09 to 1.82, 2.05 to 1.80 and, on a quieter host, 1.76 to 1.62 ms. The aim was 1.5.
+In that last comparison `daily_active_users`, `hourly_events`, `funnel`, `page_search` and `summary` showed no gain.
+
 ## What failed
 
 - **A byte for each code instead of a bit.** In a small program it took 1.0 against 1.9 ns a row. In `summary` it took 0.53 against 0.47 ms. The commit "Set bits for DISTINCT directly again" removes it.

@@ -40,3 +40,11 @@ Wrong guess: `event_log` first took 42 times DuckDB's time, and I suspected that
 | `billing` | 10% decodes a `numeric(20, 6)` column through a large 128-bit dictionary, and 10% copies partition keys out of the sort, which only compares them. Both are one cache miss for each row, where packed integers and a flag for each partition's start would read memory in sequence. |
 | `web-analytics` | Distinct counts of UUIDs, and grouping by two text columns whose codes have too many combinations for an array, and whose strings are then hashed. No method exceeds 4%. |
 | Both, cold | Their files mix all tenants and have nearly unique strings. Throughput stays below 1 query/s for the first 18 to 48 s, and reaches its level after 70 to 100 s. Leaving the node idle for 70 s first does not remove that. |
+
+## At 50 million rows
+
+[Keeping queries on codes](aggregation-on-codes.md) removed the first two limits above.
+
+After that, `revenue_movements` still took 1.27 times DuckDB's time on the largest tenant, because it ran on one thread. Files that mix tenants give every tenant the mean estimate: 6,081 rows, where
+it scanned 334,469. The measured cost of a statement's rows is shared by all tenants and cannot make that up. Each statement now also remembers the factor for its few underestimated tenants:
+431 to 247 ms for eight requests, against DuckDB's 364.
