@@ -118,3 +118,4 @@ What failed:
 What remains, of about 6 ms: the unforced work is 2.7, `company_value` 1.0, fixed costs about 1.0, and exchanged groups and values the rest, at about 100 ns each instead of 20. No frame of the profile exceeds 4%.
 
 Three runs that alternate with DuckDB gave 1,177, 1,242 and 1,239 queries/s against 333, 356 and 318: 3.6 times, where the target is 4. The build named Before gave about 465.
+[multistage-cost.md](multistage-cost.md) continues from there.
