@@ -14,7 +14,7 @@ A model that wrote none of that code checked the promises against recorded histo
 | Memory cap | `bench cap`: 50 million rows, 3 workers of 256 MB, alone, eight at once, and with a client that stalls for 30 s | Correct; 403 of 482 MB resident |
 | Nothing crashes | `bench burst` on that cluster | **Failed** in 2 of 6 clusters, and fixed. Then 24 of 24 bursts passed. |
 | Cancellation within 2 s | `bench cancel` there | 124 cancellations: p50 16 ms, maximum 381 ms; 504 ms during warm-up. With `--copies 12`, 15: 378 ms at most |
-| Stalled queries take no thread or CPU | `bench stall` | 1,000 correct; 262,232 live instances; 55 threads, and 54 when idle. A worker used 42% of a core in that run, for an unknown reason, and 1.6% with 67,340 instances in another. |
+| Stalled queries take no thread or CPU | `bench stall` | 1,000 correct; 262,232 live instances; 55 threads, and 54 when idle. A worker used 42% of a core in that run, and 1.6% with 67,340 instances in another. The cause was the thread that backs the heap with pages, not the queries: without it, 2%. |
 | No deadlock or leak; a tenant's concurrency limit | 40,000 simulator seeds from 1,000,000 | Seed 1,010,558 **failed**, and is fixed. The first 20,000 then passed. |
 | Reuse gives the same answer | 51 statements over 8 windows each, on and off: sorted and shuffled files, NULL times, -0.0, equal intervals, outer, semi and anti joins; 1 and 3 workers | 3 statements **failed** with an internal error, and are fixed. No wrong row |
 | Reuse keeps tenants apart | Equal statements under three values of `sluice.tenant` | Equal to the answers without reuse |

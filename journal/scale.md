@@ -73,3 +73,20 @@ In an earlier build's run the machines were 80% busy, of which the workers were 
 That is 12 MB for each query, which a network of 10 Gbit/s would carry for 100 queries a second on each machine. A worker of 32 cores could compute 180, so it needs 25 Gbit/s.
 
 A wrong lead: all 14 queries once had the same maximum of 3.3 s, which looked like a stall of the cluster. It went away when the first seconds, in which 80 clients connect, were left untimed.
+
+## The tail of wide light queries was a matter of priority
+
+After [the work on the cost of stages](multistage-cost.md) the same cluster served 480 queries/s beside two heavy queries, at 0.14 core-seconds, 198 messages and 5.8 MB for each query.
+The p99 only fell to 1,150 ms, while the machines were a quarter idle. The three costliest statements use 0.3 to 0.5 s in total, which is a background level.
+Such a query needs all its workers, and one of them nearly always has foreground work.
+
+I compared three rules on 25 workers with 10 clients and two heavy queries, in three warm runs of 25 s each:
+
+| Priority follows | Queries/s | p99, ms |
+|---|---|---|
+| The total CPU time, predicted and measured | 51, 48, 50 | 1,344, 1,368, 1,307 |
+| The predicted time of one worker, then the measured total | 66, 50, 69 | 949, 1,146, 915 |
+| Each worker's own time, until the total reaches 1 s | 64, 57, 67 | 912, 889, 785 |
+
+The last rule is in use. It raises the median from 50 to 88 ms, since the cheapest statements now share their levels.
+It applies from five workers on, because I did not measure its effect on isolation in smaller clusters.

@@ -161,7 +161,7 @@ final class Attempt {
     if (recordUsage(usage) && state == State.RUNNING) {
       lastProgressNanos = context.runtime().clock().getNanos();
       updateLoadLevel();
-      if (usages.length > 1) {
+      if (usages.length > 1 && !placement.usesLocalPriority(cpuNanos)) {
         getWorker(usage.workerIndex()).reportRemoteCpu(attemptId, cpuNanos - usage.cpuNanos());
       }
       supervisor.checkLimits(scannedRowCount);

@@ -74,8 +74,7 @@ public final class CostModel {
 
   /** Returns the priority level at which an interactive attempt of {@code rowCount} rows ends. */
   public int predictLevel(long rowCount) {
-    double work = workPerRow * (double) (TenantTraffic.ATTEMPT_COST_ROWS + rowCount);
-    return PriorityLevels.computeLevel((long) (work * ORDINARY_NANOS_PER_ROW));
+    return PriorityLevels.computeLevel(predictInteractiveCpuNanos(rowCount));
   }
 
   public CostClass predictCostClass(Placement placement) {
@@ -98,8 +97,15 @@ public final class CostModel {
   }
 
   private boolean startsInForeground(Placement placement) {
+    long totalNanos = predictInteractiveCpuNanos(countRows(placement));
+    int divisor = placement.usesLocalPriority(totalNanos) ? placement.shares().size() : 1;
     return placement.isInteractive()
-        && predictLevel(countRows(placement)) < PriorityLevels.FIRST_BACKGROUND;
+        && PriorityLevels.computeLevel(totalNanos / divisor) < PriorityLevels.FIRST_BACKGROUND;
+  }
+
+  private long predictInteractiveCpuNanos(long rowCount) {
+    double work = workPerRow * (double) (TenantTraffic.ATTEMPT_COST_ROWS + rowCount);
+    return (long) (work * ORDINARY_NANOS_PER_ROW);
   }
 
   private long predictCpuNanos(Placement placement) {

@@ -35,6 +35,9 @@ public record Placement(
   private static final int MINIMUM_POOL_DIVISOR = 6;
   private static final int MINIMUM_GROWTH_FACTOR = 8;
 
+  private static final int MIN_WIDE_WORKER_COUNT = 5;
+  private static final long MAX_WIDE_LIGHT_CPU_NANOS = 1_000_000_000;
+
   /** A minimum of this share of the pool is admitted only while no other large one is. */
   private static final double EXCLUSIVE_POOL_SHARE = 0.45;
 
@@ -44,6 +47,17 @@ public record Placement(
    * @param splits by scan id
    */
   public record Share(Member worker, List<List<Split>> splits, long estimatedRowCount) {}
+
+  /**
+   * Returns whether each worker prioritizes the attempt by its own CPU time alone. A light attempt
+   * on many workers waits for the slowest of them, and at a background level one of them nearly
+   * always has other work.
+   */
+  public boolean usesLocalPriority(long totalCpuNanos) {
+    return isInteractive
+        && shares.size() >= MIN_WIDE_WORKER_COUNT
+        && totalCpuNanos < MAX_WIDE_LIGHT_CPU_NANOS;
+  }
 
   /** Returns what a worker must grant, after {@code memoryFailureCount} attempts lacked memory. */
   public ResourceDemand computeDemand(

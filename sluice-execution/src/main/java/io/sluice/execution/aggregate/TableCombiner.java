@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the instances of a PARTIAL step on one node merge their last tables, so that each group
- * leaves the node once. The readers of a scan share dictionaries, so their merge hashes nothing. Thread-safe.
+ * leaves the node once. The readers of a scan share dictionaries, so their merge hashes nothing.
+ * Thread-safe.
  *
  * <p>No instance waits. One that ends before others deposits its table and finishes; the next takes
  * the deposit and merges it into its own. The last instance finishes only when no deposit is left.

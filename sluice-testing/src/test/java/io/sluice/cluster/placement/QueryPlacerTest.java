@@ -114,6 +114,20 @@ class QueryPlacerTest {
   }
 
   @Test
+  void interactiveAttemptOnManyWorkersStartsAtThePriorityOfOneWorkersShare() {
+    ClusterView view = TestMembers.createView(TestMembers.createWorkers(25, 1));
+    Placement wide = placeQuery(createTenantQuery(1, 2_000_000), 64, view);
+    CostModel model = new CostModel();
+
+    IntStream.range(0, 20).forEach(_ -> model.recordCompletion(wide, 400_000_000, 400_000_000));
+
+    assertThat(model.predictLevel(2_000_000))
+        .isGreaterThanOrEqualTo(PriorityLevels.FIRST_BACKGROUND);
+    assertThat(model.computeInitialCpuNanos(wide)).isZero();
+    assertThat(wide.usesLocalPriority(2_000_000_000)).as("after 2 s of CPU time").isFalse();
+  }
+
+  @Test
   void takesTheThreadsOfMuchLongerInteractiveAttempts() {
     List<Member> workers = TestMembers.createWorkers(1, 8);
     ClusterView view = TestMembers.createView(workers);
