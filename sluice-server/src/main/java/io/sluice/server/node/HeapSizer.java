@@ -37,7 +37,7 @@ public final class HeapSizer {
   private static final int BACKED_FACTOR = 6;
 
   /** A node that has served only a few queries stays below this, and backs nothing in advance. */
-  private static final long BASE_LIVE_BYTES = 512 << 20;
+  private static final long BASE_BYTES = 512 << 20;
 
   /** Pages are backed for this time after each collection, so an idle node uses no CPU. */
   private static final long ACTIVE_NANOS = 5_000_000_000L;
@@ -96,9 +96,21 @@ public final class HeapSizer {
 
   @GuardedBy("this")
   private void updateSoftLimit() {
-    long requiredBytes = (long) (peakLiveBytes * (1 + MIN_FREE_FACTOR)) + minFreeBytes;
-    long limitBytes = Math.min(Math.max(requiredBytes, backedBytes), file.getSizeBytes());
+    long limitBytes = Math.min(Math.max(computeRequiredBytes(), backedBytes), file.getSizeBytes());
     jvm.setVMOption("SoftMaxHeapSize", Long.toString(limitBytes));
+  }
+
+  @GuardedBy("this")
+  private long computeRequiredBytes() {
+    return (long) (peakLiveBytes * (1 + MIN_FREE_FACTOR)) + minFreeBytes;
+  }
+
+  /** Returns the size up to which the heap is backed in advance. */
+  @GuardedBy("this")
+  private long computeTargetBytes() {
+    return Runtime.getRuntime().totalMemory() < BASE_BYTES
+        ? 0
+        : Math.max(computeRequiredBytes(), BACKED_FACTOR * (peakLiveBytes - BASE_BYTES));
   }
 
   private void allocatePages() {
@@ -114,7 +126,7 @@ public final class HeapSizer {
 
   /** Claims the next huge page once the live data justifies it, and returns its offset. */
   private synchronized long awaitNextPage() throws InterruptedException {
-    while (backedBytes >= BACKED_FACTOR * (peakLiveBytes - BASE_LIVE_BYTES)
+    while (backedBytes >= computeTargetBytes()
         || System.nanoTime() - lastCollectionNanos > ACTIVE_NANOS) {
       wait();
     }
