@@ -199,6 +199,14 @@ Background threads now call `sched_yield` every 100 µs. That was inconclusive b
 
 Heavy throughput did not change. The four workers' host hides any difference.
 
+A waking thread preempts only one with a longer quantum. Alternating every 1.3 s for two minutes, with 30,000 to 64,000 requests in each cell:
+
+| Requests beyond 3 times | One node | Four workers, two hosts |
+|---|---|---|
+| The kernel's default quantum | 0.13% | 0.69, 0.76% |
+| 6 ms for compilers, collector, I/O and exchange threads | 0.09% | 0.50, 1.03% |
+| **1 ms for foreground threads** | 0.05% | 0.59, 0.76% |
+
 I also suspected deoptimization, since heavy queries take branches that light ones never do. `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` cut the compiler's time after the first heavy queries to a quarter, but not the misses (99.67% against 99.71%), and it cost 15% of the throughput.
 
 ## A longer burst before the floor

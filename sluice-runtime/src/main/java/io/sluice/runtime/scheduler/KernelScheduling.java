@@ -32,6 +32,9 @@ public final class KernelScheduling {
   /** The least quantum that Linux accepts. */
   private static final long SHORT_QUANTUM_NANOS = 100_000;
 
+  /** Below the default, so that a waking thread preempts compilers, the collector and I/O. */
+  private static final long FOREGROUND_QUANTUM_NANOS = 1_000_000;
+
   /** Leaves a thread a tenth of a core that another thread also wants. */
   private static final int NICE_INCREMENT = 10;
 
@@ -63,9 +66,7 @@ public final class KernelScheduling {
    * their quantum. Its share of the CPU does not change. Kernels before 6.12 ignore this.
    */
   public static void requestShortQuantum() {
-    updateAttributes(
-        CALLING_THREAD,
-        attributes -> attributes.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, SHORT_QUANTUM_NANOS));
+    setQuantum(SHORT_QUANTUM_NANOS);
   }
 
   /**
@@ -89,6 +90,7 @@ public final class KernelScheduling {
   /** Keeps nearly the normal priority; see {@link CpuContentionMonitor} for the difference. */
   static void requestForegroundPriority() {
     addNice(1);
+    setQuantum(FOREGROUND_QUANTUM_NANOS);
   }
 
   static boolean usesIdlePriority() {
@@ -119,6 +121,11 @@ public final class KernelScheduling {
   private static void setPolicy(long threadId, int policy) {
     updateAttributes(
         threadId, attributes -> attributes.set(ValueLayout.JAVA_INT, POLICY_OFFSET, policy));
+  }
+
+  private static void setQuantum(long nanos) {
+    updateAttributes(
+        CALLING_THREAD, attributes -> attributes.set(ValueLayout.JAVA_LONG, RUNTIME_OFFSET, nanos));
   }
 
   private static void addNice(int increment) {
