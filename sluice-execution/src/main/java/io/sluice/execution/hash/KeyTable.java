@@ -85,7 +85,8 @@ public final class KeyTable {
 
   /**
    * Writes the id of each row to {@code ids}, adding the keys that are absent. Returns false after
-   * a bounded amount of preparatory work; the caller then repeats the call with the same rows.
+   * a bounded amount of preparatory work that adds no key; the caller then repeats the call with
+   * the same rows.
    */
   public boolean insertKeys(ColumnVector[] keys, int rowCount, int[] ids) {
     if (!hasInput && provisionalKeys == null) {
@@ -167,10 +168,10 @@ public final class KeyTable {
       return false;
     }
     boolean inserted = table.insertKeys(keys, rowCount, ids);
-    if (keyCount == 0 && table.isViolated()) {
-      provisionalKeys = null;
-    } else {
+    if (inserted) {
       keyCount = table.getKeyCount();
+    } else if (keyCount == 0 && table.isViolated()) {
+      provisionalKeys = null;
     }
     return inserted;
   }

@@ -99,6 +99,26 @@ final class KeyTableTest {
     assertThat(pairs.getKeyCount()).isEqualTo(expected.size());
   }
 
+  /** The code determines the integer in the first batch. The second has known and new codes. */
+  @Test
+  void addsNoKeyInACallThatMustBeRepeated() {
+    KeyTable pairs = new KeyTable(new Layout[] {Layout.INT64, Layout.INT64}, arena);
+    Dictionary dictionary =
+        new Dictionary(new Int64Vector(LongStream.range(0, 1_000).toArray()), true);
+    for (int rowCount : new int[] {500, 1_000}) {
+      DictionaryVector codes = new DictionaryVector();
+      Arrays.setAll(codes.resetRows(dictionary, rowCount), row -> row);
+      ColumnVector[] keys = {
+        codes, new Int64Vector(new Random(rowCount).longs(rowCount).toArray())
+      };
+      int previousCount = pairs.getKeyCount();
+      while (!pairs.insertKeys(keys, rowCount, new int[rowCount])) {
+        assertThat(pairs.getKeyCount()).isEqualTo(previousCount);
+      }
+      assertThat(pairs.getKeyCount()).isEqualTo(previousCount + rowCount);
+    }
+  }
+
   @Test
   void longSetReturnsEachValueOnce() {
     LongSet set = new LongSet(arena);
