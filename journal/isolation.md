@@ -242,3 +242,6 @@ Now the statement's predicted work starts it at level 5 in the medium class, muc
 In the last row the idle median was 1.09 ms before and 0.78 ms after. Its trace showed entry barriers: with less inlining the query allocated an object for each row (jvm-options.md), so the small heaps were collected all the time.
 
 Clients whose queries stay under 134 ms are light by the scheduler's definition. Beside 4 or 32 that fill all cores with queries just below that, 95 to 96% of the requests stay within 3 times.
+
+The cost falls on the largest light queries under saturation, which now wait for all shorter ones from their start. With 200 million rows and 64 clients on 6 cores, in single runs, the mix kept its rate (3,702 and 3,912 queries/s) while p99 rose from 237 to 312 ms.
+For `large-tenant` the rate went from 127 to 138, p50 from 471 to 183 ms and p99 from 737 to 1,263 ms. One client of it, alternating in one process, got 78, 85 and 88 queries/s before and 79, 86 and 80 after.
