@@ -56,6 +56,21 @@ final class ColumnStore implements ColumnTarget {
     publishColumn(segment, family.shareColumn(built, segment, budget));
   }
 
+  /** Adds {@code sourceColumn} of the pinned {@code source}, with the dictionary that it has. */
+  void copyColumn(int segmentIndex, Segment source, CachedColumn sourceColumn) {
+    EncodedColumn encoded = source.getColumn(sourceColumn);
+    DictionaryDomain domain = encoded.getDomain();
+    if (domain == null) {
+      addColumn(segmentIndex, encoded);
+      return;
+    }
+    Segment segment = segments.get(segmentIndex);
+    SharedDictionary dictionary = source.getDictionary(domain);
+    dictionary.addPin();
+    segment.attachDictionary(dictionary);
+    publishColumn(segment, encoded);
+  }
+
   /** Writes the column if the segment has it, and {@code diskTier} does not. */
   void storeColumn(int segmentIndex, DiskTier diskTier) {
     Segment segment = segments.get(segmentIndex);

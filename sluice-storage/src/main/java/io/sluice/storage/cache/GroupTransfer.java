@@ -75,8 +75,8 @@ final class GroupTransfer {
       Segment copy = writer.addSegment(entry.key(), original.getSourceRows());
       copy.isProtected = original.isProtected;
       columns.forEach((from, to) -> {
-        if (original.hasColumn(from)) {
-          new ColumnStore(to, List.of(copy), budget).addColumn(0, original.getColumn(from));
+        if (original.getRowCount() > 0 && original.hasColumn(from)) {
+          new ColumnStore(to, List.of(copy), budget).copyColumn(0, original, from);
         }
       });
     } finally {
