@@ -1,6 +1,6 @@
 # Fan-out and placement
 
-The *source sets* of this entry were later replaced by [manifests and file groups](file-groups.md).
+The *source sets* of this entry were later replaced by [manifests and file groups](file-groups.md), and its owners and replicas by [the placement map](placement-map.md).
 
 ## Problem
 
