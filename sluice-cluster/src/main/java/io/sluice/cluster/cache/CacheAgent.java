@@ -15,10 +15,12 @@ import io.sluice.storage.source.ManifestCodec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 
 /** Applies the coordinators' advice to a worker's cache, and reports its hot columns to them. */
 public final class CacheAgent {
@@ -44,9 +46,9 @@ public final class CacheAgent {
   private final ExtractService extracts;
   private final Map<NodeAddress, AdviceStream> streams = new ConcurrentHashMap<>();
 
-  /** The lists of parts that the next sweep keeps. */
+  /** By coordinator, the parts that the next sweep keeps. */
   @GuardedBy("this")
-  private List<long[]> livePartLists = new ArrayList<>();
+  private Map<NodeAddress, long[]> livePartLists = new HashMap<>();
 
   public CacheAgent(NodeRuntime runtime, SegmentCache cache, ExtractService extracts) {
     this.timer = runtime.eventLoop();
@@ -78,9 +80,9 @@ public final class CacheAgent {
     stream.arrivals = CompletableFuture.allOf(stream.arrivals, applyAdvice(advice));
     if (message.isComplete()) {
       cache.getWarmUp().recordAdvice(!advice.targets().isEmpty());
-      scheduleSweep(advice.partIds());
+      scheduleSweep(coordinator, advice.partIds());
     } else if (advice.partIds().length > 0) {
-      cache.deleteParts(partId -> Arrays.binarySearch(advice.partIds(), partId) >= 0);
+      cache.deleteParts(partId -> containsId(advice.partIds(), partId));
     }
     if (advice.hasArrivals()) {
       var _ =
@@ -89,19 +91,33 @@ public final class CacheAgent {
     }
   }
 
-  private synchronized void scheduleSweep(long[] livePartIds) {
+  private synchronized void scheduleSweep(NodeAddress coordinator, long[] livePartIds) {
     if (livePartLists.isEmpty()) {
-      timer.scheduleAction(SWEEP_DELAY.toNanos(), this::sweepDisk);
+      long[] cachedPartIds = cache.listPartIds();
+      timer.scheduleAction(SWEEP_DELAY.toNanos(), () -> sweepCache(cachedPartIds));
     }
-    livePartLists.add(livePartIds);
+    livePartLists.put(coordinator, livePartIds);
   }
 
-  /** Deletes what left the catalog while this worker was away, if all coordinators agree on it. */
-  private synchronized void sweepDisk() {
-    List<long[]> lists = livePartLists;
-    livePartLists = new ArrayList<>();
-    cache.deleteStoredParts(partId ->
-        lists.stream().allMatch(live -> live.length > 0 && Arrays.binarySearch(live, partId) < 0));
+  /**
+   * Deletes what left the catalog while this worker was away, if all coordinators agree on it. A
+   * part in memory may be newer than a list, unless every coordinator has sent one since it was
+   * among the {@code cachedPartIds}.
+   */
+  private synchronized void sweepCache(long[] cachedPartIds) {
+    Map<NodeAddress, long[]> lists = livePartLists;
+    livePartLists = new HashMap<>();
+    LongPredicate isAbsent =
+        partId ->
+            lists.values().stream().allMatch(live -> live.length > 0 && !containsId(live, partId));
+    if (lists.keySet().containsAll(streams.keySet())) {
+      cache.deleteParts(isAbsent.and(partId -> containsId(cachedPartIds, partId)));
+    }
+    cache.deleteStoredParts(isAbsent);
+  }
+
+  private static boolean containsId(long[] sortedIds, long partId) {
+    return Arrays.binarySearch(sortedIds, partId) >= 0;
   }
 
   /** Returns the future of the advice's arrivals. */

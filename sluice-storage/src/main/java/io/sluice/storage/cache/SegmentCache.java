@@ -181,6 +181,16 @@ public final class SegmentCache {
         : PreloadState.MEMORY_LOADED;
   }
 
+  /** Returns the sorted ids of the parts that have a file group. */
+  public long[] listPartIds() {
+    return streamTables()
+        .flatMap(table -> table.listGroups().stream())
+        .flatMap(group -> group.getParts().stream())
+        .mapToLong(FilePart::id)
+        .sorted()
+        .toArray();
+  }
+
   /** Starts removing the rows of {@code partIds}, which have left their tables. */
   public void deleteParts(LongPredicate partIds) {
     resources

@@ -1,0 +1,108 @@
+package io.sluice.cluster.cache;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sluice.cluster.config.NodeRuntime;
+import io.sluice.cluster.config.ProcessUsage;
+import io.sluice.cluster.protocol.CacheAdvice;
+import io.sluice.cluster.protocol.CacheAdviceMessage;
+import io.sluice.columnar.Column;
+import io.sluice.columnar.DataType;
+import io.sluice.columnar.Value;
+import io.sluice.runtime.memory.MemoryPool;
+import io.sluice.runtime.transport.NodeAddress;
+import io.sluice.runtime.transport.Transport;
+import io.sluice.simulation.SimulatedNode;
+import io.sluice.simulation.Simulation;
+import io.sluice.storage.Storage;
+import io.sluice.storage.StorageConfig;
+import io.sluice.storage.cache.SegmentCache;
+import io.sluice.storage.catalog.MemoryCatalog;
+import io.sluice.storage.source.FilePart;
+import io.sluice.storage.source.Manifest;
+import io.sluice.storage.source.ManifestCodec;
+import io.sluice.storage.source.TableDefinition;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CacheAgentTest {
+  private static final NodeAddress WORKER = new NodeAddress("worker", 1);
+  private static final Duration SWEEP_TIMEOUT = Duration.ofSeconds(40);
+  private static final TableDefinition TABLE =
+      new MemoryCatalog("tenant_id").defineTable(List.of(new Column("tenant_id", DataType.BIGINT)));
+
+  private final Simulation simulation = new Simulation(1);
+  private final Transport firstCoordinator =
+      simulation.startNode(new NodeAddress("first", 1), 1).getTransport();
+  private final Transport secondCoordinator =
+      simulation.startNode(new NodeAddress("second", 1), 1).getTransport();
+  private final SegmentCache cache;
+
+  CacheAgentTest() {
+    SimulatedNode host = simulation.startNode(WORKER, 1);
+    MemoryPool pool = new MemoryPool(64 << 20);
+    NodeRuntime runtime =
+        new NodeRuntime(
+            simulation,
+            host,
+            host.getTransport(),
+            pool,
+            host,
+            host,
+            host,
+            List::of,
+            () -> ProcessUsage.NONE,
+            1);
+    cache =
+        new Storage(
+                StorageConfig.forDirectory("simulated"),
+                pool,
+                simulation,
+                host.getIoExecutor(),
+                host)
+            .getSegmentCache();
+    new CacheAgent(runtime, cache, new ExtractService(runtime, cache, host)).registerHandlers();
+  }
+
+  @Test
+  void removesPartsThatLeftWhileTheWorkerWasAway() {
+    long liveId = addPart(1);
+    var _ = addPart(2);
+    sendLivePart(firstCoordinator, liveId);
+    long laterId = addPart(3);
+
+    simulation.runFor(SWEEP_TIMEOUT);
+
+    assertThat(cache.listPartIds()).containsExactlyInAnyOrder(liveId, laterId);
+  }
+
+  @Test
+  void keepsAPartThatARestartedCoordinatorHasNotListedYet() {
+    long liveId = addPart(1);
+    sendLivePart(firstCoordinator, liveId);
+    simulation.runFor(SWEEP_TIMEOUT);
+    long laterId = addPart(2);
+    sendLivePart(secondCoordinator, liveId);
+
+    simulation.runFor(SWEEP_TIMEOUT);
+
+    assertThat(cache.listPartIds()).containsExactlyInAnyOrder(liveId, laterId);
+  }
+
+  /** Gives a new part a file group, and returns its id. */
+  private long addPart(int ordinal) {
+    FilePart part = MemoryCatalog.describeRows(TABLE, List.of(List.of(Value.fromLong(1))), ordinal);
+    var _ =
+        cache
+            .getTable(TABLE)
+            .openCover(Manifest.createManifest(ordinal, TABLE, List.of(part), true));
+    return part.id();
+  }
+
+  private void sendLivePart(Transport coordinator, long partId) {
+    CacheAdvice advice = new CacheAdvice(null, new long[] {partId}, new long[0], List.of());
+    coordinator.send(WORKER, new CacheAdviceMessage(0, true, advice.encode(new ManifestCodec())));
+    simulation.runFor(Duration.ofSeconds(1));
+  }
+}
