@@ -45,3 +45,16 @@ two. There a cold worker has a second core for its compiler and takes none from 
 ## Busy nodes
 
 32 compute threads, 24 heavy and 128 light clients ran on 8 cores for 90 s without a fault. Workers were suspected 49 times, and none was evicted.
+
+## With arriving files, at 70% of peak
+
+The target is not met at this load. Eight workers with 2 cores each, on their own machines, served 200 million rows and 40,000 new ones a second from S3, at 2,314 of at most 3,307 queries/s.
+They were restarted one at a time, each after the previous one's `/ready`. In one run, the first restart lowered one 5 s window to 1,900 queries/s. The next three lowered 20 to 45 s each,
+to between 40 and 1,750, and the backlog did not clear between them.
+
+| Observation | Next step, not built |
+|---|---|
+| `/ready` succeeds after at most 90 s of queries, but a worker counts as new for 3 minutes. Two restarted workers were 55% and 71% idle while most others were saturated. | End the limit at `/ready`, or lift it when the other owner has many times the work. |
+| Throughput falls far below that of seven workers. I infer that the second owners lack rows and read them from S3, which gave about 70 MB/s in all. | Delay a drain, and `/ready`, until the second owners have stored their rows. |
+
+Loading new standbys without pauses overloaded the remaining workers after a kill. Those loads now take a fifth of a thread while queries take most threads.
