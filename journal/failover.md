@@ -55,6 +55,6 @@ to between 40 and 1,750, and the backlog did not clear between them.
 | Observation | Next step, not built |
 |---|---|
 | `/ready` succeeds after at most 90 s of queries, but a worker counts as new for 3 minutes. Two restarted workers were 55% and 71% idle while most others were saturated. | End the limit at `/ready`, or lift it when the other owner has many times the work. |
-| Throughput falls far below that of seven workers. I infer that the second owners lack rows and read them from S3, which gave about 70 MB/s in all. | Delay a drain, and `/ready`, until the second owners have stored their rows. |
+| Throughput falls far below that of seven workers. In one sample, one worker had 372 queued queries and was half idle: both of its I/O threads waited for extracts of arrived rows that it lacked. | Delay a drain, and `/ready`, until the second owners have stored their rows. |
 
 Loading new standbys without pauses overloaded the remaining workers after a kill. Those loads now take a fifth of a thread while queries take most threads.
