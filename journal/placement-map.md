@@ -35,6 +35,9 @@ Units start at their previous owner or their rendezvous hash. The worker furthes
 
 All are multiples of the mean worker. With at most 64 shards, 200 workers had a load of 1.74: the largest tenant is half of all work, so each of its shards was 1.55 workers' worth.
 With bytes and load weighed equally, they had 1.26 times the bytes, and over 1.3 after losing a worker. Bytes now count three times.
+At first any worker in excess made the planner balance all of them. A unit that cannot be divided keeps its worker in excess, so on 20 workers with 2 million rows, 36 to 189 of 256 units moved every 30 s.
+While the workers stay the same, units now move only from or to those in excess. In the same setup, none moved in the last 90 s of a run.
+
 
 ## Replicas
 

@@ -34,8 +34,10 @@ Loads of arriving files took 1,300 s of wall time for about 100 s of CPU. So the
 The hardest case is seed 2 on four workers of three threads, where three workers are down at once. It had 4,272 violations with the second build, and none with the fifth, at a p99 of 11.6 s.
 Its query of the whole `ledger` table needed up to 12 of the 13 permitted attempts. When memory is full that query reads the files directly, so it can still fail with 58P01.
 
+A mistake: at first a worker that started slowly counted as a failure. On two cores, six cold workers then read an unsorted file 18 times. Failures now count only after a worker's first request to a peer.
+
 ## Rejected
 
-- A timeout of 1 s for a peer's extract gained nothing alone: the p99 was 19.6 s before and 21.0 s after. It stays, because it bounds the first wait after a failure.
+- A timeout of 1 s for a peer's extract gained nothing alone: the p99 was 19.6 s before and 21.0 s after. It stays for arriving local files, because it bounds the first wait after a failure.
 - Keeping files open, so that a deleted one stays readable. A file that is rewritten in place and then deleted would give rows of two versions, and nothing would be left to compare them with.
 - A higher priority for the loading threads, since they did not wait for the CPU.

@@ -65,6 +65,8 @@ public final class ExtractService implements AutoCloseable {
   private final SegmentCache cache;
   private final Executor serverExecutor;
   private final AtomicLong lastRequestId;
+  private volatile boolean hasSentRequest;
+
   private final Map<Long, PendingRequest> pendingRequests = new ConcurrentHashMap<>();
   private final Set<NodeAddress> failedPeers = ConcurrentHashMap.newKeySet();
   private volatile List<NodeAddress> peers = List.of();
@@ -107,6 +109,7 @@ public final class ExtractService implements AutoCloseable {
     if (peer == null) {
       return CompletableFuture.completedFuture(Optional.empty());
     }
+    hasSentRequest = true;
     long requestId = lastRequestId.incrementAndGet();
     PendingRequest pending =
         new PendingRequest(
@@ -182,7 +185,12 @@ public final class ExtractService implements AutoCloseable {
     endRequests(peer::equals);
   }
 
+  /** Ignores failures before the first request, since starting workers are often suspected. */
   private void recordFailure() {
+    if (!hasSentRequest) {
+      return;
+    }
+
     addRecentFailures(1);
     timer.scheduleAction(UNRELIABLE_TIME.toNanos(), () -> addRecentFailures(-1));
   }
