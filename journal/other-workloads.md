@@ -48,3 +48,16 @@ Wrong guess: `event_log` first took 42 times DuckDB's time, and I suspected that
 After that, `revenue_movements` still took 1.27 times DuckDB's time on the largest tenant, because it ran on one thread. Files that mix tenants give every tenant the mean estimate: 6,081 rows, where
 it scanned 334,469. The measured cost of a statement's rows is shared by all tenants and cannot make that up. Each statement now also remembers the factor for its few underestimated tenants:
 431 to 247 ms for eight requests, against DuckDB's 364.
+
+Commit 5a65a026 on new data (seed 2), one node on four cores after 140 s of load, in three runs alternating with DuckDB:
+
+| Workload | Queries/s | DuckDB | Highest p99 | Slowest query |
+|---|---|---|---|---|
+| `web-analytics` | 931, 1,039, 1,348 | 142, 125, 154 | 332 ms | 1.0 s |
+| `billing` | 524, 607, 664 | 72, 76, 77 | 707 ms | 2.7 s |
+| `error-tracking` | 649, 612, 724 | 31, 32, 30 | 488 ms | 0.9 s |
+
+The first two still rose from run to run, which we did not investigate. On the tuning data, a build of half an hour earlier gave 9.8 times DuckDB for `web-analytics` and 6.4 for `billing`, so the latter's
+margin over 6 is within what hosts and seeds vary. `error-tracking` is no longer held out: its `tag_facets` led to aggregation below `unnest`.
+
+Deduplication and the two window queries still take about two thirds of `billing`. The windows' largest cost is a cache miss for each column of each sorted row.
