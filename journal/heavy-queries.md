@@ -69,6 +69,29 @@ The profile on four cores is 36% partial aggregation (17 ns a row, in about ten 
 
 ## All workloads on 8 cores
 
+Build 5a65a026, one node with 8 threads and 12 GB (20 for `dashboard`), on a virtual machine of its own. Sluice and DuckDB's sorted tables alternated three times. A JDBC client took the median of at least five executions
+after 25 s of warm-up, and of at least three for DuckDB. ClickHouse ran once afterwards, and does not accept two of the queries. `bench verify` checked the answers in a separate run. In milliseconds:
+
+| Query | Before, one run | Three runs | DuckDB | ClickHouse | Median / faster peer |
+|---|---|---|---|---|---|
+| `heavy_attribution` | 731 | 303, 330, 292 | 727 | 1,073 | 0.42 |
+| `heavy_company_usage` | 728 | 343, 296, 285 | 1,392 | 1,835 | 0.21 |
+| `heavy_export` | 988 | 638, 634, 649 | 1,376 | 1,687 | 0.46 |
+| `heavy_page_reach` | 1,360 | 968, 922, 982 | 3,919 | 2,699 | 0.36 |
+| `heavy_trace_sizes` | 1,553 | 219, 227, 216 | 812 | 306 | 0.72 |
+| `heavy_zone_latency` | 371 | 87, 85, 78 | 812 | | 0.10 |
+| `heavy_bounce_rates` | 573 | 171, 190, 180 | 303 | 745 | 0.59 |
+| `heavy_site_usage` | 451 | 88, 98, 90 | 282 | 266 | 0.34 |
+| `heavy_tag_index` | 658 | 427, 411, 354 | 890 | | 0.46 |
+| `heavy_weekly_report` | 1,256 | 614, 636, 531 | 968 | 1,297 | 0.63 |
+| `heavy_billing_run` | 480 | 163, 300, 286 | 471 | 1,159 | 0.61 |
+| `heavy_duplicate_audit` | 974 | 297, 378, 399 | 543 | 1,260 | 0.69 |
+| Geometric mean | | | | | 0.42 |
+
+"Before" had a shorter warm-up, during which the heap was in part still being touched, so it overstates the gain. The gain also includes work on scans, exchanges and the heap.
+In `families`, `subquery_quantified` misses its limit of twice DuckDB's time: 24, 30 and 30 ms against 14. Its `> ALL` does a binary search for each row, a third of its profile, where one comparison with the maximum would do.
+That is not built. The next worst are `window_values` at 1.72 and `join_cross` at 1.67.
+
 The changes are in [unique-keys.md](unique-keys.md), [hash-join.md](hash-join.md), [sort.md](sort.md) and [windows.md](windows.md). Besides those, `unnest` decodes a small dictionary of arrays once and returns codes,
 which took `heavy_tag_index` from 754 to 463 ms, and two counts of distinct rows scan twice instead of exchanging copies, which took `aggregate_distinct_rows` from 107 to 73 ms.
 

@@ -64,4 +64,8 @@ Medians of at least five runs on a virtual machine of its own, in milliseconds. 
 Query 13 did not improve: 337 ms before, and 328 to 362 after. A third of it is `NOT LIKE` over 15 million comments, and a third the final aggregation of a million unclustered keys.
 A search with the Vector API seemed to save 15%, but allocated for each row until it was compiled, and was not kept.
 
-With the heap in huge pages, the mean of one build fell from 0.38 to 0.33. The collector's heap is shared memory, for which the kernel's default is to use none, so the table's figures are without them.
+With the heap in huge pages, the mean of one build fell from 0.38 to 0.33. The table's figures have the kernel's default settings.
+
+In [three alternating runs](heavy-queries.md#all-workloads-on-8-cores) of build 5a65a026, the geometric mean was 68 ms against DuckDB's 168, and 0.41 of the faster peer's. ClickHouse was faster than DuckDB only on query 22, and does not accept query 6.
+Query 11 is the one that is slower than DuckDB: 30, 21 and 33 ms against 28. It was not tuned. The host took 2 to 4% of the CPU time during these runs; in four earlier ones the query took 24 to 26 ms against 33.
+The next worst are queries 22 (0.81), 13 (0.72), 1 (0.71) and 18 (0.67).
