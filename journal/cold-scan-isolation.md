@@ -18,3 +18,5 @@ The S3 client takes about as much CPU time as decoding, so its priority matters.
 claims that light queries wait for. The carriers cannot simply keep nice 10, because they also fetch arriving files and footers.
 
 The runs with the change are 1.0 points below their own controls on average, against 3.2 before. The yield follows [isolation.md](isolation.md) and was not measured by itself.
+
+Build 5a65a026 gave 97.3%, 99.3% and 98.6%, with controls of 99.2%, 99.4% and 99.9%, so it **misses 99%** in two of three runs. Heavy queries on cached data gave 97.4% on the same node.

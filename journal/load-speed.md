@@ -79,3 +79,15 @@ A node that remembered its hot columns could read the log before its first query
 ## What failed
 
 Twice as many I/O threads as cores made the start slower: 5, 7, 35, 1,289 and 9, 42, 709, 2,918, in runs that alternated with the two in the fifth row above.
+
+## Build 5a65a026
+
+| Case | Series | DuckDB |
+|---|---|---|
+| Empty disk | 3, 7, 48, 587, 2,927; 5, 20, 192, 1,972, 4,057; 2, 14, 95, 858, 2,529 | 121; 93; 94 |
+| 5,000 files | 0, 1, 2, 4, 10, 90, 713, 2,125 | 2.5 |
+| `billing` | 0, 3, 1, 7, 3, 9, 15, 35, 128, 201 | 11.5 |
+| Empty disk, files on S3 behind 30 ms, 4 GB | 0, 1, 2, 3, 6, 19, 46, 286, 1,081, 2,431 | Not measured |
+| With a disk cache; full speed is 7,000, 6,200 and 5,500 | 175, 1,901, 3,306, 7,215; 84, 981, 2,465, 4,570, 6,955; 79, 578, 2,373, 3,673, 4,964 | |
+
+On S3, each column of each row group is a request of its own, and the client took about 30 s of CPU time. Fetching the columns of a load together is not built.

@@ -58,3 +58,20 @@ Half as many bytes again cost nothing there, so fewer bytes would not gain much 
 
 - **ZGC with 2 GB** has 560 MB of free heap. It collects without a pause between cycles, allocations stall, and it takes 17% of the CPU time, mostly to mark the million objects that any node has.
 - **Without the kernel's page cache**, emptied five times a second, G1 serves 890. A query's reads then take 1.1 ms of CPU time instead of 0.3 ms. Twice as many I/O threads served 830.
+
+## Build 5a65a026
+
+The last 20 s of alternating runs, queries a second. No sampled answer was wrong. **The aim of 60% is missed** narrowly with ZGC.
+
+| Rows and memory | Small memory | In memory |
+|---|---|---|
+| 200 million, 2 GB, ZGC | 1,008, 1,385, 1,583 | 2,248, 2,333, 2,686 |
+| The same without the page cache | 830 | 2,686 |
+| 200 million, 1,800 MB, G1 | 1,640 | 2,686 |
+| 300 million, 3 GB, ZGC | 835, 837 | 1,343, 1,525 |
+
+From an empty disk, those rates take 95 and 125 s to reach.
+
+**Unsorted files do not settle.** I ran `billing`, 50 million rows, in 2 GB only once, on a build from 20 minutes earlier, with reuse of results. It served 13 queries a second over 150 s, without errors or wrong answers,
+and read 25 GB of 2.3 GB of files. Of its 53 file groups, 6 existed after 130 s and 24 after 150 s. I guess that groups are evicted under the pressure of loads and are formed anew, which voids their records
+on disk, or that loads are refused and stream. I have no profile of it.

@@ -28,7 +28,7 @@ Their records were never obsolete, and a dictionary gained one with each save: t
 - Each record has the id of the dictionary that it uses or holds. When deleted groups have freed a sixteenth of the log, a pass over the index drops the dictionaries that no column uses. A deleted table now leaves no file.
 
 In a soak of 20 minutes with 130 faults and replaced files, the worker that was never restarted had medians of 132, 139 and 146 MB on disk by third, within a sawtooth from 100 to 194 MB that ended at 108.
-The earlier soak had grown from 136 to 453 MB. A worker that restarted early had 137, 170 and 180 MB. Twenty minutes cannot exclude a slow growth.
+The earlier soak had grown from 136 to 453 MB. A worker that restarted early had 137, 170 and 180 MB. In a second soak, with only network delays as faults, the eight workers' mean was 109, 120 and 119 MB. Twenty minutes cannot exclude a slow growth.
 
 ## The default size
 
