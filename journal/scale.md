@@ -90,3 +90,7 @@ I compared three rules on 25 workers with 10 clients and two heavy queries, in t
 
 The last rule is in use. It raises the median from 50 to 88 ms, since the cheapest statements now share their levels.
 It applies from five workers on, because I did not measure its effect on isolation in smaller clusters.
+
+On 200 workers, commit 5a65a026 then had a p99 of 874, 610 and 777 ms beside two heavy queries, and 621, 526 and 525 ms without them. Fifty answers of the slowdown run equalled DuckDB's.
+The mix now costs 0.12 core-seconds a query, which is below the range that the aim names. With only `company_value`, `session_depth`, `funnel` and `top_referrers`, the p99 is 1,540 ms, so the aim is still missed.
+Eighty clients at 186 queries/s wait 430 ms on average, and 25 MB for each query cost much of the CPU time. Bytes are extrapolated from two of the sixteen machines.
