@@ -87,6 +87,22 @@ so the next commit removed that rule. The first attempt was worse, at 0.57: unde
 
 Forced partitions on shards keep only joins and the DISTINCT values of the key local. Groups still cross to all workers, but the final step knows that each comes from one shard, and does not hash it.
 
+## Results
+
+Commit 5a65a026. In each run, 100 sampled answers equalled DuckDB's, or 20 for the largest tenant. DuckDB ran afterwards on the same cores.
+
+| Case | Runs | DuckDB | Aim |
+|---|---|---|---|
+| Light mix, 8 cores, queries/s | 3,088, 3,204, 3,306 | 313, 325, 311 | 10 times |
+| 64 partitions, 8 cores | 1,382, 1,309, 1,434 | The same | 4 times |
+| Light mix, 16 cores | 7,524 soon after the start, then 10,704 | 934 | 10 times |
+| 64 partitions, 16 cores | 2,508 at their first use, then 4,175 | The same | 4 times |
+| Largest tenant, one node of 8 cores, ms | 11.7, 12.0, 11.7 | 88, 76, 83 | A third |
+| The same on four workers | 20.5, 24.6, 22.0 | The same | A third |
+
+The throughput aims are reached only by warm workers, and the margin is within the noise: on other occasions DuckDB served 1,047 queries/s on the 16 cores.
+Four workers also need over two minutes of load to reach the last row; after one minute, a slightly earlier build took 41 ms.
+
 ## Options that lost or were not built
 
 - **Fewer network threads on the coordinator.** With 8, 1 and 2 threads it took 0.21, 0.17 to 0.21 and 0.18 to 0.22 ms a query, and throughput was equal within the noise.
