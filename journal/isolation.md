@@ -245,3 +245,16 @@ Clients whose queries stay under 134 ms are light by the scheduler's definition.
 
 The cost falls on the largest light queries under saturation, which now wait for all shorter ones from their start. With 200 million rows and 64 clients on 6 cores, in single runs, the mix kept its rate (3,702 and 3,912 queries/s) while p99 rose from 237 to 312 ms.
 For `large-tenant` the rate went from 127 to 138, p50 from 471 to 183 ms and p99 from 737 to 1,263 ms. One client of it, alternating in one process, got 78, 85 and 88 queries/s before and 79, 86 and 80 after.
+
+## What is left
+
+docs/performance.md has the last figures. In all of those runs on 4 cores there was no error, and none of 1,260 sampled answers was wrong.
+
+On 16 cores, four workers went from 77 to 99% (two runs before these changes) to 99.5 to 99.9%. A build in between, with a shorter warm-up, reached only 95.3% without any heavy client. It did not yet back the coordinator's heap in advance, which is my unverified explanation.
+
+| Miss | What is known |
+|---|---|
+| One node on 16 cores: 96.1 to 99.2% in one run | Not traced. Before these changes, three runs of one user on a quieter machine gave 98.9 to 99.5%, so a regression is possible. Candidates: the 48 GB heap is now backed while heavy queries run, and a collapse cannot be preempted; the soft limit makes collections more frequent until then. |
+| Large light queries on four workers of one thread: 84 to 98% | All were within 3 times in a run before these changes. Their start level is not the cause: alternating it gave 84, 91 and 97% with the old one and 87, 98 and 95% with the new. Their background threads give way to every exchange thread, and have the kernel priority of other workers' heavy queries. |
+| Heavy queries keep 17 to 19% at half of the peak rate on four workers, and p99 was 110 ms in one of two runs | The peak is now that of 64 clients, whose messages share system calls, so half of it probably takes most of the 4 cores. At half of the rate of 16 clients they kept 32 to 52%. |
+| The first phases of a new cluster on 4 cores: 96.5 to 99.7% | Five JVMs need over two minutes of those cores to compile and to back their heaps. |
