@@ -92,6 +92,9 @@ after 25 s of warm-up, and of at least three for DuckDB. ClickHouse ran once aft
 In `families`, `subquery_quantified` misses its limit of twice DuckDB's time: 24, 30 and 30 ms against 14. Its `> ALL` does a binary search for each row, a third of its profile, where one comparison with the maximum would do.
 That is not built. The next worst are `window_values` at 1.72 and `join_cross` at 1.67.
 
+On 16 cores with 200 million rows, one run of the same build took 625, 632, 1,269 and 1,154 ms for the first four queries: only 8 to 19% less than 0.1.0. The first two have as many rows for each core as above,
+and take twice as long. That run was not profiled.
+
 The changes are in [unique-keys.md](unique-keys.md), [hash-join.md](hash-join.md), [sort.md](sort.md) and [windows.md](windows.md). Besides those, `unnest` decodes a small dictionary of arrays once and returns codes,
 which took `heavy_tag_index` from 754 to 463 ms, and two counts of distinct rows scan twice instead of exchanging copies, which took `aggregate_distinct_rows` from 107 to 73 ms.
 
