@@ -81,3 +81,20 @@ A fixed rate must therefore be judged against the capacity at the end of the run
 Only the reuse of partial results avoids that, and these runs turn it off.
 
 The gap between 4 and 16 cores had another cause: [schema-changes.md](schema-changes.md).
+
+## On 16 cores, against 61a7ec11
+
+One node, 200 million rows, 64 clients, after 30 s of warm-up; alternating runs, in queries a second.
+
+| Build | Seconds | Under arrivals | Slowest query, s | At rest |
+|---|---|---|---|---|
+| 61a7ec11 | 70 | 4,703, 5,182, 7,393 | 7.4, 8.7, 1.1 | |
+| 3718a576: disk writes follow the load | 70 | 6,396, 6,266, 6,835 | 2.4, 2.8, 2.0 | |
+| 61a7ec11 | 45 | 3,355, 6,541, 6,626 | 8.7, 1.0, 4.7 | 7,384, 7,580, 8,602 |
+| 5a65a026: the cache also survives a new column | 45 | 7,690, 8,414, 7,271 | 2.3, 1.9, 2.8 | 8,991, 9,245, 8,349 |
+| DuckDB, inserting | 20 | 699, 775, 647 | 0.8 | |
+
+That is 86%, 91% and 87% of the rate at rest, and 11.0, 10.9 and 11.2 times DuckDB. The runs are far shorter than the benchmark's 10 minutes. The slowest query at rest takes 0.4 s; the 2 s under arrivals are unexplained.
+
+Four workers on static files alternated likewise: 6,624, 7,923 and 7,160 on 61a7ec11 against 8,880, 8,731 and 8,376 on b4e88715, and with 64 partitions 2,356, 3,052 and 2,791 against 3,345, 3,276 and 3,291.
+DuckDB had 1,000 to 1,179. One run of 5a65a026 on another machine gave 10,704, 4,175 and 934.
