@@ -34,6 +34,8 @@ Loads of arriving files took 1,300 s of wall time for about 100 s of CPU. So the
 The hardest case is seed 2 on four workers of three threads, where three workers are down at once. It had 4,272 violations with the second build, and none with the fifth, at a p99 of 11.6 s.
 Its query of the whole `ledger` table needed up to 12 of the 13 permitted attempts. When memory is full that query reads the files directly, so it can still fail with 58P01.
 
+On 5a65a026 neither case had a violation: seed 3 had a p99 of 0.6 s, and seed 2 of 6.9 s. In both, the long query ended with 58P01, which the checker permits.
+
 A mistake: at first a worker that started slowly counted as a failure. On two cores, six cold workers then read an unsorted file 18 times. Failures now count only after a worker's first request to a peer.
 
 ## Rejected
