@@ -151,5 +151,5 @@ The AOT cache does work with ZGC, if it is created with it. Even with ideal trai
 
 Nodes of three to eight threads use the second.
 
-It has a price that those workloads did not show. A helper of 150 to 325 bytes that returns a record is no longer inlined, so the record is allocated: a query that multiplies an interval in each row took 81 ms instead of 50, until that helper was split.
+It has a price that those workloads did not show. A method of 150 to 325 bytes that returns a record is no longer inlined, so the record is allocated: a query that multiplies an interval in each row took 81 ms instead of 50, until that helper was split.
 Over the 57 `families` queries of one run on busy cores, the geometric mean did not change (0.96), and six took over 1.25 times as long, as did eight with a limit of 220.
