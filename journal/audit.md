@@ -132,3 +132,108 @@ The last row is no evidence of a fix: its slowest light request took 24.3 s of t
 | `DiskTierTest` lets dictionaries remain after a deletion, up to a quarter of the bytes | Weaker, as [storage.md](../docs/storage.md#limits) states. Its test of damaged files has the same assertions. |
 | `RefreshingCatalogTest` lets a worker answer an old snapshot from its cache | Yes: it checks those rows, and still expects the error from a cold worker. |
 | `AdmissionTest`, `FailureHandlingTest`, and the tests of the transport, scheduler and semaphore | Yes: additions and renames |
+
+# Second audit: after shards, the new disk tier and the new operators
+
+Another model, which wrote none of that code, reviewed the changes since 61a7ec11 and repeated the checks. Each run used one virtual machine of 8 cores, once.
+Results are those of 5a65a026 unless a row names another commit. Reuse is on unless a row says otherwise.
+
+## Promises
+
+| Promise | Check | Result |
+|---|---|---|
+| Complete or an error; order; damage | The fault runs below. A separate script also compared all answers to each request in their histories. | No wrong answer, and no request with two answers |
+| Same result everywhere | Random queries against 61a7ec11, below | **Failed** on c00c1a27, and fixed. Then no mismatch |
+| Freshness; one version of each file | `LEDGER` probes; `bench live --iceberg` with deletes and compactions, while a worker was killed or paused every 14 s | At most 6.2 s stale, of 7 s. None of 3,351 Iceberg answers was wrong. |
+| Failover within 30 s; no hang | The fault runs | 8.2 s on a failed worker. The longest time without progress, 23.5 s, is about the 8 s and 15 s that a coordinator without workers waits before 57P03. |
+| Memory cap | `bench cap`: 50 million rows, 3 workers of 256 MB | Correct; 410 of 482 MB resident |
+| Nothing crashes | `bench burst` there, cold and warm | 4,096 correct and 5,904 refused, in 63 s and 14 s |
+| Cancellation within 2 s | `bench cancel` there, also with `--copies 12` | 136 cancellations: 116 ms at most, and 198 ms during warm-up |
+| Stalled queries take no thread or CPU | `bench stall`, 2 million rows | 1,000 correct; 262,436 instances; 79 threads, and 78 when idle. A worker used **14%** of a core, and 4.5% on c00c1a27. I did not profile that. |
+| Reuse gives the same answer | `bench reuse` on one node and on two workers | No mismatch in 10,000 sequences. Nor in 3,000 under 14 kills and pauses, on 067a11f1 with a client that retried 08006 and 40001 |
+
+Not checked: isolation, faults between separate machines, coordinators that plan different maps across a long partition, cancellation of long steps on saturated cores, and security.
+
+## Fault runs
+
+`bench faults` with TLS and 2 coordinators, on 2 million rows and 8 workers of 512 MB unless the row says otherwise.
+
+| Run | Files | Faults, seed | Requests | Light p99 | Violations |
+|---|---|---|---|---|---|
+| Soak, 6 workers of 256 MB | Changing | 210, 2 | 310,964 | 829 ms | 0 |
+| Defaults | Changing | 40, 14 | 79,122 | 177 ms | 0 |
+| 10 million rows | Static | 40, 15 | 44,109 | 102 ms | 0 |
+| Rolling restart, 10 million rows, 6 workers | Static | 8, 1 | 26,596 | 100 ms | 0, and no error |
+| 12 tenants, 11 shards | Static | 40, 12 | 51,544 | 1.5 s | 0 |
+| The same with 4 million rows, 256 MB and 50 queries a second | Static | 40, 16 | 25,898 | 1.5 s | 0 |
+| 12 tenants, 6 to 11 shards, no long query | Changing | 25, 11 | 42,661 | 3.4 s | 0 |
+
+Ten runs on c00c1a27 and 067a11f1, two of them soaks and one without reuse, had no violation either.
+
+### Soaks
+
+Medians by third, of the worker that was never restarted:
+
+| | 2 GB, c00c1a27 | 256 MB, c00c1a27 | 256 MB |
+|---|---|---|---|
+| Resident memory, MB | 2,259, 2,276, 2,274 | 419, 422, 423 | 415, 419, 420 |
+| Heap outside the cache, MB | 89, 103, 85 | 30, 26, 31 | 24, 26, 34 |
+| Threads | 47 | 33 | 33 |
+| File descriptors | 130, 133, 134 | 130, 131, 131 | 131 |
+| Disk cache, MB | **157, 304, 346** | 189, 163, 165 | 138, 206, 158 |
+
+**The checker passed the first column although its disk cache grew steadily**, from 85 to 431 MB in 15 intervals. It compares only the last two thirds, and permits 64 MB. So read the series too.
+The soak that the manual calls spilling hardly spills on 2 million rows: 17 MB at most. On a coordinator of 2 GB, the heap outside the cache comes out negative, so only its trend has a meaning.
+
+## Findings
+
+| Finding | Cause | Fix |
+|---|---|---|
+| `count(DISTINCT (a, b))` without `GROUP BY` was up to 24% too low, and varied | `DependentKeys` assumes that one column determines the others. A batch that refuted this kept its new keys although its call had to be repeated, so the set took them for known values. | A call that must be repeated adds no key. `KeyTableTest.addsNoKeyInACallThatMustBeRepeated` fails without that. |
+| The disk cache of a worker with free memory grew throughout a soak | A worker that is paused or cut off misses the advice to delete files. The sweep after its return skipped groups in memory, so only eviction freed them. | The sweep removes them too, if every coordinator has sent its list; see `CacheAgentTest`. |
+
+The wrong count came from a generator of nested joins, aggregations, windows and set operations over the dashboard's tables, with 1 million rows of 12 tenants. It compared checksums with one node of 61a7ec11,
+at three partition counts, with and without a limit of 6 MB. Two of about 25,000 queries showed it. The assumption is made only for dictionaries of over 256 entries, so small random tables cannot reach it.
+After the fix, 26,853 answers on divided tenants matched, with three shard keys, of which one is 70% NULL. So did 11,241 during 49 schema changes and 11 faults, and 18,162 without shards.
+
+To test the pooled scratch arrays, a build pooled arrays of any size and filled each with a pattern when it was allocated or released. It passed two fault runs, `bench reuse`, the schema changes and the Iceberg run.
+
+Wrong guesses:
+
+- One storage test failed in that build, and I suspected the pool. It failed without the pattern too, and its owner fixed it.
+- I believed that my first runs used shards. Their maps had 256 units: tenants are sized by the row groups that they fill, and in small files they filled too few. Row groups of 2,048 rows divided them.
+- The wrong count appeared under a memory limit, but did not depend on it.
+
+Open:
+
+- On a directory whose files keep being replaced, a long query now gets 13 attempts, where it got 9. It ran for up to 676 s before its 58P01.
+- In both Iceberg runs with shards, light queries nearly stopped once, and the slowest took 14 s and 12 s. In the second, that was the first 20 s of a cold cluster, before any fault.
+  With large row groups and at most two shards, on 067a11f1, the slowest took 3.5 s. I did not separate those two causes.
+- When its files are rewritten in another order, a divided tenant can lose its shards again. That costs balance, not correctness.
+- A query that exceeds `--max-query-memory` sometimes gets the message for the node's limit; its SQLSTATE is right.
+- `bench stall` still does not finish on 50 million rows with 4 GB, for the reason above.
+- `cluster start` chose ports near 28,630. On a machine whose ephemeral ports start at 16,384, a worker's restart failed twice because its port was in use.
+
+## Changes of fault and memory tests since 61a7ec11
+
+The checkers of `bench faults`, `RandomScenario` and `FailureHandlingTest` are unchanged.
+
+| Change | As strict? |
+|---|---|
+| `MemoryCapTest` expects 54000 instead of 53200 for a collection that exceeds the pool | Yes: it is still one explicit error, and [documented](../docs/memory.md). |
+| `AdmissionTest` orders its large result | Yes for admission. It no longer covers the resumption of an unordered result of one instance, which can now end with the permitted 40001 on a cold scan. |
+| `ChangingTableTest` and `TableScanTest` evict directly, not by a query's reservation of the whole pool | Yes for leaks: the first also expects an empty pool, and draws shards. They no longer show that one reservation displaces the whole cache. |
+| `DiskTierTest` expects no file after a deletion | Stricter |
+| `LocalObjectStoreTest` lets a file's first hard link change its version | Stricter for answers: a write in place to a linked file is now rejected. |
+| `KeyUniquenessTest` and a case of `MembershipTest` are deleted with their code | `RandomAggregationTest` and `MapPlannerTest` cover the replacements. |
+
+## Cost of TLS
+
+A coordinator and four workers of 4 GB share four cores, with 50 million rows and without reuse. Clients have the other four. Runs alternate, each on a new cluster after 100 s of load. TLS covers clients and internal links.
+
+| | Plain | TLS |
+|---|---|---|
+| Queries/s of 64 clients | 5,488; 5,214; 6,004 | 4,308; 4,468; 6,264 |
+| p50 of one client, ms | 1.22; 1.08; 0.90 | 1.45; 1.41; 1.09 |
+
+The medians differ by 19%, but the last pair has the opposite sign, so that figure is rough. Latency rose by 0.2 to 0.3 ms in each pair.
