@@ -161,6 +161,7 @@ Not checked: isolation, faults between separate machines, coordinators that plan
 | Run | Files | Faults, seed | Requests | Light p99 | Violations |
 |---|---|---|---|---|---|
 | Soak, 6 workers of 256 MB | Changing | 210, 2 | 310,964 | 829 ms | 0 |
+| Soak, 5 workers of 2 GB | Changing | 210, 1 | 342,849 | 1.5 s | 0 |
 | Defaults | Changing | 40, 14 | 79,122 | 177 ms | 0 |
 | 10 million rows | Static | 40, 15 | 44,109 | 102 ms | 0 |
 | Rolling restart, 10 million rows, 6 workers | Static | 8, 1 | 26,596 | 100 ms | 0, and no error |
@@ -174,15 +175,15 @@ Ten runs on c00c1a27 and 067a11f1, two of them soaks and one without reuse, had 
 
 Medians by third, of the worker that was never restarted:
 
-| | 2 GB, c00c1a27 | 256 MB, c00c1a27 | 256 MB |
-|---|---|---|---|
-| Resident memory, MB | 2,259, 2,276, 2,274 | 419, 422, 423 | 415, 419, 420 |
-| Heap outside the cache, MB | 89, 103, 85 | 30, 26, 31 | 24, 26, 34 |
-| Threads | 47 | 33 | 33 |
-| File descriptors | 130, 133, 134 | 130, 131, 131 | 131 |
-| Disk cache, MB | **157, 304, 346** | 189, 163, 165 | 138, 206, 158 |
+| | 2 GB, c00c1a27 | 256 MB, c00c1a27 | 256 MB | 2 GB |
+|---|---|---|---|---|
+| Resident memory, MB | 2,259, 2,276, 2,274 | 419, 422, 423 | 415, 419, 420 | 2,242, 2,277, 2,277 |
+| Heap outside the cache, MB | 89, 103, 85 | 30, 26, 31 | 24, 26, 34 | 84, 100, 92 |
+| Threads | 47 | 33 | 33 | 47 |
+| File descriptors | 130, 133, 134 | 130, 131, 131 | 131 | 130, 131, 131 |
+| Disk cache, MB | **157, 304, 346** | 189, 163, 165 | 138, 206, 158 | 138, 169, 178 |
 
-**The checker passed the first column although its disk cache grew steadily**, from 85 to 431 MB in 15 intervals. It compares only the last two thirds, and permits 64 MB. So read the series too.
+**The checker passed the first column although its disk cache grew steadily**, from 85 to 431 MB in 15 intervals. It compares only the last two thirds, and permits 64 MB. So read the series too. After the fix, all but the first interval lie between 138 and 198 MB, with a slight upward drift.
 The soak that the manual calls spilling hardly spills on 2 million rows: 17 MB at most. On a coordinator of 2 GB, the heap outside the cache comes out negative, so only its trend has a meaning.
 
 ## Findings
