@@ -2,6 +2,7 @@ package io.sluice.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.QueryLimits;
 import io.sluice.cluster.config.TenantPolicy;
@@ -232,6 +233,46 @@ class AdmissionTest {
   }
 
   @Test
+  void admitsALightQueryWhileOthersHoldThePoolAboveTheAdmissionLimit() {
+    List<MemoryAccount> accounts = startWorkerWithFullPool(256 << 20);
+    List<RecordedQuery> cursors =
+        IntStream.range(0, 20).mapToObj(_ -> startStalledQuery("c0", "2")).toList();
+    cluster.getSimulation().runFor(Duration.ofSeconds(2));
+
+    List<RecordedQuery> queries =
+        IntStream.range(0, 50).mapToObj(_ -> cluster.startQuery(LIGHT_QUERY + 1, 0)).toList();
+    cluster.getSimulation().runFor(Duration.ofSeconds(2));
+
+    assertThat(queries).allMatch(RecordedQuery::hasEnded);
+    queries.forEach(query -> assertThat(query.getRows()).containsExactly("1000"));
+    assertThat(cursors).filteredOn(query -> query.getChunkCount() > 0).hasSizeBetween(1, 8);
+    accounts.forEach(MemoryAccount::releaseAll);
+    cursors.forEach(query -> query.setReading(true));
+    cursors.forEach(query -> cluster.runUntil(query::hasEnded));
+    cluster.assertReleasedWithin(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void queuesAHeavyQueryAgainThatWasAdmittedAsAShortOne() {
+    List<MemoryAccount> accounts = startWorkerWithFullPool(32 << 20);
+    RecordedQuery heavy =
+        cluster.startQuery(
+            "c0",
+            SimulatedCluster.createSession("1", 0, 0),
+            "SELECT count(*) FROM generate_series(1, 40000000) AS s(n) WHERE n % 4 = 1");
+    cluster.getSimulation().runFor(Duration.ofMillis(200));
+    assertThat(heavy.getHandle().takeSnapshot().state()).isEqualTo("running");
+
+    assertThat(cluster.runQuery(LIGHT_QUERY + 1, 0).getRows()).containsExactly("1000");
+
+    assertThat(heavy.getHandle().takeSnapshot().state()).isEqualTo("queued");
+    accounts.forEach(MemoryAccount::releaseAll);
+    cluster.runUntil(heavy::hasEnded);
+    assertThat(heavy.getRows()).containsExactly("10000000");
+    cluster.assertReleasedWithin(Duration.ofSeconds(2));
+  }
+
+  @Test
   void refusesAtOnceAQueryThatCannotStartBeforeItsTimeout() {
     cluster.setTenants(new TenantPolicy(Map.of(), Map.of("1", 1L), Map.of())).startNodes(1, 1);
     cluster.runQuery(LIGHT_QUERY + 1, 0);
@@ -249,6 +290,18 @@ class AdmissionTest {
     assertThat(refused.getError().getSqlState().isRetryable()).isTrue();
     cluster.runUntil(accepted::hasEnded);
     assertThat(accepted.getRows()).containsExactly("1000");
+  }
+
+  /** Returns accounts that hold 87% of the pool, each too little to count as a large query. */
+  private List<MemoryAccount> startWorkerWithFullPool(long poolBytes) {
+    cluster.setResources(poolBytes, 1, 8 << 10).startNodes(1, 1);
+    cluster.runQuery(LIGHT_QUERY + 1, 0);
+    List<MemoryAccount> accounts =
+        IntStream.range(0, 29)
+            .mapToObj(_ -> cluster.getProcess("w0").pool().createQueryMemory().createAccount())
+            .toList();
+    accounts.forEach(account -> account.reserve(poolBytes * 3 / 100 - (64 << 10)));
+    return accounts;
   }
 
   private RecordedQuery startStalledQuery(String coordinatorId, String tenant) {

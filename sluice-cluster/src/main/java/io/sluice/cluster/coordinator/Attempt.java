@@ -1,5 +1,6 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.cluster.protocol.GrantMessage;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.PrunedQuery;
@@ -64,6 +65,7 @@ final class Attempt {
   private long cpuNanos;
   private long scannedRowCount;
   private boolean isProfiled;
+  private boolean usesHeadroom;
 
   /** What the attempt adds to the interactive load of each worker, or null if nothing. */
   private long @Nullable [] interactiveWork;
@@ -135,8 +137,9 @@ final class Attempt {
     acquireNextReservation();
   }
 
-  void handleGrant() {
+  void handleGrant(GrantMessage grant) {
     if (state == State.RESERVING) {
+      usesHeadroom |= grant.usesHeadroom();
       acquireNextReservation();
     }
   }
@@ -175,6 +178,9 @@ final class Attempt {
         getWorker(usage.workerIndex()).reportRemoteCpu(attemptId, cpuNanos - usage.cpuNanos());
       }
       supervisor.checkLimits(scannedRowCount, cpuNanos);
+      if (usesHeadroom && state == State.RUNNING) {
+        supervisor.releaseHeadroomIfHeavy(this);
+      }
     }
   }
 

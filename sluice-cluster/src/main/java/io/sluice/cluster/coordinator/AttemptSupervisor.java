@@ -1,5 +1,6 @@
 package io.sluice.cluster.coordinator;
 
+import io.sluice.cluster.protocol.CostClass;
 import io.sluice.cluster.api.ClientMemory;
 import io.sluice.cluster.config.QueryLimits;
 import io.sluice.cluster.membership.ClusterView;
@@ -85,6 +86,9 @@ final class AttemptSupervisor {
 
   /** Whether a worker has refused an attempt, so that further ones queue before they start. */
   private boolean mustQueue;
+
+  /** The CPU time after which an attempt had to release the headroom, or 0. */
+  private long measuredCpuNanos;
 
   AttemptSupervisor(CoordinatorContext context, QueryExecution execution, PreparedQuery query) {
     this.context = context;
@@ -241,6 +245,18 @@ final class AttemptSupervisor {
     record.recordRefusal();
     mustQueue = true;
     addAttempt(attempt.getPlacement());
+  }
+
+  /**
+   * Queues {@code attempt} again in its measured class if it is heavy, because it holds memory that
+   * short attempts need to start. One of the medium class may only have found the caches cold.
+   */
+  void releaseHeadroomIfHeavy(Attempt attempt) {
+    if (committedAttempt == null
+        && CostClass.MEDIUM.raiseToCover(attempt.getCpuNanos()) != CostClass.MEDIUM) {
+      measuredCpuNanos = attempt.getCpuNanos();
+      handleRefusal(attempt);
+    }
   }
 
   /**
@@ -431,11 +447,15 @@ final class AttemptSupervisor {
 
   private ResourceDemand computeDemand(Placement placement, int workerIndex) {
     return placement.computeDemand(
-        workerIndex, costModel.predictCostClass(placement), retryPolicy.getMemoryFailureCount());
+        workerIndex, predictCostClass(placement), retryPolicy.getMemoryFailureCount());
   }
 
   private Backlogs.Key getQueueKey(Placement placement) {
-    return new Backlogs.Key(query.tenant(), costModel.predictCostClass(placement));
+    return new Backlogs.Key(query.tenant(), predictCostClass(placement), placement.scansManyRows());
+  }
+
+  private CostClass predictCostClass(Placement placement) {
+    return costModel.predictCostClass(placement).raiseToCover(measuredCpuNanos);
   }
 
   private void removeAttempt(Attempt attempt) {

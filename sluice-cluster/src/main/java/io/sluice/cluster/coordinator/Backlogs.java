@@ -24,8 +24,9 @@ final class Backlogs {
    * Identifies an admission queue.
    *
    * @param costClass null for the queue of the tenant's concurrency slots
+   * @param scansManyRows whether the query's minimum is above those that have a queue of their own
    */
-  record Key(String tenant, @Nullable CostClass costClass) {}
+  record Key(String tenant, @Nullable CostClass costClass, boolean scansManyRows) {}
 
   private record Backlog(
       int length, long startNanos, long lastAdmissionNanos, long intervalNanos, int sampleCount) {

@@ -314,7 +314,7 @@ public final class Coordinator implements QueryService {
     if (TenantSlots.isSlotId(grant.reservationId())) {
       context.tenantSlots().handleGrant(grant.reservationId());
     } else {
-      routeToAttempt(grant.reservationId(), (attempt, _) -> attempt.handleGrant(), grant);
+      routeToAttempt(grant.reservationId(), Attempt::handleGrant, grant);
     }
   }
 

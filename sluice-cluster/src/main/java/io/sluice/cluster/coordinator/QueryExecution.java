@@ -423,7 +423,7 @@ final class QueryExecution implements QueryHandle {
       return;
     }
     changeState(State.AWAITING_TENANT_SLOT);
-    admissionWait.beginWait(new Backlogs.Key(query.tenant(), null));
+    admissionWait.beginWait(new Backlogs.Key(query.tenant(), null, false));
     slotOwnerTimer.startTimer(AttemptSupervisor.NO_WORKER_TIMEOUT.toNanos());
     tenantSlot =
         context

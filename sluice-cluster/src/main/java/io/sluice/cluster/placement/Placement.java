@@ -70,6 +70,16 @@ public record Placement(
         : new Placement(form, shares, scans, reducedCount, maxReaderCount, isInteractive);
   }
 
+  /** Returns whether the minimum on any worker includes operator state. */
+  public boolean scansManyRows() {
+    for (Share share : shares) {
+      if (share.estimatedRowCount > BASE_ROW_COUNT) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Returns what a worker must grant, after {@code memoryFailureCount} attempts lacked memory. */
   public ResourceDemand computeDemand(
       int workerIndex, CostClass costClass, int memoryFailureCount) {

@@ -1,5 +1,8 @@
 package io.sluice.cluster.worker;
 
+import java.util.function.Consumer;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -23,7 +26,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An attempt needs an execution slot and then its minimum of memory, so the backlog holds no
  * memory. Small and large minimums wait in separate queues and have separate budgets, so that large
- * attempts can neither delay the small ones nor be starved by them.
+ * attempts can neither delay the small ones nor be starved by them. A short attempt that is queued
+ * also waits for a share of the pool's headroom, above the limit of the others, and takes whichever
+ * comes first. Its coordinator releases that share if the attempt turns out to be heavy.
  */
 final class AdmissionControl {
   /** An idle attempt keeps this much of a small minimum beyond what it uses. */
@@ -32,8 +37,17 @@ final class AdmissionControl {
   /** A minimum above this share of the pool is large. */
   private static final double LARGE_MINIMUM_SHARE = 1.0 / 64;
 
-  /** Large minimums of short attempts share this if they would otherwise wait for heavy ones. */
-  private static final double SHORT_BUDGET_SHARE = 0.15;
+  /** The minimum of an attempt that scans few rows is at most this. */
+  private static final long MAX_SMALL_HEADROOM_BYTES = 1 << 20;
+
+  /** The budget in the headroom for such minimums. */
+  private static final double SMALL_HEADROOM_SHARE = 1.0 / 32;
+
+  /** The budget for other minimums of up to this share, which are cut to a small one there. */
+  private static final double LARGE_HEADROOM_SHARE = 1.0 / 16;
+
+  /** The share of those budgets for one tenant, whose attempts may become idle. */
+  private static final double TENANT_HEADROOM_SHARE = 0.25;
 
   private static final double SMALL_BUDGET_SHARE = 0.6;
   private static final double LARGE_BUDGET_SHARE = 0.45;
@@ -51,7 +65,8 @@ final class AdmissionControl {
   private final long queryLimitBytes;
   private final FairSemaphore smallMinimums;
   private final FairSemaphore largeMinimums;
-  private final FairSemaphore shortMinimums;
+  private final FairSemaphore smallHeadroom;
+  private final FairSemaphore largeHeadroom;
   private final FairSemaphore tenantSlots;
   private final Waker memoryWaker;
   private final IdleMemory idleMemory;
@@ -72,20 +87,44 @@ final class AdmissionControl {
   /** One attempt's claim on an execution slot and on memory. */
   final class AttemptReservation implements Reservation {
     private final ExecutionSlots.Slot slot;
-    private final MemoryRequest memoryRequest;
+    private final Consumer<Boolean> grantAction;
+    private final List<MemoryRequest> memoryRequests;
+
+    /** The first of {@link #memoryRequests} to be granted. The others are then released. */
+    private final AtomicReference<@Nullable MemoryRequest> grantedRequest = new AtomicReference<>();
 
     @GuardedBy("this")
     private long idleBytes;
 
     AttemptReservation(
-        String tenant, ResourceDemand demand, long waitedNanos, Runnable grantAction) {
-      memoryRequest = new MemoryRequest(tenant, demand, grantAction);
-      slot = executionSlots.new Slot(tenant, demand, waitedNanos, memoryRequest::enqueueRequest);
+        String tenant, ResourceDemand demand, long waitedNanos, Consumer<Boolean> grantAction) {
+      this.grantAction = grantAction;
+      long bytes = demand.minimumBytes();
+      MemoryRequest ordinary =
+          new MemoryRequest(isLarge(bytes) ? largeMinimums : smallMinimums, tenant, bytes, false);
+      memoryRequests =
+          demand.costClass() == CostClass.SHORT && bytes <= computeShare(LARGE_HEADROOM_SHARE)
+              ? List.of(
+                  ordinary,
+                  new MemoryRequest(
+                      isLarge(bytes) || bytes > MAX_SMALL_HEADROOM_BYTES ? largeHeadroom : smallHeadroom,
+                      tenant,
+                      Math.min(bytes, computeShare(LARGE_MINIMUM_SHARE)),
+                      true))
+              : List.of(ordinary);
+      slot =
+          executionSlots
+          .new Slot(
+              tenant,
+              demand,
+              waitedNanos,
+              () -> memoryRequests.forEach(MemoryRequest::enqueueRequest));
     }
 
     /** Acquires both resources if that needs no wait. Otherwise it holds nothing, for good. */
     boolean tryAcquire() {
-      if (slot.tryAcquire() && memoryRequest.tryAcquire()) {
+      if (slot.tryAcquire() && memoryRequests.getFirst().tryAcquire()) {
+        grantedRequest.set(memoryRequests.getFirst());
         slot.markAdmitted();
         return true;
       }
@@ -100,7 +139,9 @@ final class AdmissionControl {
 
     /** Returns the memory of a granted reservation. */
     QueryMemory getMemory() {
-      return Objects.requireNonNull(memoryRequest.memory, "the reservation is not granted");
+      MemoryRequest request = grantedRequest.get();
+      return Objects.requireNonNull(
+          request == null ? null : request.memory, "the reservation is not granted");
     }
 
     boolean hasBacklog() {
@@ -113,19 +154,23 @@ final class AdmissionControl {
 
     /** Records whether the attempt's consumer has stopped. An idle one returns unused memory. */
     void setIdle(boolean isIdle) {
+      MemoryRequest memoryRequest = grantedRequest.get();
+      if (memoryRequest == null) {
+        return;
+      }
       QueryMemory memory = memoryRequest.memory;
       if (isIdle && memory != null && !isLarge(memoryRequest.amount)) {
         long keptBytes = memory.getReservedBytes() + IDLE_HEADROOM_BYTES;
         memory.reduceMinimum(keptBytes);
         memoryRequest.reduceAmount(keptBytes);
       }
-      if (recordIdleBytes(isIdle) < 0) {
+      if (recordIdleBytes(memoryRequest, isIdle) < 0) {
         grantWaitingRequests();
       }
     }
 
     /** Returns the change of the idle bytes. */
-    private synchronized long recordIdleBytes(boolean isIdle) {
+    private synchronized long recordIdleBytes(MemoryRequest memoryRequest, boolean isIdle) {
       QueryMemory memory = memoryRequest.memory;
       long bytes =
           isIdle && memory != null ? Math.max(memory.getReservedBytes(), memoryRequest.amount) : 0;
@@ -139,33 +184,27 @@ final class AdmissionControl {
 
     @Override
     public void releaseResources() {
-      // The first call frees the pool for the next request, and the second covers a racing grant.
-      memoryRequest.closeMemory();
-      memoryRequest.releaseResources();
-      memoryRequest.closeMemory();
-      if (excessRequests.remove(memoryRequest.tenant, memoryRequest)) {
-        grantWaitingRequests();
-      }
+      // The last goes first, because it would be granted when the first one frees its memory.
+      memoryRequests.reversed().forEach(MemoryRequest::releaseRequest);
       setIdle(false);
       slot.releaseSlot();
     }
 
     private final class MemoryRequest extends FairSemaphore.Request {
-      private final Runnable grantAction;
+      private final boolean usesHeadroom;
       private volatile @Nullable QueryMemory memory;
 
-      MemoryRequest(String tenant, ResourceDemand demand, Runnable grantAction) {
-        super(chooseSemaphore(tenant, demand), tenant, demand.minimumBytes());
-        this.grantAction = grantAction;
+      MemoryRequest(FairSemaphore semaphore, String tenant, long bytes, boolean usesHeadroom) {
+        super(semaphore, tenant, bytes);
+        this.usesHeadroom = usesHeadroom;
       }
 
       @Override
       boolean tryAcquireResource() {
-        MemoryQuota quota = findQuota(tenant);
-        memory = pool.tryAdmitQuery(amount, queryLimitBytes, quota);
+        memory = tryAdmitQuery();
         if (memory == null) {
           pool.addWaiter(memoryWaker);
-          memory = pool.tryAdmitQuery(amount, queryLimitBytes, quota);
+          memory = tryAdmitQuery();
         }
         if (memory != null && isBehindIdleAttempts(tenant)) {
           excessRequests.putIfAbsent(tenant, this);
@@ -175,11 +214,36 @@ final class AdmissionControl {
 
       @Override
       void handleGrant() {
-        slot.markAdmitted();
-        grantAction.run();
+        // Of two concurrent grants, the first releases the other.
+        if (grantedRequest.compareAndSet(null, this)) {
+          slot.markAdmitted();
+          grantAction.accept(usesHeadroom);
+          for (MemoryRequest request : memoryRequests) {
+            if (request != this) {
+              request.releaseRequest();
+            }
+          }
+        }
       }
 
-      void closeMemory() {
+      void releaseRequest() {
+        // The first call frees the pool for the next request, and the second covers a racing grant.
+        closeMemory();
+        releaseResources();
+        closeMemory();
+        if (excessRequests.remove(tenant, this)) {
+          grantWaitingRequests();
+        }
+      }
+
+      private @Nullable QueryMemory tryAdmitQuery() {
+        MemoryQuota quota = findQuota(tenant);
+        return usesHeadroom
+            ? pool.tryAdmitQueryInHeadroom(amount, queryLimitBytes, quota)
+            : pool.tryAdmitQuery(amount, queryLimitBytes, quota);
+      }
+
+      private void closeMemory() {
         QueryMemory grantedMemory = memory;
         if (grantedMemory != null) {
           memory = null;
@@ -194,9 +258,10 @@ final class AdmissionControl {
     pool = runtime.pool();
     idleMemory = new IdleMemory(pool.getCapacityBytes());
     queryLimitBytes = settings.limits().maxMemoryBytes();
-    smallMinimums = createMemorySemaphore(pool.getCapacityBytes() * SMALL_BUDGET_SHARE);
-    largeMinimums = createMemorySemaphore(pool.getCapacityBytes() * LARGE_BUDGET_SHARE);
-    shortMinimums = createMemorySemaphore(pool.getCapacityBytes() * SHORT_BUDGET_SHARE);
+    smallMinimums = createMemorySemaphore(SMALL_BUDGET_SHARE, TENANT_SHARE);
+    largeMinimums = createMemorySemaphore(LARGE_BUDGET_SHARE, TENANT_SHARE);
+    smallHeadroom = createMemorySemaphore(SMALL_HEADROOM_SHARE, TENANT_HEADROOM_SHARE);
+    largeHeadroom = createMemorySemaphore(LARGE_HEADROOM_SHARE, TENANT_HEADROOM_SHARE);
     tenantSlots = new FairSemaphore(Long.MAX_VALUE, tenant -> tenants.getConcurrencyLimit(tenant));
     executionSlots =
         new ExecutionSlots(
@@ -212,8 +277,9 @@ final class AdmissionControl {
     grantWaitingRequests();
   }
 
+  /** Creates a claim whose {@code grantAction} is told whether its memory is in the headroom. */
   AttemptReservation createAttemptReservation(
-      String tenant, ResourceDemand demand, long waitedNanos, Runnable grantAction) {
+      String tenant, ResourceDemand demand, long waitedNanos, Consumer<Boolean> grantAction) {
     return new AttemptReservation(tenant, demand, waitedNanos, grantAction);
   }
 
@@ -236,7 +302,6 @@ final class AdmissionControl {
     return executionSlots.getWaitingCount()
         + smallMinimums.getWaitingCount()
         + largeMinimums.getWaitingCount()
-        + shortMinimums.getWaitingCount()
         + tenantSlots.getWaitingCount();
   }
 
@@ -245,18 +310,6 @@ final class AdmissionControl {
     return limitBytes == QueryLimits.NO_LIMIT
         ? null
         : quotas.get(tenant, _ -> new MemoryQuota(limitBytes));
-  }
-
-  private FairSemaphore chooseSemaphore(String tenant, ResourceDemand demand) {
-    long bytes = demand.minimumBytes();
-    if (!isLarge(bytes)) {
-      return smallMinimums;
-    }
-    return demand.costClass() == CostClass.SHORT
-            && bytes <= pool.getCapacityBytes() * SHORT_BUDGET_SHARE
-            && !largeMinimums.hasRoom(tenant, bytes)
-        ? shortMinimums
-        : largeMinimums;
   }
 
   /** Returns whether the tenant leaves the rest of the pool to others, until memory is released. */
@@ -269,19 +322,24 @@ final class AdmissionControl {
   }
 
   private boolean isLarge(long minimumBytes) {
-    return minimumBytes > pool.getCapacityBytes() * LARGE_MINIMUM_SHARE;
+    return minimumBytes > computeShare(LARGE_MINIMUM_SHARE);
+  }
+
+  private long computeShare(double poolShare) {
+    return (long) (pool.getCapacityBytes() * poolShare);
   }
 
   private void grantWaitingRequests() {
     largeMinimums.grantWaitingRequests();
-    shortMinimums.grantWaitingRequests();
     smallMinimums.grantWaitingRequests();
+    smallHeadroom.grantWaitingRequests();
+    largeHeadroom.grantWaitingRequests();
   }
 
-  private FairSemaphore createMemorySemaphore(double budgetBytes) {
-    long tenantBytes = (long) (budgetBytes * TENANT_SHARE);
+  private FairSemaphore createMemorySemaphore(double poolShare, double tenantShare) {
+    long tenantBytes = computeShare(poolShare * tenantShare);
     return new FairSemaphore(
-        (long) budgetBytes,
+        computeShare(poolShare),
         tenant ->
             isBehindIdleAttempts(tenant) && excessRequests.containsKey(tenant)
                 ? 0

@@ -166,7 +166,7 @@ final class FairSemaphore {
   }
 
   /** Returns whether the limits and the queue would let a new request pass now. */
-  synchronized boolean hasRoom(String tenant, long amount) {
+  private synchronized boolean hasRoom(String tenant, long amount) {
     return !isExhausted
         && !queues.containsKey(tenant)
         && fitsTenantLimit(tenant, amount)

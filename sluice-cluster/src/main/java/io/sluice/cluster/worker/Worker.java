@@ -1,5 +1,6 @@
 package io.sluice.cluster.worker;
 
+import java.util.function.Consumer;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.NodeSettings;
@@ -152,14 +153,15 @@ public final class Worker {
     }
     AdmissionControl.AttemptReservation reservation =
         admission.createAttemptReservation(
-            assignment.attempt().tenant(), assignment.demand(), 0, () -> {});
+            assignment.attempt().tenant(), assignment.demand(), 0, _ -> {});
     return reservation.tryAcquire() ? reservation : null;
   }
 
   private void handleReserve(NodeAddress coordinator, ReserveMessage message) {
     CoordinatorSession session = findSession(coordinator, message.sessionId());
     if (session != null) {
-      Runnable grantAction = createGrantAction(session, message.attemptId());
+      Consumer<Boolean> grantAction =
+          usesHeadroom -> sendGrant(session, new GrantMessage(message.attemptId(), usesHeadroom));
       session.addReservation(
           message.attemptId(),
           admission.createAttemptReservation(
@@ -170,7 +172,7 @@ public final class Worker {
   private void handleTenantSlot(NodeAddress coordinator, TenantSlotMessage message) {
     CoordinatorSession session = findSession(coordinator, message.sessionId());
     if (session != null) {
-      Runnable grantAction = createGrantAction(session, message.reservationId());
+      Runnable grantAction = () -> sendGrant(session, new GrantMessage(message.reservationId(), false));
       session.addReservation(
           message.reservationId(),
           admission.createTenantSlot(message.tenant(), message.isHeld(), grantAction));
@@ -178,10 +180,8 @@ public final class Worker {
   }
 
   /** A local grant starts an attempt whose end may grant the next, so each leaves the stack. */
-  private Runnable createGrantAction(CoordinatorSession session, long reservationId) {
-    Runnable sendGrant =
-        () -> session.sendMessage(Transport.CONTROL_PRIORITY, new GrantMessage(reservationId));
-    return () -> runtime.eventLoop().execute(sendGrant);
+  private void sendGrant(CoordinatorSession session, GrantMessage grant) {
+    runtime.eventLoop().execute(() -> session.sendMessage(Transport.CONTROL_PRIORITY, grant));
   }
 
   private void handleControl(NodeAddress coordinator, AttemptControlMessage message) {

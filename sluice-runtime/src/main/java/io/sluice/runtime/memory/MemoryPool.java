@@ -111,6 +111,16 @@ public final class MemoryPool {
     return tryReserveQuery(query, minimumBytes, ReservationKind.DEFERRABLE) ? query : null;
   }
 
+  /**
+   * Like {@link #tryAdmitQuery}, but also above the share at which that refuses. Running queries
+   * need this headroom, so the caller must bound what it admits here.
+   */
+  public @Nullable QueryMemory tryAdmitQueryInHeadroom(
+      long minimumBytes, long limitBytes, @Nullable MemoryQuota quota) {
+    QueryMemory query = new QueryMemory(this, minimumBytes, limitBytes, quota);
+    return tryReserveQuery(query, minimumBytes, ReservationKind.REQUIRED) ? query : null;
+  }
+
   /** Creates a reservation with no minimum and no limit, for node services and tests. */
   public QueryMemory createQueryMemory() {
     return new QueryMemory(this, 0, Long.MAX_VALUE, null);
