@@ -2,6 +2,7 @@ package io.sluice.storage.cache;
 
 import static java.util.Objects.requireNonNull;
 
+import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.cache.BackgroundQueue.LoadPriority;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.TenantBuckets;
@@ -116,7 +117,9 @@ final class MergeScheduler {
             .filter(group -> !(group.hasLargeParts() && table.isLosingLargeFiles()))
             .toList();
     List<FileGroup> bySize =
-        candidates.stream().sorted(Comparator.comparingInt(FileGroup::getRowCount)).toList();
+        limitToOneLoad(
+            table,
+            candidates.stream().sorted(Comparator.comparingInt(FileGroup::getRowCount)).toList());
     Set<FileGroup> inputs =
         Set.copyOf(
             bySize.subList(
@@ -126,6 +129,29 @@ final class MergeScheduler {
     if (!inputs.isEmpty()) {
       tryStartMerge(candidates.stream().filter(inputs::contains).toList());
     }
+  }
+
+  /**
+   * Returns the first of {@code groups} whose rows on this worker one load can build. A merge of
+   * more loses the buckets that do not fit in memory, and each load of those decodes all its files.
+   */
+  private List<FileGroup> limitToOneLoad(CachedTable table, List<FileGroup> groups) {
+    BitSet buckets = ownership.listActiveBuckets(table, true);
+    Set<CachedColumn> columns = new HashSet<>(table.listColumns(table.listUsedColumns()));
+    groups.forEach(group -> columns.addAll(group.listLoadedColumns()));
+    long remainingRowCount = cache.getLoader().computeMaxLoadRowCount(List.copyOf(columns));
+    for (int index = 0; index < groups.size(); index++) {
+      FileGroup group = groups.get(index);
+      remainingRowCount -=
+          group.listEntries(buckets).stream().mapToLong(BucketDirectory.Entry::rowCount).sum()
+              + (long) group.getRowCount()
+                  * group.findUnknownBuckets(buckets).cardinality()
+                  / TenantBuckets.COUNT;
+      if (remainingRowCount < 0 && !group.isSmall()) {
+        return groups.subList(0, index);
+      }
+    }
+    return groups;
   }
 
   /** Returns false if an input is busy or retired. */

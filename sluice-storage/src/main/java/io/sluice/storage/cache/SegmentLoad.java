@@ -115,7 +115,7 @@ public record SegmentLoad(
   }
 
   /** Columns are staged one at a time, so only the widest counts. */
-  private static long getScratchRowBytes(List<CachedColumn> columns) {
+  static long getScratchRowBytes(List<CachedColumn> columns) {
     return SCRATCH_BYTES_PER_ROW
         + 3 * (1 + columns.stream().mapToLong(CachedColumn::getBytesPerRow).max().orElse(0));
   }

@@ -196,6 +196,11 @@ public final class SegmentLoader {
     return outcome;
   }
 
+  /** Returns the rows of {@code columns} above which {@link #planLoads} divides a load. */
+  long computeMaxLoadRowCount(List<CachedColumn> columns) {
+    return maxScratchBytes / SegmentLoad.getScratchRowBytes(columns);
+  }
+
   boolean hasDictionary(FileGroup group, SegmentKey key) {
     return hasDictionary.test(group.getLayout(), key);
   }
