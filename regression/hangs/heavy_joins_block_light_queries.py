@@ -1,6 +1,7 @@
-"""A light query does not wait for admission while running joins hold most of a worker's memory pool.
+"""A light query does not wait for admission while running joins hold half, and then 80%, of a worker's memory pool.
 
-A run misses that state if the large join spills. CONTROL=1 omits the joins.
+At half of the pool, the joins wait for a stage on another worker, and must not count as idle. A run misses those
+states if the large join spills. CONTROL=1 omits the joins.
 """
 
 import contextlib
@@ -14,6 +15,7 @@ from harness import IS_CONTROL, Cluster, create_temp_directory, run_check
 ORDER_COUNT = 2_700_000
 LIGHT_SQL = "SELECT max(order_id) FROM events WHERE id % 1000 = {} AND id < 100000"
 POOL_PERCENT_SQL = "SELECT max(100 * query_memory_bytes / memory_limit_bytes) FROM system.nodes"
+LIGHT_QUEUED_MILLIS_SQL = "SELECT max(queued_millis) FROM system.queries WHERE sql LIKE 'SELECT max(order_id)%'"
 HEAVY_SQL = """SELECT count(*) FROM (SELECT e.id, o.note FROM events e JOIN orders o ON o.id = e.order_id
     WHERE o.id < {} LIMIT 7000000) j, generate_series(1, 200000) s(n) WHERE (j.id * n + length(note)) % 1000003 = 5"""
 
@@ -48,10 +50,10 @@ def find_violations() -> list[str]:
                         light.execute(LIGHT_SQL.format(100 * len(connections) + remainder))
                         time.sleep(0.2)
                 except psycopg.errors.QueryCanceled:
-                    break
+                    return [f"a light query timed out beside join_count={len(connections)}"]
             for connection in connections:
                 connection.cancel()
-            queued_millis = cluster.run_query("SELECT max(queued_millis) FROM system.queries WHERE tenant = '1'")[0][0]
+            queued_millis = cluster.run_query(LIGHT_QUEUED_MILLIS_SQL)[0][0]
             print(f"queued_millis={queued_millis}")
             return [] if queued_millis < 2000 else [f"a query waited for admission: queued_millis={queued_millis}"]
 

@@ -2,6 +2,10 @@ package io.sluice.storage.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.columnar.Value;
+import io.sluice.plan.ScanPredicate.Comparison;
+import io.sluice.storage.source.ColumnConstraint;
+import java.util.List;
 import io.sluice.storage.DuckDbFiles;
 import io.sluice.storage.TestWorker;
 import io.sluice.storage.catalog.TableSnapshot;
@@ -34,6 +38,43 @@ class LargeLoadTest {
       TestWorker.assertSameRows(
           worker.readTable(table), files.readRows("'" + file + "'", table.getColumns()));
       assertThat(worker.getCache().getReservedBytes()).isGreaterThan(300_000L * Long.BYTES);
+    }
+  }
+
+  @Test
+  void keepsServingATenantFromTheCacheWhoseMergedRowsNoLoadCouldBuild() throws Exception {
+    try (DuckDbFiles files = new DuckDbFiles(directory)) {
+      for (int index = 0; index < 8; index++) {
+        files.writeFile(
+            "data/t/%d.parquet".formatted(index),
+            """
+            SELECT CASE WHEN i %% 3 > 0 THEN 0 ELSE i %% 20 END::INT AS tenant_id, i AS id,
+                   md5(i::TEXT) AS note
+            FROM range(%d, %d) t(i)\
+            """
+                .formatted(index * 40_000, (index + 1) * 40_000));
+      }
+      TestWorker worker =
+          new TestWorker(
+              TestWorker.configureDisk(
+                  directory.resolve("data").toString(), directory.resolve("cache"), 1 << 30),
+              20 << 20);
+      TableSnapshot table =
+          worker.getStorage().openCatalog("tenant_id").getSnapshot().findTable("t");
+      List<ColumnConstraint> constraints =
+          List.of(
+              new ColumnConstraint(
+                  table.getColumns().getFirst(), Comparison.EQUAL, List.of(Value.fromLong(0))));
+
+      long previousBytes = 0;
+      for (int round = 0; round < 5; round++) {
+        worker.runOperations();
+        previousBytes = worker.getCache().getReadBytes();
+        assertThat(worker.readRows(table.selectSplits(constraints), table.getColumns(), constraints))
+            .hasSize(218_667);
+      }
+
+      assertThat(worker.getCache().getReadBytes()).isEqualTo(previousBytes);
     }
   }
 }
