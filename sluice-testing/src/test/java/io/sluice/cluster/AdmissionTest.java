@@ -2,11 +2,11 @@ package io.sluice.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sluice.runtime.memory.MemoryAccount;
 import io.sluice.cluster.config.NodeRole;
 import io.sluice.cluster.config.QueryLimits;
 import io.sluice.cluster.config.TenantPolicy;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.runtime.memory.MemoryAccount;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.sluice.cluster.coordinator;
 
-import io.sluice.cluster.protocol.GrantMessage;
 import io.sluice.cluster.membership.Member;
 import io.sluice.cluster.placement.Placement;
 import io.sluice.cluster.placement.PrunedQuery;
@@ -9,6 +8,7 @@ import io.sluice.cluster.protocol.AttemptDefinition;
 import io.sluice.cluster.protocol.AttemptUsage;
 import io.sluice.cluster.protocol.ChunkMessage;
 import io.sluice.cluster.protocol.EndMessage;
+import io.sluice.cluster.protocol.GrantMessage;
 import io.sluice.cluster.protocol.ResultTotals;
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;

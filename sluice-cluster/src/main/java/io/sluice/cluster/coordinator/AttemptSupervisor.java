@@ -1,6 +1,5 @@
 package io.sluice.cluster.coordinator;
 
-import io.sluice.cluster.protocol.CostClass;
 import io.sluice.cluster.api.ClientMemory;
 import io.sluice.cluster.config.QueryLimits;
 import io.sluice.cluster.membership.ClusterView;
@@ -12,6 +11,7 @@ import io.sluice.cluster.placement.PrunedQuery;
 import io.sluice.cluster.placement.QueryPlacer;
 import io.sluice.cluster.protocol.Assignment;
 import io.sluice.cluster.protocol.AttemptDefinition;
+import io.sluice.cluster.protocol.CostClass;
 import io.sluice.cluster.protocol.EndMessage;
 import io.sluice.cluster.protocol.ResourceDemand;
 import io.sluice.cluster.protocol.ResultDefinition;

@@ -11,7 +11,8 @@ import io.sluice.runtime.transport.MessageType;
  */
 public record GrantMessage(long reservationId, boolean usesHeadroom) implements Message {
   public static final MessageType<GrantMessage> TYPE =
-      new MessageType<>(MessageCodes.GRANT, input -> new GrantMessage(input.readLong(), input.readBoolean()));
+      new MessageType<>(
+          MessageCodes.GRANT, input -> new GrantMessage(input.readLong(), input.readBoolean()));
 
   @Override
   public MessageType<?> getType() {

@@ -1,8 +1,5 @@
 package io.sluice.cluster.worker;
 
-import java.util.function.Consumer;
-import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.errorprone.annotations.concurrent.GuardedBy;
@@ -16,9 +13,12 @@ import io.sluice.runtime.memory.MemoryPool;
 import io.sluice.runtime.memory.MemoryQuota;
 import io.sluice.runtime.memory.QueryMemory;
 import io.sluice.runtime.scheduler.Waker;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,7 +107,9 @@ final class AdmissionControl {
               ? List.of(
                   ordinary,
                   new MemoryRequest(
-                      isLarge(bytes) || bytes > MAX_SMALL_HEADROOM_BYTES ? largeHeadroom : smallHeadroom,
+                      isLarge(bytes) || bytes > MAX_SMALL_HEADROOM_BYTES
+                          ? largeHeadroom
+                          : smallHeadroom,
                       tenant,
                       Math.min(bytes, computeShare(LARGE_MINIMUM_SHARE)),
                       true))

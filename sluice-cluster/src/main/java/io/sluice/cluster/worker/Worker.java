@@ -1,6 +1,5 @@
 package io.sluice.cluster.worker;
 
-import java.util.function.Consumer;
 import io.sluice.cluster.api.NodeMonitor;
 import io.sluice.cluster.config.NodeRuntime;
 import io.sluice.cluster.config.NodeSettings;
@@ -19,6 +18,7 @@ import io.sluice.runtime.transport.NodeAddress;
 import io.sluice.runtime.transport.Transport;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Handles the coordinators' requests to reserve, start and stop attempts. Thread-safe. */
@@ -172,7 +172,8 @@ public final class Worker {
   private void handleTenantSlot(NodeAddress coordinator, TenantSlotMessage message) {
     CoordinatorSession session = findSession(coordinator, message.sessionId());
     if (session != null) {
-      Runnable grantAction = () -> sendGrant(session, new GrantMessage(message.reservationId(), false));
+      Runnable grantAction =
+          () -> sendGrant(session, new GrantMessage(message.reservationId(), false));
       session.addReservation(
           message.reservationId(),
           admission.createTenantSlot(message.tenant(), message.isHeld(), grantAction));

@@ -2,8 +2,8 @@ package io.sluice.storage.cache;
 
 import static java.util.Objects.requireNonNull;
 
-import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.cache.BackgroundQueue.LoadPriority;
+import io.sluice.storage.segment.BucketDirectory;
 import io.sluice.storage.source.Manifest;
 import io.sluice.storage.source.TenantBuckets;
 import java.time.Duration;

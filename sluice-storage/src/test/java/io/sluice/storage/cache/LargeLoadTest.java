@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sluice.columnar.Value;
 import io.sluice.plan.ScanPredicate.Comparison;
-import io.sluice.storage.source.ColumnConstraint;
-import java.util.List;
 import io.sluice.storage.DuckDbFiles;
 import io.sluice.storage.TestWorker;
 import io.sluice.storage.catalog.TableSnapshot;
+import io.sluice.storage.source.ColumnConstraint;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -70,7 +70,8 @@ class LargeLoadTest {
       for (int round = 0; round < 5; round++) {
         worker.runOperations();
         previousBytes = worker.getCache().getReadBytes();
-        assertThat(worker.readRows(table.selectSplits(constraints), table.getColumns(), constraints))
+        assertThat(
+                worker.readRows(table.selectSplits(constraints), table.getColumns(), constraints))
             .hasSize(218_667);
       }
 
