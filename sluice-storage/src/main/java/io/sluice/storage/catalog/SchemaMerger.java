@@ -126,10 +126,11 @@ final class SchemaMerger {
       if (stored == null) {
         columns.put(key, new Column(partition.name(), type));
       } else if (!isTenant
-          && !type.isFloatingPoint()
           && type.kind() != TypeKind.TEXT
           && !HivePartitions.holdsValues(stored.type(), partition.values())
-          && TypeWidening.findCommonType(stored.type(), type) instanceof DataType widened) {
+          && (type.isDecimal() ? HivePartitions.findFixedScaleType(partition.values()) : type)
+              instanceof DataType storableType
+          && TypeWidening.findCommonType(stored.type(), storableType) instanceof DataType widened) {
         columns.put(key, new Column(stored.name(), widened));
       }
     }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -71,10 +72,15 @@ public final class HivePartitions {
 
   /**
    * Returns the narrowest of bigint, date, a timestamp and a decimal in whose form all {@code
-   * values} are written, and otherwise text. Tenants are identifiers, so {@code 1.1} and {@code
+   * values} are written and that holds them exactly, and otherwise text. Tenants are identifiers, so {@code 1.1} and {@code
    * 1.10} must stay apart there.
    */
   public static DataType inferType(Collection<String> values, boolean isTenantColumn) {
+    DataType type = inferTypeOfForm(values, isTenantColumn);
+    return holdsValues(type, values) ? type : DataType.TEXT;
+  }
+
+  private static DataType inferTypeOfForm(Collection<String> values, boolean isTenantColumn) {
     if (values.stream().allMatch(value -> parseValue(DataType.BIGINT, value) != null)) {
       return DataType.BIGINT;
     } else if (values.stream().allMatch(HivePartitions::isDate)) {
@@ -86,8 +92,8 @@ public final class HivePartitions {
           ? DataType.TIMESTAMPTZ
           : DataType.TIMESTAMP;
     }
-    return values.stream().allMatch(DECIMAL.asMatchPredicate()) && hasOneNumberFormat(values)
-        ? inferDecimalType(values.stream().map(BigDecimal::new).toList())
+    return values.stream().allMatch(DECIMAL.asMatchPredicate())
+        ? inferNumberType(values)
         : DataType.TEXT;
   }
 
@@ -118,6 +124,10 @@ public final class HivePartitions {
           (type.scale() > 0 || DECIMAL.matcher(text).matches())
               && new BigDecimal(text).compareTo(new BigDecimal(value.toUnscaled(), type.scale()))
                   == 0;
+      case NUMERIC ->
+          new BigDecimal(text)
+                  .compareTo(new BigDecimal(TextFormatter.formatValue(type, value, ZoneOffset.UTC)))
+              == 0;
       case REAL, DOUBLE ->
           !Double.isFinite(value.toDouble())
               || Stream.of(
@@ -135,27 +145,34 @@ public final class HivePartitions {
   }
 
   /**
-   * A writer of numbers pads all fractions to one scale, or none. Versions such as {@code 1.9} and
-   * {@code 1.10} do neither, and must stay apart from {@code 1.90} and {@code 1.1}.
+   * A writer of numbers pads all fractions to one scale, or none, and writes each number in one
+   * way. Versions such as {@code 1.9} and {@code 1.10}, or {@code 1} and {@code 1.0}, do not.
    */
-  private static boolean hasOneNumberFormat(Collection<String> values) {
-    return values.stream().noneMatch(PADDED_FRACTION.asPredicate())
-        || values.stream().map(value -> new BigDecimal(value).scale()).distinct().count() == 1;
+  private static DataType inferNumberType(Collection<String> values) {
+    List<BigDecimal> numbers = values.stream().map(BigDecimal::new).toList();
+    if (new TreeSet<>(numbers).size() < numbers.size()) {
+      return DataType.TEXT;
+    } else if (numbers.stream().map(BigDecimal::scale).distinct().count() == 1
+        && findFixedScaleType(values) instanceof DataType type) {
+      return type;
+    }
+    return values.stream().anyMatch(PADDED_FRACTION.asPredicate())
+        ? DataType.TEXT
+        : DataType.NUMERIC;
   }
 
-  /** Values that no decimal holds together are doubles, or else identifiers. */
-  private static DataType inferDecimalType(List<BigDecimal> values) {
-    int scale = values.stream().mapToInt(value -> Math.max(0, value.scale())).max().orElseThrow();
+  /** Returns a type with one scale for all decimal {@code values}, or null if there is none. */
+  public static @Nullable DataType findFixedScaleType(Collection<String> values) {
+    List<BigDecimal> numbers = values.stream().map(BigDecimal::new).toList();
+    int scale = numbers.stream().mapToInt(value -> Math.max(0, value.scale())).max().orElseThrow();
     int precision =
         scale
-            + values.stream()
+            + numbers.stream()
                 .mapToInt(value -> Math.max(1, value.precision() - value.scale()))
                 .max()
                 .orElseThrow();
     if (precision > DataType.MAX_DECIMAL_PRECISION) {
-      return values.stream().allMatch(value -> value.scale() == 0)
-          ? DataType.TEXT
-          : DataType.DOUBLE;
+      return null;
     }
     return DataType.createDecimal(
         precision <= SHORT_DECIMAL_PRECISION
