@@ -1,14 +1,8 @@
 # Steady compaction expired a large table
 
-Found by a model that reviewed the storage fixes independently. With 100,000 files and four compactions a second, no refresh succeeded, and all queries gave
-72000.
-
-**Cause.** Exact listings needed two whole passes without a removal.
-
-**Fix.** Later passes skip the directories that have not changed: [exact-listings.md](exact-listings.md). S3 and network file systems have no reliable time of a
-directory, so the limit remains there.
-
-**Test.** `LargeDirectoryListingTest.findsOverwriteInSkippedDirectoryThatPrecedesRemoval` and `skipsUnchangedDirectoriesWhileFilesAreRemoved`.
-
-**Still open.** The case passed once, and later failed in two runs on a busy machine, where 16 passes took at least 5 s. A pass over 10,000 directories then lasts longer than the pause of 0.25 s.
-`regression/errors/steady_compaction_expires_table.py` is expected to fail.
+- **Found by.** A model that reviewed the storage fixes independently.
+- **Symptom.** One of 10,000 tenants was compacted every 0.25 s, and after 35 s all queries of the table failed with 72000.
+- **Cause.** A set of files counted as exact only after two passes without a removal. Skipping unchanged directories did not make a pass short enough.
+- **Fix.** On a local disk a refresh follows inotify's events, so removals need not pause. [exact-listings.md](exact-listings.md) has the design, and shows why no reader of S3 can do the same.
+- **Cost.** One watch for each directory during the refresh of a changing table. Not timed.
+- **Test.** `WatchedUpdateTest.needsNoPauseOfRemovals`, `regression/errors/steady_compaction_expires_table.py`.

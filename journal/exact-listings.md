@@ -3,9 +3,24 @@
 A pass over a directory is not atomic. The rule in [file-versions.md](file-versions.md) published a pass that found only additions, and the union of two passes if removals did not pause
 within 500 ms. Both gave sets of files that the table never had.
 
-## The rule
+## With change notifications
 
-A pass that finds arrivals chooses a cutoff time. Later passes defer what arrived after it, and must find nothing else. Arrivals therefore never have to pause.
+On a local disk, a table that changes is listed once under inotify. Each directory is watched before it is read. Then only the paths with events are read again, in rounds that shrink to microseconds,
+until no event is pending: the model is the tree at that instant. A new file that is gone before its footer is read needs a further round, unless its writer still had it open. The root and all links,
+which can change without an event, are checked afterwards. An overflow of the event queue repeats the pass. A table without changes takes one pass, and no watch.
+
+A snapshot is useless to a query if its newest files are deleted before a worker reads them. If new files were gone by the next refresh twice within five refreshes, a refresh therefore waits up to 0.5 s
+for the next compaction, and takes the instant after it.
+
+| Rejected | Why |
+|---|---|
+| `WatchService` | Its thread reads the events, so a caller cannot tell that none is pending. It keeps 512 events of a directory, and does not report that a file was closed. |
+| Watches that last between refreshes | The queue of 16,384 events would need a reader of its own, and links and memory maps need the full pass anyway. |
+| Converging on the directories whose times have changed | Finding them takes one status for each directory, over 0.25 s for 10,000 on a busy machine. Times also do not show a file that came and went. |
+
+## Without them
+
+This rule serves S3, network file systems, and tables that exceed the kernel's limit of watches. A pass that finds arrivals chooses a cutoff time. Later passes defer what arrived after it, and must find nothing else. Arrivals therefore never have to pause.
 
 | A pass finds | Then |
 |---|---|
@@ -25,9 +40,8 @@ file had been overwritten by then. Removals during that check do not matter. The
 |---|---|
 | A cutoff at the end of the pass that found the removal | Saves a pass, but an output that the pass missed and that is then renamed gets a later time, and its rows are lost. |
 | Listing again only the directories that changed, with no last check | Misses a file that is overwritten in place before another is deleted. |
-| Change notifications | Exact on a local disk, but absent on S3 and NFS, and limited in their number of directories. |
 
-## Cost
+### Cost
 
 A refresh that finds arrivals takes at least two passes instead of one, and one that finds a removal two or three. Removals must pause for two passes, which are short only on a local disk. If they never do, the previous snapshot
 serves until it expires, and queries then fail with 72000 where the union used to serve.
@@ -49,6 +63,9 @@ Leaving the check out would serve that case, but could publish a set that the ta
 A reader is a function of what it can observe, so it gives both the same answer, yet the second history needs the doubled count. Waiting does not help: the deletion may come at any time, and an arrival must be
 visible within the refresh interval. The writer has to state its intent, by an Iceberg commit or by swapping a directory in one rename.
 
-**A file that no pass sees.** A file that appears behind one pass and is removed ahead of the next leaves only a new time on its directory, like any hidden file. If directories never stop changing, a snapshot can
+**A file that no pass sees.** A file that appears behind one pass and is removed ahead of the next leaves only a new time on its directory, like any hidden file. Without notifications, if directories never stop changing, a snapshot can
 lack such a file while it has a later arrival. The further passes make that unlikely, not impossible. A directory that is renamed into the table and modified within the same pass is ordered by that modification.
 Likewise, the time of a multipart upload is that of its start, so it can be ordered before an upload that finished earlier.
+
+**Removals that never pause.** A listing of S3 tells that a key was gone when its page was read, but not since when. Let a writer add `x` and delete `y`, on different pages, between two passes. Both orders give the same replies,
+and one history has the set with both keys and the other the set with neither. Only the set after both changes is certain, and only if nothing else was removed meanwhile. If every pass overlaps a removal, no set is.

@@ -1,6 +1,6 @@
 """A light query keeps its answer while one of 10,000 tenants is compacted every 0.25 s, in a table of 100,000 files.
 
-That needs a pass over the table's directories to take less than 0.25 s. CONTROL=1 adds the files, and removes none.
+CONTROL=1 adds the files, and removes none.
 """
 
 import io

@@ -2,29 +2,35 @@ package io.sluice.storage.catalog;
 
 import io.sluice.runtime.error.QueryException;
 import io.sluice.runtime.error.SqlState;
+import io.sluice.storage.store.DirectoryWatch;
 import io.sluice.storage.store.ListingPass;
 import io.sluice.storage.store.ListingPass.Change;
 import io.sluice.storage.store.ListingVisitor;
 import io.sluice.storage.store.ObjectStore;
 import io.sluice.storage.store.StoredObject;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The files below one directory, each with a state of type {@code S}. Not thread-safe.
  *
  * <p>A pass over a directory is not atomic: it can miss a file that is moved or compacted, see one
- * twice, or see an arrival without an earlier one. So a pass that finds arrivals only chooses a
- * cutoff time, and the result is the set of files at that time. A later pass must confirm it:
+ * twice, or see an arrival without an earlier one. Where the store reports changes, a {@link
+ * WatchedUpdate} follows them. Elsewhere a pass that finds arrivals only chooses a cutoff time, and
+ * the result is the set of files at that time. A later pass must confirm it:
  *
  * <ul>
  *   <li>Files that arrive after the cutoff are deferred, so arrivals need not pause.
@@ -43,7 +49,8 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
   /** An update fails once it has taken this time and {@link #MIN_PASS_COUNT} passes. */
   static final Duration UPDATE_TIMEOUT = Duration.ofSeconds(5);
 
-  private static final int MIN_PASS_COUNT = 6;
+  static final int MIN_PASS_COUNT = 6;
+
   private static final int MIN_SKIPPING_FILE_COUNT = 1000;
 
   /**
@@ -59,8 +66,13 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
 
   private static final int MAX_MOVE_HISTORY_SIZE = 1024;
 
+  /** For this many updates, the loss of a new file counts in {@link #losesNewFiles}. */
+  private static final int MAX_LOSS_AGE = 4;
+
   /** Follows every {@link #MIN_PASS_COUNT}th pass, if that finds a change. */
   private static final Duration RETRY_PAUSE = Duration.ofMillis(20);
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(DirectoryListing.class);
 
   private final TableContext context;
   private final ObjectStore store;
@@ -69,9 +81,24 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
   private final Map<Long, Integer> removalPassesByFileId = new HashMap<>();
   private final Map<String, Parent> parentsByLocation = new HashMap<>();
   private int passNumber;
+
+  /** The number of the current update, and of the last one that found a change. */
+  private int updateNumber;
+
+  private int changeUpdateNumber;
+
+  /** The last two updates that lacked a file which the update before each had added. */
+  private int lossUpdateNumber = Integer.MIN_VALUE;
+
+  private int previousLossUpdateNumber = Integer.MIN_VALUE;
+
   private int repeatedRemovalPassNumber = -MOVE_HISTORY_PASS_COUNT;
   private boolean isSorted;
   private boolean isPassUnfinished;
+  private boolean hasLoggedWatchFailure;
+
+  /** Whether the last update found a change. If not, one pass without a watch may suffice. */
+  private boolean isChanging = true;
 
   /** Null before the first pass of an update. */
   private @Nullable ListingPass previousPass;
@@ -99,9 +126,9 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
 
   /** Reads the files that a pass has found. */
   @FunctionalInterface
-  interface FileReader {
-    /** Updates the states of {@link #streamUndeferredFiles}. Returns whether rows were replaced. */
-    boolean readFiles();
+  interface FileReader<S> {
+    /** Updates the states of {@code files}. Returns whether rows were replaced. */
+    boolean readFiles(Stream<ListedFile<S>> files);
   }
 
   /** The directory of some files, with the numbers of the passes that treat it specially. */
@@ -111,16 +138,23 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
 
     /** This pass must visit it, because one of its files may be being written. */
     int requiredPassNumber;
+
+    /** Its files are absent. Those that are visited again get a new parent. */
+    boolean isAbsent;
   }
 
   /** The latest listed version of a file. */
   static final class ListedFile<S> {
     @Nullable S state;
-    private final Parent parent;
+    private Parent parent;
     private StoredObject object;
     private long fingerprint;
     private long fileId;
+    private long inode;
     private int passNumber;
+
+    /** The update that added the location. */
+    private int updateNumber;
 
     /** Whether {@link #object} arrived after the cutoff, so that {@link #state} stays as it is. */
     private boolean isDeferred;
@@ -146,25 +180,59 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
    * @param removalListener is called if a file is removed
    * @throws QueryException with 72000 if files keep being removed, or 58P01 without the directory
    */
-  void updateFiles(FileReader reader, Runnable removalListener) {
+  void updateFiles(FileReader<S> reader, Runnable removalListener) {
     cutoffNanos = null;
     skipsKnownFiles = false;
+    updateNumber++;
     try {
-      repeatPasses(reader, removalListener);
+      if ((isChanging || !runPass(reader, removalListener))
+          && !tryWatchedUpdate(reader, removalListener)) {
+        repeatPasses(reader, removalListener);
+        isChanging = false;
+      }
     } finally {
       previousPass = null;
     }
   }
 
-  private void repeatPasses(FileReader reader, Runnable removalListener) {
+  /** Returns false if the directory cannot be watched. */
+  private boolean tryWatchedUpdate(FileReader<S> reader, Runnable removalListener) {
+    WatchedUpdate<S> update = new WatchedUpdate<>(this, reader, removalListener);
+    try (DirectoryWatch watch = store.watchDirectory(context.location(), update)) {
+      if (watch == null) {
+        return false;
+      }
+      isPassUnfinished = true;
+      passNumber++;
+      previousPass = null;
+      cutoffNanos = null;
+      update.runRounds(watch);
+      isPassUnfinished = false;
+      isChanging = changeUpdateNumber == updateNumber;
+      return true;
+    } catch (UncheckedIOException failure) {
+      if (!hasLoggedWatchFailure) {
+        hasLoggedWatchFailure = true;
+        LOGGER.warn(
+            "cannot watch \"{}\", so its removals must pause for two listings: {}",
+            context.location(),
+            failure.getMessage());
+      }
+      return false;
+    } finally {
+      if (isPassUnfinished) {
+        removeFiles(file -> file.state == null);
+        context.reservation().setFileCount(files.size());
+      }
+    }
+  }
+
+  private void repeatPasses(FileReader<S> reader, Runnable removalListener) {
     long startNanos = System.nanoTime();
     for (int passCount = 1; !runPass(reader, removalListener); passCount++) {
       long elapsedNanos = System.nanoTime() - startNanos;
       if (passCount >= MIN_PASS_COUNT && elapsedNanos > UPDATE_TIMEOUT.toNanos()) {
-        throw new QueryException(
-            SqlState.SNAPSHOT_TOO_OLD,
-            "files in \"%s\" were removed, replaced or moved throughout pass_count=%d listings"
-                .formatted(context.location(), passCount));
+        throw createTimeoutError(elapsedNanos);
       }
       if (confirmingPassCount == 0 && passCount % MIN_PASS_COUNT == 0) {
         LockSupport.parkNanos(RETRY_PAUSE.toNanos());
@@ -187,8 +255,105 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
     return files.stream().filter(file -> !file.isDeferred);
   }
 
+  /** Records the current version at {@code location}. */
+  ListedFile<S> markPresent(
+      String location, Supplier<StoredObject> object, long fingerprint, long fileId, long inode) {
+    ListedFile<S> file = filesByLocation.get(location);
+    if (file == null) {
+      file = addFile(location, object.get());
+    } else if (fingerprint != file.fingerprint) {
+      file.object = object.get();
+      changeUpdateNumber = updateNumber;
+    }
+    file.isDeferred = false;
+    recordVisit(file, fingerprint, fileId, inode);
+    return file;
+  }
+
+  void markAbsent(String location) {
+    if (filesByLocation.get(location) instanceof ListedFile<S> file) {
+      file.passNumber = 0;
+    }
+  }
+
+  void markDirectoryAbsent(String directory) {
+    if (parentsByLocation.remove(directory) instanceof Parent parent) {
+      parent.isAbsent = true;
+    }
+  }
+
+  boolean hasFile(String location) {
+    return filesByLocation.get(location) instanceof ListedFile<S> file && isPresent(file);
+  }
+
+  /** Returns whether new files have repeatedly been removed before the next update. */
+  boolean losesNewFiles() {
+    return previousLossUpdateNumber >= updateNumber - MAX_LOSS_AGE;
+  }
+
+  boolean isPresent(ListedFile<S> file) {
+    return file.passNumber == passNumber && !file.parent.isAbsent;
+  }
+
+  void removeAbsentFiles(Runnable removalListener) {
+    if (lossUpdateNumber != updateNumber
+        && files.stream()
+            .anyMatch(file ->
+                !isPresent(file) && isSettled(file) && file.updateNumber == updateNumber - 1)) {
+      previousLossUpdateNumber = lossUpdateNumber;
+      lossUpdateNumber = updateNumber;
+    }
+    if (removeFiles(file -> !isPresent(file))) {
+      changeUpdateNumber = updateNumber;
+      removalListener.run();
+    }
+    files.forEach(file -> file.parent.usePassNumber = passNumber);
+    parentsByLocation.values().removeIf(parent -> parent.usePassNumber != passNumber);
+    context.reservation().setFileCount(files.size());
+  }
+
+  QueryException createTimeoutError(long elapsedNanos) {
+    return new QueryException(
+        SqlState.SNAPSHOT_TOO_OLD,
+        "files in \"%s\" were removed, replaced or moved throughout listing_millis=%d"
+            .formatted(context.location(), TimeUnit.NANOSECONDS.toMillis(elapsedNanos)));
+  }
+
+  QueryException createMissingRootError() {
+    return new QueryException(
+        SqlState.UNDEFINED_FILE,
+        "could not read \"%s\": the directory does not exist".formatted(context.location()));
+  }
+
+  private ListedFile<S> addFile(String location, StoredObject object) {
+    ForeignFormats.checkFile(context.location(), location);
+    context.reservation().setFileCount(files.size() + 1);
+    ListedFile<S> file = new ListedFile<>(object, getParent(location));
+    file.updateNumber = updateNumber;
+    changeUpdateNumber = updateNumber;
+    filesByLocation.put(location, file);
+    files.add(file);
+    isSorted = false;
+    return file;
+  }
+
+  private Parent getParent(String location) {
+    return parentsByLocation.computeIfAbsent(
+        location.substring(0, location.lastIndexOf('/')), _ -> new Parent());
+  }
+
+  private void recordVisit(ListedFile<S> file, long fingerprint, long fileId, long inode) {
+    if (file.parent.isAbsent) {
+      file.parent = getParent(file.object.location());
+    }
+    file.fingerprint = fingerprint;
+    file.fileId = fileId;
+    file.inode = inode;
+    file.passNumber = passNumber;
+  }
+
   /** Returns whether the pass has confirmed the set of files. */
-  private boolean runPass(FileReader reader, Runnable removalListener) {
+  private boolean runPass(FileReader<S> reader, Runnable removalListener) {
     // The changes that a failed pass has found are not known any more.
     Pass pass = new Pass(isPassUnfinished);
     isPassUnfinished = true;
@@ -201,7 +366,7 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
     long startNanos = System.nanoTime();
     ListingPass outcome = visitFiles(pass, removalListener);
     long elapsedNanos = System.nanoTime() - startNanos;
-    pass.hasRemoval |= reader.readFiles();
+    pass.hasRemoval |= reader.readFiles(streamUndeferredFiles());
     isPassUnfinished = false;
     previousPass = outcome;
     skipsKnownFiles = files.size() >= MIN_SKIPPING_FILE_COUNT;
@@ -228,7 +393,7 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
   private boolean verifySkippedFiles() {
     store.visitObjects(
         context.location(),
-        (location, _, fingerprint, _, _) -> {
+        (location, _, fingerprint, _, _, _) -> {
           ListedFile<S> file = filesByLocation.get(location);
           if (file != null
               && file.parent.skipPassNumber == passNumber
@@ -260,23 +425,17 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
               ? store.visitObjects(context.location(), pass)
               : store.visitObjectsAgain(context.location(), previousPass, pass);
       if (outcome.change() == Change.ROOT_MISSING) {
-        throw new QueryException(
-            SqlState.UNDEFINED_FILE,
-            "could not read \"%s\": the directory does not exist".formatted(context.location()));
+        throw createMissingRootError();
       }
       pass.hasRemoval |= outcome.change() == Change.DIRECTORY_MOVED;
       for (ListedFile<S> file : files) {
-        file.parent.usePassNumber = passNumber;
         if (file.parent.skipPassNumber == passNumber) {
           file.passNumber = passNumber;
         } else if (file.passNumber != passNumber && !isTemporary(file.object.location())) {
           pass.recordRemoval(file);
         }
       }
-      if (removeFiles(file -> file.passNumber != passNumber)) {
-        removalListener.run();
-      }
-      parentsByLocation.values().removeIf(parent -> parent.usePassNumber != passNumber);
+      removeAbsentFiles(removalListener);
       isComplete = true;
       return outcome;
     } finally {
@@ -318,20 +477,12 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
         Supplier<StoredObject> object,
         long fingerprint,
         long fileId,
+        long inode,
         long arrivalNanos) {
       ListedFile<S> file = filesByLocation.get(location);
       boolean isNewVersion = file == null;
       if (file == null) {
-        ForeignFormats.checkFile(context.location(), location);
-        context.reservation().setFileCount(files.size() + 1);
-        file =
-            new ListedFile<>(
-                object.get(),
-                parentsByLocation.computeIfAbsent(
-                    location.substring(0, location.lastIndexOf('/')), _ -> new Parent()));
-        filesByLocation.put(location, file);
-        files.add(file);
-        isSorted = false;
+        file = addFile(location, object.get());
       } else if (file.passNumber == passNumber) {
         // Names that are not UTF-8 can have one location, which cannot be opened.
         return;
@@ -339,12 +490,10 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
         StoredObject listed = object.get();
         isNewVersion = !file.object.equals(listed);
         if (isNewVersion) {
-          replaceVersion(file, listed);
+          replaceVersion(file, listed, inode);
         }
       }
-      file.fingerprint = fingerprint;
-      file.fileId = fileId;
-      file.passNumber = passNumber;
+      recordVisit(file, fingerprint, fileId, inode);
       boolean hasRows = file.state != null && file.state.hasRows();
       if ((isNewVersion || file.isDeferred) && !hasRows) {
         file.isDeferred = cutoffNanos != null && arrivalNanos > cutoffNanos;
@@ -380,16 +529,18 @@ final class DirectoryListing<S extends DirectoryListing.ReadOutcome> {
     }
 
     /**
-     * A file that grows is being written, and arrives with its last write. A new hard link changes
-     * the version of a file without a {@code fileId}, so there the {@link FileReader} decides. A
-     * file of the first pass may have been complete for long, so a larger version replaces it.
+     * A file that grows and keeps its inode is being written, and arrives with its last write. A
+     * new hard link changes the version of a file without a {@code fileId}, so there the {@link
+     * FileReader} decides. A file of the first pass may have been complete for long, so a larger
+     * version replaces it.
      */
-    private void replaceVersion(ListedFile<S> file, StoredObject listed) {
+    private void replaceVersion(ListedFile<S> file, StoredObject listed, long inode) {
       if (file.state instanceof ReadOutcome state
           && (state.hasRows()
               ? file.fileId != 0
               : state.hasVanished()
                   && (file.fileId == 0
+                      || inode != file.inode
                       || passNumber == 2
                       || listed.size() <= state.listed().size()))) {
         recordRemoval(file);

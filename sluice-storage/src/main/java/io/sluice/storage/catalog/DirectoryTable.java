@@ -111,15 +111,19 @@ final class DirectoryTable {
    */
   private void readChanges(Set<ListedFile<FileState>> observedFiles) {
     releaseUnusedSchemas();
-    listing.updateFiles(() -> readFiles(observedFiles), () -> isStateStale = true);
+    listing.updateFiles(
+        files -> readFiles(files, observedFiles),
+        () -> {
+          isStateStale = true;
+          releaseUnusedSchemas();
+        });
   }
 
   /** Returns whether the rows of a file were replaced. */
-  private boolean readFiles(Set<ListedFile<FileState>> observedFiles) {
-    releaseUnusedSchemas();
+  private boolean readFiles(
+      Stream<ListedFile<FileState>> files, Set<ListedFile<FileState>> observedFiles) {
     AtomicBoolean hasReplacement = new AtomicBoolean();
-    listing
-        .streamUndeferredFiles()
+    files
         .filter(this::needsReading)
         .gather(
             Gatherers.mapConcurrent(

@@ -72,8 +72,8 @@ public final class HivePartitions {
 
   /**
    * Returns the narrowest of bigint, date, a timestamp and a decimal in whose form all {@code
-   * values} are written and that holds them exactly, and otherwise text. Tenants are identifiers, so {@code 1.1} and {@code
-   * 1.10} must stay apart there.
+   * values} are written and that holds them exactly, and otherwise text. Tenants are identifiers,
+   * so {@code 1.1} and {@code 1.10} must stay apart there.
    */
   public static DataType inferType(Collection<String> values, boolean isTenantColumn) {
     DataType type = inferTypeOfForm(values, isTenantColumn);

@@ -24,6 +24,7 @@ record FileStatus(
     Path path,
     int mode,
     long size,
+    long device,
     long inode,
     long modificationNanos,
     long changeNanos,
@@ -55,9 +56,12 @@ record FileStatus(
 
   /** Returns a hash of all attributes that determine the file's listed size and version. */
   long computeFingerprint() {
-    return VectorHasher.hashWords(
-        VectorHasher.hashWords(VectorHasher.hashWords(modificationNanos, inode), changeNanos),
-        size);
+    return VectorHasher.hashWords(hashModification(), changeNanos);
+  }
+
+  /** Returns a hash that a new hard link does not change. */
+  long hashModification() {
+    return VectorHasher.hashWords(VectorHasher.hashWords(modificationNanos, inode), size);
   }
 
   boolean isDirectory() {
@@ -77,12 +81,13 @@ record FileStatus(
     try {
       Map<String, Object> attributes =
           Files.readAttributes(
-              path, "unix:mode,size,ino,nlink,lastModifiedTime,ctime,creationTime", options);
+              path, "unix:mode,size,dev,ino,nlink,lastModifiedTime,ctime,creationTime", options);
       Function<String, Object> getter = name -> requireNonNull(attributes.get(name));
       return new FileStatus(
           path,
           (int) getter.apply("mode"),
           (long) getter.apply("size"),
+          (long) getter.apply("dev"),
           (long) getter.apply("ino"),
           ((FileTime) getter.apply("lastModifiedTime")).to(TimeUnit.NANOSECONDS),
           ((FileTime) getter.apply("ctime")).to(TimeUnit.NANOSECONDS),

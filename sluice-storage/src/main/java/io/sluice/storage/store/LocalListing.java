@@ -114,7 +114,7 @@ final class LocalListing {
     return TimeUnit.MICROSECONDS.toNanos(Clock.SYSTEM.getEpochMicros() + 1);
   }
 
-  private static <T> void readStatuses(
+  static <T> void readStatuses(
       Stream<T> items, Function<T, Path> pathGetter, BiConsumer<T, @Nullable FileStatus> consumer) {
     items
         .gather(Gatherers.windowFixed(STATUS_BATCH_SIZE))
@@ -139,6 +139,15 @@ final class LocalListing {
       known.subdirectories.forEach(child -> consumer.accept(new Entry(child, directory)));
       return;
     }
+    if (!readDirectory(
+        root, path, visitor, child -> consumer.accept(new Entry(child, directory)))) {
+      recordChange(path.equals(root) ? Change.ROOT_MISSING : Change.DIRECTORY_MOVED);
+    }
+  }
+
+  /** Passes the visible children of {@code path} on. Returns false if it is no directory. */
+  static boolean readDirectory(
+      Path root, Path path, ListingVisitor visitor, Consumer<Path> consumer) {
     try (DirectoryStream<Path> children = Files.newDirectoryStream(path)) {
       for (Path child : children) {
         // The path caches its string, whereas getFileName() would parse and decode it again.
@@ -146,11 +155,12 @@ final class LocalListing {
         if (ObjectStore.isHiddenName(location.substring(location.lastIndexOf('/') + 1))) {
           visitor.visitHidden(location);
         } else {
-          consumer.accept(new Entry(child, directory));
+          consumer.accept(child);
         }
       }
+      return true;
     } catch (NoSuchFileException | NotDirectoryException _) {
-      recordChange(path.equals(root) ? Change.ROOT_MISSING : Change.DIRECTORY_MOVED);
+      return false;
     } catch (IOException | DirectoryIteratorException exception) {
       // Writers such as rsync set the permissions of a new subdirectory last.
       throw exception instanceof AccessDeniedException && path.equals(root)
@@ -186,15 +196,26 @@ final class LocalListing {
       }
       long arrivalNanos =
           Math.max(parent.arrivalNanos, Math.max(status.symlinkNanos(), status.changeNanos()));
-      visitor.visitObject(
-          location,
-          () -> volume.describeStatus(status).describeObject(location, status.size()),
-          status.computeFingerprint(),
-          status.computeFileId(),
+      visitFile(
+          volume,
+          visitor,
+          status,
           arrivalNanos > startNanos && !volume.isNetwork() && arrivalNanos > getEpochNanos()
               ? ListingPass.UNKNOWN_TIME
               : arrivalNanos);
     }
+  }
+
+  static void visitFile(
+      LocalVolume volume, ListingVisitor visitor, FileStatus status, long arrivalNanos) {
+    String location = status.path().toString();
+    visitor.visitObject(
+        location,
+        () -> volume.describeStatus(status).describeObject(location, status.size()),
+        status.computeFingerprint(),
+        status.computeFileId(),
+        status.inode(),
+        arrivalNanos);
   }
 
   private @Nullable Directory findKnown(FileStatus status) {

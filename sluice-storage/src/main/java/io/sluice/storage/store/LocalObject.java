@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LocalObject implements ReadableObject {
   private static final int PREFERRED_READ_BYTES = 256 * 1024;
-  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
+  static final int REPLACEMENT_CHARACTER = 0xFFFD;
 
   private final StoredObject object;
   private final FileChannel channel;

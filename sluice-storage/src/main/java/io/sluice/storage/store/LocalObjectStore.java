@@ -74,6 +74,11 @@ final class LocalObjectStore implements ObjectStore {
   }
 
   @Override
+  public @Nullable DirectoryWatch watchDirectory(String location, DirectoryWatch.Visitor visitor) {
+    return DirectoryWatch.openWatch(volume, toPath(location), visitor);
+  }
+
+  @Override
   public StoredObject identifyContent(StoredObject listed, @Nullable StoredObject previous) {
     try (LocalObject input = new LocalObject(listed, totalReadBytes, stalls)) {
       LocalVersion opened = volume.describeStatus(input.getOpenedStatus());

@@ -25,6 +25,14 @@ public interface ObjectStore {
   }
 
   /**
+   * Returns a watch that reports the entries below {@code location} and their changes, or null if
+   * the store has no change notifications there.
+   */
+  default @Nullable DirectoryWatch watchDirectory(String location, DirectoryWatch.Visitor visitor) {
+    return null;
+  }
+
+  /**
    * Returns the version under which other nodes can open {@code listed}. That is {@code previous},
    * an earlier result for the same location, if the content is known to be the same.
    */
@@ -54,7 +62,7 @@ public interface ObjectStore {
 
   default List<StoredObject> listObjects(String location) {
     List<StoredObject> objects = new ArrayList<>();
-    visitObjects(location, (_, object, _, _, _) -> objects.add(object.get()));
+    visitObjects(location, (_, object, _, _, _, _) -> objects.add(object.get()));
     return objects;
   }
 

@@ -37,6 +37,11 @@ public final class RoutingObjectStore implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public @Nullable DirectoryWatch watchDirectory(String location, DirectoryWatch.Visitor visitor) {
+    return chooseStore(location).watchDirectory(location, visitor);
+  }
+
+  @Override
   public StoredObject identifyContent(StoredObject listed, @Nullable StoredObject previous) {
     return chooseStore(listed.location()).identifyContent(listed, previous);
   }

@@ -284,6 +284,7 @@ final class S3ObjectStore implements ObjectStore, AutoCloseable {
           () -> listed,
           0,
           0,
+          0,
           object.lastModified() == null
               ? ListingPass.UNKNOWN_TIME
               : TimeUnit.MILLISECONDS.toNanos(object.lastModified().toEpochMilli()));

@@ -119,7 +119,7 @@ class DirectoryListingTest extends CatalogFixture implements ObjectStore {
             case COARSE -> arrivalTimes.get(key) / (3 * FILE_COUNT);
             case NONE -> ListingPass.UNKNOWN_TIME;
           };
-      visitor.visitObject(key, () -> object, 0, 0, arrivalNanos);
+      visitor.visitObject(key, () -> object, 0, 0, 0, arrivalNanos);
       nowNanos++;
       writer.run();
     }
@@ -167,9 +167,8 @@ class DirectoryListingTest extends CatalogFixture implements ObjectStore {
 
   private Set<String> updateFiles(DirectoryListing<Outcome> listing) {
     listing.updateFiles(
-        () -> {
-          listing
-              .streamUndeferredFiles()
+        listedFiles -> {
+          listedFiles
               .filter(file -> file.state == null)
               .forEach(file -> {
                 boolean exists = arrivalTimes.containsKey(file.getObject().location());

@@ -11,6 +11,7 @@ import io.sluice.storage.store.StoredObject;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,8 +25,13 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Changes a local table between the passes of one update, of which later ones skip known files. */
+/**
+ * Changes a local table without a watch between the passes of one update, of which later ones skip
+ * known files.
+ */
 class LargeDirectoryListingTest extends CatalogFixture {
   private static final int FILE_COUNT = 1200;
 
@@ -50,7 +56,16 @@ class LargeDirectoryListingTest extends CatalogFixture {
     writeText(".staging/batch/file", "x");
     // Directories that changed within the last tick of the clock are never skipped.
     Thread.sleep(30);
-    store = new RoutingObjectStore(directory.toString(), null);
+    ObjectStore watchedStore = new RoutingObjectStore(directory.toString(), null);
+    store =
+        (ObjectStore)
+            Proxy.newProxyInstance(
+                ObjectStore.class.getClassLoader(),
+                new Class<?>[] {ObjectStore.class},
+                (_, method, arguments) ->
+                    method.getName().equals("watchDirectory")
+                        ? null
+                        : method.invoke(watchedStore, arguments));
     listing = createListing();
     assertThat(updateSizes()).hasSize(FILE_COUNT);
   }
@@ -103,25 +118,23 @@ class LargeDirectoryListingTest extends CatalogFixture {
     assertThat(updateSizes()).containsKeys("1/second", "2/batch/file");
   }
 
-  @Test
-  void keepsFileThatLargerOneReplacesDuringTheFirstListing() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsFileThatLargerOneReplacesBeforeItIsRead(boolean isFirstListing) throws Exception {
     Path path = writeText("t/0/replaced", "x");
     Path replacement = writeText(".staging/replacement", "xx");
-    listing = createListing();
+    listing = isFirstListing ? createListing() : listing;
     listing.updateFiles(
-        () -> {
+        listedFiles -> {
           boolean isFirstRead = Files.exists(replacement);
           if (isFirstRead) {
             sleepForTick();
             assertThat(replacement.toFile().renameTo(path.toFile())).isTrue();
           }
-          listing
-              .streamUndeferredFiles()
-              .forEach(file -> {
-                boolean hasVanished =
-                    isFirstRead && file.getObject().location().endsWith("replaced");
-                file.state = new Outcome(file.getObject(), !hasVanished, hasVanished);
-              });
+          listedFiles.forEach(file -> {
+            boolean hasVanished = isFirstRead && file.getObject().location().endsWith("replaced");
+            file.state = new Outcome(file.getObject(), !hasVanished, hasVanished);
+          });
           return false;
         },
         () -> {});
@@ -132,7 +145,7 @@ class LargeDirectoryListingTest extends CatalogFixture {
   @Test
   void skipsUnchangedDirectoriesWhileFilesAreRemoved() throws Exception {
     Files.delete(table.resolve("0/0"));
-    ListingPass first = store.visitObjects(table.toString(), (_, _, _, _, _) -> {});
+    ListingPass first = store.visitObjects(table.toString(), (_, _, _, _, _, _) -> {});
     List<String> visited = new ArrayList<>();
     store.visitObjectsAgain(
         table.toString(),
@@ -144,6 +157,7 @@ class LargeDirectoryListingTest extends CatalogFixture {
               Supplier<StoredObject> object,
               long fingerprint,
               long fileId,
+              long inode,
               long arrivalNanos) {
             visited.add(location);
           }
@@ -161,7 +175,7 @@ class LargeDirectoryListingTest extends CatalogFixture {
     ListingPass pass =
         store.visitObjects(
             table.toString(),
-            (location, _, _, _, _) ->
+            (location, _, _, _, _, _) ->
                 assertThat(new File(location).getParentFile().setLastModified(1000)).isTrue());
     assertThat(pass.change()).isEqualTo(ListingPass.Change.ENTRY_CHANGED);
   }
@@ -172,10 +186,8 @@ class LargeDirectoryListingTest extends CatalogFixture {
 
   private Map<String, Long> updateSizes() {
     listing.updateFiles(
-        () -> {
-          listing
-              .streamUndeferredFiles()
-              .forEach(file -> file.state = new Outcome(file.getObject(), true, false));
+        listedFiles -> {
+          listedFiles.forEach(file -> file.state = new Outcome(file.getObject(), true, false));
           try {
             if (!changesAfterPasses.isEmpty()) {
               changesAfterPasses.remove().applyChange();
