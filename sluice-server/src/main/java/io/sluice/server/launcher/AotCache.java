@@ -30,12 +30,24 @@ public final class AotCache {
     return Files.exists(file) ? List.of("-XX:AOTCache=" + file) : List.of();
   }
 
-  /** Returns whether the build has no cache for this JDK yet, and one can be written. */
-  public static boolean isMissing() {
+  /** Returns whether the build has no cache that this JDK accepts, and one can be written. */
+  public static boolean isMissing() throws IOException, InterruptedException {
     String buildDirectory = System.getProperty(JvmOptions.BUILD_PROPERTY);
     return buildDirectory != null
         && Files.isWritable(Path.of(buildDirectory))
-        && !Files.exists(getFile(buildDirectory));
+        && !(Files.exists(getFile(buildDirectory)) && isAcceptedByJvm());
+  }
+
+  /** The JVM rejects a cache of other jars, such as those before an upgrade in place. */
+  private static boolean isAcceptedByJvm() throws IOException, InterruptedException {
+    List<String> command = createJavaCommand();
+    Collections.addAll(command, "-XX:AOTMode=on", "-version");
+    return new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start()
+            .waitFor()
+        == 0;
   }
 
   /** Creates the {@linkplain #isMissing missing} cache from a training run in another process. */
@@ -43,8 +55,9 @@ public final class AotCache {
     Path file = getFile(System.getProperty(JvmOptions.BUILD_PROPERTY));
     Path partialFile = Path.of(file + "." + ProcessHandle.current().pid());
     Path logFile = Path.of(file + ".log");
-    List<String> command = new ArrayList<>(List.of(JvmOptions.getJavaExecutable()));
-    command.addAll(JvmOptions.createOptions(CommonOptions.Profile.STANDARD, TRAINING_CAP, 2, ""));
+    // The training run cannot both map a cache and write one.
+    Files.deleteIfExists(file);
+    List<String> command = createJavaCommand();
     Collections.addAll(
         command,
         "-XX:AOTCacheOutput=" + partialFile,
@@ -63,6 +76,12 @@ public final class AotCache {
     }
     Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
     Files.deleteIfExists(logFile);
+  }
+
+  private static List<String> createJavaCommand() {
+    List<String> command = new ArrayList<>(List.of(JvmOptions.getJavaExecutable()));
+    command.addAll(JvmOptions.createOptions(CommonOptions.Profile.STANDARD, TRAINING_CAP, 2, ""));
+    return command;
   }
 
   private static Path getFile(String buildDirectory) {
