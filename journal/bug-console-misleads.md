@@ -5,4 +5,4 @@
 - **Cause.** Every selected text was frozen, hovering paused the list without limit, any unknown line counted as the end marker, and a failed lookup kept the last state.
 - **Fix.** States are updated under a selection. A resting pointer holds the rows only on a button or link, where a moved row would cancel the wrong query. Only an `end` line of a JSON Lines response is a success. The labels name estimates and limits, and the Cancel column stays in view.
 - **Cost.** A change of state ends a selection of that word.
-- **Test.** `console.js` and `console-faults.js`, which `RealClientTest` runs. The latency label is not asserted.
+- **Test.** `console.js` and `console-faults.js`, which `RealClientTest` runs. They also check the latency label, the counts of statements that fail before they run, and the [queue time](bug-queue-time-omits-waiting-queries.md).

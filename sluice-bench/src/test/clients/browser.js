@@ -22,3 +22,18 @@ export async function openConsole(executablePath, url, options, check) {
     await browser.close();
   }
 }
+
+/**
+ * Returns once the row of `tenant` in the table of tenants matches `expectedCells`.
+ * @param {import("playwright-core").Page} page
+ * @param {string} tenant
+ * @param {Record<string, RegExp>} expectedCells by column title
+ */
+export async function waitForTenant(page, tenant, expectedCells) {
+  const titles = await page.locator("#tenants th").allTextContents();
+  let row = page.locator("#tenants tbody tr", { has: page.getByRole("link", { name: tenant, exact: true }) });
+  for (const [title, hasText] of Object.entries(expectedCells)) {
+    row = row.filter({ has: page.locator(`td:nth-child(${titles.indexOf(title) + 1})`, { hasText }) });
+  }
+  await row.waitFor();
+}

@@ -3,7 +3,8 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import http from "node:http";
-import { openConsole } from "./browser.js";
+import pg from "pg";
+import { openConsole, waitForTenant } from "./browser.js";
 
 const ENDLESS_QUERY = "SELECT count(*) FROM generate_series(1, 1000000000000000) AS n WHERE n % 7 = 1";
 
@@ -60,6 +61,34 @@ async function checkSearch(page) {
   await page.locator("#queries tbody tr:only-child", { hasText: "rare_failure" }).waitFor();
   await page.getByLabel("Search").fill("");
   await page.getByLabel("State", { exact: true }).selectOption("active");
+}
+
+/** Statements that fail before they run, and timeouts, count as failures of their tenant and are listed. */
+async function checkFailureCounts(page) {
+  const client = new pg.Client({ options: "-c sluice.tenant=9" });
+  await client.connect();
+  for (let index = 0; index < 10; index++) {
+    await assert.rejects(client.query("SELECT $1::integer AS bad_parameter", ["text"]), { code: "22P02" });
+    await assert.rejects(client.query("SELCT $1", [1]), { code: "42601" });
+    await assert.rejects(client.query("SELCT 1"), { code: "42601" });
+    assert.equal((await runQuery(1, "9", "SELCT 2")).sqlstate, "42601");
+  }
+  await client.query("SET statement_timeout = '500ms'");
+  await assert.rejects(client.query(ENDLESS_QUERY), { code: "57014" });
+  await client.end();
+  await waitForTenant(page, "9", { Queries: /^41$/, Failed: /^41$/ });
+  await page.getByLabel("State", { exact: true }).selectOption("failed");
+  for (const hasText of ["bad_parameter", "SELCT $1", "SELCT 1", "SELCT 2", "statement timeout"]) {
+    await page.locator("#queries tbody tr", { hasText }).first().waitFor();
+  }
+}
+
+async function checkLatencyLabel(page) {
+  const label = page.locator("#latency-value", { hasText: /^last second, estimated: p50 [\d.]+ \S*s, p99 [\d.]+ \S*s$/ });
+  let isWaiting = true;
+  const appearance = label.waitFor().finally(() => (isWaiting = false));
+  while (isWaiting) await runQuery(0, "5", "SELECT 1");
+  await appearance;
 }
 
 async function checkRunawayQueries(page) {
@@ -123,6 +152,8 @@ async function checkNewQuery(page) {
 await openConsole(executablePath, `http://127.0.0.1:${balancer.address().port}`, {}, async (page) => {
   await page.locator("#health", { hasText: "2 coordinators and 2 workers active" }).waitFor();
   await checkEditor(page);
+  await checkFailureCounts(page);
+  await checkLatencyLabel(page);
   await checkSearch(page);
   await checkRunawayQueries(page);
   await checkNewQuery(page);

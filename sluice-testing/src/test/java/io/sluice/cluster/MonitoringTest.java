@@ -4,6 +4,8 @@ import static io.sluice.cluster.SimulatedCluster.createSession;
 import static io.sluice.cluster.SimulatedCluster.getAddress;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sluice.cluster.api.TenantSnapshot;
+import static org.assertj.core.api.Assertions.within;
 import io.sluice.cluster.api.AccessScope;
 import io.sluice.cluster.api.ClusterReport;
 import io.sluice.cluster.api.Inspection;
@@ -53,6 +55,26 @@ class MonitoringTest {
                 && metric.labels().containsValue("3"))
         .extracting(NodeMonitor.Metric::value)
         .containsExactly(302.0);
+  }
+
+  @Test
+  void countsQueueTimeOfWaitingQueries() {
+    SimulatedCluster idle = new SimulatedCluster(1).startNodes(1, 1);
+    idle.getProcess("w0").host().crash();
+    idle.getSimulation().runFor(Duration.ofSeconds(20));
+    for (int index = 0; index < 2; index++) {
+      idle.startQuery("c0", createSession("3", 0, 0), "SELECT sum(amount) FROM events");
+    }
+    // The queries fail after 15 s, and the window of 60 s then passes them.
+    for (int[] step : new int[][] {{12, 24_000}, {20, 30_000}, {60, 0}}) {
+      idle.getSimulation().runFor(Duration.ofSeconds(step[0]));
+      CompletableFuture<ClusterReport> report =
+          idle.getService("c0")
+              .inspectCluster(new Inspection(OPERATOR.getScope(), null, true, false), false);
+      idle.runUntil(report::isDone);
+      assertThat(report.join().mergeTenants().stream().mapToDouble(TenantSnapshot::queuedMillis).sum())
+          .isCloseTo(step[1], within(500.0));
+    }
   }
 
   @Test

@@ -164,7 +164,11 @@ class RealClientTest {
         nodes.stream().map(node -> Long.toString(node.findProcess().orElseThrow().pid()));
     runBrowserScript(
         cluster, "console-faults.js", Stream.concat(Stream.of(cluster.getHttpUrl()), processIds));
-    cluster.getProcesses().restartNode(worker.getDefinition().nodeId());
+    for (NodeProcess node : nodes) {
+      if (node.getDefinition().role().isWorker()) {
+        cluster.getProcesses().restartNode(node.getDefinition().nodeId());
+      }
+    }
     assertThat(worker.findProcess()).isPresent().get().isNotEqualTo(killed);
     try (Connection connection = DriverManager.getConnection(cluster.getJdbcUrl(), "sluice", "")) {
       String sql = "SELECT count(*) > 0 AS has_rows FROM events";

@@ -135,6 +135,7 @@ final class QueryRecord {
     endWait();
     state = "queued";
     waitStartNanos = clock.getNanos();
+    getTenantCounters().addQueuedQueries(1, waitStartNanos);
   }
 
   synchronized void recordStart(long newAttemptId, Placement placement) {
@@ -188,7 +189,7 @@ final class QueryRecord {
       sqlState = error.getSqlState().getCode();
       errorMessage = QuerySnapshot.truncateText(error.getMessage());
     }
-    getTenantCounters().recordEnd(state.equals("failed"), queuedNanos, endNanos);
+    getTenantCounters().recordEnd(state.equals("failed"), endNanos);
     return endNanos - startNanos;
   }
 
@@ -298,7 +299,9 @@ final class QueryRecord {
 
   private void endWait() {
     if (waitStartNanos != NOT_WAITING) {
-      queuedNanos += clock.getNanos() - waitStartNanos;
+      long nowNanos = clock.getNanos();
+      queuedNanos += nowNanos - waitStartNanos;
+      getTenantCounters().addQueuedQueries(-1, nowNanos);
       waitStartNanos = NOT_WAITING;
     }
   }

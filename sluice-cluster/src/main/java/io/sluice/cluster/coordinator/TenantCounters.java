@@ -42,11 +42,16 @@ final class TenantCounters {
   private long lastUseNanos;
   private int activeQueryCount;
   private long memoryBytes;
+  private int queuedQueryCount;
+
+  /** The time up to which the totals include the waits of the queued queries. */
+  private long queuedUntilNanos;
 
   TenantCounters(String tenant, long nowNanos) {
     this.tenant = tenant;
     this.latestInterval = Math.floorDiv(nowNanos, INTERVAL_NANOS);
     this.lastUseNanos = nowNanos;
+    this.queuedUntilNanos = nowNanos;
   }
 
   synchronized void recordStart() {
@@ -63,11 +68,16 @@ final class TenantCounters {
     memoryBytes += current.memoryBytes() - previous.memoryBytes();
   }
 
-  synchronized void recordEnd(boolean hasFailed, long queuedNanos, long nowNanos) {
+  /** Counts queries that begin to wait or, with a negative {@code count}, that no longer do. */
+  synchronized void addQueuedQueries(int count, long nowNanos) {
+    advanceIntervals(nowNanos);
+    queuedQueryCount += count;
+  }
+
+  synchronized void recordEnd(boolean hasFailed, long nowNanos) {
     advanceIntervals(nowNanos);
     addValue(Counter.QUERIES, 1);
     addValue(Counter.FAILED_QUERIES, hasFailed ? 1 : 0);
-    addValue(Counter.QUEUED_SECONDS, queuedNanos);
     activeQueryCount--;
     lastUseNanos = nowNanos;
   }
@@ -94,7 +104,8 @@ final class TenantCounters {
         sumRecent(Counter.CACHE_LOADS, expiredShare));
   }
 
-  synchronized Metric createMetric(Counter counter) {
+  synchronized Metric createMetric(Counter counter, long nowNanos) {
+    advanceIntervals(nowNanos);
     double divisor = counter == Counter.CPU_SECONDS || counter == Counter.QUEUED_SECONDS ? 1e9 : 1;
     return new Metric(
         counter.metricName,
@@ -118,7 +129,16 @@ final class TenantCounters {
     long interval = Math.floorDiv(nowNanos, INTERVAL_NANOS);
     latestInterval = Math.max(latestInterval, interval - startTotals.length);
     while (latestInterval < interval) {
-      System.arraycopy(totals, 0, getStartTotals(++latestInterval), 0, totals.length);
+      addQueuedTime(++latestInterval * INTERVAL_NANOS);
+      System.arraycopy(totals, 0, getStartTotals(latestInterval), 0, totals.length);
+    }
+    addQueuedTime(nowNanos);
+  }
+
+  private void addQueuedTime(long untilNanos) {
+    if (untilNanos > queuedUntilNanos) {
+      addValue(Counter.QUEUED_SECONDS, queuedQueryCount * (untilNanos - queuedUntilNanos));
+      queuedUntilNanos = untilNanos;
     }
   }
 
